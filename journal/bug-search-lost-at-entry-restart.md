@@ -12,7 +12,8 @@ only below 200 queries a second, so they add nothing to a network at its peak.
 
 **Cost.** In a quiet network, a search without a match floods two queries, and still ends after 10 s. A checked list is complete 5.5 s
 later. Where one hop is saturated, the repetitions compete with first queries: on 12 seeds of the simulated `slow-hop`, a mean of 398
-of 2,000 fetches find nothing, against 368 without them. Single seeds range from 290 to 437.
+of 2,000 fetches find nothing, against 368 without them. Single seeds range from 290 to 437. [Retry counts](bug-slow-lines-lose-results.md)
+have since lowered that to 57.
 
 **Anonymity.** A relay can tell from the repetition that the first query had no hit, and times two floods instead of one. Anyone could
 already cause further floods with a forged hit. The benchmark's `searches` uses only a search's first flood, so for this measurement

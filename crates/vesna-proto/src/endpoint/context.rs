@@ -112,6 +112,8 @@ pub(crate) struct Transit {
     pub(crate) arrival: LinkId,
     pub(crate) next: LinkId,
     pub(crate) cell: Cell,
+    /// Whether `cell` is a hit that precedes the others of its class.
+    pub(crate) is_prioritized: bool,
 }
 
 impl Context<'_> {
@@ -136,10 +138,21 @@ impl Context<'_> {
 
     /// Sends a cell along `path` after `delay`, with a fresh reverse route for `subject`.
     pub(crate) fn send(&mut self, path: &Path, subject: &[u8], delay: Duration, payload: Payload) {
+        let transit = self.create_transit(path, subject, payload);
+        self.outbox.push(self.now + delay, transit);
+    }
+
+    /// Creates a cell for `path`, with a fresh reverse route for `subject`.
+    pub(crate) fn create_transit(
+        &mut self,
+        path: &Path,
+        subject: &[u8],
+        payload: Payload,
+    ) -> Transit {
         let Payload { kind, label, counter, marks, body } = payload;
         let (reverse, arrival) =
             self.router.start_route(self.now, subject, &path.hops, Purpose::Circuit, self.rng);
         let cell = Cell { kind, label, counter, forward: path.route.clone(), reverse, marks, body };
-        self.outbox.push(self.now + delay, Transit { arrival, next: path.link, cell });
+        Transit { arrival, next: path.link, cell, is_prioritized: false }
     }
 }

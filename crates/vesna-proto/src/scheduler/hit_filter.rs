@@ -38,11 +38,13 @@ pub(super) struct Classification {
     pub(super) duplicate_count: u32,
     /// Whether the narrow hits of its query have named more files than a slot counts.
     pub(super) is_saturated: bool,
+    /// Whether it precedes the others of its class. Only an endpoint sets this, for its own hits.
+    pub(super) is_prioritized: bool,
 }
 
 impl From<HitClass> for Classification {
     fn from(class: HitClass) -> Self {
-        Self { class, duplicate_count: 0, is_saturated: false }
+        Self { class, duplicate_count: 0, is_saturated: false, is_prioritized: false }
     }
 }
 
@@ -83,6 +85,7 @@ impl HitFilter {
                     class: if is_narrow { HitClass::Narrow } else { HitClass::Redundant },
                     duplicate_count: duplicate_count.into(),
                     is_saturated: file_count == u8::MAX,
+                    is_prioritized: false,
                 }
             }
             // Whichever file it names, the first one makes the searcher ask for pages.

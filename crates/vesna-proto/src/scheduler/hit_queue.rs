@@ -68,7 +68,7 @@ impl HitQueue {
         now: Time,
         arrival: LinkId,
         cell: Cell,
-        Classification { class, duplicate_count, is_saturated }: Classification,
+        Classification { class, duplicate_count, is_saturated, is_prioritized }: Classification,
         max_bytes: usize,
     ) -> u64 {
         let groups = [Group::File(cell.label, cell.counter), Group::Query(cell.label), Group::All]
@@ -86,8 +86,9 @@ impl HitQueue {
         if file_count >= MAX_FILE_COUNT || position >= max_position {
             return 1;
         }
-        let rank =
+        let penalty =
             position / hits_per_penalty + copy_count + friend_count / HITS_PER_FRIEND_PENALTY;
+        let rank = if is_prioritized { 0 } else { 1 + penalty };
         groups.into_iter().for_each(|group| *self.counts.entry(group).or_default() += 1);
         self.queued_bytes += cell.get_encoded_len();
         self.sequence += 1;

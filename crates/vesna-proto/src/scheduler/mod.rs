@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use self::error_queue::ErrorQueue;
 use self::hit_budget::{HitBudget, LinkHitBudget};
-use self::hit_filter::HitFilter;
+use self::hit_filter::{Classification, HitFilter};
 use self::hit_queue::HitQueue;
 use self::queue::FairQueue;
 use self::shedder::Shedder;
@@ -35,6 +35,10 @@ const MAX_QUEUED_BYTES: usize = 6 << 20;
 
 /// The same for an endpoint. Both can be full at once, and must fit the node's bound on memory.
 const MAX_ENDPOINT_QUEUED_BYTES: usize = 3 << 20;
+
+/// Of those bytes, data takes what the uplink sends in this time, but at least
+/// [`MAX_ENDPOINT_QUEUED_BYTES`].
+const MAX_BULK_TIME_S: f64 = 0.25;
 
 /// More flows of data than full cells can form. Every operation on a queue scans its flows.
 const MAX_BULK_FLOW_COUNT: usize = MAX_QUEUED_BYTES / CHUNK_LEN;
@@ -250,24 +254,13 @@ impl Scheduler {
 
     /// Queues a cell that is sealed for `next`. A full queue drops from its longest flow.
     pub(crate) fn push_cell(&mut self, now: Time, arrival: LinkId, next: LinkId, cell: Cell) {
+        if cell.kind.is_hit() {
+            return self.push_hit(now, arrival, next, cell, false);
+        }
         let uplink_rate = self.uplink_rate;
         let class = Class::from_lane(cell.kind.to_lane());
         let Some(link) = self.links.iter_mut().find(|link| link.id == next) else { return };
         self.expire_at.get_or_insert(now + MAX_QUEUE_DELAY);
-        if cell.kind.is_hit() {
-            let limit = (link.rate.min(uplink_rate) as usize * 2 / 3)
-                .clamp(HIT_QUEUE_LIMITS.0, HIT_QUEUE_LIMITS.1);
-            let classification = self.hit_filter.classify_hit(now, link.key, &cell, uplink_rate);
-            self.dropped_count += link.hits.push(now, arrival, cell, classification, limit);
-            while self.get_queued_hit_bytes() > MAX_QUEUED_HIT_BYTES
-                && let Some(link) =
-                    self.links.iter_mut().max_by_key(|link| link.hits.get_queued_bytes())
-            {
-                link.hits.drop_last();
-                self.dropped_count += 1;
-            }
-            return;
-        }
         link.queues[class as usize].push(now, arrival, cell);
 
         let mut dropped_count = 0;
@@ -282,7 +275,7 @@ impl Scheduler {
         // The small queues have limits of their own, so only data gives way to the total.
         let get_bulk_bytes =
             |link: &&mut LinkQueues| link.queues[Class::Bulk as usize].get_queued_bytes();
-        while self.get_queued_bytes() > self.max_queued_bytes
+        while self.is_over_limit()
             && let Some(link) = self
                 .links
                 .iter_mut()
@@ -293,6 +286,32 @@ impl Scheduler {
             dropped_count += 1;
         }
         self.dropped_count += dropped_count;
+    }
+
+    /// Queues a hit that is sealed for `next`, before the others of its class if it `is_prioritized`.
+    pub(crate) fn push_hit(
+        &mut self,
+        now: Time,
+        arrival: LinkId,
+        next: LinkId,
+        cell: Cell,
+        is_prioritized: bool,
+    ) {
+        let uplink_rate = self.uplink_rate;
+        let Some(link) = self.links.iter_mut().find(|link| link.id == next) else { return };
+        self.expire_at.get_or_insert(now + MAX_QUEUE_DELAY);
+        let limit = (link.rate.min(uplink_rate) as usize * 2 / 3)
+            .clamp(HIT_QUEUE_LIMITS.0, HIT_QUEUE_LIMITS.1);
+        let classification = self.hit_filter.classify_hit(now, link.key, &cell, uplink_rate);
+        let classification = Classification { is_prioritized, ..classification };
+        self.dropped_count += link.hits.push(now, arrival, cell, classification, limit);
+        while self.get_queued_hit_bytes() > MAX_QUEUED_HIT_BYTES
+            && let Some(link) =
+                self.links.iter_mut().max_by_key(|link| link.hits.get_queued_bytes())
+        {
+            link.hits.drop_last();
+            self.dropped_count += 1;
+        }
     }
 
     /// Queues an error that a message from `arrival` caused, or that arrived there.
@@ -390,6 +409,17 @@ impl Scheduler {
         queues.map(FairQueue::get_queued_bytes).sum::<usize>() + self.get_queued_hit_bytes()
     }
 
+    fn get_max_bulk_bytes(&self) -> usize {
+        ((self.uplink_rate * MAX_BULK_TIME_S) as usize)
+            .clamp(MAX_ENDPOINT_QUEUED_BYTES, self.max_queued_bytes)
+    }
+
+    fn is_over_limit(&self) -> bool {
+        let bulk_queues = self.links.iter().map(|link| &link.queues[Class::Bulk as usize]);
+        bulk_queues.map(FairQueue::get_queued_bytes).sum::<usize>() > self.get_max_bulk_bytes()
+            || self.get_queued_bytes() > self.max_queued_bytes
+    }
+
     fn get_queued_hit_bytes(&self) -> usize {
         self.links.iter().map(|link| link.hits.get_queued_bytes()).sum()
     }
@@ -461,6 +491,7 @@ impl Scheduler {
             .filter(|(_, link)| !link.queues[index].is_empty() && is_ready(link.id))
             .min_by(|(_, a), (_, b)| a.start_tags[index].total_cmp(&b.start_tags[index]))?;
         let spare_rate = self.estimate_available_rate(now, &self.links[link_index]);
+        let max_bulk_bytes = self.get_max_bulk_bytes();
 
         let link = &mut self.links[link_index];
         let weight = link.queues[index].get_weight();
@@ -473,8 +504,7 @@ impl Scheduler {
             Class::Bulk => {
                 // On a fast link, memory runs out long before cells are late. So above half of
                 // it, the mark rises toward the longest delay.
-                let fill =
-                    link.queues[index].get_queued_bytes() as f64 / self.max_queued_bytes as f64;
+                let fill = link.queues[index].get_queued_bytes() as f64 / max_bulk_bytes as f64;
                 let pressure = MAX_QUEUE_DELAY.mul_f64((2.0 * fill - 1.0).max(0.0));
                 cell.marks.record_hop(spare_rate, queue_delay.max(pressure));
                 link.usage.record_circuit(cell.label);

@@ -147,3 +147,15 @@ fn overloaded_link_sheds_no_request_whose_data_flows_the_other_way() {
         assert_eq!(testbed.scheduler.check_admission(testbed.now, FLOODER, NEXT, &request), Ok(()));
     }
 }
+
+#[test]
+fn relay_on_100_mbit_queues_at_most_3_mib_of_data() {
+    for (uplink_rate, max_bytes) in [(12.5e6, 3 << 20), (125e6, 6 << 20)] {
+        let mut testbed = Testbed::new();
+        testbed.scheduler.set_uplink_rate(uplink_rate);
+        testbed.scheduler.record_sent(Time::ZERO, NEXT, 100 << 20);
+        (0..1000).for_each(|label| _ = testbed.push_data(HONEST, label % 10));
+        let bytes = testbed.scheduler.get_queued_bytes();
+        assert!((max_bytes - 2 * CHUNK_LEN..=max_bytes).contains(&bytes), "{bytes} bytes");
+    }
+}

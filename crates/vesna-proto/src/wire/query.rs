@@ -6,6 +6,8 @@
 //!
 //! A query has no hop limit and no lifetime. Either would let a friend send a copy that reaches
 //! one entry's clients and nobody else.
+//!
+//! The extension of a sample or a locator is empty, or one byte with its retry count.
 
 use std::num::NonZeroU32;
 
@@ -28,6 +30,9 @@ pub(crate) const MAX_EXTENSION_LEN: usize = 4096;
 
 /// The bytes of an extension that take as much work as a query without one.
 const EXTENSION_WORK_LEN: usize = 128;
+
+/// The highest retry count that a query states.
+pub(crate) const MAX_RETRY_COUNT: u8 = 5;
 
 /// The length of an epoch, in seconds.
 pub const EPOCH_S: u64 = 1024;
@@ -133,6 +138,19 @@ impl QueryBody {
     pub(crate) fn to_beacon(&self) -> Beacon {
         let bytes = [&self.public_key[..], &self.target.0].concat();
         std::array::from_fn(|index| bytes[index])
+    }
+
+    /// Returns how often the sender claims to have sent this sample or locator lately.
+    pub fn get_retry_count(&self) -> u8 {
+        match (self.scope, &*self.extension) {
+            (Scope::SAMPLE | Scope::LOCATOR, &[count]) => count.min(MAX_RETRY_COUNT),
+            _ => 0,
+        }
+    }
+
+    /// Sets the retry count of a sample or a locator.
+    pub fn set_retry_count(&mut self, count: u8) {
+        self.extension = (count > 0).then_some(count).into_iter().collect();
     }
 
     /// Returns the ID. It grows with the extension, so that a longer query takes more work.

@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use vesna_proto::Tuning;
 use vesna_scenario::generate::{Burst, Peak};
-use vesna_scenario::{File, HistoryEvent, Report, SEARCH_TIMEOUT_S, Scenario};
+use vesna_scenario::{Action, Fetch, File, HistoryEvent, Report, SEARCH_TIMEOUT_S, Scenario};
 use vesna_sim::Network;
 
 use crate::recorder::{Recorder, check_routing};
@@ -206,4 +206,32 @@ fn known_issue_slow_holder_misses_searches_at_the_peak() {
     let recall = Report::build(&[(&scenario, &network.collect_history())]).search.reachable_recall;
     assert!(recall.total > 500 && 2 * recall.count > recall.total, "{recall}");
     assert!(recall.share >= Some(0.99), "known issue: a slow holder leaves a recall of {recall}");
+}
+
+#[test]
+fn saturated_holder_answers_the_second_search_of_a_fetch() {
+    const FETCH_COUNT: usize = 20;
+    const SEARCH_COUNT: usize = 5000;
+    check_seeds(2, |rng| {
+        let mut scenario = build_chain(rng, 2, 1);
+        scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.down_kbit) = (1e5, 1e5));
+        scenario.lines[2].up_kbit = 500.0;
+        // The holder can answer about a third of 250 queries a second.
+        for index in 1..=SEARCH_COUNT {
+            let (query, at_s) = (format!("lecture {}", 10_000 + index), 1.0 + index as f64 / 250.0);
+            let name = format!("{query}.mp3");
+            scenario.files.push(File { id: index.into(), name, size: 32, holders: vec![2] });
+            scenario.actions.push(
+                match index % 50 == 0 && (21..=20 + FETCH_COUNT).contains(&(index / 50)) {
+                    true => Action::Fetch(Fetch::new(index.into(), at_s, 0, query, index.into())),
+                    false => create_search(index, at_s, 0, &query),
+                },
+            );
+        }
+        let mut network = start_network(rng, &scenario);
+        network.run_until(to_duration(22.0));
+        let is_found_file = |event: &&HistoryEvent| matches!(event, HistoryEvent::Result { op, .. } if scenario.fetches().any(|fetch| fetch.id == *op));
+        assert_eq!(network.collect_history().iter().filter(is_found_file).count(), FETCH_COUNT);
+        assert!(count_results(&network) < SEARCH_COUNT / 2);
+    });
 }

@@ -2,7 +2,7 @@
 
 use rand::rngs::StdRng;
 use vesna_proto::{ContentHash, StallReason};
-use vesna_scenario::{Action, FaultAction, Fetch, File, Id, Link};
+use vesna_scenario::{Action, FaultAction, Fetch, File, HistoryEvent, Id, Link, Scenario};
 use vesna_sim::Network;
 
 use crate::recorder::Recorder;
@@ -16,9 +16,21 @@ fn start_slow_downloads(rng: &mut StdRng, file_count: u64) -> (Network, Vec<Cont
     for (line, up_kbit) in scenario.lines.iter_mut().zip([1000.0, 100_000.0, 8000.0, 10_000.0]) {
         (line.up_kbit, line.down_kbit) = (up_kbit, 100_000.0);
     }
+    let (mut network, hashes) = start_batch(rng, scenario, file_count, 4_000_000);
+    network.run_for(to_duration(25.0));
+    (network, hashes)
+}
+
+/// Gives node 2 `file_count` files of `size` bytes, and starts their downloads on node 0.
+fn start_batch(
+    rng: &mut StdRng,
+    mut scenario: Scenario,
+    file_count: u64,
+    size: u64,
+) -> (Network, Vec<ContentHash>) {
     scenario.files.extend((1..=file_count).map(|number| {
         let name = format!("lecture {number}.mp3");
-        File { id: Id::Number(number), name, size: 4_000_000, holders: vec![2] }
+        File { id: Id::Number(number), name, size, holders: vec![2] }
     }));
     let mut network = start_network(rng, &scenario);
     network.run_for(to_duration(2.0));
@@ -26,7 +38,6 @@ fn start_slow_downloads(rng: &mut StdRng, file_count: u64) -> (Network, Vec<Cont
         .map(|number| network.catalog().get_info(&Id::Number(number)).hash)
         .collect();
     hashes.iter().for_each(|&hash| start_download(&mut network, hash));
-    network.run_for(to_duration(25.0));
     (network, hashes)
 }
 
@@ -104,16 +115,7 @@ fn download_beside_queued_ones_resumes_after_a_restart_of_its_holder_or_relay() 
 fn check_batch_across_a_restart(rng: &mut StdRng, file_count: u64, timeout_s: f64) {
     let mut scenario = build_chain(rng, 2, 1);
     scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.down_kbit) = (1e5, 1e5));
-    scenario.files.extend((1..=file_count).map(|number| {
-        let name = format!("lecture {number}.mp3");
-        File { id: Id::Number(number), name, size: 20_000, holders: vec![2] }
-    }));
-    let mut network = start_network(rng, &scenario);
-    network.run_for(to_duration(2.0));
-    let hashes: Vec<_> = (1..=file_count)
-        .map(|number| network.catalog().get_info(&Id::Number(number)).hash)
-        .collect();
-    hashes.iter().for_each(|&hash| start_download(&mut network, hash));
+    let (mut network, hashes) = start_batch(rng, scenario, file_count, 20_000);
     network.run_for(to_duration(2.0));
     network.schedule(create_fault(network.now().as_secs_f64(), FaultAction::Kill, 2, 8.0));
     wait_until(&mut network, timeout_s, "all downloads end", |network| {
@@ -179,5 +181,28 @@ fn known_issue_large_batch_from_one_holder_stalls_without_a_break() {
             statuses.all(|status| status.verified_bytes > 0),
             "known issue: a queued download gets no byte for 30 s"
         );
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: shed circuits take much of a slow downlink")]
+fn known_issue_large_batch_on_a_slow_downlink_receives_over_1_25_times_its_bytes() {
+    check_seeds(1, |rng| {
+        let mut scenario = build_chain(rng, 2, 1);
+        scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.down_kbit) = (1e5, 1e5));
+        scenario.lines[0].down_kbit = 256.0;
+        let (mut network, hashes) = start_batch(rng, scenario, 100, 10_000_000);
+        network.run_for(to_duration(110.0));
+        let protocol = network.node(0).protocol().unwrap();
+        let statuses = hashes.iter().filter_map(|hash| protocol.get_download_status(hash));
+        let verified_bytes: u64 = statuses.map(|status| status.verified_bytes).sum();
+        let received_bytes = network.collect_history().into_iter().find_map(|event| match event {
+            HistoryEvent::NodeStats(stats) if stats.node == 0 => Some(stats.received_bytes),
+            _ => None,
+        });
+        let search_bytes = 1300 * get_stats(&network, 0).own_locator_count;
+        assert!(verified_bytes > 0);
+        let ratio = (received_bytes.unwrap() - search_bytes) as f64 / verified_bytes as f64;
+        assert!(ratio <= 1.25, "known issue: shed circuits take much of a slow downlink: {ratio}");
     });
 }

@@ -247,3 +247,40 @@ fn known_issue_source_that_has_lost_its_keys_reports_no_invalid_route() {
         );
     });
 }
+
+/// Returns the breaks of a download whose hit came through a fallback, after a restart of `node`.
+fn list_reasons_after_restart(rng: &mut StdRng, node: NodeId) -> Vec<BreakReason> {
+    let mut network = start_network_with_fallback(rng, SOURCE, 2_000_000);
+    network.schedule(create_search(0, network.now().as_secs_f64(), DOWNLOADER, QUERY));
+    wait_until(&mut network, 15.0, "the hit arrives", |network| {
+        Recorder::get(network, DOWNLOADER).first_result_at.is_some()
+    });
+    start_entry(&mut network, SOURCE);
+    network.node_mut(node).kill();
+    network.run_for(to_duration(20.0));
+    network.node_mut(node).start();
+    set_entries(&mut network, SOURCE, &[ENTRY], &[FALLBACK]);
+    network.run_for(to_duration(10.0));
+    let hash = get_hash(&network);
+    let (protocol, now) = network.node_mut(DOWNLOADER).protocol_mut().unwrap();
+    protocol.start_download(now, hash, None);
+    wait_for_completion(&mut network, DOWNLOADER, 150.0);
+    list_reasons(&network, DOWNLOADER)
+}
+
+#[test]
+fn route_through_a_retired_fallback_works_after_that_has_restarted() {
+    check_seeds(4, |rng| assert_eq!(list_reasons_after_restart(rng, FALLBACK), []));
+}
+
+/// The source stores no record of the friends through which it has answered.
+#[test]
+#[should_panic(expected = "known issue: a restarted source forgets its retired fallback")]
+fn known_issue_route_through_a_retired_fallback_times_out_after_a_restart_of_its_source() {
+    check_seeds(1, |rng| {
+        assert!(
+            !list_reasons_after_restart(rng, SOURCE).contains(&BreakReason::Timeout),
+            "known issue: a restarted source forgets its retired fallback"
+        );
+    });
+}

@@ -95,3 +95,47 @@ fn small_files_from_links_are_bounded_by_the_line() {
         });
     });
 }
+
+#[test]
+fn downloads_move_within_10_s_of_a_relays_return_after_100_s() {
+    const FILE_COUNT: usize = 200;
+    check_seeds(2, |rng| {
+        let mut scenario = build_chain(rng, 4, 0);
+        scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.down_kbit) = (5e4, 1e5));
+        let create_file = |index: usize| File {
+            id: index.into(),
+            name: format!("{index}.mp3"),
+            size: 2_000_000,
+            holders: vec![4],
+        };
+        scenario.files = (0..FILE_COUNT).map(create_file).collect();
+        let mut network = start_network(rng, &scenario);
+        network.run_for(to_duration(2.0));
+        let hashes: Vec<_> =
+            (0..FILE_COUNT).map(|index| network.catalog().get_info(&index.into()).hash).collect();
+        for &hash in &hashes {
+            let (protocol, now) = network.node_mut(0).protocol_mut().unwrap();
+            protocol.start_download(now, hash, None);
+        }
+        network.run_for(to_duration(45.0));
+        network.node_mut(2).kill();
+        network.run_for(to_duration(100.0));
+        let list_verified_bytes = |network: &Network| -> Vec<_> {
+            let protocol = network.node(0).protocol().unwrap();
+            hashes
+                .iter()
+                .map(|hash| Some(protocol.get_download_status(hash)?.verified_bytes))
+                .collect()
+        };
+        let previous_bytes = list_verified_bytes(&network);
+        network.node_mut(2).start();
+        network.run_for(to_duration(10.0));
+        let pairs = previous_bytes.iter().zip(list_verified_bytes(&network));
+        let moved_count = pairs.filter(|(previous, current)| *previous != current).count();
+        let running_count = previous_bytes.iter().flatten().count();
+        assert!(
+            running_count > 100 && 100 * moved_count >= 95 * running_count,
+            "{moved_count} of {running_count}"
+        );
+    });
+}

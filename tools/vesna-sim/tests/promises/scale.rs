@@ -121,5 +121,6 @@ fn known_issue_fetches_behind_a_slow_hop_find_nothing() {
     let history = network.collect_history();
     assert!(history.iter().any(|event| matches!(event, HistoryEvent::Progress { .. })));
     let count = history.iter().filter(|event| matches!(event, HistoryEvent::Failed { .. })).count();
+    assert!(count < CIRCUIT_COUNT / 10, "{count} fetches fail despite their retries");
     assert!(count == 0, "known issue: a slow hop fails {count} of {CIRCUIT_COUNT} fetches");
 }

@@ -190,3 +190,21 @@ fn continued_search_lists_up_to_5000_files_and_calls_more_incomplete() {
         });
     }
 }
+
+#[test]
+fn search_goes_on_after_its_node_was_paused_for_longer_than_a_query_lasts() {
+    check_seeds(4, |rng| {
+        let mut scenario = build_chain(rng, 2, 1);
+        add_series(&mut scenario, 300, |_| vec![2]);
+        scenario.actions.push(create_search(0, 1.0, 0, "night reading"));
+        let mut network = start_network(rng, &scenario);
+        network.node_mut(0).set_interceptor(Results::default());
+        wait_until(&mut network, 20.0, "a page arrives", |network| {
+            get_results(network).hashes.len() > 1
+        });
+        network.schedule(create_fault(network.now().as_secs_f64(), FaultAction::Pause, 0, 70.0));
+        network.run_for(to_duration(140.0));
+        assert_ne!(get_results(&network).state, Some(SearchState::Paging));
+        assert_eq!(get_results(&network).hashes.len(), 300);
+    });
+}

@@ -21,6 +21,8 @@ const CLOSING_TIME: Duration = Duration::from_secs(5);
 pub(crate) enum Retirement {
     /// The uploads on the routes that were issued through it.
     Serving,
+    /// Nothing while it is down. It serves again if it returns in time.
+    Suspended,
     /// The `Close` frames of its circuits.
     Closing,
 }
@@ -29,14 +31,17 @@ pub(crate) enum Retirement {
 pub(crate) struct RetiredEntries(BTreeMap<LinkId, (Retirement, Time)>);
 
 impl RetiredEntries {
+    /// Returns the state of `link`, unless it is down.
     pub(crate) fn get(&self, link: LinkId) -> Option<Retirement> {
-        self.0.get(&link).map(|&(retirement, _)| retirement)
+        let &(retirement, _) = self.0.get(&link)?;
+        (retirement != Retirement::Suspended).then_some(retirement)
     }
 
     pub(crate) fn set(&mut self, now: Time, link: LinkId, retirement: Option<Retirement>) {
         match retirement {
-            Some(Retirement::Serving) => {
-                self.0.insert(link, (Retirement::Serving, now + SERVING_TIME))
+            Some(retirement @ (Retirement::Serving | Retirement::Suspended)) => {
+                let ends_at = self.0.get(&link).map_or(now + SERVING_TIME, |&(_, ends_at)| ends_at);
+                self.0.insert(link, (retirement, ends_at))
             }
             Some(Retirement::Closing) => {
                 self.0.insert(link, (Retirement::Closing, now + CLOSING_TIME))

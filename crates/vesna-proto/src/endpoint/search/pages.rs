@@ -126,11 +126,15 @@ impl Pages {
             let class = if page.is_common { HitClass::Redundant } else { HitClass::Page };
             if let Some(file) = page.files.pop() {
                 let flags = HitFlags { is_common: page.is_common, ..HitFlags::default() };
-                let delivery = Delivery { class, delay: PAGE_SPREAD.mul_f64(context.rng.random()) };
+                let delivery = Delivery {
+                    is_prioritized: false,
+                    class,
+                    delay: PAGE_SPREAD.mul_f64(context.rng.random()),
+                };
                 send_hit(context, (page.link, &page.query), file, flags, &delivery);
                 self.pages.push_back(page);
             } else if let Some((file, flags)) = page.last_hit {
-                let delivery = Delivery { class, delay: PAGE_SPREAD };
+                let delivery = Delivery { is_prioritized: false, class, delay: PAGE_SPREAD };
                 send_hit(context, (page.link, &page.query), file, flags, &delivery);
             }
         }

@@ -8,6 +8,7 @@ use rand::RngExt;
 
 use super::pages::{PAGE_SPREAD, Pages, select_page_files};
 use super::recent::RecentTargets;
+use crate::endpoint::context::Transit;
 use crate::endpoint::transfer::AccessToken;
 use crate::endpoint::{Context, Path, Payload};
 use crate::rate::TokenBucket;
@@ -24,6 +25,9 @@ pub(super) const MAX_SAMPLE_LEN: usize = 8;
 /// The most hits that a node seals per second for targets with few matches.
 const MAX_NARROW_HIT_RATE: f64 = 500.0;
 
+/// The rate of hits that retries get first, relative to that of narrow hits. Anyone can claim a retry.
+const RETRY_SHARE: f64 = 0.1;
+
 /// The bytes that a typical hit takes of an uplink.
 const HIT_LEN: f64 = 600.0;
 
@@ -38,6 +42,8 @@ const COMMON_COUNT: u32 = 6;
 
 pub(crate) struct Responder {
     narrow_budget: AnswerBudget,
+    /// For the narrow hits of retries, which precede the others in the endpoint's queue.
+    retry_budget: AnswerBudget,
     broad_budget: AnswerBudget,
     recent_targets: RecentTargets,
     pages: Pages,
@@ -52,6 +58,8 @@ struct AnswerBudget {
 /// How a hit is sent.
 pub(super) struct Delivery {
     pub(super) class: HitClass,
+    /// Whether the hit precedes the others of its class in the endpoint's queue.
+    pub(super) is_prioritized: bool,
     /// The time by which a hit is delayed beyond its virtual hops.
     pub(super) delay: Duration,
 }
@@ -62,6 +70,7 @@ impl Responder {
     pub(crate) fn new() -> Self {
         Self {
             narrow_budget: AnswerBudget::new(),
+            retry_budget: AnswerBudget::new(),
             broad_budget: AnswerBudget::new(),
             recent_targets: RecentTargets::default(),
             pages: Pages::new(),
@@ -71,7 +80,9 @@ impl Responder {
     /// Follows a change of the capacity for hits. A hit beyond it would be sealed in vain.
     pub(crate) fn update_rates(&mut self, scheduler: &Scheduler) {
         let get_hit_rate = |class| scheduler.get_hit_capacity(class) / HIT_LEN;
-        self.narrow_budget.set_rate(get_hit_rate(HitClass::Narrow).min(MAX_NARROW_HIT_RATE));
+        let narrow_rate = get_hit_rate(HitClass::Narrow).min(MAX_NARROW_HIT_RATE);
+        self.narrow_budget.set_rate(narrow_rate);
+        self.retry_budget.set_rate(narrow_rate * RETRY_SHARE);
         // All but the first of a broad query's hits are redundant.
         self.broad_budget.set_rate(get_hit_rate(HitClass::Redundant).min(MAX_BROAD_HIT_RATE));
         self.pages.set_hit_rate(get_hit_rate(HitClass::Page));
@@ -109,9 +120,12 @@ impl Responder {
                 return;
             }
         }
+        let is_prioritized = query.body.get_retry_count() > 0
+            && !is_truncated
+            && self.retry_budget.try_take(now, files.len(), repeat_count);
         if is_truncated {
             files.truncate(1);
-        } else if !self.narrow_budget.try_take(now, files.len(), repeat_count) {
+        } else if !is_prioritized && !self.narrow_budget.try_take(now, files.len(), repeat_count) {
             return;
         }
         let class = match (is_truncated, is_common) {
@@ -125,7 +139,8 @@ impl Responder {
         let spread = if scope == Scope::PAGE { PAGE_SPREAD } else { Duration::ZERO };
         let flags = HitFlags { has_more: is_truncated, is_common, ..HitFlags::default() };
         for file in files {
-            let delivery = Delivery { class, delay: spread.mul_f64(context.rng.random()) };
+            let delivery =
+                Delivery { class, is_prioritized, delay: spread.mul_f64(context.rng.random()) };
             send_hit(context, (link, query), file, flags, &delivery);
         }
     }
@@ -186,7 +201,9 @@ pub(super) fn send_hit(
     let hops = context.router.derive_hops(Role::Source, &hash.0, context.tuning);
     let path = Path::from_reverse(link, query.route.clone(), hops, context.rng);
     let delay = hops.draw_hit_delay(context.rng) + delivery.delay;
-    context.send(&path, hit.token.ticket(), delay, payload);
+    let transit = context.create_transit(&path, hit.token.ticket(), payload);
+    let transit = Transit { is_prioritized: delivery.is_prioritized, ..transit };
+    context.outbox.push(context.now + delay, transit);
     Some(())
 }
 

@@ -10,6 +10,7 @@ use crate::rate::TokenBucket;
 use crate::route::VirtualHops;
 use crate::terms::{extract_file_terms, extract_terms};
 use crate::wire::hit::{Hit, QueryKey};
+use crate::wire::query::MAX_RETRY_COUNT;
 use crate::wire::{Cell, QueryBody, QueryId, Scope, Target};
 use crate::{ContentHash, Event, LinkId, SearchId, SearchState, Term, Time};
 
@@ -79,6 +80,8 @@ enum QueryPurpose {
 /// A query that waits for its hits.
 struct OwnQuery {
     purpose: QueryPurpose,
+    scope: Scope,
+    target: Target,
     key: QueryKey,
     hops: VirtualHops,
     entry: LinkId,
@@ -284,7 +287,9 @@ impl Searcher {
             self.queries.remove(&id);
         }
         if self.poll_at.take_if(|poll_at| *poll_at <= now).is_some() {
-            self.searches.retain(|_, search| now < search.expires_at);
+            // A round ends by itself, also after a pause of the node.
+            self.searches
+                .retain(|_, search| search.phase == Phase::Collecting || now < search.expires_at);
             for id in Vec::from_iter(self.searches.keys().copied()) {
                 self.advance_search(context, id);
             }
@@ -317,6 +322,9 @@ impl Searcher {
             search.phase = if is_repetition { Phase::Due } else { Phase::Collecting };
         }
         if search.phase == Phase::Collecting && now >= search.paging.get_round_end() {
+            if now >= search.expires_at {
+                search.paging.mark_unreliable();
+            }
             let state = search.paging.end_round();
             search.set_state(context, id, state);
         }
@@ -355,8 +363,14 @@ impl Searcher {
         context: &mut Context<'_>,
         purpose: QueryPurpose,
         key: QueryKey,
-        body: QueryBody,
+        mut body: QueryBody,
     ) -> Option<QueryId> {
+        let (scope, target) = (body.scope, body.target);
+        if scope != Scope::PAGE {
+            let is_same = |query: &&OwnQuery| (query.scope, query.target) == (scope, target);
+            let earlier_queries = self.queries.values().filter(is_same);
+            body.set_retry_count(earlier_queries.take(MAX_RETRY_COUNT.into()).count() as u8);
+        }
         let (id, entry, hops) = context.flood(body)?;
         self.sent_query_count += 1;
         if self.send_times.len() == MAX_QUERY_COUNT
@@ -364,7 +378,10 @@ impl Searcher {
         {
             self.queries.remove(&oldest);
         }
-        self.queries.insert(id, OwnQuery { purpose, key, hops, entry, hits: BTreeSet::new() });
+        self.queries.insert(
+            id,
+            OwnQuery { purpose, scope, target, key, hops, entry, hits: BTreeSet::new() },
+        );
         self.send_times.push_back((context.now, id));
         Some(id)
     }
@@ -402,10 +419,9 @@ impl Search {
 
     fn get_timeout(&self) -> Time {
         match self.phase {
-            // Hits that never stop must not keep a round from ending before its search does.
+            // Hits extend a round only until its query expires.
             Phase::Collecting => {
-                let timeout = self.paging.get_repeat_time().unwrap_or(self.paging.get_round_end());
-                timeout.min(self.expires_at)
+                self.paging.get_repeat_time().unwrap_or(self.paging.get_round_end())
             }
             Phase::Due | Phase::Idle => self.expires_at,
         }

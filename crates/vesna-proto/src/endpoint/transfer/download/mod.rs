@@ -367,8 +367,9 @@ impl Download {
         index: usize,
         reason: BreakReason,
     ) {
+        let is_proven = self.circuits[index].is_proven;
         // Anyone can claim to hold a bad copy. That must not discredit a download that has chunks.
-        let is_credible = self.circuits[index].is_proven || self.find_proved_progress().is_none();
+        let is_credible = is_proven || self.find_proved_progress().is_none();
         if reason == BreakReason::CorruptData && is_credible {
             self.discovery.record_corruption();
         }
@@ -383,7 +384,7 @@ impl Download {
             let delay = source.path.hops.draw_hit_delay(context.rng);
             self.discovery.hold_locators(context.now + delay);
         }
-        self.schedule_retry(context, source, reason);
+        self.schedule_retry(context, source, reason, is_proven);
         (self.last_break, self.poll_at) = (Some(reason), context.now);
         let (hash, role) = (self.hash, Role::Downloader);
         self.owner.report_event(context, Event::CircuitBroken { hash, role, reason });

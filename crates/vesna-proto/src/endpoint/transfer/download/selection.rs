@@ -92,8 +92,17 @@ impl Download {
         context: &mut Context<'_>,
         source: Source,
         reason: BreakReason,
+        is_proven: bool,
     ) {
-        if let Some(source) = source.into_retry(context.now, reason, context.rng) {
+        if let Some(source) = source.into_retry(context.now, reason, is_proven, context.rng) {
+            // Congested routes often share their bottleneck, and each locator adds one. So they
+            // are retried in turn, or their opens and errors would fill that line.
+            let is_congested = |source: &Source| source.is_congested && source.failure_count > 0;
+            if is_congested(&source) {
+                for other in self.sources.iter_mut().filter(|other| is_congested(other)) {
+                    other.retry_at = source.retry_at;
+                }
+            }
             self.add_source(source);
         }
         if reason == BreakReason::SourceBusy {

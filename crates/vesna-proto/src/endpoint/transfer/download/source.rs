@@ -11,7 +11,7 @@ use crate::route::ROUTE_LIFETIME;
 use crate::wire::Marks;
 use crate::{BreakReason, FileInfo, Time};
 
-/// The failures that are retried at the shortest interval, about two minutes' worth.
+/// The failures that are retried at the shortest interval, about 70 s of them.
 const QUICK_RETRY_COUNT: u32 = 40;
 
 /// In chunks per second: half of the lowest rate that marks can express.
@@ -30,6 +30,8 @@ pub(crate) struct Source {
     pub(super) retry_at: Time,
     /// The circuits that broke since the last one delivered a chunk.
     pub(super) failure_count: u32,
+    /// Whether the last of them broke as [`BreakReason::Congested`].
+    pub(super) is_congested: bool,
 }
 
 impl Source {
@@ -41,7 +43,16 @@ impl Source {
         marks: Marks,
     ) -> Self {
         let rate = (marks.get_spare_rate() / CELL_LEN).max(MIN_INITIAL_RATE);
-        Self { file, token, path, issued_at: now, rate, retry_at: now, failure_count: 0 }
+        Self {
+            file,
+            token,
+            path,
+            issued_at: now,
+            rate,
+            retry_at: now,
+            failure_count: 0,
+            is_congested: false,
+        }
     }
 
     pub(crate) fn get_expiry_time(&self) -> Time {
@@ -53,12 +64,14 @@ impl Source {
     }
 
     /// Schedules the next attempt after a break, or returns `None` if there should be none.
+    /// `is_proven` means that the circuit delivered a chunk.
     ///
     /// A restarted relay still opens the route, so retrying it spares the network a search.
     pub(super) fn into_retry(
         mut self,
         now: Time,
         reason: BreakReason,
+        is_proven: bool,
         rng: &mut impl Rng,
     ) -> Option<Self> {
         let delay_s = match reason {
@@ -66,16 +79,18 @@ impl Source {
             BreakReason::LinkDown if self.failure_count < QUICK_RETRY_COUNT => 0.5..3.0,
             BreakReason::Timeout if self.failure_count < QUICK_RETRY_COUNT / 4 => 0.0..1.0,
             BreakReason::SourceBusy => 4.0..12.0,
-            BreakReason::Congested if self.failure_count == 0 => 4.0..12.0,
+            BreakReason::Congested if is_proven => 4.0..12.0,
             BreakReason::Congested => 15.0..29.0,
-            BreakReason::LinkDown => 8.0..20.0,
+            // A download must advance within 10 s of a relay's return.
+            BreakReason::LinkDown => 2.0..5.0,
             BreakReason::Timeout => 2.0..8.0,
             BreakReason::InvalidRoute
             | BreakReason::RouteExpired
             | BreakReason::SourceUnavailable
             | BreakReason::CorruptData => return None,
         };
-        if reason == BreakReason::Congested {
+        self.is_congested = reason == BreakReason::Congested;
+        if self.is_congested {
             self.rate = MIN_RATE;
         }
         self.retry_at = now + Duration::from_secs_f64(rng.random_range(delay_s));

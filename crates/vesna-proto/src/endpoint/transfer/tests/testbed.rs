@@ -44,7 +44,7 @@ impl Node {
     }
 
     fn poll_cell(&mut self) -> Option<Cell> {
-        let Transit { arrival, next, mut cell } = self.resources.outbox.pop_due(self.now)?;
+        let Transit { arrival, next, mut cell, .. } = self.resources.outbox.pop_due(self.now)?;
         self.resources.router.push(&mut cell.reverse, arrival, next, Purpose::Circuit);
         Some(cell)
     }
