@@ -16,7 +16,7 @@ The content alone permitted a deletion, and both files have it.
 
 A download of content that the user shares records its identity, also in its tombstone. Any other file there has an unknown origin: Delete
 refuses it, and the wipe names it and fails. Requiring the identity of every download was rejected: the wipe would leave all downloads after
-a restore or a remount of exFAT. So an original that the node has never indexed still passes for a restored download.
+a restore or a remount of exFAT. For an original that the node has never indexed, see bug-unshared-original-is-deleted.md.
 
 ## Cost
 

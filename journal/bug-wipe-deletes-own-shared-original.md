@@ -15,4 +15,4 @@ Keeping all of those was rejected, since the wipe would leave every download of 
 
 **Test.** `download_identity::file_that_a_request_has_found_at_its_destination_is_never_deleted`, with Delete, `--force`,
 `--all-copies` and both wipes. Before, the original was gone.
-`saving::known_issue_unshared_own_file_in_the_list_of_an_earlier_release_is_deleted` shows what remains.
+bug-own-file-found-by-earlier-release-is-deleted.md has the files outside the library.

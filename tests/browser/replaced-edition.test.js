@@ -64,3 +64,19 @@ test("the clicked episode is fetched although the next edition reuses its name",
   assert.ok(downloads.every(({ name }) => name !== "4.wav"));
   await page.close();
 });
+
+test("two episodes of a replaced list are fetched after the tab is closed", async () => {
+  await publishEpisode(7);
+  const page = await openPage(listener, { link: await publishEpisode(8) });
+  await findRow(page, "8.wav").waitFor();
+  const link = await publishEpisode(9);
+  for (const name of ["7.wav", "8.wav"]) await clickButton(findRow(page, name), "Download");
+  // The successor is known only after 11 s.
+  await page.waitForTimeout(6000);
+  await page.close();
+  const otherPage = await openPage(listener, { link });
+  for (const name of ["7.wav", "8.wav"]) {
+    await findRow(otherPage, name).getByRole("button", { name: "Play" }).waitFor();
+  }
+  await otherPage.close();
+});

@@ -81,6 +81,8 @@ pub(crate) struct Collection {
     pub(crate) listed_file_count: usize,
     /// Of every path and every hash that the collection lists.
     pub(crate) fingerprints: BTreeSet<Fingerprint>,
+    /// Of every directory that a [`Selection`] may name. Earlier releases did not store them.
+    pub(crate) directory_fingerprints: Option<BTreeSet<Fingerprint>>,
     /// For the fingerprint of each path that a signed collection lists, that of its hash.
     pub(crate) hashes_by_path: BTreeMap<Fingerprint, Fingerprint>,
     /// The fingerprints of [`CollectionListing::sanitized_files`], if the collection is signed.

@@ -17,10 +17,14 @@ use vesna_proto::{ContentHash, Time};
 use crate::collection::Collection;
 use crate::list::RequestList;
 use crate::request::Request;
+use crate::selection::iter_prefixes;
 use crate::{
     Change, CollectionListing, DownloadState, Downloads, Label, Member, Membership, Presence,
     Removal, Selection,
 };
+
+/// With more, a selection is checked only when the collection is read again.
+const MAX_DIRECTORY_FINGERPRINT_COUNT: usize = 10_000;
 
 /// Recognizes a path or a hash that an edition has listed. It is stored for every file alike, so it
 /// does not tell a deleted file from one that was never requested.
@@ -291,6 +295,15 @@ fn build_collection(listing: &CollectionListing, directory: &Path) -> Collection
     let sanitized_files = (listing.sanitized_files.iter())
         .filter(|_| listing.publisher_key.is_some())
         .map(|(path, hash)| Fingerprint::from_file(hash, path));
+    let mut directory_fingerprints = BTreeSet::new();
+    for path in listing.members.iter().map(|member| member.label.to_path()) {
+        let directories = iter_prefixes(&path).filter(|prefix| *prefix != path);
+        directory_fingerprints
+            .extend(directories.map(|prefix| Fingerprint::new(prefix.as_bytes())));
+        if directory_fingerprints.len() > MAX_DIRECTORY_FINGERPRINT_COUNT {
+            break;
+        }
+    }
     Collection {
         directory: directory.to_owned(),
         publisher_key: listing.publisher_key.clone(),
@@ -300,6 +313,8 @@ fn build_collection(listing: &CollectionListing, directory: &Path) -> Collection
         fingerprints: fingerprints.flatten().collect(),
         hashes_by_path: signed_fingerprints.map(|[hash, path]| (path, hash)).collect(),
         sanitized_files: sanitized_files.map(|[hash, path]| (path, hash)).collect(),
+        directory_fingerprints: Some(directory_fingerprints)
+            .filter(|set| set.len() <= MAX_DIRECTORY_FINGERPRINT_COUNT),
         ..Collection::default()
     }
 }

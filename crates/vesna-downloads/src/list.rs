@@ -55,6 +55,18 @@ impl StoredRequests {
         }
     }
 
+    /// Returns the files that the last completion of a request has found and not created, if the
+    /// list has no [`Environment`]. The release that wrote such a list recorded that nowhere else.
+    pub fn list_found_paths(&self) -> Vec<PathBuf> {
+        let requests = self.requests.iter().filter(|request| {
+            self.environment.data_directory.is_none()
+                && request.member_of.is_none()
+                && request.completion_count > 0
+                && !request.has_new_file
+        });
+        requests.filter_map(|request| request.saved_path().map(Into::into)).collect()
+    }
+
     /// Returns the files that the requests have saved, each with its hash.
     pub fn iter_saved_files(&self) -> impl Iterator<Item = (&SavedFile, ContentHash)> {
         self.requests.iter().filter_map(|request| Some((request.file.as_ref()?, request.hash)))

@@ -32,6 +32,8 @@ pub enum RequestError {
     UnknownDownload { id: u64 },
     #[error("at most {max_count} downloads can be unfinished; remove some")]
     TooManyDownloads { max_count: usize },
+    #[error("the collection has no file or directory {path:?}")]
+    UnknownMember { path: String },
 }
 
 /// A node's download requests.
@@ -173,6 +175,7 @@ impl Downloads {
         new_requests: Vec<NewRequest>,
     ) -> Result<Vec<u64>, RequestError> {
         self.check_capacity(new_requests.iter().filter(|new| !self.is_requested(new)).count())?;
+        new_requests.iter().try_for_each(|new| self.check_selection(new))?;
         let mut ids = Vec::new();
         for new in new_requests {
             let selection = new.selection.clone();
@@ -223,6 +226,7 @@ impl Downloads {
         let resumed_ids = self.list_with_members(ids, |request| !is_completed(request))?;
         for &id in ids {
             self.restore_signed_names(now, id);
+            self.discard_refused_selection(now, id);
             if self.requests.get(id).is_some_and(|request| request.state.is_finished()) {
                 self.reload_collection(now, id, &Selection::All);
             }
@@ -332,7 +336,7 @@ impl Downloads {
     }
 
     /// A file that is saved under another name than the chosen one does not satisfy `new`.
-    fn find_same_request(&self, new: &NewRequest) -> Option<u64> {
+    pub(crate) fn find_same_request(&self, new: &NewRequest) -> Option<u64> {
         let has_name = |request: &Request| {
             new.label.as_ref().is_none_or(|label| {
                 label.name == request.label.name

@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use vesna_proto::Time;
 
+use crate::edition::Fingerprint;
 use crate::request::Request;
-use crate::{DownloadState, Downloads, Label, Presence};
+use crate::{DownloadFailure, DownloadState, Downloads, Label, NewRequest, Presence, RequestError};
 
 /// Which files of a collection to fetch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +45,7 @@ impl Selection {
 }
 
 /// Returns `path`, and each directory above it with and without its trailing `/`.
-fn iter_prefixes(path: &str) -> impl Iterator<Item = &str> {
+pub(crate) fn iter_prefixes(path: &str) -> impl Iterator<Item = &str> {
     let ends = path.match_indices('/').flat_map(|(index, _)| [index, index + 1]);
     ends.chain([path.len()]).map(|end| &path[..end])
 }
@@ -83,6 +84,32 @@ impl Downloads {
             request.add_selection(Some(selection.clone()));
         });
         self.change_state(now, id, DownloadState::Running);
+    }
+
+    /// Ends a reload of the collection `id` that has failed for a path which it does not list.
+    pub(crate) fn discard_refused_selection(&mut self, now: Time, id: u64) {
+        if self.requests.get(id).is_some_and(|request| {
+            request.collection.is_some()
+                && matches!(request.failure, Some(DownloadFailure::UnknownMember { .. }))
+        }) {
+            self.stop_reloading(now, id);
+        }
+    }
+
+    /// Refuses `new` if it repeats a request for a collection, with a path which that does not list.
+    pub(crate) fn check_selection(&self, new: &NewRequest) -> Result<(), RequestError> {
+        let Some(Selection::Paths(paths)) = &new.selection else { return Ok(()) };
+        let collection = self.find_same_request(new).and_then(|id| self.get_collection(id));
+        let Some((collection, directories)) =
+            collection.and_then(|found| Some((found, found.directory_fingerprints.as_ref()?)))
+        else {
+            return Ok(());
+        };
+        let unknown_path = paths.iter().find(|path| {
+            let fingerprint = Fingerprint::new(path.as_bytes());
+            !collection.fingerprints.contains(&fingerprint) && !directories.contains(&fingerprint)
+        });
+        unknown_path.map_or(Ok(()), |path| Err(RequestError::UnknownMember { path: path.clone() }))
     }
 
     /// Makes the collection `id` stand for the members that it has.

@@ -67,6 +67,16 @@ impl DownloadDriver {
                 environment.data_directory = old_directory.map(Into::into);
             }
         }
+        if context
+            .protocol
+            .storage()
+            .library()
+            .record_found_files(&stored.list_found_paths())
+            .is_err()
+        {
+            // The next start repeats it.
+            environment.data_directory = None;
+        }
         let is_unused = stored.is_unused();
         let find_files = context.protocol.storage().library().index_completions();
         let machine = vesna_downloads::Downloads::restore(context.time, stored, find_files);

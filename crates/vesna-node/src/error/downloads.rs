@@ -36,7 +36,7 @@ impl Cause for RequestError {
     fn kind(&self) -> ErrorKind {
         match self {
             Self::TooManyDownloads { .. } => ErrorKind::Busy,
-            Self::UnknownDownload { .. } => ErrorKind::NotFound,
+            Self::UnknownDownload { .. } | Self::UnknownMember { .. } => ErrorKind::NotFound,
         }
     }
 }

@@ -7,6 +7,7 @@ use vesna_downloads::SavedFile;
 use vesna_proto::ContentHash;
 
 use crate::error::IoResultExt;
+use crate::library::predates_all_downloads;
 use crate::{Error, ExpectedContent, platform};
 
 /// The files that downloads have saved, as a search of the disks has found them.
@@ -42,11 +43,12 @@ impl RecordedFile {
     pub fn examine(file: SavedFile, hash: ContentHash, is_from_earlier_release: bool) -> Self {
         let output_directory = file.path.ancestors().nth(1 + file.directory_count);
         let is_disk_absent = output_directory.is_some_and(|path| !path.exists());
+        let is_origin_unknown = !is_from_earlier_release || predates_all_downloads(&file.path);
         Self {
             file,
             is_disk_absent,
             is_own: false,
-            is_origin_unknown: !is_from_earlier_release,
+            is_origin_unknown,
             content: Some(ExpectedContent::from_hash(hash)),
         }
     }

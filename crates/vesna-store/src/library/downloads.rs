@@ -19,6 +19,7 @@ use super::fingerprint::{Fingerprint, FingerprintKey, Subject};
 use super::policy::DOWNLOAD_OFFER_DURATION_S;
 use super::policy::ShareRule;
 use super::restrictions::{DownloadRecord, Grant, Verdict};
+use super::saved_version::{SavedVersion, predates_download};
 use super::{ExpectedContent, Library, LocalFile, Offer, OmissionReason, Presence};
 use crate::directory::generate_bytes;
 use crate::{Error, Event, Relocation};
@@ -51,12 +52,37 @@ pub(super) enum Origin {
     /// The rename that creates the file is not known to be durable.
     Intended(CompletionId),
     /// Created, with the [`Subject::State`] in which its hash was verified.
-    Verified(CompletionId, Fingerprint),
+    Verified(CompletionId, Fingerprint, SavedVersion),
     /// It existed before its request. The node never deletes it.
     Found,
     /// Created with this [`Subject::Identity`], while the user had an own file with the content. A
     /// file with another identity may be that original, so its hash does not permit a deletion.
     Duplicate(Option<CompletionId>, Fingerprint),
+    /// Like `Created` or, without a completion, like `Imported`, with a known version.
+    Versioned(Option<CompletionId>, SavedVersion),
+    /// An earlier release has found it at a destination, where a still earlier one may have saved it.
+    Unknown,
+}
+
+impl Origin {
+    pub(super) fn get_version(self) -> Option<SavedVersion> {
+        match self {
+            Self::Verified(.., version) | Self::Versioned(_, version) => Some(version),
+            _ => None,
+        }
+    }
+
+    /// Returns whether a file with `stamp` and the downloaded content may be the user's original.
+    pub(super) fn is_unknown(self, stamp: Stamp, key: FingerprintKey) -> bool {
+        match self {
+            Self::Found => false,
+            Self::Unknown => true,
+            Self::Duplicate(_, identity) => {
+                key.compute_fingerprint(Subject::Identity(stamp)) != identity
+            }
+            _ => predates_download(stamp, self.get_version(), key),
+        }
+    }
 }
 
 /// What [`Library::add_download`] must know of a file besides its path and its hash.
@@ -232,7 +258,7 @@ impl Library {
                 is_created = true;
                 record.origin = match record.identity == Some(identity) {
                     _ if has_original => Origin::Duplicate(Some(id), identity),
-                    true => Origin::Verified(id, state),
+                    true => Origin::Verified(id, state, SavedVersion::new(stamp, key)),
                     false => Origin::Created(id),
                 };
             }
@@ -413,9 +439,9 @@ impl Library {
                 Origin::Intended(_) => continue,
                 // Format version 1 has this for an intent too.
                 Origin::Created(_) if record.identity.is_none() => continue,
-                Origin::Created(id) | Origin::Verified(id, _) => Some(id),
-                Origin::Duplicate(id, _) => id,
-                Origin::Imported | Origin::Found => None,
+                Origin::Created(id) | Origin::Verified(id, ..) => Some(id),
+                Origin::Duplicate(id, _) | Origin::Versioned(id, _) => id,
+                Origin::Imported | Origin::Found | Origin::Unknown => None,
             };
             files.entry(record.content).or_default().push((record.to_saved_file(), completion_id));
         }
@@ -517,7 +543,12 @@ impl DownloadRecord {
 
     /// An imported file in the library may be the user's original, so it counts as one.
     pub(super) fn is_own(&self) -> bool {
-        self.origin == Origin::Found || (self.origin == Origin::Imported && self.is_shared)
+        self.origin == Origin::Found
+            || (self.is_shared
+                && matches!(
+                    self.origin,
+                    Origin::Imported | Origin::Versioned(None, _) | Origin::Unknown
+                ))
     }
 
     pub(super) fn has_created_file(&self) -> bool {
@@ -529,7 +560,7 @@ impl DownloadRecord {
 
     /// Returns whether the file at `path` may be the user's original, although this is a download.
     pub(super) fn is_origin_unknown(&self, path: &OsStr, key: FingerprintKey) -> bool {
-        matches!(self.origin, Origin::Duplicate(_, identity) if read_identity(path, key) != Some(identity))
+        Stamp::read(Path::new(path)).is_some_and(|stamp| self.origin.is_unknown(stamp, key))
     }
 
     /// Returns whether `path` does not have the file that was last found there.
@@ -539,7 +570,7 @@ impl DownloadRecord {
 
     pub(super) fn to_expected_content(&self, key: FingerprintKey) -> ExpectedContent {
         let verified_state =
-            if let Origin::Verified(_, state) = self.origin { Some(state) } else { None };
+            if let Origin::Verified(_, state, _) = self.origin { Some(state) } else { None };
         ExpectedContent { key, content: self.content, verified_state }
     }
 

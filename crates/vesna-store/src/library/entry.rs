@@ -141,6 +141,10 @@ impl Stamp {
         Self { size, modified_ns, file_id, device, changed_ns: 0 }
     }
 
+    pub(super) fn with_modified_ns(self, modified_ns: u64) -> Self {
+        Self { modified_ns, ..self }
+    }
+
     pub(super) fn modified_unix_s(&self) -> u64 {
         self.modified_ns / 1_000_000_000
     }

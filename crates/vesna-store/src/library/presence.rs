@@ -7,11 +7,12 @@ use std::sync::Arc;
 
 pub use vesna_downloads::Presence;
 
-use super::downloads::read_identity;
+use super::downloads::{Origin, read_identity};
 use super::entry::{Stamp, find_absent_mount_point};
 use super::file_table::State;
 use super::fingerprint::Subject;
 use super::restrictions::{DownloadRecord, RETENTION_S, Tombstones};
+use super::saved_version::SavedVersion;
 use super::{Library, SavedDownload};
 use crate::Event;
 
@@ -194,7 +195,20 @@ impl Library {
         let identity = stamp.map(|stamp| {
             self.index.restrictions.read().compute_fingerprint(Subject::Identity(stamp))
         });
+        // Format version 1 has no version, so the unchanged file provides it.
+        let origin = match (record.origin, stamp) {
+            (Origin::Created(id), Some(stamp))
+                if presence == Presence::Present && identity == record.identity =>
+            {
+                Origin::Versioned(
+                    Some(id),
+                    SavedVersion::new(stamp, self.index.restrictions.read().key()),
+                )
+            }
+            (origin, _) => origin,
+        };
         (!is_expired).then(|| DownloadRecord {
+            origin,
             identity: identity.or(record.identity),
             presence,
             presence_since_unix_s,

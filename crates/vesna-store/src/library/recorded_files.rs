@@ -5,9 +5,11 @@ use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
 use super::Library;
-use super::entry::find_absent_mount_point;
+use super::downloads::Origin;
+use super::entry::{Stamp, find_absent_mount_point};
 use super::fingerprint::FingerprintKey;
 use super::restrictions::{DownloadRecord, Restrictions, decode_restrictions};
+use super::saved_version::predates_first_release;
 use crate::directory::RESTRICTIONS;
 use crate::{DetachedDocument, Error, RecordedFile, RecordedFileList};
 
@@ -21,19 +23,40 @@ impl DetachedDownloads {
     }
 
     /// Returns the saved files, or `None` if only an earlier release has run in the directory.
-    pub fn decode(&self, passphrase: Option<&str>) -> Result<Option<RecordedFileList>, Error> {
+    /// `found_paths` are those of [`Library::record_found_files`].
+    pub fn decode(
+        &self,
+        passphrase: Option<&str>,
+        found_paths: &[PathBuf],
+    ) -> Result<Option<RecordedFileList>, Error> {
         let Some(document) = &self.0 else { return Ok(None) };
         document.decode_with(passphrase, |content, cipher, path| {
             if super::migration::is_old_index(content, &path) {
                 return Ok(None);
             }
-            let list_files = prepare_file_list(&decode_restrictions(content, cipher, &path)?.0);
+            let mut restrictions = decode_restrictions(content, cipher, &path)?.0;
+            found_paths.iter().for_each(|path| record_found_file(&mut restrictions, path));
+            let list_files = prepare_file_list(&restrictions);
             Ok(Some(list_files()))
         })
     }
 }
 
 impl Library {
+    /// Durably records that requests of an earlier release have found the files at `paths`.
+    pub fn record_found_files(&self, paths: &[PathBuf]) -> Result<(), Error> {
+        if paths.is_empty() {
+            return Ok(());
+        }
+        let mut transaction = self.begin_transaction();
+        for path in paths {
+            self.index.update_restrictions(path.as_os_str(), None, |restrictions| {
+                record_found_file(restrictions, path)
+            });
+        }
+        transaction.save_choices()
+    }
+
     /// Returns every recorded download, with what the disk now says of it.
     pub fn list_recorded_files(&self) -> RecordedFileList {
         let list_files = prepare_file_list(&self.index.restrictions.read());
@@ -69,6 +92,20 @@ impl DownloadRecord {
             content,
         }
     }
+}
+
+/// A record with a completion stays, since that has created the file which a later request found.
+fn record_found_file(restrictions: &mut Restrictions, path: &Path) {
+    if let Some((path, record)) = restrictions.find_download(path.as_os_str())
+        && record.origin == Origin::Imported
+    {
+        restrictions.update_download(&path, |record| record.origin = Origin::Unknown);
+    }
+}
+
+/// Returns whether the file at `path` is too old for any release to have saved it.
+pub(crate) fn predates_all_downloads(path: &Path) -> bool {
+    Stamp::read(path).is_some_and(predates_first_release)
 }
 
 /// Returns a function that looks for every download on disk, and needs no lock on `restrictions`.

@@ -103,10 +103,9 @@ fn no_file_is_saved_once_a_wipe_has_begun() {
     assert!(list_files(&fixture.get_path("downloads")).is_empty());
 }
 
-/// An earlier release has listed the file without recording whether it created it.
-#[test]
-#[should_panic(expected = "known issue: an own file that an earlier release found is deleted")]
-fn known_issue_unshared_own_file_in_the_list_of_an_earlier_release_is_deleted() {
+/// Imports an own file as a download of an earlier release, calls `prepare`, deletes the download,
+/// and returns whether the file still exists.
+fn is_imported_file_kept(prepare: impl FnOnce(&Fixture, &std::path::Path)) -> bool {
     use vesna_downloads::{Deletion, SavedFile};
     use vesna_store::{DownloadEvent, Event};
 
@@ -118,7 +117,42 @@ fn known_issue_unshared_own_file_in_the_list_of_an_earlier_release_is_deleted() 
     fixture.wait_for_event(|event| {
         matches!(event, Event::Download(DownloadEvent::Checked)).then_some(())
     });
+    prepare(&fixture, &path);
     fixture.store.remove_download(1, hash, Some(file), Some(Deletion::Checked));
     fixture.wait_for_event(|event| matches!(event, Event::Download(_)).then_some(()));
-    assert!(path.exists(), "known issue: an own file that an earlier release found is deleted");
+    path.exists()
+}
+
+#[test]
+fn own_file_that_an_earlier_release_has_listed_as_found_is_kept() {
+    assert!(is_imported_file_kept(|fixture, path| {
+        let create_list = |has_new_file: bool| {
+            let request = serde_json::json!({
+                "id": 1, "hash": "ab".repeat(32), "state": "completed", "verified_bytes": 100,
+                "label": { "name": "own.ogg", "directory": "", "size": 100 },
+                "file": { "path": path, "size": 100, "directory_count": 0 },
+                "completion_count": 1, "has_new_file": has_new_file,
+            });
+            let list = serde_json::json!({ "last_id": 1, "requests": [request] });
+            serde_json::from_value::<vesna_downloads::StoredRequests>(list).unwrap()
+        };
+        assert!(create_list(true).list_found_paths().is_empty());
+        fixture.store.library().record_found_files(&create_list(false).list_found_paths()).unwrap();
+    }));
+}
+
+#[test]
+fn imported_file_that_predates_every_release_is_kept() {
+    assert!(is_imported_file_kept(|_, path| {
+        let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(1 << 30);
+        fs::File::options().write(true).open(path).unwrap().set_modified(time).unwrap();
+    }));
+}
+
+/// 12702c6 has listed the recent file without recording whether it created it.
+#[test]
+#[should_panic(expected = "known issue: a recent own file that 12702c6 found is deleted")]
+fn known_issue_recent_unshared_own_file_in_the_list_of_12702c6_is_deleted() {
+    let is_kept = is_imported_file_kept(|_, _| {});
+    assert!(is_kept, "known issue: a recent own file that 12702c6 found is deleted");
 }

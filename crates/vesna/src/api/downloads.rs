@@ -74,6 +74,7 @@ pub struct OtherCopyList {
 
 pub(super) fn build_router() -> AppRouter {
     let batch_routes = Router::new()
+        .route("/api/downloads/replace-edition", post(super::replacement::replace_edition))
         .route("/api/downloads/batch", post(start_downloads))
         .route("/api/downloads/pause", post(pause_downloads))
         .route("/api/downloads/resume", post(resume_downloads))
@@ -94,7 +95,7 @@ pub(super) fn build_router() -> AppRouter {
 
 impl DownloadItem {
     /// The item's own `name` takes precedence over that of a link in `hash`.
-    fn into_request(self, output_path: Option<PathBuf>) -> Result<NewRequest, ApiError> {
+    pub(super) fn into_request(self, output_path: Option<PathBuf>) -> Result<NewRequest, ApiError> {
         let ContentLink { hash, name: link_name } = self.hash.parse()?;
         let directory = self.directory.unwrap_or_default();
         let name = self.name.filter(|name| !name.is_empty()).or(link_name);

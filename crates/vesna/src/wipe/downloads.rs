@@ -60,12 +60,15 @@ impl DownloadRecords {
         let Some((records, list)) = &self.documents else {
             return Err(Error::Damaged { path: self.data_directory.clone() });
         };
-        let file_list = records.decode(passphrase)?;
+        let requests: Option<StoredRequests> =
+            list.as_ref().map(|list| list.decode(passphrase)).transpose()?;
+        let found_paths =
+            requests.as_ref().map(StoredRequests::list_found_paths).unwrap_or_default();
+        let file_list = records.decode(passphrase, &found_paths)?;
         let is_from_earlier_release = file_list.is_none();
         let mut file_list = file_list.unwrap_or_default();
-        if let Some(list) = list {
+        if let Some(mut requests) = requests {
             let files = &mut file_list.files;
-            let mut requests: StoredRequests = list.decode(passphrase)?;
             let old_directory = requests.environment.data_directory.as_deref();
             if let Some(relocation) = Relocation::new(old_directory, &self.data_directory) {
                 requests.replace_paths(|path| relocation.find_new_path(path));

@@ -1,6 +1,7 @@
 //! A download stays a download, and an own file stays the user's, whatever replaces or moves it.
 
 use std::fs;
+use std::time::{Duration, SystemTime};
 
 use serde_json::{Value, json};
 
@@ -165,15 +166,68 @@ fn deletion_finds_a_copy_that_no_scan_has_hashed() {
     assert!(!list_offered_files(node).contains("withdrawn.mp3"));
 }
 
+fn set_modified_time(node: &TestNode, path: &str, time: SystemTime) {
+    let file = fs::File::options().write(true).open(node.resolve_path(path)).unwrap();
+    file.set_modified(time).unwrap();
+}
+
 #[test]
-#[should_panic(expected = "known issue: an unshared original that replaces a download is deleted")]
-fn known_issue_unshared_original_that_has_replaced_a_download_is_deleted() {
+fn unshared_original_that_has_replaced_a_download_is_named_and_kept() {
+    for (is_download_deleted, is_stopped) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let [mut node, source] = start_line();
+        node.write_file("private/talk.mp3", b"talk");
+        set_modified_time(&node, "private/talk.mp3", SystemTime::now() - Duration::from_secs(5));
+        source.share_file("talk.mp3", b"talk");
+        node.expect_success(&["get", &create_link("talk.mp3", b"talk"), "-o", "usb/"]);
+        if is_download_deleted {
+            fs::remove_file(node.resolve_path("usb/talk.mp3")).unwrap();
+            wait_until(|| list_downloads(&node)[0]["presence"] == "gone");
+        }
+        if is_stopped {
+            node.stop_process();
+        }
+        move_file(&node, "private/talk.mp3", "usb/talk.mp3");
+        if !is_stopped {
+            node.expect_failure(&["download", "delete", "1"], "may be your own");
+        }
+        let (status, stderr) = run_command(&node, WIPE);
+        assert_eq!(read_directory(node.resolve_path("usb")), to_map(&[("talk.mp3", "talk")]));
+        assert!(status == Some(1) && stderr.contains("talk.mp3"), "{stderr}");
+    }
+}
+
+#[test]
+fn download_that_was_backdated_or_restored_from_a_copy_is_wiped() {
+    let [node, source] = &start_line();
+    for name in ["backdated.mp3", "restored.mp3"] {
+        source.share_file(name, name.as_bytes());
+        node.expect_success(&["get", &create_link(name, name.as_bytes()), "-o", "usb/"]);
+    }
+    set_modified_time(
+        node,
+        "usb/backdated.mp3",
+        SystemTime::UNIX_EPOCH + Duration::from_secs(1 << 30),
+    );
+    let time = node.resolve_path("usb/restored.mp3").metadata().unwrap().modified().unwrap();
+    node.write_file("copy.mp3", b"restored.mp3");
+    set_modified_time(node, "copy.mp3", time);
+    move_file(node, "copy.mp3", "usb/restored.mp3");
+    node.expect_success(WIPE);
+    assert_eq!(read_directory(node.resolve_path("usb")), to_map(&[]));
+}
+
+/// Nothing tells this file from a download that was restored without its modification time.
+#[test]
+#[should_panic(expected = "known issue: a newer original that replaces a download is deleted")]
+fn known_issue_newer_unshared_original_that_has_replaced_a_download_is_deleted() {
     let [node, source] = &start_line();
     source.share_file("talk.mp3", b"talk");
-    node.write_file("private/talk.mp3", b"talk");
     node.expect_success(&["get", &create_link("talk.mp3", b"talk"), "-o", "usb/"]);
+    node.write_file("private/talk.mp3", b"talk");
     move_file(node, "private/talk.mp3", "usb/talk.mp3");
     run_command(node, WIPE);
     let is_kept = node.resolve_path("usb/talk.mp3").exists();
-    assert!(is_kept, "known issue: an unshared original that replaces a download is deleted");
+    assert!(is_kept, "known issue: a newer original that replaces a download is deleted");
 }

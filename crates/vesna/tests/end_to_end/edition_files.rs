@@ -432,3 +432,14 @@ fn get_waits_for_the_holder_of_a_stable_link() {
     assert!(process.wait().unwrap().success(), "{notice:?}");
     assert_directory(&listener, FIRST_EDITION);
 }
+
+#[test]
+fn mistyped_selection_leaves_the_collection_completed() {
+    let [listener, publisher] = &start_line();
+    let link = publish_edition(publisher, &[FIRST_EDITION[0], ("extra/02.mp3", "take 2")]);
+    listener.expect_success(&["get", &link, "--only", "01.mp3"]);
+    let (status, stderr) = run_command(listener, &["get", &link, "--only", "typo.mp3"]);
+    assert!(status == Some(1) && stderr.contains("typo.mp3"), "{stderr}");
+    assert_eq!(list_downloads(listener)[0]["state"], "completed");
+    listener.expect_success(&["get", &link, "--only", "extra/"]);
+}

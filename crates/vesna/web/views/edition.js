@@ -24,9 +24,6 @@ import { isPlayable, playFile } from "./player.js";
 /** @import { MessageKey } from "../lib/i18n.js" */
 /** @import { IconName } from "../lib/icons.js" */
 
-/** How long a download waits for the list of the shown edition, before a newer one is looked up. */
-const LIST_TIMEOUT_MS = 3000;
-
 /**
  * @typedef {object} ListedFile
  * @property {string} path
@@ -49,20 +46,6 @@ const LIST_TIMEOUT_MS = 3000;
  * @property {ListedFile[]} files
  */
 /** @typedef {{ file: ListedFile, download?: Download }} Episode */
-
-/**
- * Returns the paths in `newest` of the files that `shown` lists under `paths`, unless it has
- * retracted them. The old paths may have other files by now.
- * @param {string[]} paths
- * @param {Listing} shown
- * @param {Listing} newest
- */
-function findNewPaths(paths, shown, newest) {
-  const hashes = new Map(shown.files.map((file) => [file.path, file.hash]));
-  const listed = newest.files.filter((file) => !file.is_retracted);
-  const newPaths = new Map(listed.map((file) => [file.hash, file.path]));
-  return paths.flatMap((path) => newPaths.get(hashes.get(path) ?? "") ?? []);
-}
 
 class EditionPanel {
   /** @type {Listing | undefined} */
@@ -221,26 +204,18 @@ class EditionPanel {
     if (!this.#listing) return;
     const shown = this.#listing;
     const { signal } = this.#controller;
-    /** @type {(listing: Listing, members: "all" | string[]) => Promise<Download>} */
-    const startDownload = async ({ hash, title }, members) => {
-      const item = { hash, name: title + COLLECTION_SUFFIX, members };
-      const download = await sendRequest("POST", "/api/downloads", item);
-      downloads.refresh();
-      return download;
-    };
-    const { id } = await startDownload(shown, members);
+    const item = { hash: shown.hash, name: shown.title + COLLECTION_SUFFIX, members };
+    const { id } = await sendRequest("POST", "/api/downloads", item);
+    downloads.refresh();
     if (shown.edition_status !== "current" || !shown.stable_link) return;
     const replaceEdition = async () => {
-      const isWaiting = async () => !(await sendRequest("GET", `/api/downloads/${id}`)).collection;
-      await new Promise((resolve) => setTimeout(resolve, LIST_TIMEOUT_MS));
-      if (!(await isWaiting())) return;
-      const link = shown.stable_link;
-      const newest = await sendRequest("POST", "/api/collections/show", { link });
-      if (newest.hash === shown.hash || !(await isWaiting())) return;
-      const newMembers = members === "all" ? members : findNewPaths(members, shown, newest);
-      if (newMembers.length > 0) await startDownload(newest, newMembers);
-      await sendRequest("POST", "/api/downloads/abort", { ids: [id] });
-      if (!signal.aborted) await this.#showListing(newest);
+      const listed = shown.files.filter((file) => !file.is_retracted);
+      const hashesByPath = new Map(listed.map((file) => [file.path, file.hash]));
+      const hashes =
+        members === "all" ? null : members.flatMap((path) => hashesByPath.get(path) ?? []);
+      const body = { id, link: shown.stable_link, hashes };
+      const newest = await sendRequest("POST", "/api/downloads/replace-edition", body);
+      if (newest && !signal.aborted) await this.#showListing(newest);
     };
     // After a failure, the first request keeps waiting, and Downloads shows why.
     replaceEdition().catch(() => {});

@@ -14,6 +14,7 @@ use crate::RecordedFile;
 use crate::library::downloads::Origin;
 use crate::library::entry::Stamp;
 use crate::library::fingerprint::{Fingerprint, FingerprintKey, Subject};
+use crate::library::saved_version::SavedVersion;
 use crate::library::{ExpectedContent, Presence, compute_file_hash};
 
 /// How many directory levels below its old one a moved download is still found. The output
@@ -40,6 +41,7 @@ enum Evidence {
     Content {
         identity: Option<Fingerprint>,
         content: Fingerprint,
+        version: Option<SavedVersion>,
     },
     /// See [`Origin::Duplicate`].
     Duplicate {
@@ -51,14 +53,31 @@ enum Evidence {
         identity: Option<Fingerprint>,
         content: Fingerprint,
     },
+    /// See [`Origin::Unknown`].
+    Unknown {
+        identity: Option<Fingerprint>,
+        content: Fingerprint,
+    },
 }
 
 impl Evidence {
+    fn to_origin(self) -> Origin {
+        match self {
+            Self::Own { .. } => Origin::Found,
+            Self::Unknown { .. } => Origin::Unknown,
+            Self::Duplicate { identity, .. } => Origin::Duplicate(None, identity),
+            Self::Content { version: Some(version), .. } => Origin::Versioned(None, version),
+            Self::None | Self::Identity(_) | Self::Content { .. } => Origin::Imported,
+        }
+    }
+
     fn get_identity(self) -> Option<Fingerprint> {
         match self {
             Self::None => None,
             Self::Identity(identity) | Self::Duplicate { identity, .. } => Some(identity),
-            Self::Content { identity, .. } | Self::Own { identity, .. } => identity,
+            Self::Content { identity, .. }
+            | Self::Own { identity, .. }
+            | Self::Unknown { identity, .. } => identity,
         }
     }
 
@@ -67,7 +86,8 @@ impl Evidence {
             Self::None | Self::Identity(_) => None,
             Self::Content { content, .. }
             | Self::Duplicate { content, .. }
-            | Self::Own { content, .. } => Some(content),
+            | Self::Own { content, .. }
+            | Self::Unknown { content, .. } => Some(content),
         }
     }
 
@@ -82,7 +102,8 @@ impl Tombstone {
         let evidence = match record.origin {
             _ if record.is_own() => Evidence::Own { identity, content },
             Origin::Duplicate(_, identity) => Evidence::Duplicate { identity, content },
-            _ => Evidence::Content { identity, content },
+            Origin::Unknown => Evidence::Unknown { identity, content },
+            origin => Evidence::Content { identity, content, version: origin.get_version() },
         };
         Self {
             output_directory: record.get_output_directory(path.as_ref()).as_os_str().into(),
@@ -136,11 +157,7 @@ impl Restrictions {
                 .filter(|(_, tombstone)| tombstone.evidence.get_content() == Some(content));
         let (&key, &Tombstone { evidence, .. }) = by_identity.or(by_path)?;
         self.make_change(Change::Tombstone(key, None));
-        Some(match evidence {
-            Evidence::Own { .. } => Origin::Found,
-            Evidence::Duplicate { identity, .. } => Origin::Duplicate(None, identity),
-            Evidence::None | Evidence::Identity(_) | Evidence::Content { .. } => Origin::Imported,
-        })
+        Some(evidence.to_origin())
     }
 
     /// Records that the file with `stamp` has replaced the download at the canonical `path`, and
@@ -226,7 +243,8 @@ impl Tombstones {
             by_identity.extend(tombstone.evidence.get_identity().map(|identity| (identity, path)));
         }
         let match_file = |path: PathBuf| {
-            let identity = self.key.compute_fingerprint(Subject::Identity(Stamp::read(&path)?));
+            let stamp = Stamp::read(&path)?;
+            let identity = self.key.compute_fingerprint(Subject::Identity(stamp));
             let hash_path = || self.key.compute_fingerprint(Subject::from_path(&path));
             let key = by_identity.get(&identity).copied().unwrap_or_else(hash_path);
             let &Tombstone { ref output_directory, directory_count, size, evidence, .. } =
@@ -242,7 +260,7 @@ impl Tombstones {
                 .map(|content| ExpectedContent { key: self.key, content, verified_state: None });
             let file = SavedFile { path: path.clone(), size, directory_count };
             let is_own = evidence.is_own();
-            let is_origin_unknown = matches!(evidence, Evidence::Duplicate { .. }) && !has_identity;
+            let is_origin_unknown = evidence.to_origin().is_unknown(stamp, self.key);
             Some((
                 path,
                 (

@@ -124,6 +124,7 @@ export const DOWNLOADS = {
     "Too many downloads are unfinished (the limit is {max_count}). Remove some.",
   "error.output_path_requested": "Another download is being saved as “{path}”.",
   "error.output_path_exists": "“{path}” already exists.",
+  "error.unknown_member": "The collection has no file or folder “{path}”.",
   "error.unknown_download": "This download is no longer in the list.",
   "error.file_not_held": "This recording is not on this computer.",
   "error.destination_exists": "“{path}” already exists and has other content.",

@@ -133,6 +133,7 @@ export const DOWNLOADS = {
     "Слишком много незавершённых загрузок (предел — {max_count}). Отмените часть из них.",
   "error.output_path_requested": "В «{path}» уже сохраняется другая загрузка.",
   "error.output_path_exists": "Файл «{path}» уже существует.",
+  "error.unknown_member": "В подборке нет файла или папки «{path}».",
   "error.unknown_download": "Этой загрузки уже нет в списке.",
   "error.file_not_held": "Этой записи нет на этом компьютере.",
   "error.destination_exists": "Файл «{path}» уже существует, и его содержимое другое.",

@@ -1,0 +1,92 @@
+//! Tells a restored download from an older file that has the same content.
+//!
+//! A copy of a download has the modification time of that download, or a later one. An earlier
+//! time belongs to another file, which may be the user's original.
+
+use std::time::UNIX_EPOCH;
+
+use serde::{Deserialize, Serialize};
+
+use super::entry::Stamp;
+use super::fingerprint::{Fingerprint, FingerprintKey, Subject};
+
+const SECOND_NS: i64 = 1_000_000_000;
+
+/// The rounding errors of a modification time: on FAT, and on exFAT or any finer file system.
+const COARSE_TOLERANCE_NS: i64 = 2 * SECOND_NS;
+const FINE_TOLERANCE_NS: i64 = SECOND_NS / 100;
+
+/// FAT stores local times, so another time zone shifts them by a multiple of the step.
+const TIME_ZONE_STEP_NS: i64 = 15 * 60 * SECOND_NS;
+const MAX_TIME_ZONE_SHIFT_NS: i64 = 26 * 3600 * SECOND_NS;
+
+/// 2027-01-01, before the first release.
+const FIRST_RELEASE_UNIX_S: u64 = 1_798_761_600;
+
+/// The modification time and the [`Subject::Identity`] with which a download was saved.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SavedVersion {
+    modified_ns: u64,
+    identity: Fingerprint,
+}
+
+impl SavedVersion {
+    pub(super) fn new(stamp: Stamp, key: FingerprintKey) -> Self {
+        let identity = key.compute_fingerprint(Subject::Identity(stamp));
+        Self { modified_ns: stamp.version().1, identity }
+    }
+}
+
+/// Returns whether the file with `stamp` is older than a download with `version`, and is not that
+/// download with a changed time. A download without a `version` is from any earlier release.
+pub(super) fn predates_download(
+    stamp: Stamp,
+    version: Option<SavedVersion>,
+    key: FingerprintKey,
+) -> bool {
+    let Some(version) = version else { return predates_first_release(stamp) };
+    is_earlier(stamp.version().1 as i64, version.modified_ns as i64)
+        && SavedVersion::new(stamp.with_modified_ns(version.modified_ns), key) != version
+}
+
+/// A clock that is itself before the first release gives every download such a time. The file must
+/// then be older than that clock by a year.
+pub(super) fn predates_first_release(stamp: Stamp) -> bool {
+    let limit_unix_s = match UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() {
+        FIRST_RELEASE_UNIX_S.. => FIRST_RELEASE_UNIX_S,
+        now_unix_s => now_unix_s.saturating_sub(365 * 86_400),
+    };
+    (stamp.version().1 as i64) < limit_unix_s as i64 * SECOND_NS
+}
+
+/// Returns whether `modified_ns` precedes `saved_ns` by more than a copy can change it.
+fn is_earlier(modified_ns: i64, saved_ns: i64) -> bool {
+    let tolerance_ns =
+        if modified_ns % SECOND_NS == 0 { COARSE_TOLERANCE_NS } else { FINE_TOLERANCE_NS };
+    let age_ns = saved_ns.saturating_sub(modified_ns);
+    age_ns > MAX_TIME_ZONE_SHIFT_NS + tolerance_ns
+        || (age_ns > 0 && (age_ns + tolerance_ns) % TIME_ZONE_STEP_NS > 2 * tolerance_ns)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rounding_and_time_zones_make_no_copy_earlier() {
+        let saved_ns = 1_800_000_001 * SECOND_NS + 123_456_789;
+        for (age_ns, expected) in [
+            (-60 * SECOND_NS, false),
+            (0, false),
+            (3_456_789, false),
+            (SECOND_NS + 123_456_789, false),
+            (3601 * SECOND_NS + 123_456_789, false),
+            (3599 * SECOND_NS + 123_456_789, false),
+            (SECOND_NS / 10, true),
+            (60 * SECOND_NS + 123_456_789, true),
+            (48 * 3600 * SECOND_NS, true),
+        ] {
+            assert_eq!(is_earlier(saved_ns - age_ns, saved_ns), expected, "{age_ns}");
+        }
+    }
+}

@@ -1,0 +1,32 @@
+# An own file that an earlier release had found was deleted (partly fixed)
+
+## Found by
+
+An independent test of the operator's tools.
+
+## Symptom
+
+After an upgrade, Delete or the wipe deleted an unshared own file that a request had found at its destination.
+
+## Cause
+
+The records of earlier releases do not tell a found file from a download of 12702c6.
+
+## Fix
+
+The list of fb2d487 says whether the last completion created the file. If it did not, and the record has no completion, the origin is
+unknown, also in the wipe of a node that has not started since. So is that of a file which is older than the first release. A run with the
+binary of fb2d487 confirmed Delete and both wipes.
+
+A file from 2027 or later is still deleted if 12702c6 found it, or if its entry left the list under fb2d487. Nothing records the difference
+there.
+
+## Cost
+
+A new variant in restrictions.vesna. A single download of 12702c6 that was requested again under fb2d487, and one that an earlier release
+saved with a clock before 2027, are named by the wipe and not deleted.
+
+## Test
+
+`saving::own_file_that_an_earlier_release_has_listed_as_found_is_kept` and `imported_file_that_predates_every_release_is_kept`.
+`known_issue_recent_unshared_own_file_in_the_list_of_12702c6_is_deleted` shows what remains.
