@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::Value;
 
 use super::disks::Disks;
-use super::expectation::{Model, ModelFile, Privacy, is_below};
+use super::expectation::{Model, ModelFile, Privacy};
 use crate::harness::{TestNode, WAIT_TIMEOUT, generate_content};
 
 const TAGGED_MP3: &[u8] =
@@ -34,21 +34,26 @@ pub(super) struct Sequence {
     source: TestNode,
     /// Makes each name and each content unique.
     serial: usize,
+    /// The path that a step has last written or renamed to.
+    changed_path: PathBuf,
+    /// The result of the next [`Self::choose_path`], if it is eligible.
+    next_path: Option<PathBuf>,
 }
 
 /// A step, which returns `None` if it has nothing to act on.
 type Step = fn(&mut Sequence) -> Option<()>;
 
-const FILE_STEPS: [Step; 6] = [
+const FILE_STEPS: [Step; 7] = [
     Sequence::create_file,
     Sequence::copy_path,
     Sequence::rename_path,
     Sequence::rename_path,
     Sequence::edit_file,
+    Sequence::resave_file,
     Sequence::remove_path,
 ];
 
-const COMMAND_STEPS: [Step; 12] = [
+const COMMAND_STEPS: [Step; 14] = [
     Sequence::add_share,
     Sequence::add_share,
     Sequence::stop_share,
@@ -61,6 +66,8 @@ const COMMAND_STEPS: [Step; 12] = [
     Sequence::fill_disk,
     Sequence::unmount_disk,
     Sequence::restart_node,
+    Sequence::make_two_changes,
+    Sequence::make_two_changes,
 ];
 
 fn convert_path(path: &Path) -> &str {
@@ -80,7 +87,17 @@ impl Sequence {
         node.expect_success(&["friend", "accept", "source", code.trim()]);
         node.write_file(&format!("{SCAN_TRIGGER}/notes.txt"), b"not a recording");
         let (rng, model) = (StdRng::seed_from_u64(seed), Model::default());
-        Self { history: Vec::new(), rng, model, disks, node, source, serial: 0 }
+        Self {
+            history: Vec::new(),
+            rng,
+            model,
+            disks,
+            node,
+            source,
+            serial: 0,
+            changed_path: PathBuf::new(),
+            next_path: None,
+        }
     }
 
     pub(super) fn run_steps(&mut self, step_count: usize) {
@@ -108,7 +125,7 @@ impl Sequence {
         let offered_paths = self.list_offered_paths();
         self.model.check_safety(&offered_paths);
         self.model.check_liveness(&offered_paths);
-        self.model.offered_paths = offered_paths;
+        self.model.resolve_privacies(offered_paths);
     }
 
     fn list_offered_paths(&self) -> BTreeSet<PathBuf> {
@@ -144,7 +161,8 @@ impl Sequence {
         let paths = self.model.files.keys().flat_map(|path| path.ancestors().take(2));
         let paths = paths.filter(|path| convert_path(path).contains(char::is_numeric));
         let paths: BTreeSet<&Path> = paths.filter(|path| is_eligible(&self.model, path)).collect();
-        paths.into_iter().choose(&mut self.rng).map(Path::to_owned)
+        let next_path = self.next_path.take().filter(|path| paths.contains(path.as_path()));
+        next_path.or_else(|| paths.into_iter().choose(&mut self.rng).map(Path::to_owned))
     }
 
     /// Chooses an unused path for a file or, unless `is_file`, for a directory.
@@ -170,7 +188,9 @@ impl Sequence {
     fn write_file(&mut self, path: &Path, content: &[u8], privacy: Privacy) {
         self.node.write_file(convert_path(path), content);
         let hash = blake3::hash(content).to_string();
-        self.model.files.entry(path.into()).or_default().hash = hash;
+        let file = self.model.files.entry(path.into()).or_default();
+        (file.hash, file.has_location) = (hash, content.starts_with(TAGGED_MP3));
+        self.changed_path = path.into();
         self.model.set_privacy(path, privacy);
     }
 
@@ -187,23 +207,43 @@ impl Sequence {
     fn edit_file(&mut self) -> Option<()> {
         let path = self.choose_path(|model, path| model.files.contains_key(path))?;
         self.history.push(format!("edit {path:?}"));
-        let content = [self.node.read_file(convert_path(&path)), self.generate_content()].concat();
-        let is_followed = self.model.is_in_share(&path)
-            || self.model.files[&path].is_withdrawn
-            || (self.model.files[&path].download.is_some() && !is_below(&path, &self.model.shares));
-        let privacy = match self.model.get_privacy(&path) {
-            Privacy::Withdrawn | Privacy::Downloaded if !is_followed => Privacy::Unspecified,
-            privacy => privacy,
-        };
-        self.write_file(&path, &content, privacy);
-        if privacy != Privacy::Public {
-            self.model.uncertain_paths.insert(path.clone());
-        }
+        self.append_content(&path)?;
         // Both changes come within one scan.
         if self.model.files[&path].is_withdrawn && self.rng.random() {
             self.rename_source(path)?;
         }
         Some(())
+    }
+
+    fn append_content(&mut self, path: &Path) -> Option<()> {
+        let content = [self.node.read_file(convert_path(path)), self.generate_content()].concat();
+        let privacy = match self.model.get_privacy(path) {
+            Privacy::Public if self.model.files[path].has_location => Privacy::Unreviewed,
+            privacy => privacy,
+        };
+        self.write_file(path, &content, privacy);
+        let file = self.model.files.get_mut(path)?;
+        file.is_edited = true;
+        self.model.edited_hashes.insert(file.hash.clone());
+        Some(())
+    }
+
+    /// Edits a file through a temporary one, and may change its name or its directory.
+    fn resave_file(&mut self) -> Option<()> {
+        let path = self.choose_path(|model, path| model.files.contains_key(path))?;
+        self.history.push(format!("resave {path:?}"));
+        let absolute_path = self.node.resolve_path(&path);
+        fs::copy(&absolute_path, absolute_path.with_extension("tmp")).unwrap();
+        fs::rename(absolute_path.with_extension("tmp"), &absolute_path).unwrap();
+        self.append_content(&path)?;
+        let file = self.model.files.get_mut(&path)?;
+        (file.is_withdrawn, file.is_replaced) = (false, true);
+        let destination = self.choose_destination(true);
+        match self.rng.random_range(0..3) {
+            0 => self.move_source(path.clone(), path.with_file_name(destination.file_name()?)),
+            1 => self.move_source(path.clone(), destination.with_file_name(path.file_name()?)),
+            _ => Some(()),
+        }
     }
 
     fn copy_path(&mut self) -> Option<()> {
@@ -228,12 +268,20 @@ impl Sequence {
     }
 
     fn rename_source(&mut self, source: PathBuf) -> Option<()> {
-        let mut destination = self.choose_destination(source.extension().is_some());
+        let destination = self.choose_destination(source.extension().is_some());
+        self.move_source(source, destination)
+    }
+
+    fn move_source(&mut self, source: PathBuf, mut destination: PathBuf) -> Option<()> {
         let find_disk =
             |path: &Path| REMOVABLE_DISKS.iter().position(|disk| path.starts_with(disk));
         if find_disk(&source) != find_disk(&destination) {
             destination = source.with_file_name(destination.file_name()?);
         }
+        if self.model.files.contains_key(&destination) {
+            return Some(());
+        }
+        self.changed_path.clone_from(&destination);
         self.history.push(format!("rename {source:?} {destination:?}"));
         fs::create_dir_all(self.node.resolve_path(destination.parent()?)).unwrap();
         fs::rename(self.node.resolve_path(&source), self.node.resolve_path(&destination)).unwrap();
@@ -344,7 +392,7 @@ impl Sequence {
                 download: Some(hash.clone()),
                 origin: Some(hash.clone()),
                 hash,
-                is_withdrawn: false,
+                ..ModelFile::default()
             },
         );
         self.model.set_privacy(&path, Privacy::Downloaded);
@@ -468,10 +516,21 @@ impl Sequence {
         }
     }
 
+    /// Makes two changes that one scan sees, mostly to the same file.
+    fn make_two_changes(&mut self) -> Option<()> {
+        self.stop_node();
+        self.choose_item(FILE_STEPS)?(self);
+        self.next_path = self.rng.random_bool(0.7).then(|| self.changed_path.clone());
+        self.choose_item(FILE_STEPS)?(self);
+        self.start_node();
+        Some(())
+    }
+
     fn restart_node(&mut self) -> Option<()> {
         self.stop_node();
         if self.rng.random_bool(0.3) {
             self.history.push("lose the index".into());
+            self.model.offered_paths.clear();
             let _ = fs::remove_file(self.node.resolve_path("data/index.vesna"));
         } else {
             self.choose_item(FILE_STEPS)?(self);
