@@ -11,6 +11,9 @@ had `--all-files`. Sharing the renamed directory or its parent also sent the nam
 scan makes it a share first. The former path keeps its options, since a new directory there probably has the same purpose. A removed share
 is marked by its identifier too.
 
+**Failed attempt.** A first version took any change of the identifier for a rename, so a remount of exFAT gave the share's options to
+another directory. A hint now counts only if the former path is absent. `renamed_inner_share_keeps_its_options` in `tests/disk` shows both.
+
 **Cost.** An optional field `file_id` in `shares.vesna`, which the first scan after an upgrade fills in, and one new kind of mark. A rename
 before that scan, or across a remount of exFAT, is not followed. Where inodes are reused, another directory may once get the stricter
 options of a deleted share.

@@ -6,7 +6,7 @@
 tests+=(exclusion_in_another_letter_case_applies remount_withdraws_no_other_file
     remount_swaps_no_names edited_and_moved_file_is_withheld_without_exact_identifiers
     deleted_file_is_purged_under_another_device_number
-    renamed_exclusion_offers_no_new_file)
+    renamed_exclusion_offers_no_new_file renamed_inner_share_keeps_its_options)
 
 # Usage: start_on_exfat NAME. Starts the node NAME, and mounts a new disk at NAME-disk.
 start_on_exfat() {
@@ -112,6 +112,19 @@ test_renamed_exclusion_offers_no_new_file() {
     run_quietly moved share add moved-disk/notes
     expect_offered_names moved "news.mp3 five.mp3 song.mp3"
     stop_on_exfat moved
+}
+
+test_renamed_inner_share_keeps_its_options() {
+    start_on_exfat nested
+    mkdir -p nested-disk/{guests,public}
+    for name in guests/phones.txt guests/talk.mp3 public/notes.txt; do echo "$name" >"nested-disk/$name"; done
+    run_quietly nested share add nested-disk/guests
+    run_quietly nested share add nested-disk --all-files
+    remount_exfat nested public
+    mv nested-disk/guests nested-disk/former
+    run_quietly nested share add nested-disk
+    expect_offered_names nested "talk.mp3 notes.txt"
+    stop_on_exfat nested
 }
 
 is_name_purged() { run_quietly "$1" share add "$1-disk" && ! grep -qaF "$2" "$1/data/index.vesna"; }

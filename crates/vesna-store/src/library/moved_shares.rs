@@ -105,8 +105,10 @@ impl ShareRule {
         Stamp::new(&self.path.symlink_metadata().ok()?).get_any_id()
     }
 
-    /// Returns whether this directory has left its path.
+    /// Returns whether this directory has left its path. A remount changes a hint too.
     fn is_displaced(&self) -> bool {
-        !self.is_file && self.file_id.is_some() && self.file_id != self.read_file_id()
+        self.file_id.filter(|_| !self.is_file).is_some_and(|id| {
+            self.read_file_id().is_none_or(|current_id| is_exact_id(id) && current_id != id)
+        })
     }
 }
