@@ -1,27 +1,24 @@
 //! Starting a node at login: an XDG autostart entry, or a value of the user's `Run` registry key.
 
+#[cfg(target_os = "linux")]
+mod xdg;
+
+use std::env;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
-use std::{env, fs};
 
 use anyhow::{Context, Result};
-use auto_launch::{AutoLaunch, AutoLaunchBuilder, LinuxLaunchMode, WindowsEnableMode};
+
+cfg_select! {
+    target_os = "linux" => { use self::xdg::Entry; }
+    _ => { use auto_launch::AutoLaunch as Entry; }
+}
 
 /// Found at the start: once an upgrade has replaced the file, Linux names it `vesna (deleted)`.
 static PROGRAM_PATH: LazyLock<Option<PathBuf>> = LazyLock::new(find_program_path);
 
-/// The lines by which a desktop's own settings turn an entry off.
-const DISABLING_LINES: [&str; 2] = ["Hidden=true", "X-GNOME-Autostart-enabled=false"];
-
 pub(crate) fn is_enabled(data_directory: &Path) -> Result<bool> {
-    is_entry_enabled(&build_entry(data_directory)?)
-}
-
-fn is_entry_enabled(entry: &AutoLaunch) -> Result<bool> {
-    let path = format!(".config/autostart/{}.desktop", entry.get_app_name());
-    let text = dirs::home_dir().and_then(|home| fs::read_to_string(home.join(path)).ok());
-    let is_disabled = text.unwrap_or_default().lines().any(|line| DISABLING_LINES.contains(&line));
-    Ok(entry.is_enabled()? && !is_disabled)
+    Ok(build_entry(data_directory)?.is_enabled()?)
 }
 
 pub(crate) fn add_entry(data_directory: &Path) -> Result<()> {
@@ -37,7 +34,7 @@ pub(crate) fn remove_entry(data_directory: &Path) -> Result<()> {
     list_stored_entries(data_directory)?.iter().try_for_each(disable_entry)
 }
 
-fn disable_entry(entry: &AutoLaunch) -> Result<()> {
+fn disable_entry(entry: &Entry) -> Result<()> {
     // `auto_launch` writes the entry's name to this key too, and never removes it. It may be absent.
     #[cfg(windows)]
     let _ = (windows_registry::CURRENT_USER.options().write())
@@ -50,7 +47,7 @@ fn disable_entry(entry: &AutoLaunch) -> Result<()> {
 /// calls it, and no failure here prevents one.
 pub(crate) fn refresh_entry(data_directory: &Path) {
     let Ok(entries) = list_stored_entries(data_directory) else { return };
-    if entries.iter().any(|entry| is_entry_enabled(entry).unwrap_or(false))
+    if entries.iter().any(|entry| entry.is_enabled().unwrap_or(false))
         && add_entry(data_directory).is_ok()
     {
         let _ = entries[1..].iter().try_for_each(disable_entry);
@@ -58,13 +55,13 @@ pub(crate) fn refresh_entry(data_directory: &Path) {
 }
 
 /// Each data directory has one entry, however its path is spelled.
-fn build_entry(data_directory: &Path) -> Result<AutoLaunch> {
+fn build_entry(data_directory: &Path) -> Result<Entry> {
     let canonical_path = data_directory.canonicalize();
     build_named_entry(data_directory, canonical_path.as_deref().unwrap_or(data_directory))
 }
 
 /// Returns the entry, and then those that release 0.2.0 named after a path as it was typed.
-fn list_stored_entries(data_directory: &Path) -> Result<Vec<AutoLaunch>> {
+fn list_stored_entries(data_directory: &Path) -> Result<Vec<Entry>> {
     let mut entries = vec![build_entry(data_directory)?];
     let normal_path: PathBuf = data_directory.components().collect();
     for path in [data_directory, &normal_path, &normal_path.join("")] {
@@ -77,17 +74,22 @@ fn list_stored_entries(data_directory: &Path) -> Result<Vec<AutoLaunch>> {
 }
 
 /// Returns the entry that starts `data_directory`, and is named after `name_path`.
-fn build_named_entry(data_directory: &Path, name_path: &Path) -> Result<AutoLaunch> {
+fn build_named_entry(data_directory: &Path, name_path: &Path) -> Result<Entry> {
     let name_hash = blake3::hash(name_path.to_string_lossy().as_bytes());
     let directory = data_directory.to_string_lossy();
     let program_path = PROGRAM_PATH.as_ref().context("cannot find this program's path")?;
-    Ok(AutoLaunchBuilder::new()
-        .set_app_name(&format!("vesna-{:.8}", name_hash.to_hex()))
-        .set_app_path(&program_path.to_string_lossy())
-        .set_args(&["--data-dir", &directory, "start", "--at-login"])
-        .set_linux_launch_mode(LinuxLaunchMode::XdgAutostart)
-        .set_windows_enable_mode(WindowsEnableMode::CurrentUser)
-        .build()?)
+    let (name, program_path) =
+        (format!("vesna-{:.8}", name_hash.to_hex()), program_path.to_string_lossy());
+    let arguments = ["--data-dir", &directory, "start", "--at-login"];
+    cfg_select! {
+        target_os = "linux" => Ok(Entry::new(&name, &program_path, &arguments)),
+        _ => Ok(auto_launch::AutoLaunchBuilder::new()
+            .set_app_name(&name)
+            .set_app_path(&program_path)
+            .set_args(&arguments)
+            .set_windows_enable_mode(auto_launch::WindowsEnableMode::CurrentUser)
+            .build()?),
+    }
 }
 
 /// Returns the path by which this program was invoked. That may be a symbolic link which outlives

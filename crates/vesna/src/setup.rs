@@ -121,8 +121,8 @@ fn propose_config(
     let mut new = old.clone();
     let has_config_file = config::read_text(data_directory)?.is_some();
     if listen.is_some() || !has_config_file {
-        // A specific address may confine the node to a VPN, so a port alone keeps it.
-        let stored_ip = Some(old.listen.ip()).filter(|ip| !ip.is_unspecified());
+        // The address may confine the node to a VPN, so a port alone keeps it.
+        let stored_ip = Some(old.listen.ip()).filter(|_| has_config_file);
         new.listen = choose_listen_address(listen.map(|ListenRequest { ip, port }| {
             (ip.or(stored_ip).unwrap_or(Ipv6Addr::UNSPECIFIED.into()), port).into()
         }))?;

@@ -42,7 +42,7 @@ export class TestNode {
   }
 
   get #environment() {
-    return { HOME: this.homeDirectory, VESNA_DATA_DIR: this.dataDirectory };
+    return { HOME: this.homeDirectory, XDG_CONFIG_HOME: "", VESNA_DATA_DIR: this.dataDirectory };
   }
 
   get pid() {

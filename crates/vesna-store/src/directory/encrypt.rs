@@ -51,6 +51,8 @@ fn stage_copy(source: &DataDirectory, passphrase: &str) -> Result<(), Error> {
         for path in list_content_files(&source.path().join(name)) {
             copy_content_file(&path, name, &target).add_context("encrypt", &path)?;
         }
+        let path = source.path().join(name);
+        check_target_disk(&target.path().join(name), &path).add_context("write in", &path)?;
     }
     let (staging_path, staged_path) = (target.path().to_owned(), source.get_file_path(STAGED));
     drop(target);
@@ -160,6 +162,26 @@ pub(super) fn resolve_interrupted(directory: &Path) -> Result<(), Error> {
     fs::remove_dir_all(&staged).add_context("delete", &staged)
 }
 
+/// Fails if `target` is on another disk than `source`, and that is absent or too small for the
+/// files of `source`. After the commit, that failure would keep the node from starting.
+fn check_target_disk(source: &Path, target: &Path) -> io::Result<()> {
+    if target.is_symlink() {
+        fs::metadata(target)?;
+    }
+    let mut needed_bytes = 0;
+    for path in list_content_files(source) {
+        let (file, directory) = (fs::metadata(path)?, fs::metadata(target)?);
+        if platform::get_device_and_inode(&file).0 != platform::get_device_and_inode(&directory).0 {
+            // A copy fills the holes of a sparse file.
+            needed_bytes += file.len().max(platform::get_allocated_len(&file));
+        }
+    }
+    match platform::get_free_space(target) {
+        Some(free_bytes) if free_bytes < needed_bytes => Err(io::ErrorKind::StorageFull.into()),
+        _ => Ok(()),
+    }
+}
+
 /// Renames `source`, or copies it if `target` is in a subdirectory on another disk.
 fn move_across_disks(source: &Path, target: &Path) -> io::Result<()> {
     match fs::rename(source, target) {
@@ -238,5 +260,16 @@ mod tests {
             [root.path(), &staged].map(|path| build_file_path(path, FRIENDS));
         fs::rename(moved_path, staged_path).unwrap();
         open_whole(Some("passphrase"));
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn sparse_file_needs_its_whole_length_on_another_disk() -> io::Result<()> {
+        let (source, target) = (tempfile::tempdir_in("/dev/shm")?, tempfile::tempdir()?);
+        File::create(source.path().join("0".repeat(64)))?.set_len(1 << 50)?;
+        check_target_disk(source.path(), source.path())?;
+        let result = check_target_disk(source.path(), target.path());
+        assert_eq!(result.map_err(|error| error.kind()), Err(io::ErrorKind::StorageFull));
+        Ok(())
     }
 }

@@ -3,7 +3,7 @@
 //! A backup cannot know which consent was withdrawn after it was made. So it turns on no serving
 //! by itself, and of two limits the stricter one holds.
 
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -59,10 +59,11 @@ impl RestorePlan {
         if listen.is_some() {
             new.listen.set_port(local.listen.port());
         }
-        // A specific address may confine the node to a VPN.
-        if listen.is_some_and(|listen| listen.ip.is_some() || base.listen.ip().is_unspecified()) {
-            new.listen = local.listen;
-        } else if !local.listen.ip().is_unspecified() {
+        // The narrower address holds: it may confine the node to a VPN, or keep it off IPv6.
+        if listen.is_some_and(|listen| listen.ip.is_some())
+            || !local.listen.ip().is_unspecified()
+            || base.listen.ip() == Ipv6Addr::UNSPECIFIED
+        {
             new.listen.set_ip(local.listen.ip());
         }
         // The user may have removed an address since, to hide it behind a proxy or a VPN.

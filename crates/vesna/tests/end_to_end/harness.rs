@@ -156,7 +156,7 @@ impl TestNode {
     pub(crate) fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = build_binary_command();
         command.args(["--data-dir", "data"]).args(arguments);
-        command.current_dir(&self.home).env("HOME", &self.home);
+        command.current_dir(&self.home).env("HOME", &self.home).env_remove("XDG_CONFIG_HOME");
         command
     }
 

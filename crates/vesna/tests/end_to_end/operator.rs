@@ -289,6 +289,17 @@ fn port_alone_keeps_the_address_to_which_a_node_is_confined() {
 }
 
 #[test]
+fn port_alone_does_not_enable_ipv6() {
+    let node = TestNode::new();
+    node.expect_success(&["init", "--listen", "0.0.0.0:20471"]);
+    let copy = export_to_new_home(&node);
+    let import = ["backup", "import", "backup", "--listen", "20472"];
+    copy.expect_success(&[&import[..], &PASSPHRASE].concat());
+    let text = String::from_utf8(copy.read_file("data/config.toml")).unwrap();
+    assert!(text.contains(r#"listen = "0.0.0.0:20472""#), "{text}");
+}
+
+#[test]
 fn neither_a_backup_nor_a_restore_hides_a_lost_proxy() {
     let node = TestNode::start();
     let copy = export_to_new_home(&node);
@@ -315,7 +326,13 @@ fn passphrase_is_added_while_a_subdirectory_is_on_another_disk() {
     let hash = node.share_file("long.mp3", &generate_content(20_000_000));
     node.stop_process();
     node.write_file("passphrase.txt", b"five words for a test");
-    node.expect_success(&["passphrase", "--new-passphrase-file", "passphrase.txt"]);
+    let command = ["passphrase", "--new-passphrase-file", "passphrase.txt"];
+    let absent_path = other_disk.path().with_extension("absent");
+    fs::rename(&other_disk, &absent_path).unwrap();
+    let status = node.build_command(&command).status().unwrap();
+    fs::rename(&absent_path, &other_disk).unwrap();
+    assert!(!status.success(), "the plaintext on the absent disk was left");
+    node.expect_success(&command);
     assert_eq!(fs::read_dir(other_disk.path()).unwrap().count(), 1);
     node.run(&PASSPHRASE);
     node.expect_success(&["get", &hash]);

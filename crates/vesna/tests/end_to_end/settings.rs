@@ -66,6 +66,7 @@ fn login_entry_follows_the_program_unless_the_desktop_has_disabled_it() {
         command.arg("--data-dir").arg(&data_directory).arg("run").stderr(Stdio::null());
         let mut process = command
             .envs(["HOME", "PATH"].map(|name| (name, node.resolve_path(""))))
+            .env_remove("XDG_CONFIG_HOME")
             .spawn()
             .unwrap();
         wait_until(|| Endpoint::read(&data_directory).is_ok());
@@ -102,6 +103,45 @@ fn login_waits_for_the_disk_of_the_data_directory() {
     node.expect_success(&["stop"]);
     assert!(!has_second_directory, "a data directory was created below the mount point");
     assert!(status.success());
+}
+
+#[test]
+#[should_panic(expected = "a second data directory")]
+fn known_issue_start_offers_a_set_up_below_an_unmounted_disk() {
+    let node = TestNode::new();
+    node.init(&[]);
+    fs::rename(node.resolve_path("data"), node.resolve_path("absent")).unwrap();
+    node.build_command(&["start"]).env("BROWSER", "true").status().unwrap();
+    let has_second_directory = node.resolve_path("data").exists();
+    node.build_command(&["stop"]).output().unwrap();
+    assert!(!has_second_directory, "a second data directory was created");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn login_entry_is_in_the_desktops_directory_and_is_never_truncated() {
+    let node = TestNode::new();
+    node.init(&[]);
+    let run_once = || {
+        let mut command = node.build_command(&["run"]);
+        let mut process = command.env("XDG_CONFIG_HOME", node.resolve_path("etc")).spawn().unwrap();
+        wait_until(|| Endpoint::read(&node.resolve_path("data")).is_ok());
+        let request = json!({ "is_enabled": true });
+        let _: Value =
+            connect_client(&node).call(ureq::http::Method::PUT, "autostart", &request).unwrap();
+        node.expect_success(&["stop"]);
+        process.wait().unwrap();
+    };
+    run_once();
+    let entries = fs::read_dir(node.resolve_path("etc/autostart"));
+    let path = entries.expect("XDG_CONFIG_HOME has no entry").next().unwrap().unwrap().path();
+
+    // A write in place, which a full disk would leave empty, also changes the hard link.
+    fs::write(&path, "old").unwrap();
+    fs::hard_link(&path, node.resolve_path("link")).unwrap();
+    run_once();
+    assert!(fs::read_to_string(&path).unwrap().contains("--at-login"));
+    assert_eq!(node.read_file("link"), b"old");
 }
 
 #[test]
