@@ -122,7 +122,7 @@ impl CopyStore {
 
     /// Loads the files that were unreadable, or that have appeared with a disk that was absent.
     /// Returns the last I/O error, after which an unknown file remains.
-    fn load_new_files(&self) -> io::Result<()> {
+    pub(crate) fn load_new_files(&self) -> io::Result<()> {
         let mut ids = list_copy_ids(self.path())?;
         let mut known_ids = self.index.lock().collect_ids();
         known_ids.extend(self.pending_deletions.lock().keys());

@@ -4,6 +4,7 @@
 //! says which friend has that ID.
 
 mod sources;
+mod substitute;
 
 use std::fs;
 use std::io;
@@ -21,6 +22,7 @@ use vesna_proto::{CHUNK_LEN, ChunkSet, ContentHash, FileInfo};
 use zeroize::Zeroizing;
 
 pub(crate) use self::sources::{OpenDeposits, Sources};
+use self::substitute::Retraction;
 use crate::directory::{ACCOUNTS, CUSTODIAN, DEPOSIT_DIRECTORY, generate_bytes};
 use crate::{CopyDescription, CopyStore, DataDirectory, Error, library, platform};
 
@@ -102,11 +104,13 @@ impl CustodianStorage for DepositStore {
 
     fn open_deposit(&mut self, id: DepositId) -> io::Result<Vec<(StoredFile, bool)>> {
         let store = self.find_store(id).or_else(|_| {
+            self.create_directory(id)?;
             let store = Arc::new(CopyStore::new(self.get_path(id), &*self.load_key()?));
             store.load(&AtomicBool::new(false))?;
             self.sources.deposits.0.write().insert(id, store.clone());
             io::Result::Ok(store)
         })?;
+        self.apply_retractions(id, &store)?;
         let copies =
             store.list_copies().into_iter().filter(|copy| copy.state != CopyState::Partial);
         let files = copies.map(|CopyDescription { file, state, owner_data, .. }| {
@@ -123,7 +127,13 @@ impl CustodianStorage for DepositStore {
         self.find_store(id).map_or(0, |store| store.get_external_change_count())
     }
 
+    fn may_lack_disk(&self, id: DepositId) -> bool {
+        self.is_substitute(id) || !self.get_path(id).exists()
+    }
+
     fn verify_files(&mut self, id: DepositId) {
+        // The next call tries again.
+        let _ = self.expire_substitute(id);
         if let Ok(store) = self.find_store(id) {
             store.verify_next_copies();
         }
@@ -131,7 +141,7 @@ impl CustodianStorage for DepositStore {
 
     fn start_file(&mut self, id: DepositId, hash: &ContentHash, size: u64) -> io::Result<ChunkSet> {
         let store = self.find_store(id)?;
-        platform::create_durable_directory(store.path())?;
+        self.create_directory(id)?;
         let stored_bytes = u64::from(store.count_partial_chunks(hash)) * CHUNK_LEN as u64;
         let needed_bytes = CopyState::Offered.compute_footprint(size).saturating_sub(stored_bytes);
         check_free_space(&store, needed_bytes)
@@ -182,16 +192,22 @@ impl CustodianStorage for DepositStore {
             rank: self.sources.deposits.compute_rank(id, &stored.file.hash),
             is_damaged: false,
         });
-        self.find_store(id)?.commit_copies(&Vec::from_iter(descriptions))
+        self.find_store(id)?.commit_copies(&Vec::from_iter(descriptions))?;
+        let changes = files.iter().map(|StoredFile { file, serial }| {
+            (file.hash, (*serial == StoredFile::WITHHELD_SERIAL).then_some(Retraction::Withhold))
+        });
+        self.record_retractions(id, changes)
     }
 
     fn delete_files(&mut self, id: DepositId, hashes: &[ContentHash]) -> io::Result<()> {
-        self.find_store(id)?.delete_copies(hashes)
+        self.find_store(id)?.delete_copies(hashes)?;
+        self.record_retractions(id, hashes.iter().map(|&hash| (hash, Some(Retraction::Delete))))
     }
 
     fn delete_deposit(&mut self, id: DepositId) -> io::Result<()> {
         self.sources.deposits.0.write().remove(&id);
         CopyStore::delete_directory(&self.get_path(id))?;
+        self.erase_retractions(id)?;
         // An absent disk leaves the directory empty too, so the accounts must agree.
         let accounts: Accounts =
             self.directory.load(ACCOUNTS).map_err(convert_error)?.unwrap_or_default();

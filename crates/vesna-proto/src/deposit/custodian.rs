@@ -210,7 +210,8 @@ impl Custodian {
             // After a failure of the disk, the next check tries again.
             self.reopen_if_changed(storage, id).ok();
             let is_due = self.accounts[&id].is_release_due(unix_s);
-            let is_delayed = is_due && !(is_online && now >= self.release_at);
+            let lacks_disk = storage.count_files(id) == 0 && storage.may_lack_disk(id);
+            let is_delayed = is_due && (!is_online || now < self.release_at || lacks_disk);
             let is_released = !is_delayed && self.release_if_due(unix_s, storage, id).is_ok();
             if let Some(inventory) = self.inventories.get_mut(&id) {
                 inventory.set_release_overdue(is_due && !is_released);

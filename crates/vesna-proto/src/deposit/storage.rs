@@ -21,7 +21,7 @@ pub struct StoredFile {
 
 impl StoredFile {
     /// The serial of a file that is stored, and that no release includes.
-    pub(super) const WITHHELD_SERIAL: u64 = u64::MAX;
+    pub const WITHHELD_SERIAL: u64 = u64::MAX;
 }
 
 /// What a deposited file is, going by its name.
@@ -66,6 +66,11 @@ pub trait CustodianStorage {
     /// Counts the times that files of an open deposit were lost or found, as when its disk is mounted.
     fn get_external_change_count(&self, _id: DepositId) -> u64 {
         0
+    }
+
+    /// Returns whether the files of a deposit may be on a disk that is not mounted.
+    fn may_lack_disk(&self, _id: DepositId) -> bool {
+        false
     }
 
     /// Checks a bounded part of the files of an open deposit for damage.

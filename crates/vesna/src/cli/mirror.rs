@@ -1,5 +1,6 @@
 //! `mirror`, and the question about it that `init` asks.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use anyhow::{Result, ensure};
@@ -81,6 +82,12 @@ pub(super) fn run_command(client: &Client, command: MirrorCommand, format: Forma
             let request = PurgeRequest { hashes: files.iter().map(|file| file.hash).collect() };
             let response: PurgeResponse = client.post(path, &request)?;
             ensure!(unlisted || response.purged_count > 0, "the mirror has no copy with that hash");
+            let hash_count = BTreeSet::from_iter(&request.hashes).len();
+            ensure!(
+                response.purged_count >= hash_count,
+                "the mirror had only {} of the {hash_count} files, and will copy none of them; check the hashes",
+                response.purged_count
+            );
             let files = format_count(response.purged_count as u64, "file");
             return format
                 .print_outcome(&response, format_args!("Deleted {files} from the mirror."));

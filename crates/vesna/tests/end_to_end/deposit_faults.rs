@@ -269,3 +269,52 @@ fn former_custodian_of_a_restored_publisher_withholds_what_was_taken_back_after_
     restored.expect_success(&["deposit", "withdraw", &blake3::hash(&[2]).to_hex()]);
     wait_until(|| search_names(&stranger) == ["Эфир 3.mp3"]);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn retractions_that_were_confirmed_without_the_disk_apply_when_it_returns() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    (1..=3).for_each(|number| _ = publisher.share_file(&format!("Эфир {number}.mp3"), &[number]));
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 0]);
+    run_without_deposit_disk(&mut custodian, || {
+        publisher.expect_success(&["share", "remove", "radio/Эфир 1.mp3"]);
+        wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+        publisher.share_file("Эфир 2.mp3", b"edited");
+        wait_for_deposit(&publisher, "complete", [0, 1, 1, 1]);
+        publisher.kill();
+    });
+    wait_until(|| get_status(&custodian)["stored"][0]["file_count"] != 0);
+    stranger.wait_for_friends();
+    wait_until(|| search_names(&stranger) == ["Эфир 3.mp3"]);
+    assert_eq!(get_status(&custodian)["stored"][0]["file_count"], 2);
+    assert!(!custodian.resolve_path("data/deposit-retractions.vesna").exists());
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn overdue_release_waits_for_the_disk() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    deposit_episodes(&publisher, &custodian);
+    publisher.kill();
+    custodian.set_clock_offset(7);
+    // This is longer than the delay of an overdue release, which has no other visible end.
+    run_without_deposit_disk(&mut custodian, || {
+        std::thread::sleep(std::time::Duration::from_secs(45))
+    });
+    wait_until(|| search_names(&stranger) == ["Эфир 1.mp3", "Эфир 2.mp3"]);
+}
+
+/// Calls `change` while `custodian` runs without the disk of its deposits, and restarts it with that.
+#[cfg(target_os = "linux")]
+fn run_without_deposit_disk(custodian: &mut TestNode, change: impl FnOnce()) {
+    let [path, absent_path] = ["data/deposits", "absent"].map(|name| custodian.resolve_path(name));
+    custodian.stop_process();
+    fs::rename(&path, &absent_path).unwrap();
+    custodian.run(&[]);
+    change();
+    custodian.stop_process();
+    fs::remove_dir_all(&path).unwrap();
+    fs::rename(absent_path, path).unwrap();
+    custodian.run(&[]);
+}

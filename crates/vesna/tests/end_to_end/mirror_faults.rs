@@ -109,6 +109,19 @@ fn purge_outlasts_a_damaged_state_and_a_restore() {
     assert_eq!(get_mirror_status(&restored)["copy_count"], 1);
 }
 
+#[test]
+fn purge_of_a_hash_that_is_not_listed_yet_is_reported_and_lasts() {
+    let [maintainer, mirror] = &start_line();
+    let link = mirror_files(maintainer, mirror, &["1.mp3"]);
+    let hashes = ["1.mp3", "2.mp3"].map(|name| maintainer.share_file(name, name.as_bytes()));
+    mirror.expect_failure(&["mirror", "purge", &hashes[0], &hashes[1]], "only 1 of the 2");
+    maintainer.expect_success(&["catalog", "add", &hashes[1]]);
+    mirror.expect_success(&["mirror", "follow", &link]);
+    wait_until(|| get_mirror_status(mirror)["catalog"]["file_count"] == 2);
+    wait_for_settled_mirror(mirror);
+    assert_eq!(get_mirror_status(mirror)["copy_count"], 0);
+}
+
 fn wait_for_settled_mirror(mirror: &TestNode) {
     wait_until(|| {
         let status = get_mirror_status(mirror);

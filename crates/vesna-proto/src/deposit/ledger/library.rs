@@ -3,11 +3,11 @@
 //! The custodian deletes a recording only after a command that named its content. Any other change
 //! at most *withholds* it, which the return of the content undoes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{FileState, Ledger, Record};
-use crate::ContentHash;
 use crate::deposit::{Absence, AbsentFile, FileOrigin, LibraryFile, PublisherStorage, Removal};
+use crate::{ContentHash, FileInfo};
 
 /// For how long other content at the path of a deleted file counts as its new version, in seconds.
 /// An editor may delete the original before it exports. After that, or a restart, the name is reused.
@@ -63,9 +63,30 @@ impl Ledger {
             }
         }
         if !self.is_list_lost {
+            self.hide_adopted_versions();
             self.withhold_editions(max_serial);
         }
         self.retire_editions(is_report_current);
+    }
+
+    /// Hides each adopted recording, whose path is unknown, if the library has a new file under its
+    /// name and directory. The directories may be named to different depths.
+    fn hide_adopted_versions(&mut self) {
+        let is_adopted = |record: &&Record| record.origin.is_none() && record.is_recording();
+        let mut adopted = BTreeMap::<&str, Vec<&FileInfo>>::new();
+        for Record { file, .. } in self.records.values().filter(is_adopted) {
+            adopted.entry(&file.name).or_default().push(file);
+        }
+        let mut hashes = BTreeSet::new();
+        for new in self.records.values().filter(|new| new.rank.is_some() && new.serial.is_none()) {
+            let has_same_directory = |old: &&&FileInfo| {
+                let mut names = old.directory.rsplit('/').zip(new.file.directory.rsplit('/'));
+                names.all(|(old_name, new_name)| old_name == new_name)
+            };
+            let candidates = adopted.get(&*new.file.name).into_iter().flatten();
+            hashes.extend(candidates.filter(has_same_directory).map(|old| old.hash));
+        }
+        self.hide_files(&hashes);
     }
 
     /// Withdraws the missing file `selected_hash`, or else all of them, and returns their number.

@@ -211,3 +211,15 @@ fn exclusion_that_was_confirmed_before_a_restore_withholds_no_edition() {
     testbed.run_until_idle();
     assert_eq!(testbed.list_offered(), format!("b {EDITION}"));
 }
+
+#[test]
+fn edit_before_the_library_is_shared_again_withholds_the_old_version() {
+    let mut testbed = deposit_backlog();
+    testbed.add_file("b", 1);
+    release_now(&mut testbed);
+    restore_publisher(&mut testbed, false);
+    reconnect_nodes(&mut testbed);
+    testbed.add_file("a", 2);
+    testbed.run_until_idle();
+    assert_eq!((&*testbed.list_offered(), count_copies(&testbed)), ("b", 3));
+}

@@ -212,7 +212,8 @@ impl Policy {
             self.listing.files.contains_key(hash) || storage.get_state(hash).is_some()
         };
         let known: BTreeSet<_> = hashes.iter().filter(is_known).collect();
-        for hash in &known {
+        // The catalog may list the others later, or may not have been read yet.
+        for hash in hashes {
             self.state.purged.insert(self.state.compute_purge_key(hash));
         }
         storage.save_state(&self.state);

@@ -1,0 +1,138 @@
+//! A deposit's directory that was created while the disk of the deposits was absent or empty.
+//!
+//! The publisher refills such a *substitute*, since the disk may be lost. The disk may also return
+//! with files that were taken back meanwhile, so those retractions are recorded until then.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::ContentHash;
+use vesna_proto::deposit::{DepositId, StoredFile};
+use vesna_proto::mirror::CopyState;
+
+use super::{DepositStore, KEY_DOCUMENTS, convert_error};
+use crate::directory::DEPOSIT_DIRECTORY;
+use crate::{CopyDescription, CopyStore, platform};
+
+const RETRACTIONS: &str = "deposit-retractions";
+
+/// The age from which a substitute is an ordinary directory, and the record is erased.
+const MAX_SUBSTITUTE_AGE: Duration = Duration::from_hours(30 * 24);
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Retraction {
+    Delete,
+    Withhold,
+}
+
+/// By the ID of the deposit, and by a keyed hash of the file's hash.
+type Retractions = BTreeMap<DepositId, BTreeMap<ContentHash, Retraction>>;
+
+/// The stem makes it a content file, which is deleted with the directory.
+fn get_marker_path(directory: &Path) -> PathBuf {
+    directory.join(format!("{}.substitute", ContentHash([0; 32])))
+}
+
+impl DepositStore {
+    pub(super) fn is_substitute(&self, id: DepositId) -> bool {
+        get_marker_path(&self.get_path(id)).exists()
+    }
+
+    /// Creates the directory of `id`, as a substitute if the deposits have a key but no directory.
+    pub(super) fn create_directory(&self, id: DepositId) -> io::Result<()> {
+        let path = self.get_path(id);
+        if path.exists() {
+            return Ok(());
+        }
+        let entries = fs::read_dir(self.directory.path().join(DEPOSIT_DIRECTORY));
+        let has_disk = entries.into_iter().flatten().flatten().any(|entry| {
+            entry.file_name().len() == id.to_string().len()
+                && !get_marker_path(&entry.path()).exists()
+        });
+        let has_key = KEY_DOCUMENTS.iter().any(|name| self.directory.get_file_path(name).exists());
+        platform::create_durable_directory(&path)?;
+        if has_key && !has_disk {
+            File::create(get_marker_path(&path))?;
+            platform::sync_directory(&path)?;
+        }
+        Ok(())
+    }
+
+    /// Records `changes` if `id` has a substitute. `None` undoes the retraction of its hash.
+    pub(super) fn record_retractions(
+        &self,
+        id: DepositId,
+        changes: impl Iterator<Item = (ContentHash, Option<Retraction>)>,
+    ) -> io::Result<()> {
+        if !self.is_substitute(id) {
+            return Ok(());
+        }
+        let (key, old) = (self.load_key()?, self.load_retractions()?);
+        let mut new = old.clone();
+        let retractions = new.entry(id).or_default();
+        for (hash, retraction) in changes {
+            let fingerprint = compute_fingerprint(&key, &hash);
+            retractions.remove(&fingerprint);
+            retractions.extend(retraction.map(|retraction| (fingerprint, retraction)));
+        }
+        new.retain(|_, retractions| !retractions.is_empty());
+        if new == old { Ok(()) } else { self.save_retractions(&new) }
+    }
+
+    /// Applies the record of `id` to `store` and erases it, unless `id` still has a substitute.
+    pub(super) fn apply_retractions(&self, id: DepositId, store: &CopyStore) -> io::Result<()> {
+        let Some(retractions) = self.load_retractions()?.remove(&id) else { return Ok(()) };
+        if self.is_substitute(id) || !store.path().exists() {
+            return Ok(());
+        }
+        store.load_new_files()?;
+        let (key, mut deleted, mut withheld) = (self.load_key()?, Vec::new(), Vec::new());
+        for copy in store.list_copies() {
+            match retractions.get(&compute_fingerprint(&key, &copy.file.hash)) {
+                Some(Retraction::Delete) => deleted.push(copy.file.hash),
+                Some(Retraction::Withhold) if copy.state != CopyState::Partial => {
+                    let (state, owner_data) = (CopyState::Hidden, StoredFile::WITHHELD_SERIAL);
+                    withheld.push(CopyDescription { state, owner_data, ..copy });
+                }
+                _ => {}
+            }
+        }
+        store.delete_copies(&deleted).and(store.commit_copies(&withheld))?;
+        self.erase_retractions(id)
+    }
+
+    /// Makes the substitute of `id` an ordinary directory after [`MAX_SUBSTITUTE_AGE`].
+    pub(super) fn expire_substitute(&self, id: DepositId) -> io::Result<()> {
+        let path = get_marker_path(&self.get_path(id));
+        if path.metadata()?.modified()?.elapsed().is_ok_and(|age| age > MAX_SUBSTITUTE_AGE) {
+            self.erase_retractions(id)?;
+            fs::remove_file(path)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn erase_retractions(&self, id: DepositId) -> io::Result<()> {
+        let mut retractions = self.load_retractions()?;
+        retractions.remove(&id).map_or(Ok(()), |_| self.save_retractions(&retractions))
+    }
+
+    fn load_retractions(&self) -> io::Result<Retractions> {
+        Ok(self.directory.load_replaceable(RETRACTIONS).map_err(convert_error)?.unwrap_or_default())
+    }
+
+    fn save_retractions(&self, retractions: &Retractions) -> io::Result<()> {
+        match retractions.is_empty() {
+            true => self.directory.destroy_document(RETRACTIONS).map_err(convert_error),
+            false => self.save_document(RETRACTIONS, retractions),
+        }
+    }
+}
+
+fn compute_fingerprint(key: &[u8; 32], hash: &ContentHash) -> ContentHash {
+    let key = blake3::derive_key("vesna 3 deposit retraction", key);
+    ContentHash(blake3::keyed_hash(&key, &hash.0).into())
+}
