@@ -11,10 +11,10 @@ A regression of `bug-series-has-false-gaps.md`. A file takes the naming that mos
 
 ## Fix
 
-Names that start with a number take no file from a series whose names start with a word, unless they cover most of that series. A number
+A name that is a number before an episode's whole name takes no file from that series, unless such names cover most of it. A number
 whose file is listed elsewhere is no gap, except in the middle of a longer one.
 
-What stays open: if both namings start with a word, or both with a number, nothing tells the series from the anthology. A list has each hash
+What stays open: with any other names, nothing tells the series from the anthology. A list has each hash
 once, so the file is listed and saved with the longer one. Keeping the first name instead would let the fastest holder decide.
 
 ## Test

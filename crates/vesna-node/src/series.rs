@@ -104,6 +104,10 @@ impl EpisodePath {
         (&self.directory, &self.name[..end.unwrap_or(self.name.len())])
     }
 
+    pub(crate) fn ends_with_name(&self, other: &Self) -> bool {
+        self.name.ends_with(&other.name)
+    }
+
     pub(crate) fn get_numbers(&self) -> &[Ordinal] {
         &self.title.numbers
     }

@@ -14,7 +14,7 @@ use crate::series::{EpisodePath, GroupKey};
 /// Returns for each of `files` the index of its path in the group that has the most files.
 ///
 /// Of equal groups, the spelling that most files have now wins. So a later hit renames no single file.
-/// Names that start with their number may be an anthology's, so they take no part of a named series.
+/// A number before an episode's whole name is an anthology's, and takes no part of that series.
 pub(super) fn select_names(files: &[Vec<&EpisodePath>]) -> Vec<usize> {
     let mut group_counts: BTreeMap<GroupKey<'_>, usize> = BTreeMap::new();
     let mut prefix_counts: BTreeMap<(&str, &str), usize> = BTreeMap::new();
@@ -38,6 +38,7 @@ pub(super) fn select_names(files: &[Vec<&EpisodePath>]) -> Vec<usize> {
                 let shared_count = shared_counts.get(&[key, other_key]);
                 !other.get_prefix().1.is_empty()
                     && !other.get_numbers().is_empty()
+                    && paths[index].ends_with_name(other)
                     && shared_count.is_some_and(|count| 2 * count <= group_counts[&other_key])
             };
             let splits_series = prefix.1.is_empty() && paths.iter().any(is_split_series);

@@ -396,7 +396,7 @@ mod tests {
         let anthology = [11, 12, 2, 14, 15, 16]
             .into_iter()
             .zip(1..)
-            .map(|(file, n)| (file, format!("Лучшее/0{n} Запись")));
+            .map(|(file, n)| (file, format!("Лучшее/0{n} Беседы {file}")));
         let expected = Vec::from_iter(series.clone().map(|(_, path)| path + ".mp3"));
         for (paths, gap_count) in [
             order_hits(series.clone().chain(anthology.clone())),
@@ -404,6 +404,15 @@ mod tests {
         ] {
             assert_eq!((&paths[..4], gap_count), (&expected[..], 0));
         }
+    }
+
+    #[test]
+    fn short_anthology_takes_no_episode_from_a_numbered_series() {
+        let series = (1..=4).map(|number| (number, format!("Беседы/0{number} Беседа")));
+        let anthology = [(11, "Дорога/Track 1".into()), (3, "Дорога/Track 2".into())];
+        let expected = Vec::from_iter(series.clone().map(|(_, path)| path + ".mp3"));
+        let (paths, gap_count) = order_hits(anthology.into_iter().chain(series));
+        assert_eq!((&paths[..4], gap_count), (&expected[..], 0));
     }
 
     #[test]

@@ -43,6 +43,9 @@ const MAX_COMMON_HIT_COUNT: usize = 10;
 /// The files in a sample from which the loss of one is likely enough to be checked for.
 const MIN_CHECKED_COUNT: usize = 24;
 
+/// The files of holders with few matches that a page asks for again.
+const MAX_REPEATED_COUNT: usize = 24;
+
 /// A longer silence between two hits of a sample shows a stalled relay, which may have lost others.
 const MAX_SILENCE: Duration = Duration::from_secs(4);
 
@@ -100,6 +103,9 @@ enum Repetition {
 
 pub(super) struct Paging {
     found_hashes: BTreeSet<ContentHash>,
+    /// The files that holders of few matches have sent. A holder of many may have other names for
+    /// them, so the first page for all matches does not exclude them.
+    sample_hashes: BTreeSet<ContentHash>,
     probes: Probes,
     round: Round,
     /// The finished rounds.
@@ -122,6 +128,7 @@ impl Paging {
     pub(super) fn new(term_count: usize) -> Self {
         Self {
             found_hashes: BTreeSet::new(),
+            sample_hashes: BTreeSet::new(),
             probes: Probes::default(),
             round: Round::default(),
             round_count: 0,
@@ -145,7 +152,11 @@ impl Paging {
             true => self.probes.select_hashes(self.holder_count),
             false => BTreeSet::new(),
         };
-        let excluded = Vec::from_iter(self.found_hashes.difference(&probes));
+        let mut excluded = Vec::from_iter(self.found_hashes.difference(&probes));
+        if share == 1.0 && self.holder_count > 0 {
+            let sample_hashes = std::mem::take(&mut self.sample_hashes);
+            excluded.retain(|hash| !sample_hashes.contains(hash));
+        }
         let extension = PageRequest::encode(share, public_key, excluded.into_iter());
         let request = PageRequest::decode(&extension, public_key)?;
         probes.retain(|hash| !request.excludes(hash));
@@ -206,6 +217,8 @@ impl Paging {
             self.probes.add_holder_file(hash);
         } else if is_new && self.share.is_some() && query_id == round.query_id {
             self.probes.add_page_file(hash);
+        } else if self.share.is_none() && self.sample_hashes.len() < MAX_REPEATED_COUNT {
+            self.sample_hashes.insert(hash);
         }
         round.is_unreliable |= round.hit_count > 0 && now > round.last_hit_at + MAX_SILENCE;
         round.last_hit_at = round.last_hit_at.max(now);
