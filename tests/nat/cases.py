@@ -525,6 +525,37 @@ def test_report_from_outside_the_vpn_is_not_published(network: Network) -> None:
     assert list_invite_addresses(anna, "boris") == [f"10.8.0.2:{PORT}"]
 
 
+def test_report_over_tcp_is_published_only_until_a_vpn_starts(network: Network) -> None:
+    anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
+    anna.configure(f"route add {vera.public_ip} via {anna.router.lan_ip}")
+    anna.router.drop_udp()
+    rule = f'iifname "wan" tcp dport {PORT} dnat ip to 192.168.1.2'
+    anna.router.run("nft", f"add rule inet router port_mappings {rule}")
+    anna.start(advertised_addresses=[anna.router.public_ip])
+    vera.start()
+    make_friends(anna, vera)
+    anna.update_settings(advertised_addresses=[])
+    wait_for_address(anna, anna.router.public_ip)
+    start_vpn(anna)
+    assert list_invite_addresses(anna, "boris") == [f"10.8.0.2:{PORT}"]
+
+
+def test_vpn_address_on_the_physical_interface_hides_its_others(network: Network) -> None:
+    anna = network.add_home_host("anna")
+    anna.router.start_upnp_mock()
+    anna.configure("address add 192.0.2.77/24 dev eth0", "address add 2001:db8:7::2/64 dev eth0")
+    anna.start(port_mapping=True)
+    wait_for_mapping(anna)
+    assert len(list_invite_addresses(anna, "boris")) == 4
+    # The addresses and routes of policy-based IPsec.
+    anna.configure(
+        "address add 10.8.0.2/32 dev eth0",
+        f"route add default via {anna.router.lan_ip} src 10.8.0.2 table 220",
+        "rule add priority 220 table 220",
+    )
+    assert list_invite_addresses(anna, "vera") == [f"10.8.0.2:{PORT}"]
+
+
 def test_unchanged_public_address_outlasts_a_new_private_one(network: Network) -> None:
     anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
     anna.start()

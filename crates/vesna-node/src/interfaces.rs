@@ -24,12 +24,11 @@ pub(crate) fn list_interface_addresses(
     has_seen_default_route: bool,
 ) -> Vec<InterfaceAddress> {
     let mut interfaces = if_addrs::get_if_addrs().unwrap_or_default();
-    let default_name = find_default_name(&interfaces);
-    let is_route_lost = has_seen_default_route && default_name.is_none();
+    let has_default_route = retain_default_addresses(&mut interfaces);
+    let is_route_lost = has_seen_default_route && !has_default_route;
     interfaces.retain(|interface| {
         let is_private = matches!(interface.ip(), IpAddr::V4(ip) if ip.is_private());
-        default_name.as_ref().is_none_or(|name| *name == interface.name)
-            && (is_private || !is_route_lost)
+        (is_private || !is_route_lost)
             && !interface.is_loopback()
             && !interface.is_link_local()
             && (interface.ip().is_ipv4() || listen.is_ipv6())
@@ -40,7 +39,7 @@ pub(crate) fn list_interface_addresses(
     });
     let convert_interface = |interface: Interface| InterfaceAddress {
         address: SocketAddr::new(interface.ip(), listen.port()),
-        prefix_len: default_name.is_some().then_some(match &interface.addr {
+        prefix_len: has_default_route.then_some(match &interface.addr {
             IfAddr::V4(address) => address.prefixlen,
             // DHCPv6 assigns a /128 within the subnet's /64.
             IfAddr::V6(address) => address.prefixlen.min(64),
@@ -69,15 +68,28 @@ pub(crate) fn bypasses_listen_address(listen: SocketAddr) -> bool {
 
 /// Returns whether there is a default route, and `ip` is an address of its interface.
 pub(crate) fn is_on_default_interface(ip: IpAddr) -> bool {
-    let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
-    find_default_name(&interfaces).is_some_and(|name| {
-        interfaces.iter().any(|interface| interface.name == name && interface.ip() == ip)
-    })
+    let mut interfaces = if_addrs::get_if_addrs().unwrap_or_default();
+    retain_default_addresses(&mut interfaces) && interfaces.iter().any(|own| own.ip() == ip)
 }
 
-fn find_default_name(interfaces: &[Interface]) -> Option<String> {
-    let default_ip = find_default_ip()?;
-    Some(interfaces.iter().find(|interface| interface.ip() == default_ip)?.name.clone())
+/// Keeps only the addresses of the default route's interface, and returns whether there is one.
+///
+/// IPsec has no interface of its own, and adds a /32 to the physical one. So a /32 source that is
+/// private, or is beside an IPv4 subnet, is kept alone.
+fn retain_default_addresses(interfaces: &mut Vec<Interface>) -> bool {
+    let default_ip = find_default_ip();
+    let Some(default) = interfaces.iter().find(|own| Some(own.ip()) == default_ip).cloned() else {
+        return false;
+    };
+    interfaces.retain(|own| own.name == default.name);
+    let is_subnet = |own: &Interface| matches!(&own.addr, IfAddr::V4(own) if own.prefixlen < 32);
+    if let IfAddr::V4(source) = &default.addr
+        && !is_subnet(&default)
+        && (source.ip.is_private() || interfaces.iter().any(is_subnet))
+    {
+        *interfaces = vec![default];
+    }
+    true
 }
 
 /// Returns the source address of the default route, if there is one.

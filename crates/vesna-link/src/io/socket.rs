@@ -67,9 +67,12 @@ pub enum TcpMode {
 }
 
 /// A TCP connection whose calls fail with `WouldBlock` instead of blocking. Dropping it closes it.
-pub trait ByteStream: Read + Write + Send {}
-
-impl<T: Read + Write + Send> ByteStream for T {}
+pub trait ByteStream: Read + Write + Send {
+    /// Returns this machine's address, if it is known. It is never in its IPv6-mapped form.
+    fn get_local_ip(&self) -> Option<IpAddr> {
+        None
+    }
+}
 
 /// Datagrams for one destination, stored back to back.
 #[derive(Clone, Copy, Debug)]

@@ -1,7 +1,7 @@
 //! The operating system's TCP sockets, beside its UDP socket.
 
 use std::io::{self, IoSlice, Read, Write};
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Instant;
@@ -142,6 +142,12 @@ impl Socket for UdpTcpSocket {
         let (stream, mut source) = readiness.readable.try_io(|| listener.accept())?;
         source.set_ip(source.ip().to_canonical());
         Ok((self.register_stream(stream)?, source))
+    }
+}
+
+impl ByteStream for PolledStream {
+    fn get_local_ip(&self) -> Option<IpAddr> {
+        Some(self.stream.local_addr().ok()?.ip().to_canonical())
     }
 }
 

@@ -179,7 +179,8 @@ impl Peer {
                 Signal::Hello(_) => return Err(OfflineReason::Malformed),
                 Signal::Addresses { observed, own } => {
                     if connection.observed_address.replace(observed) != Some(observed) {
-                        connection.report_arrival_ip = connection.arrival_ip;
+                        connection.report_arrival_ip =
+                            connection.arrival_ip.or(connection.report_arrival_ip);
                     }
                     advertised = Some(own);
                 }

@@ -85,6 +85,11 @@ impl Connection {
     pub(crate) fn new(now: Instant, link: LinkId, session: Session, can_split: bool) -> Self {
         let counters = session.quic.get_ack_counters();
         let can_split = can_split && session.carrier.get_transport() == Transport::Udp;
+        // A TCP connection never moves.
+        let report_arrival_ip = match &session.carrier {
+            Carrier::Tcp(group) => group.get_local_ip(),
+            Carrier::Udp(_) => None,
+        };
         Self {
             link,
             counters,
@@ -110,7 +115,7 @@ impl Connection {
             observed_address: None,
             arrival_ip: None,
             arrival_change_time: now,
-            report_arrival_ip: None,
+            report_arrival_ip,
             advertisement: None,
         }
     }

@@ -6,6 +6,7 @@
 //! connection that closes or stalls has not delivered.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use rand::Rng;
@@ -90,6 +91,10 @@ impl StreamGroup {
 
     pub(crate) fn get_route(&self) -> &Route {
         &self.streams[0].route
+    }
+
+    pub(crate) fn get_local_ip(&self) -> Option<IpAddr> {
+        self.streams[0].get_local_ip()
     }
 
     /// Keeps only the stream at `index`, on which the friend has replied.

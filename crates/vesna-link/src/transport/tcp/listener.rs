@@ -102,6 +102,8 @@ impl UnclaimedStream {
 mod tests {
     use super::*;
 
+    impl ByteStream for io::Empty {}
+
     #[test]
     fn one_address_cannot_displace_the_connections_of_another() {
         let mut listener = Listener::default();

@@ -92,6 +92,8 @@ mod tests {
         received: Vec<u8>,
     }
 
+    impl ByteStream for Proxy {}
+
     impl Read for Proxy {
         fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
             self.replies.read(&mut buffer[..1])

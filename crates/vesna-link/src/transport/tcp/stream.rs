@@ -2,7 +2,7 @@
 //! big-endian 16-bit length.
 
 use std::io::{self, Read, Write};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use rand::Rng;
@@ -160,9 +160,13 @@ impl TlsStream {
         datagrams
     }
 
+    pub(super) fn get_local_ip(&self) -> Option<IpAddr> {
+        self.io.get_local_ip()
+    }
+
     fn read(&mut self, now: Instant) -> io::Result<()> {
         if let Some(socks) = &mut self.socks {
-            socks.advance(&mut self.io)?;
+            socks.advance(&mut *self.io)?;
             (self.socks, self.blocked_time) = (None, Some(now));
         }
         while !self.unsent_hello.is_empty() {

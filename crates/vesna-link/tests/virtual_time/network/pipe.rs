@@ -53,6 +53,8 @@ impl PipeEnd {
     }
 }
 
+impl vesna_link::ByteStream for PipeEnd {}
+
 impl Read for PipeEnd {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let mut pipe = self.0[1].lock().unwrap();
