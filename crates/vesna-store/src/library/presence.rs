@@ -10,7 +10,7 @@ pub use vesna_downloads::Presence;
 use super::downloads::{Origin, read_identity};
 use super::entry::{Stamp, find_absent_mount_point};
 use super::file_table::State;
-use super::fingerprint::Subject;
+use super::fingerprint::{Fingerprint, Subject};
 use super::restrictions::{DownloadRecord, RETENTION_S, Tombstones};
 use super::saved_version::SavedVersion;
 use super::{Library, SavedDownload};
@@ -19,6 +19,9 @@ use crate::Event;
 /// For how long the path of a deleted download stays in memory, in seconds. Its content stays
 /// restricted, and its tombstone stays.
 const GONE_RETENTION_S: u64 = 2 * 60;
+
+/// The most searches for moved downloads in one check, while their files keep changing.
+const MAX_SEARCH_COUNT: usize = 6;
 
 /// One element of [`Event::DownloadsChanged`].
 #[derive(Debug)]
@@ -72,18 +75,31 @@ impl Library {
         }
     }
 
+    /// Follows the moved downloads, and returns the identity at the path of each one that two
+    /// searches have not found, while that identity stayed. One search may miss a moving file.
+    fn search_displaced_downloads(&self) -> HashMap<Arc<OsStr>, Option<Fingerprint>> {
+        let key = self.index.restrictions.read().key();
+        let mut search_counts = HashMap::new();
+        for _ in 0..MAX_SEARCH_COUNT {
+            let records = self.index.restrictions.read().list_downloads();
+            search_counts = (records.into_iter())
+                .map(|(path, record)| (read_identity(&path, key), path, record))
+                .filter(|(identity, _, record)| *identity != record.identity)
+                .map(|(identity, path, _)| (path, identity))
+                .map(|file| (file.clone(), search_counts.get(&file).map_or(0, |count| count + 1)))
+                .collect();
+            if search_counts.values().all(|&count| count >= 2) {
+                break;
+            }
+            self.apply_download_moves();
+        }
+        search_counts.into_iter().filter_map(|(file, count)| (count >= 2).then_some(file)).collect()
+    }
+
     /// Updates each record, and returns whether the index agrees with all of their files.
     pub(super) fn update_presences(&self) -> bool {
         let key = self.index.restrictions.read().key();
-        let records = self.index.restrictions.read().list_downloads();
-        let searched_identities: HashMap<_, _> = (records.into_iter())
-            .map(|(path, record)| (read_identity(&path, key), path, record))
-            .filter(|(identity, _, record)| *identity != record.identity)
-            .map(|(identity, path, _)| (path, identity))
-            .collect();
-        if !searched_identities.is_empty() {
-            self.apply_download_moves();
-        }
+        let searched_identities = self.search_displaced_downloads();
         let records = self.index.restrictions.read().list_downloads();
         let mut is_index_current = true;
         for (path, record) in records {
@@ -220,9 +236,9 @@ impl Library {
     /// Moves the records of the downloads that the user has renamed, and returns those of `moves`
     /// that no other thread has made in the meantime.
     pub(super) fn follow_downloads(&self, moves: &[Move]) -> Vec<Move> {
-        let moves =
-            Vec::from_iter(moves.iter().filter(|file_move| self.is_move_plausible(file_move)));
-        if moves.is_empty() {
+        let (moves, refused_moves): (Vec<_>, Vec<_>) =
+            moves.iter().partition(|file_move| self.is_move_plausible(file_move));
+        if moves.is_empty() || self.overwrites_moved_download(&moves, &refused_moves) {
             return Vec::new();
         }
         let _transaction = self.begin_transaction();
@@ -273,6 +289,20 @@ impl Library {
         }
         self.report_downloads(changes);
         made_moves
+    }
+
+    /// Returns whether one of `moves` would replace the record of a download that has made a move
+    /// which neither list has. The search has then seen a part of a swap.
+    fn overwrites_moved_download(&self, moves: &[&Move], refused_moves: &[&Move]) -> bool {
+        let old_paths: HashSet<_> = moves.iter().map(|(old_path, _)| old_path).collect();
+        let replaced_paths: HashSet<_> = (moves.iter().map(|(_, path)| path))
+            .filter(|path| !old_paths.contains(path) && self.find_record(Path::new(path)).is_some())
+            .collect();
+        // One search misses a file that is renamed while it runs.
+        let mut later_moves = (0..2).flat_map(|_| self.find_moved_downloads());
+        !replaced_paths.is_empty()
+            && later_moves
+                .any(|later| replaced_paths.contains(&later.0) && !refused_moves.contains(&&later))
     }
 
     /// Returns whether a download has made a move that its identity suggests. A remount can exchange

@@ -156,3 +156,40 @@ fn known_issue_recent_unshared_own_file_in_the_list_of_12702c6_is_deleted() {
     let is_kept = is_imported_file_kept(|_, _| {});
     assert!(is_kept, "known issue: a recent own file that 12702c6 found is deleted");
 }
+
+#[test]
+fn downloads_that_are_swapped_during_a_check_keep_their_records() {
+    let mut fixture = Fixture::new();
+    let mut hashes = [("a.ogg", 100), ("b.ogg", 200)].map(|(name, size)| {
+        let recording = Recording::new(name, size);
+        fixture.write_chunks(&recording, [0]);
+        fixture.publish(&recording, fixture.get_path("downloads/")).unwrap();
+        recording.info.hash
+    });
+    let (library, directory) = (fixture.store.library().clone(), fixture.get_path("downloads"));
+    // They make a search of the directory outlast a rename.
+    (0..200).for_each(|number| fs::write(directory.join(number.to_string()), b"").unwrap());
+    for round in 0..300 {
+        std::thread::scope(|scope| {
+            let swap = scope.spawn(|| {
+                for (old_name, name) in [("a.ogg", "x"), ("b.ogg", "a.ogg"), ("x", "b.ogg")] {
+                    std::thread::sleep(std::time::Duration::from_micros(10 * round));
+                    fs::rename(directory.join(old_name), directory.join(name)).unwrap();
+                }
+            });
+            while !swap.is_finished() {
+                library.check_downloads();
+            }
+        });
+        library.check_downloads();
+        hashes.reverse();
+        for (name, hash) in ["a.ogg", "b.ogg"].into_iter().zip(hashes) {
+            let saved = library.get_download(&directory.join(name));
+            let is_recorded = saved.as_ref().is_some_and(|saved| {
+                saved.content.matches_hash(hash)
+                    && saved.presence == vesna_downloads::Presence::Present
+            });
+            assert!(is_recorded, "round {round}, {name}: {:?}", library.list_downloads());
+        }
+    }
+}
