@@ -1,4 +1,4 @@
-# A closed tab left the download of a replaced edition waiting
+# A closed tab left the download of a replaced edition waiting (partly fixed)
 
 ## Found by
 
@@ -24,3 +24,4 @@ The route `POST /api/downloads/replace-edition`.
 ## Test
 
 "two episodes of a replaced list are fetched after the tab is closed" in tests/browser/replaced-edition.test.js.
+`edition_files::known_issue_restart_leaves_the_request_for_a_replaced_edition_waiting` shows what remains.

@@ -7,7 +7,7 @@ use crate::edition_files::{
     DIRECTORY, FIRST_EDITION, assert_directory, fetch_first_edition, get_stable_link,
     publish_edition,
 };
-use crate::harness::wait_until;
+use crate::harness::{start_line, wait_until};
 
 #[test]
 fn deleted_directory_is_fetched_again() {
@@ -61,4 +61,20 @@ fn own_directory_that_has_received_all_episodes_gets_no_edition() {
     fs::remove_dir(directory).unwrap();
     listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
     assert_directory(listener, &FIRST_EDITION[1..]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: get prints a directory that a retraction has removed")]
+fn known_issue_get_prints_the_removed_directory_of_a_collection_without_listed_files() {
+    let [listener, publisher] = &start_line();
+    listener.expect_success(&[
+        "get",
+        &publish_edition(publisher, FIRST_EDITION),
+        "--only",
+        "01.mp3",
+    ]);
+    let output =
+        listener.expect_success(&["get", &publish_edition(publisher, &FIRST_EDITION[1..])]);
+    let is_present = listener.resolve_path(output.trim_end()).is_dir();
+    assert!(is_present, "known issue: get prints a directory that a retraction has removed");
 }

@@ -443,3 +443,23 @@ fn mistyped_selection_leaves_the_collection_completed() {
     assert_eq!(list_downloads(listener)[0]["state"], "completed");
     listener.expect_success(&["get", &link, "--only", "extra/"]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a restart leaves the request for a replaced edition")]
+fn known_issue_restart_leaves_the_request_for_a_replaced_edition_waiting() {
+    let [mut listener, publisher] = start_line();
+    let item = json!({ "hash": publish_edition(&publisher, &FIRST_EDITION[..2]) });
+    publish_edition(&publisher, FIRST_EDITION);
+    let body = json!({ "id": 1, "link": get_stable_link(&publisher) });
+    let client = connect_client(&listener);
+    client.post::<Value>("downloads", &item).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| client.post::<Value>("downloads/replace-edition", &body));
+        std::thread::sleep(Duration::from_secs(1));
+        listener.kill();
+    });
+    listener.run(&[]);
+    let is_completed = || list_downloads(&listener).iter().any(|row| row["state"] == "completed");
+    wait_until(|| is_completed() || list_downloads(&listener)[0]["stall"] == "not_found");
+    assert!(is_completed(), "known issue: a restart leaves the request for a replaced edition");
+}
