@@ -1,8 +1,11 @@
 //! Runs nodes and commands as a user would.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -40,7 +43,8 @@ impl TestNode {
     }
 
     pub(crate) fn init(&self, options: &[&str]) {
-        self.expect_success(&[&["init", "--listen", "127.0.0.1"], options].concat());
+        let address = format!("127.0.0.1:{}", allocate_port());
+        self.expect_success(&[&["init", "--listen", &address], options].concat());
     }
 
     /// Starts `vesna run`, and waits until it has published its endpoint.
@@ -226,6 +230,18 @@ pub(crate) fn start_line<const NODE_COUNT: usize>() -> [TestNode; NODE_COUNT] {
     }
     nodes.iter().for_each(TestNode::wait_for_friends);
     nodes
+}
+
+/// Returns a free port that no other node of this process has. `init` would choose one that is
+/// only unbound, as is that of a node which is starting or stopped. The range is below that of `init`.
+fn allocate_port() -> u16 {
+    static ALLOCATED_PORTS: Mutex<BTreeSet<u16>> = Mutex::new(BTreeSet::new());
+    let is_free = |&port: &u16| {
+        // A child that another thread forks could inherit a bound socket, and keep its port.
+        ALLOCATED_PORTS.lock().unwrap().insert(port)
+            && TcpStream::connect(("127.0.0.1", port)).is_err()
+    };
+    (0..1000).map(|_| rand::random_range(1100..9000)).find(is_free).expect("no port is free")
 }
 
 /// Returns `len` pseudorandom bytes.
