@@ -34,6 +34,12 @@ the hop, ahead of the flood.
 
 On real processes, `slow-hop` failed 315 fetches before and none after, in one run each, and its recall rose from 47 to 69%.
 
+| The holder of `peak --nodes 200 --seed 1` | Failed fetches of 49: simulated; real |
+| --- | --- |
+| Before | 4; 3 |
+| Retries get a tenth of its hits first. In so small a network, repeated popular searches used that up. | 1; 1 |
+| **A fifth, of which earlier retries leave a reserve to later ones** | 0; 0, in a run that violated `PunctualHarness` |
+
 **Cost.** A relay sees that one node has sent a query again, also for a target that many search for. Anyone can claim a retry, and so
 displace up to half of the first queries on a saturated line. A refused circuit is first retried 14 s later on average.
 
@@ -41,7 +47,8 @@ displace up to half of the first queries on a saturated line. A refused circuit 
 out some failing runs, and lists them now.
 
 **Not explained, and without a test.** A series of 300 small files [took 114 s instead of 47](series-at-peak.md#a-possible-regression). On a machine
-at 100% CPU, `busy-relay` broke 8,000 circuits as `congested`. Neither was run again.
+at 100% CPU, `busy-relay` broke 8,000 circuits as `congested`. The first was not run again, and
+[the second only once more](scale.md#memory-in-busy-relay).
 
 **Tests.** `saturated_holder_answers_the_second_search_of_a_fetch`, which failed before, and
 `retries_get_half_of_a_short_budget_and_the_highest_count_is_first`.

@@ -74,3 +74,29 @@ its set-up, and the run must be repeated. An earlier attempt, of which only 4 of
 there lost 2 to 20 MB, which `MonotonicProgress` reports because the outage is recorded as a `kill`.
 
 Removing a shard's files from a virtual disk took up to two minutes, which made the next run late. Keep them in RAM between runs.
+
+## Outages on one machine
+
+`bench/outages.py` runs 300 nodes at peak in four shards. One shard's data is on ext4, which is shut down without a flush of its journal
+when that shard is killed. The partition cuts every link between a connected quarter of the nodes and the others. One run each, with the
+machine 74 to 91% busy:
+
+| Outage at 32 s | Build | Result |
+| --- | --- | --- |
+| Power loss for 16 s | fb2d487 | 18 downloads lost reported bytes. One node exceeded its memory by 0.04 MB. `CompleteHistory` lacked 1,682 operations. |
+| The same | 28b1a58, before its last rebase | No violation. All 75 nodes returned, and their 20 running downloads lost nothing. |
+| Partition for 25 s | the same | No violation, and no failed fetch. Recall of the reachable files was 99.95%. |
+
+No run with a power loss could have passed before: a resumed shard skipped the operations that were due during its outage. It now records
+them as issued and failed, like those of any killed node, and the checker is unchanged. The test is
+`resumed_shard_records_the_operations_of_its_outage_as_failed`. A killed shard loses up to 1 s of its own records, so a loss of only that
+much progress would go unnoticed.
+
+## Memory in `busy-relay`
+
+The hub in front of the sources used 61.6 MB in one run of 28b1a58, against the checker's 50. On fb2d487 under heaptrack it used 70 MB, and
+22.6 MB of its heap were packets in the emulated downlink of 1 Gbit/s, which count as the node's. A real modem holds those, so this is
+probably no fault of the node. The limit and the accounting are unchanged, and the scenario violates `BoundedNodes`.
+
+The first run had 9 breaks as `congested`, with the machine 75% busy. The second had 3,919, with its hub slowed by the profiler. That
+supports a lack of CPU as the cause of the 8,000 above, but the builds differed too.

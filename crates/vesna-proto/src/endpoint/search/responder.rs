@@ -26,7 +26,7 @@ pub(super) const MAX_SAMPLE_LEN: usize = 8;
 const MAX_NARROW_HIT_RATE: f64 = 500.0;
 
 /// The rate of hits that retries get first, relative to that of narrow hits. Anyone can claim a retry.
-const RETRY_SHARE: f64 = 0.1;
+const RETRY_SHARE: f64 = 0.2;
 
 /// The bytes that a typical hit takes of an uplink.
 const HIT_LEN: f64 = 600.0;
@@ -120,8 +120,8 @@ impl Responder {
                 return;
             }
         }
-        let is_prioritized = query.body.get_retry_count() > 0
-            && !is_truncated
+        let is_prioritized = !is_truncated
+            && self.retry_budget.has_room_for_retry(now, query.body.get_retry_count())
             && self.retry_budget.try_take(now, files.len(), repeat_count);
         if is_truncated {
             files.truncate(1);
@@ -165,6 +165,12 @@ impl AnswerBudget {
         let burst = rate.max(MIN_HIT_BURST);
         self.bucket.set_rate(rate, burst);
         self.max_reserve = burst / 2.0;
+    }
+
+    /// Returns whether the balance exceeds what a retry with `retry_count` leaves to later retries.
+    fn has_room_for_retry(&mut self, now: Time, retry_count: u8) -> bool {
+        retry_count > 0
+            && self.bucket.refill(now) >= self.max_reserve / f64::from(retry_count).powi(2)
     }
 
     /// Takes `hit_count` hits, if that leaves as many as the target's recent repeats have asked for.
