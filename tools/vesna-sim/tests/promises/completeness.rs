@@ -11,6 +11,7 @@ use vesna_proto::{ContentHash, Event, SearchState};
 use vesna_scenario::{FaultAction, File, Link, Scenario};
 use vesna_sim::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
 
+use crate::reasons::set_entries;
 use crate::support::*;
 
 /// When node 0 searches.
@@ -275,6 +276,53 @@ fn known_issue_killed_relay_loses_hits() {
     let (result_count, _) = finish_search(&mut network);
     assert!(result_count >= 1);
     assert_eq!(result_count, 2, "known issue: a killed relay loses the hits on their way");
+}
+
+/// Node 4 has the friends 2 and 3.
+const DIAMOND: [(NodeId, NodeId); 6] = [(0, 1), (1, 2), (1, 3), (2, 4), (3, 4), (1, 5)];
+
+/// Returns the results of a search at whose start the active entry of node 4 is killed.
+fn count_results_after_kill(rng: &mut StdRng, holdings: &[(NodeId, Range<usize>)]) -> usize {
+    let scenario = build_holdings(rng, &DIAMOND, holdings);
+    let mut network = start_observed_network(rng, &scenario, |_| false);
+    set_entries(&mut network, 4, &[2, 3], &[]);
+    network.run_until(to_duration(START_S));
+    let active = network.node(4).get_active_entry().unwrap();
+    network.node_mut(active).kill();
+    finish_search(&mut network).0
+}
+
+#[test]
+fn repetition_reaches_a_holder_whose_active_entry_was_killed() {
+    check_seeds(4, |rng| assert_eq!(count_results_after_kill(rng, &[(4, 0..1)]), 1));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a holder hears no query until its entry's link times out")]
+fn known_issue_holder_whose_active_entry_is_killed_misses_a_search() {
+    let count = count_results_after_kill(&mut StdRng::seed_from_u64(0), &[(4, 0..1), (5, 1..2)]);
+    assert!(count >= 1);
+    assert_eq!(count, 2, "known issue: a holder hears no query until its entry's link times out");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a query is lost while its holder changes entries")]
+fn known_issue_holder_whose_entry_returns_misses_a_search() {
+    let count_results = |offset_s: f64| {
+        let rng = &mut StdRng::seed_from_u64(0);
+        let scenario = build_holdings(rng, &DIAMOND, &[(4, 0..1), (5, 1..2)]);
+        let mut network = start_observed_network(rng, &scenario, |_| false);
+        network.take_offline(2);
+        set_entries(&mut network, 4, &[], &[]);
+        set_entries(&mut network, 4, &[2], &[3]);
+        network.run_until(to_duration(START_S + offset_s));
+        network.node_mut(2).start();
+        finish_search(&mut network).0
+    };
+    assert_eq!(count_results(20.0), 2);
+    let counts = Vec::from_iter((-10..20).map(|step| count_results(f64::from(step) / 10.0)));
+    let message = "known issue: a query is lost while its holder changes entries";
+    assert!(!counts.contains(&1), "{message}: {counts:?}");
 }
 
 #[test]

@@ -20,7 +20,12 @@ fn list_reasons(network: &Network, node: NodeId) -> Vec<BreakReason> {
     Recorder::get(network, node).breaks.iter().map(|&(_, reason)| reason).collect()
 }
 
-fn set_entries(network: &mut Network, node: NodeId, entries: &[NodeId], fallbacks: &[NodeId]) {
+pub(crate) fn set_entries(
+    network: &mut Network,
+    node: NodeId,
+    entries: &[NodeId],
+    fallbacks: &[NodeId],
+) {
     let node = network.node_mut(node);
     let [links, fallback_links] = [entries, fallbacks].map(|friends| {
         Vec::from_iter(friends.iter().map(|&friend| node.get_link_id(friend).unwrap()))

@@ -70,7 +70,8 @@ const MIN_ROUND_TIME: Duration = Duration::from_millis(3500);
 const MAX_LATENCY: Duration = Duration::from_secs(8);
 
 /// A sample without a hit is sent again after this time, since the query or its only hit may be lost.
-const REPEAT_DELAY: Duration = Duration::from_millis(4500);
+/// It exceeds the link timeout of 5 s, after which a holder replaces an entry that has died.
+const REPEAT_DELAY: Duration = Duration::from_millis(5500);
 
 #[derive(Default)]
 struct Round {
