@@ -15,16 +15,19 @@ Their tests are expected to fail.
 | [False hits mislead repair](bug-false-hits-mislead-repair.md) | `known_issue_false_hits_keep_repair_from_a_rare_shard` |
 | [A friend can confirm that a node serves a file](bug-friend-confirms-a-served-file.md) | `known_issue_friend_confirms_that_a_node_serves_a_file` |
 | [A friend can sometimes name a user](bug-friend-names-a-user.md) | `known_issue_friend_that_knows_the_entry_names_a_holder` |
+| [`get` prints a directory that a retraction has removed](bug-get-prints-directory-that-retraction-removed.md) | `known_issue_get_prints_the_removed_directory_of_a_collection_without_listed_files` |
+| [A large batch wastes part of a slow downlink](bug-large-batch-wastes-a-slow-downlink.md) | `known_issue_large_batch_on_a_slow_downlink_receives_over_1_25_times_its_bytes` |
+| [A start from the menu offers a set-up below an unmounted disk](bug-menu-start-sets-up-below-unmounted-disk.md) | `known_issue_start_offers_a_set_up_below_an_unmounted_disk` |
 | [A user without an online entry is cut off](bug-no-entry-no-network.md) | `known_issue_user_without_an_online_entry_finds_nothing` |
 | [An old passphrase and an old copy open later data](bug-old-passphrase-opens-later-data.md) | `known_issue_old_passphrase_and_old_copy_open_later_data` |
 | [One member can crowd out others](bug-one-member-crowds-out-others.md) | `known_issue_one_member_takes_most_of_a_holders_uplink` |
 | [Many open searches exceed the memory bound](bug-open-searches-exceed-memory-bound.md) | `known_issue_many_open_searches_exceed_the_memory_bound` |
 | [A file that appears just before a plain rename is overwritten](bug-rename-race-without-noreplace.md) | `known_issue_plain_rename_replaces_a_file_that_appears_after_the_check` |
 | [Hits are lost across 16 relays or more](bug-routes-overflow-below-18-relays.md) | `every_hit_crosses_15_relays` |
-| [Searches miss files on slow lines](bug-slow-lines-lose-results.md) | `known_issue_slow_holder_misses_searches_at_the_peak` |
 | [A member can tell that files belong together](bug-stranger-links-files.md) | `known_issue_stranger_learns_that_files_have_one_holder` |
 | [The full peak and some platforms were never run](bug-untested-load-and-platforms.md) | See the file |
 | [A source that has lost its keys is reported as a timeout](bug-wiped-source-times-out.md) | `known_issue_source_that_has_lost_its_keys_reports_no_invalid_route` |
+| [A node with a wrong clock finds nothing through an entry that has no other friend](bug-wrong-clock-finds-nothing-through-leaf-entry.md) | `known_issue_wrong_clock_finds_nothing_through_a_leaf_entry` |
 
 ## Partly fixed
 
@@ -32,11 +35,18 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 
 | Bug | Test |
 | --- | --- |
+| [An anthology took an episode from its series](bug-anthology-takes-an-episode-from-its-series.md) | `numbered_anthology_takes_no_episode_from_a_shorter_series` |
+| [An anthology took an episode from a series that needed pages](bug-anthology-takes-episode-from-paged-series.md) | `only_the_first_page_asks_again_for_the_files_of_holders_with_few_matches` |
 | [A change of custodian dropped the offered edition](bug-change-of-custodian-drops-offered-edition.md) | `offered_edition_outlasts_an_absent_disk_an_empty_custodian_and_a_change_of_custodian` |
+| [A closed tab left the download of a replaced edition waiting](bug-closed-tab-leaves-replaced-edition-waiting.md) | `known_issue_restart_leaves_the_request_for_a_replaced_edition_waiting` |
 | [Withdrawn files of an early edition stayed offered](bug-early-withdrawn-files-stay-offered.md) | `withdrawals_from_the_first_edition_are_limited_by_the_size_of_the_whole_mirror` |
+| [A route through a retired fallback timed out after a restart](bug-fallback-route-times-out-after-a-restart.md) | `route_through_a_retired_fallback_works_after_that_has_restarted` |
 | [Two friends could learn the addresses of the others](bug-false-observed-address.md) | `known_issue_entry_that_is_the_only_friend_online_chooses_the_address_in_a_beacon` |
 | [A start without both custodian files served the library](bug-lost-custodian-files-serve-the-library.md) | `publisher_that_loses_both_custodian_files_serves_nothing` |
+| [The library's model accepted either result for too long](bug-model-accepts-either-result.md) | `library_and_downloads_agree_with_the_model` |
 | [An outdated maintainer signed an old catalog](bug-outdated-maintainer-signs-old-catalog.md) | `maintainer_with_an_outdated_catalog_signs_nothing_until_it_has_restored_the_newest` |
+| [An own file that an earlier release had found was deleted](bug-own-file-found-by-earlier-release-is-deleted.md) | `own_file_that_an_earlier_release_has_listed_as_found_is_kept` |
+| [Saving a withheld file anew offered it](bug-resaved-file-loses-its-restriction.md) | `resaved_withdrawn_file_needs_a_review_in_another_directory` |
 | [After a restart, a partial download searched last](bug-restart-queues-partial-download-last.md) | `partial_download_gets_three_locators_in_time_beside_thousands_without_a_chunk` |
 | [A returning custodian released a withdrawn file](bug-returning-custodian-releases-withdrawn-file.md) | `returning_custodian_learns_of_a_withdrawal_before_its_overdue_release` |
 | [Circuits broke when a better entry came online](bug-route-dies-when-entry-comes-online.md) | `entry_that_comes_online_breaks_no_circuit_of_either_end` |
@@ -44,9 +54,10 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A search whose query was lost was complete and empty](bug-search-lost-at-entry-restart.md) | `search_that_waits_for_its_entry_finds_holders_that_reconnect_later` |
 | [A seized key hid more by filling a mirror first](bug-seized-key-fills-mirror-to-hide-more.md) | `seized_key_unlists_or_renames_no_more_by_filling_the_mirror_first` |
 | [Downloads from a slow holder kept every circuit](bug-slow-holder-blocks-fast-download.md) | `downloads_from_a_slow_holder_do_not_block_one_from_a_fast_holder` |
+| [Searches miss files on slow lines](bug-slow-lines-lose-results.md) | `saturated_holder_answers_the_second_search_of_a_fetch` |
 | [Unsaved serial numbers locked a node out](bug-unsaved-dial-serials-lock-a-node-out.md) | `a_node_whose_dials_got_no_reply_connects_after_its_clock_went_back` |
+| [An unshared original that had replaced a download was deleted](bug-unshared-original-is-deleted.md) | `unshared_original_that_has_replaced_a_download_is_named_and_kept` |
 | [Thousands of downloads exceeded the bound on memory](bug-waiting-downloads-exceed-memory-limit.md) | `ten_thousand_waiting_downloads_stay_within_the_memory_bound` |
-| [The wipe deleted the user's own original](bug-wipe-deletes-own-shared-original.md) | `file_that_a_request_has_found_at_its_destination_is_never_deleted` |
 | [The wipe reported success although a download could remain](bug-wipe-exits-0-with-missing-downloads.md) | `wipe_counts_the_downloads_that_it_cannot_find` |
 | [A catalog's withdrawal waited behind expired priorities](bug-withdrawal-waits-behind-expired-priorities.md) | `withdrawal_has_precedence_on_a_mirror_that_no_longer_takes_the_shard` |
 
@@ -59,19 +70,28 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [Accepting took the first of two codes](bug-accept-takes-the-first-of-two-codes.md) | `a_text_with_two_different_codes_is_refused` |
 | [A change of address sent no beacon](bug-address-change-sends-no-beacon.md) | `test_link_that_is_lost_after_an_own_move_gets_a_beacon` |
 | [Delete with all copies deleted an edit](bug-all-copies-deletes-file-with-other-content.md) | `deleting_all_copies_keeps_and_names_one_that_was_edited` |
+| [Delete missed a copy that was not indexed yet](bug-all-copies-misses-unindexed-copy.md) | `deletion_finds_a_copy_that_no_scan_has_hashed` |
 | [Delete with all copies left an absent own file shared](bug-all-copies-skips-own-file-on-absent-disk.md) | `deleting_all_copies_withdraws_an_own_file_that_is_absent` |
 | [A damaged file kept its signed name](bug-altered-file-keeps-signed-name.md) | `damaged_episode_gives_up_the_signed_name` |
+| [A backup hid the loss of the proxy](bug-backup-drops-lost-proxy-guard.md) | `neither_a_backup_nor_a_restore_hides_a_lost_proxy` |
+| [A batch reported the files of an online holder as not found](bug-batch-reports-online-holder-as-not-found.md) | `batch_that_lost_locators_completes_within_30_s_of_its_holders_return` |
+| [After a break, a download waited behind every queued one](bug-broken-download-is-queued-last.md) | `download_beside_queued_ones_resumes_after_a_restart_of_its_holder_or_relay` |
+| [`catalog restore` undid the edition that waited at the custodian](bug-catalog-restore-ignores-waiting-edition.md) | `restored_maintainer_continues_from_the_edition_that_waits_at_its_custodian` |
 | [A changed title ended the stable link](bug-changed-title-ends-stable-link.md) | `signed_collection_gets_another_title_only_after_its_removal` |
 | [The checker excused false breaks, and no test applied its timed rules](bug-checker-excuses-false-breaks.md) | `earlier_wipe_explains_only_a_timeout_on_an_older_route_to_that_source` |
 | [Correcting a clock released embargoed files](bug-clock-correction-releases-embargoed-files.md) | `correction_of_a_clock_that_was_behind_releases_nothing` |
 | [Closing a dialog promoted a fallback entry](bug-closed-dialog-promotes-a-fallback-entry.md) | `tests/browser/entries.test.js` |
 | [`collection create` left out a download with status 0](bug-collection-create-omits-downloads-with-status-0.md) | `nightly_command_fails_if_the_episode_is_a_download` |
+| [A collection named a file that was renamed, edited and withdrawn](bug-collection-names-a-renamed-edited-and-withdrawn-file.md) | `withdrawing_a_renamed_and_edited_file_makes_its_collection_outdated` |
 | [A collection could test what was just searched for](bug-collection-tests-recent-searches.md) | `collection_does_not_show_which_of_its_files_a_search_has_found` |
 | [A command skipped the quiet period for its whole share](bug-command-skips-quiet-period-of-whole-share.md) | `collection_spares_only_the_files_in_its_directory_the_quiet_period` |
+| [A crash repeated the moves of a completed edition](bug-completed-edition-repeats-moves.md) | `edition_completes_only_when_its_moves_are_stored` |
 | [A continuation took over another client's search](bug-concurrent-search-makes-get-search-omit-files.md) | `continuation_takes_no_search_from_another_client` |
 | [A confirmed friendship expired with its invite](bug-confirmed-friendship-expires-with-the-invite.md) | `redeemed_invite_connects_after_its_expiry` |
 | [A confirmed setting lost to an earlier edit of the file](bug-confirmed-setting-is-not-saved-after-an-edit.md) | `confirmed_setting_replaces_an_edit_of_the_file` |
 | [A copy of an identity with a fast clock locked the original out](bug-copied-identity-with-a-fast-clock-is-not-noticed.md) | `a_copy_with_any_fast_clock_does_not_lock_the_original_out` |
+| [A withdrawn copy that was edited in its quiet period was offered](bug-copy-edited-in-the-share-is-offered.md) | `withdrawn_copy_stays_withheld_through_edits_in_its_quiet_period` |
+| [The correction of a duplicated episode was skipped](bug-correction-of-duplicate-is-skipped.md) | `correction_of_a_duplicated_episode_is_fetched` |
 | [A crash right after a release withheld released files that were then deleted](bug-crash-after-release-withholds-released-files.md) | `crash_right_after_a_requested_release_withholds_no_released_file` |
 | [The current edition named a file that `deposit withdraw` had deleted](bug-current-edition-names-withdrawn-missing-file.md) | `current_edition_that_names_a_withdrawn_missing_file_is_withheld_until_that_returns` |
 | [A hit's cut removed the word that had matched](bug-cut-tag-loses-the-matched-word.md) | `cut_tag_keeps_the_matched_words` |
@@ -83,6 +103,9 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A collection stayed listed after its directory was deleted](bug-deleted-collection-directory-keeps-title.md) | `directory_that_is_deleted_after_its_files_ends_the_retention` |
 | [A deleted collection sometimes stayed listed](bug-deleted-collection-stays-listed.md) | `collection_goes_although_the_library_has_seen_its_files_being_deleted` |
 | [A deleted deposit was reported as never agreed](bug-deleted-deposit-is-reported-as-never-agreed.md) | `publisher_never_serves_whatever_its_custodian_does` |
+| [A deleted directory still declined its episodes](bug-deleted-directory-declines-episodes.md) | `deleted_directory_is_fetched_again` |
+| [A deleted download directory blocked an edition](bug-deleted-download-directory-blocks-edition.md) | `deleted_download_directory_blocks_no_edition` |
+| [A deleted download stayed named as a missing share](bug-deleted-download-stays-named-as-a-share.md) | `deleting_a_moved_download_erases_the_share_of_its_former_path` |
 | [Deleting the last episode made the next edition fetch all](bug-deleted-episodes-are-fetched-again.md) | `episodes_that_were_all_deleted_do_not_return_until_the_collection_is_deleted` |
 | [A deleted file on a renumbered disk was never purged](bug-deleted-file-on-renumbered-disk-is-never-purged.md) | `deleted_file_is_purged_under_another_device_number` |
 | [A deleted share blocked the backlog](bug-deleted-share-blocks-the-backlog.md) | `deleted_share_does_not_block_the_backlog` |
@@ -101,8 +124,11 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [An edit that kept a backup was offered](bug-download-edited-with-backup-is-offered.md) | `edit_that_keeps_a_backup_is_neither_offered_nor_deleted` |
 | [A path that is not Unicode broke the list of downloads](bug-download-moved-to-non-utf8-path-breaks-list.md) | `download_at_a_path_that_is_not_unicode_is_listed_stored_and_deleted` |
 | [A download completed below the mount point of an absent disk](bug-download-saved-below-unmounted-disk.md) | `download_is_not_saved_below_an_unmounted_disk` |
+| [Downloads resumed late after a relay's reboot](bug-downloads-resume-late-after-a-relay-reboot.md) | `downloads_move_within_10_s_of_a_relays_return_after_100_s` |
+| [`catalog restore --drop-missing` made mirrors delete copies that no command named](bug-drop-missing-deletes-copies-of-offline-mirror.md) | `restore_without_the_shard_of_an_offline_mirror_hides_only_withdrawn_files` |
 | [A friend was online before its address was stored](bug-early-backup-lacks-the-address.md) | `inviter_has_stored_the_address_of_a_friend_that_it_reports_online` |
 | [An edit after a restore left the old version served](bug-edit-after-restore-keeps-old-version-served.md) | `changes_between_a_restore_and_the_list_apply` |
+| [An edit between a restore and the new share left the old version served](bug-edit-before-resharing-keeps-old-version-served.md) | `edit_before_the_library_is_shared_again_withholds_the_old_version` |
 | [Any edit deleted the custodian's version](bug-edit-deletes-deposited-version.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
 | [The old version stayed served if the new one was not offered](bug-edit-that-adds-a-comment-keeps-old-version-served.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
 | [The old version stayed served if its path was not UTF-8](bug-edited-file-with-8-bit-name-keeps-old-version-served.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
@@ -122,67 +148,96 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A full destination blocked the same file elsewhere](bug-full-destination-blocks-other-destination.md) | `full_destination_blocks_no_other` |
 | [A full disk caused a second batch](bug-full-disk-at-release-time-releases-second-batch.md) | `unsaved_release_time_causes_no_second_batch` |
 | [A mirror of the planned size dropped listed files](bug-full-size-mirror-drops-listed-files.md) | `mirror_of_the_planned_size_offers_every_copy_after_the_catalog_has_outgrown_it` |
-| [`get` printed a directory that did not exist](bug-get-exits-0-for-deleted-collection.md) | `get_fails_for_a_collection_whose_directory_was_just_deleted` |
+| [`get` printed a directory that did not exist](bug-get-exits-0-for-deleted-collection.md) | `deleted_directory_is_fetched_again` |
 | [`get` took another request's completion for its own](bug-get-exits-0-on-stale-completion-event.md) | `get_waits_for_its_own_file_when_another_get_ends_during_its_lookup` |
 | [`get -` fetched only the first hash of a line](bug-get-from-stdin-omits-hashes.md) | `every_hash_of_a_message_or_a_list_is_an_item` |
 | [`get --search` left out a match silently](bug-get-search-omits-files-with-cut-text.md) | `get_fails_if_it_leaves_out_a_result_whose_text_was_cut` |
 | [`get` accepted an episode that it knew to be damaged](bug-get-stable-link-accepts-damaged-episode.md) | `damaged_episode_gives_up_the_signed_name` |
+| [`get --wait` gave up on a stable link](bug-get-wait-gives-up-on-stable-link.md) | `get_waits_for_the_holder_of_a_stable_link` |
 | [A missing file kept directory names that its share had hidden](bug-hidden-directory-name-stays-at-custodian.md) | `missing_file_loses_the_directory_names_that_its_share_hides` |
 | [Friends' host names reached DNS when they must not](bug-host-names-reach-dns.md) | `tcp_port_is_closed_until_a_mode_opens_it` |
 | [A relay kept the time of a link's last hit](bug-idle-link-keeps-hit-budget.md) | `idle_link_keeps_no_rate_or_time_of_its_hits` |
 | [A user's file named `*.vesna` in a data directory was deleted](bug-import-deletes-the-backup-file.md) | `files_of_the_user_in_a_data_directory_are_never_deleted` |
+| [A port alone dropped the listen address](bug-import-with-port-drops-listen-address.md) | `port_alone_keeps_the_address_to_which_a_node_is_confined` |
+| [A restore turned IPv6 on](bug-import-with-port-enables-ipv6.md) | `port_alone_does_not_enable_ipv6` |
+| [An invite after a VPN's start named the observed home address](bug-invite-after-vpn-start-names-the-observed-address.md) | `test_report_from_outside_the_vpn_is_not_published` |
 | [An invite named the home address behind a VPN](bug-invite-names-the-home-address-behind-a-vpn.md) | `test_port_mapping_is_not_published_once_a_vpn_has_the_default_route` |
+| [An invite survived a step of the clock at a restart](bug-invite-survives-clock-step-at-restart.md) | `test_invite_expires_when_the_clock_goes_back_across_a_kill` |
+| [An invite had no address once the default route was gone](bug-invite-without-default-route-has-no-address.md) | `test_invite_after_the_loss_of_the_default_route_is_private_or_refused` |
 | [A kill after a change of custodian took back every release](bug-kill-after-change-of-custodian-unreleases-archive.md) | `crash_between_the_choice_and_the_ledger_keeps_what_was_released` |
 | [A kill just before the rename lost a download](bug-kill-before-rename-loses-download.md) | `kills_between_a_record_and_its_rename_lose_no_file` |
+| [A custodian's disk that was mounted late served the old version of an edited file](bug-late-deposit-disk-serves-edited-version.md) | `disk_that_is_mounted_late_does_not_keep_an_old_version_served` |
 | [Copies on a disk that was mounted late were ignored](bug-late-mounted-mirror-ignores-its-copies.md) | `copies_of_a_disk_that_is_mounted_late_replace_those_below_the_mount_point` |
 | [A later `--only` narrowed a waiting `get`](bug-later-only-narrows-running-get.md) | `later_selection_adds_to_one_that_is_waiting` |
 | [A line break cut a stable link's title](bug-line-break-cuts-stable-link.md) | `content_link::stable::tests` |
 | [Lock left the terminal open](bug-lock-leaves-the-terminal-open.md) | `lock_refuses_commands_until_the_passphrase_is_entered` |
 | [A locked node opened once its passphrase files were moved away](bug-lock-opens-without-the-passphrase.md) | `lock_does_not_open_with_other_passphrase_files` |
+| [The login entry could be in the wrong directory, or empty](bug-login-entry-ignores-xdg-config-home.md) | `login_entry_is_in_the_desktops_directory_and_is_never_truncated` |
 | [A login began a new set-up below an unmounted disk](bug-login-sets-up-below-unmounted-disk.md) | `login_waits_for_the_disk_of_the_data_directory` |
 | [A configuration without the quota destroyed the mirror](bug-lost-configuration-destroys-mirror-copies.md) | `configuration_without_a_quota_starts_no_node_and_deletes_no_copy` |
 | [A lost ledger forgot a pending withdrawal](bug-lost-ledger-forgets-pending-withdrawal.md) | `pending_withdrawal_survives_a_lost_ledger_and_a_backup_after_a_stop` |
 | [Starting without the list deleted the partial downloads](bug-lost-list-deletes-partial-downloads.md) | `partial_downloads_outlast_the_loss_of_their_list` |
+| [A mirror that lost its state deleted listed copies, and took an old edition for a file](bug-lost-mirror-state-unlists-listed-copies.md) | `lost_state_unlists_no_copy` |
 | [A lost list of shares deleted the whole deposit](bug-lost-share-list-deletes-the-whole-deposit.md) | `lost_documents_of_the_library_delete_nothing` |
+| [The port mapping of a listen address outlived a VPN's start](bug-mapping-with-listen-address-outlives-vpn-start.md) | `test_port_mapping_of_a_listen_address_is_not_published_behind_a_vpn` |
 | [The mirror's card was wrong after a lower quota, and ignored an emptied link](bug-mirror-card-is-stale-after-lower-quota.md) | `lower_quota_hides_nothing_that_fits` |
 | [A mirror's copies did not give way to a large deposited file](bug-mirror-copies-do-not-give-way-to-large-deposited-file.md) | `mirror_gives_way_to_a_large_deposited_file` |
 | [A purge reported a deletion that did not happen](bug-mirror-purge-reports-success-on-read-only-disk.md) | `purge_fails_until_it_is_saved` |
+| [A mistyped `--only` failed a completed collection](bug-mistyped-only-fails-collection.md) | `mistyped_selection_leaves_the_collection_completed` |
 | [The rest of an edition stalled after the data directory had moved](bug-moved-data-directory-stalls-rest-of-edition.md) | `rest_of_a_replaced_edition_is_fetched_into_a_moved_data_directory` |
 | [Mutual invites dropped the host name](bug-mutual-invites-drop-the-host-name.md) | `both_of_two_mutual_inviters_keep_the_host_name_of_the_other` |
+| [A neighbor's report published the address behind a VPN](bug-neighbor-publishes-the-address-behind-a-vpn.md) | `test_report_of_a_neighbor_is_not_published_behind_a_vpn` |
+| [A new episode was offered after all others were withdrawn](bug-new-edition-is-offered-after-all-episodes-were-withdrawn.md) | `next_edition_is_not_offered_after_each_episode_was_withdrawn` |
 | [New episodes under a reused name were never fetched](bug-new-episode-under-reused-name-is-never-fetched.md) | `new_episode_under_the_former_name_of_a_deleted_one_is_fetched` |
+| [A new private address removed the public one from invites](bug-new-local-address-drops-the-public-one.md) | `test_unchanged_public_address_outlasts_a_new_private_one` |
 | [Sharing again published a file that was withheld for its location](bug-new-share-accepts-withheld-file.md) | `unreviewed_file_is_accepted_by_no_command_on_its_directory` |
 | [A nightly edition was never released](bug-nightly-edition-is-never-released.md) | `each_edition_that_is_deposited_ahead_is_released_with_its_episode` |
+| [A declined mirror kept the catalog of an old backup](bug-old-backup-keeps-declined-catalog.md) | `declined_mirror_of_an_old_backup_keeps_no_catalog` |
 | [An old disk deleted the deposit at a custodian that was chosen again](bug-old-disk-deletes-deposit-of-returned-custodian.md) | `deposit_that_exists_after_its_end_loses_no_only_copy` |
 | [A former custodian's old disk served an ended deposit for good](bug-old-disk-revives-an-ended-deposit.md) | `ended_deposit_is_ended_again_when_an_old_disk_brings_it_back` |
 | [A new shard displaced a listed copy](bug-old-maintainer-displaces-listed-copy.md) | `catalog_that_outgrows_the_quota_unlists_no_copy` |
+| [A publisher's old disk released embargoed files as a backlog](bug-old-publisher-disk-reopens-backlog.md) | `old_disk_of_a_publisher_does_not_reopen_the_backlog` |
 | [One damaged chunk deleted the only copy](bug-one-damaged-chunk-deletes-the-only-copy.md) | `damaged_copy_keeps_its_intact_chunks_until_it_is_repaired_or_deleted` |
 | [One friend could suppress the errors of all circuits at a relay](bug-one-friend-suppresses-errors.md) | `relay/route_tests.rs` |
 | [One vanished copy blocked every release](bug-one-vanished-copy-blocks-all-releases.md) | `vanished_copy_blocks_no_other_commit` |
 | [A correction that `--only` had skipped was never fetched](bug-only-skips-correction.md) | `selection_of_other_files_still_fetches_a_correction` |
+| [Another file kept a signed name](bug-other-file-keeps-signed-name.md) | `other_file_under_the_name_of_a_deleted_episode_fails_the_request` |
 | [A directory that cannot be created was accepted](bug-overlong-download-directory-is-accepted.md) | `output_directory_with_a_name_that_is_too_long_is_refused_at_once` |
 | [An original that had replaced its duplicate was deleted](bug-own-file-moved-over-download-is-deleted.md) | `original_that_has_replaced_its_duplicate_is_named_and_kept` |
+| [The page fetched another episode than the clicked one](bug-page-downloads-another-episode-after-renumbering.md) | `tests/browser/replaced-edition.test.js` |
 | [Encrypted downloads waited for each other on a nearly full disk](bug-passphrase-downloads-deadlock-on-full-disk.md) | `encrypted_downloads_leave_space_for_their_copies` |
 | [Setting a passphrase published the next signing time](bug-passphrase-exposes-signing-time.md) | `passphrase_does_not_make_the_next_serial_show_the_time` |
+| [Adding a passphrase still failed after its commit on a small disk](bug-passphrase-fills-holes-of-partial-and-locks-out.md) | `passphrase_is_added_while_a_subdirectory_is_on_another_disk` |
 | [Adding a passphrase hid a lost file, and concurrent changes were all confirmed](bug-passphrase-hides-lost-files-and-races.md) | `new_passphrase_does_not_hide_the_loss_of_a_file` |
+| [Adding a passphrase locked out a node with a subdirectory on another disk](bug-passphrase-with-partial-on-other-disk-locks-out.md) | `passphrase_is_added_while_a_subdirectory_is_on_another_disk` |
 | [The rest of a pasted message was run by the shell](bug-pasted-message-reaches-shell-history.md) | `pasted_message_is_read_whole_and_never_reaches_the_shell` |
+| [A search never continued after a pause of its node](bug-paused-search-never-continues.md) | `search_goes_on_after_its_node_was_paused_for_longer_than_a_query_lasts` |
 | [Three faults of port mapping](bug-port-mapping-faults.md) | `test_port_mapping_ignores_the_http_proxy` |
 | [The preview and the share differed for copies and renamed files](bug-preview-differs-from-share.md) | `preview_leaves_out_the_copy_of_an_excluded_file` |
 | [A proxy dialed only once a minute](bug-proxy-redials-only-once-a-minute.md) | `test_proxy_redials_while_another_address_does_not_answer` |
 | [A confirmed setting was lost at a power loss](bug-proxy-setting-lost-at-power-loss.md) | `settings_survive_a_power_loss` |
+| [`mirror purge` skipped an unknown hash in a list, and exited with 0](bug-purge-skips-unknown-hash.md) | `purge_of_a_hash_that_is_not_listed_yet_is_reported_and_lasts` |
 | [A purged file was copied again](bug-purged-file-is-copied-again-after-restore.md) | `purge_outlasts_a_damaged_state_and_a_restore` |
 | [Purged unlisted copies returned after a power loss](bug-purged-unlisted-copies-return-after-power-loss.md) | `purge_survives_a_power_loss` |
 | [A quota of 0 in the configuration left the catalog followed](bug-quota-zero-in-configuration-keeps-following-catalog.md) | `quota_of_zero_at_a_start_forgets_the_catalog_but_no_purge` |
 | [A restart left another episode under a signed name](bug-random-editions.md) | `moves_that_a_crash_kept_from_the_list_are_not_repeated_on_other_files` |
 | [A read-only custodian confirmed a withdrawal](bug-read-only-custodian-confirms-withdrawal-and-serves-again.md) | `read_only_custodian_confirms_no_deletion` |
+| [A collection returned under a redirected key](bug-redirect-skips-suspended-collection.md) | `collection_does_not_return_under_a_redirected_key` |
 | [A redirect through a custodian broke the stable link for a day](bug-redirect-through-custodian-breaks-stable-link.md) | `offered_edition_stays_while_a_redirect_waits` |
 | [A released file was withheld when its publisher deleted her copy](bug-released-file-is-withheld-after-offline-deletion.md) | `deletion_without_a_connection_withholds_a_file_only_if_it_precedes_the_release` |
+| [After a restore, a waiting collection published the old name of a renamed file](bug-rename-after-restore-releases-old-name.md) | `rename_withholds_a_waiting_edition_whose_members_are_lost` |
 | [A rename to the same sanitized name added a number](bug-rename-to-same-sanitized-name-adds-number.md) | `rename_to_the_same_sanitized_name_adds_no_number` |
 | [The old version stayed served if a file was edited and renamed between two scans](bug-renamed-and-edited-file-keeps-old-version-served.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
+| [A collection did not follow its renamed directory](bug-renamed-collection-directory-is-not-followed.md) | `renamed_directory_is_printed_served_and_updated` |
 | [Renaming the data directory lost the downloads in it](bug-renamed-data-directory-loses-downloads.md) | `downloads_move_with_the_data_directory` |
 | [Renaming a collection's directory deleted its offered edition](bug-renamed-directory-drops-offered-edition.md) | `offered_edition_outlasts_a_moved_directory_and_not_a_moved_and_withdrawn_file` |
+| [A renamed episode was reported as changed](bug-renamed-episode-is-reported-as-changed.md) | `renamed_episode_is_verified_without_a_holder` |
 | [An episode kept the signed name of another](bug-renamed-episode-keeps-another-signed-name.md) | `episode_that_was_renamed_to_another_signed_name_is_moved_back` |
+| [A renamed withdrawn directory offered its new files on exFAT](bug-renamed-exclusion-on-exfat-offers-new-files.md) | `renamed_exclusion_offers_no_new_file` |
+| [A renamed share inside another lost its options](bug-renamed-inner-share-loses-its-restrictions.md) | `renamed_inner_share_keeps_its_options` |
 | [Renumbering downloads made the node forget one](bug-renumbered-download-is-forgotten.md) | `delete_follows_downloads_that_take_the_names_of_others` |
 | [A repeated `get` saved a second copy](bug-repeated-get-saves-second-copy.md) | `repeated_request_returns_the_unlisted_file_in_its_subdirectory` |
+| [A repeated hash link fetched deleted episodes](bug-repeated-hash-link-fetches-declined-episodes.md) | `repeated_hash_link_fetches_no_declined_episode` |
 | [A repeated removal hid a failed save](bug-repeated-removal-hides-a-failed-save.md) | `command_fails_on_a_failing_disk_and_otherwise_survives_a_kill` |
 | [A download from a replaced edition never ended](bug-replaced-edition-download-never-ends.md) | `rest_of_a_replaced_edition_is_fetched` |
 | [Replayed datagrams used up the monthly quota](bug-replayed-datagrams-exhaust-the-quota.md) | `replays_are_not_counted_as_traffic` |
@@ -193,45 +248,60 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A restart during an edition's renames numbered the files](bug-restart-during-edition-renames-misnames-files.md) | `moves_that_a_crash_kept_from_the_list_are_not_repeated_on_other_files` |
 | [A restart during the lookup marked a revoked edition as verified](bug-restart-marks-revoked-edition-verified.md) | `edition_is_not_verified_until_a_lookup_has_succeeded` |
 | [A restart deleted a catalog's shards at the custodian](bug-restart-withdraws-deposited-catalog-shards.md) | `offered_catalog_keeps_its_shards_until_its_successor_is_released` |
+| [A restore after starts with a reset clock was locked out](bug-restore-after-clock-resets-is-locked-out.md) | `a_backup_connects_after_many_starts_with_a_reset_clock` |
 | [A restore brought back a removed entry without a word](bug-restore-brings-back-a-removed-entry.md) | `restored_friend_is_an_entry_again_only_if_the_user_agrees` |
+| [A restored revocation was dropped at the next change of a follow](bug-restore-drops-revocation-of-followed-link.md) | `restored_revocation_of_a_followed_link_outlasts_changes_to_other_links` |
 | [A restore forgot `deposit stop`](bug-restore-forgets-deposit-stop.md) | `pending_withdrawal_survives_a_lost_ledger_and_a_backup_after_a_stop` |
 | [A restore forgot revocations](bug-restore-forgets-revocation.md) | `restored_node_knows_the_revocations_that_it_has_learned_and_offers_those_that_it_has_published` |
 | [A restore forgot pending withdrawals](bug-restore-forgets-share-removal.md) | `pending_retraction_survives_two_losses_of_the_ledger` |
 | [A restore turned serving on again, and lifted limits](bug-restore-gives-back-consent.md) | `restore_gives_back_no_consent_and_lifts_no_limit` |
 | [A restore brought back a removed address and an abandoned catalog](bug-restore-returns-to-abandoned-address-and-catalog.md) | `restore_returns_to_no_abandoned_address_or_catalog` |
+| [A restore brought back `--all-files`, and forgot hidden directory names](bug-restore-revives-all-files-option.md) | `restore_keeps_directory_names_hidden_and_offers_only_recordings` |
 | [A restore destroyed the old identity before it noticed that it could not start](bug-restore-with-busy-port.md) | `restore_that_cannot_start_destroys_nothing` |
+| [A restore withheld every released collection if any file had been left out](bug-restore-withholds-all-released-collections.md) | `exclusion_that_was_confirmed_before_a_restore_withholds_no_edition` |
 | [A restored catalog did not return the copies of retained shards](bug-restored-catalog-does-not-return-hidden-copies.md) | `restored_catalog_lists_the_copies_of_retained_shards_again` |
+| [A restored custodian released a second batch for one release time](bug-restored-custodian-releases-extra-batch.md) | `old_disk_of_a_custodian_releases_no_second_batch` |
 | [A restored download became an own file](bug-restored-download-becomes-own-file.md) | `restored_download_that_is_requested_again_stays_a_download` |
+| [After a restore, a former custodian went on serving a withdrawn file](bug-restored-former-custodian-serves-withdrawn-file.md) | `former_custodian_of_a_restored_publisher_withholds_what_was_taken_back_after_the_change` |
 | [A restored publisher could not withdraw an excluded file](bug-restored-publisher-cannot-withdraw-excluded-file.md) | `restored_publisher_takes_back_an_excluded_file_and_the_edition_that_names_it` |
 | [After a restore, the stable link went on naming a withdrawn file](bug-restored-publisher-leaves-collection-that-names-withdrawn-file.md) | `restored_publisher_takes_back_an_excluded_file_and_the_edition_that_names_it` |
 | [`init` and `backup import` could leave an identity without its settings](bug-restored-settings-lost-at-power-loss.md) | `new_node_survives_a_power_loss` |
+| [`deposit withdraw --missing` withdrew nothing while the list was lost](bug-restored-withdraw-missing-withdraws-nothing.md) | `withdrawal_of_the_missing_files_of_a_lost_list_applies_when_the_list_arrives` |
 | [A return to an earlier custodian released a waiting file](bug-return-to-custodian-releases-waiting-file.md) | `return_to_a_custodian_that_missed_the_stop_releases_no_waiting_file` |
 | [An own file that had returned was deleted](bug-returned-own-file-is-deleted.md) | `own_file_that_has_returned_is_never_deleted` |
 | [A reused file name deleted the only copy of an older recording](bug-reused-file-name-deletes-only-deposited-copy.md) | `name_of_a_missing_file_can_be_reused_after_a_restart` |
+| [Another disk at the same path inherited a suspended collection](bug-reused-path-inherits-collection.md) | `other_files_at_a_reused_path_continue_a_collection_only_with_its_title` |
 | [A working key's revocation erased the marks of unseen episodes](bug-revocation-erases-unseen-episodes.md) | `unseen_episode_is_new_again_when_the_next_key_lists_it` |
 | [An edition under a revoked key replaced the genuine episodes](bug-revoked-key-replaces-genuine-episodes.md) | `edition_under_a_revoked_key_replaces_no_file` |
 | [A node that stopped relaying dropped cells without an error](bug-route-dies-silently-when-relaying-stops.md) | `relay_that_stops_relaying_is_reported_at_both_ends` |
 | [The safety dialog named the wrong carrier](bug-safety-dialog-names-the-wrong-carrier.md) | `tests/browser/entries.test.js` |
 | [The offered catalog lost its shards before its successor was released](bug-scheduled-release-deletes-shard-of-offered-catalog.md) | `offered_catalog_keeps_its_shards_until_its_successor_is_released` |
 | [Search results did not follow their downloads](bug-search-results-ignore-their-downloads.md) | `tests/browser/search-results.test.js` |
+| [A second edit offered a withdrawn file](bug-second-edit-offers-withdrawn-file.md) | `resaved_withdrawn_file_or_copy_stays_withheld_through_later_edits` |
 | [A series was split, with false gaps, when its holders named it differently](bug-series-has-false-gaps.md) | `series_has_the_names_of_one_holder_whichever_answers_first` |
 | [Saving a setting hid the loss of the proxy](bug-setting-change-erases-lost-proxy-guard.md) | `saving_another_setting_does_not_hide_a_lost_proxy` |
 | [Turning on `share_downloads` offered earlier downloads](bug-share-downloads-offers-earlier-downloads.md) | `turning_on_share_downloads_offers_no_earlier_download` |
 | [`share remove` deleted the only copy of a missing file](bug-share-remove-deletes-missing-only-copy.md) | `withdrawal_of_a_missing_file_by_its_path_keeps_the_only_copy` |
+| [`share remove` missed a file that had just been renamed](bug-share-remove-misses-a-renamed-file.md) | `withdrawal_ends_the_offer_of_a_renamed_download` |
 | [A shared collection served a later edition without its new files](bug-shared-collection-omits-later-episodes.md) | `shared_directory_of_a_signed_collection_offers_the_files_of_later_editions` |
 | [A shared downlink was taken for throttled UDP](bug-shared-downlink-is-taken-for-throttling.md) | `busy_home_lines_stay_on_udp` |
+| [A short anthology took an episode from a numbered series](bug-short-anthology-takes-episode-from-numbered-series.md) | `short_anthology_takes_no_episode_from_a_numbered_series` |
 | [A signature joined the title of a pasted link](bug-signature-joins-the-title-of-a-pasted-link.md) | See the file |
 | [A slow disk nearly stopped all uploads](bug-slow-disk-stops-uploads.md) | `slow_file_blocks_no_other_file` |
 | [A link with a small MTU was online and carried nothing](bug-small-mtu-link-is-online-but-carries-no-download.md) | `a_path_below_the_minimum_mtu_of_quic_carries_every_lane` |
 | [A busy source reported no break, and was busy with two downloads](bug-source-busy-is-reported-at-one-end.md) | `busy_source_reports_each_break_that_its_downloaders_report` |
 | [A source with a full uplink exceeded the bound on memory](bug-source-seals-too-far-ahead.md) | `source_with_a_full_uplink_seals_at_most_3_mib_ahead` |
+| [A start before the VPN published the real address](bug-start-before-vpn-publishes-the-real-address.md) | `test_friend_is_told_only_its_own_interface_without_a_default_route` |
 | [`deposit stop` and `deposit request` erased a pending withdrawal](bug-stop-and-request-forgets-a-withdrawal.md) | `withdrawal_before_or_after_an_undone_stop_reaches_the_custodian` |
 | [A change of custodian deleted an only copy that the custodian had not listed](bug-stop-deletes-files-on-absent-custodian-disk.md) | `stop_is_refused_for_a_missing_file_that_the_custodian_does_not_list_now` |
 | [`vesna stop` lost the hits that were on their way](bug-stop-does-not-drain.md) | `stop_lets_the_hits_of_running_searches_pass` |
 | [`deposit stop` from an old disk deleted files that the disk did not know](bug-stop-from-old-disk-deletes-unknown-files.md) | `stop_from_an_old_disk_deletes_only_the_files_that_it_knows` |
 | [Stopping a share erased its collections](bug-stopped-share-erases-collections.md) | `collection_returns_when_a_withdrawal_is_undone` |
 | [The offered edition named a withdrawn file that had left its directory](bug-superseded-edition-names-moved-and-withdrawn-file.md) | `offered_edition_outlasts_a_moved_directory_and_not_a_moved_and_withdrawn_file` |
+| [A swap during a check lost a download's record](bug-swap-during-check-loses-record.md) | `downloads_that_are_swapped_during_a_check_keep_their_records` |
 | [Delete removed the wrong one of two swapped downloads](bug-swapped-downloads-delete-wrong-file.md) | `delete_follows_downloads_that_take_the_names_of_others` |
+| [A report over TCP published the address behind a VPN](bug-tcp-report-publishes-address-behind-vpn.md) | `test_report_over_tcp_is_published_only_until_a_vpn_starts` |
+| [Two nodes of the end-to-end tests got the same port](bug-test-nodes-share-a-port.md) | See the file |
 | ["1,000" GB became 1 GB, and a refusal could go unseen](bug-thousands-comma-divides-quota.md) | `quota_is_parsed_as_typed` |
 | [A truncated copy was reported as stored](bug-truncated-deposit-copy-is-reported-as-stored.md) | `mirror_and_custodian_replace_a_truncated_copy_without_a_fetch` |
 | [UDP was answered from another address](bug-udp-is-answered-from-another-address.md) | `test_dial_to_a_second_address_is_answered_from_that_address` |
@@ -241,7 +311,9 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [Two share commands misbehaved on a failing disk](bug-unstored-share-commands.md) | `command_that_cannot_store_its_change_fails` |
 | [An upgrade forgot a link that was chosen while the mirror was off](bug-upgrade-forgets-link-of-mirror-without-quota.md) | `upgrade_keeps_a_link_only_if_it_was_chosen_while_the_mirror_was_off` |
 | [The wipe kept a download that was in the trash during an upgrade](bug-upgrade-keeps-restored-download-from-wipe.md) | `version_1_tombstone_identifies_only_downloaded_content` |
+| [An upgrade on exFAT lost the identifiers of withdrawn files](bug-upgrade-on-exfat-offers-edited-withdrawn-file.md) | `identifier_of_release_fb2d487_becomes_a_hint_of_the_same_directory_only` |
 | [A power loss took back bytes that were reported as verified](bug-verified-bytes-lost-at-power-loss.md) | `reported_bytes_survive_a_power_loss` |
+| [A VPN without an interface of its own hid no address](bug-vpn-address-on-the-same-interface-publishes-the-real-one.md) | `test_vpn_address_on_the_physical_interface_hides_its_others` |
 | [A VPN that reconnected published the real address](bug-vpn-reconnect-publishes-the-real-address.md) | `test_friend_is_not_told_the_interface_that_a_dropped_vpn_uncovers` |
 | [A waiting download ignored a file that joined the library](bug-waiting-download-ignores-the-library.md) | `waiting_download_completes_from_a_file_that_is_added_to_the_library` |
 | [A waiting edition published the name of a withheld file](bug-waiting-edition-names-withheld-file.md) | `waiting_edition_is_withheld_until_its_retracted_member_returns` |
@@ -249,9 +321,11 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [The page gave up on a waiting search, and dropped a second programme's link](bug-waiting-search-ends-after-a-minute.md) | `tests/browser/search.test.js` |
 | [The wipe and Delete deleted other content of equal size](bug-wipe-deletes-changed-file-of-equal-size.md) | `other_content_of_equal_size_is_not_deleted` |
 | [The wipe deleted an own file under another spelling](bug-wipe-deletes-own-file-behind-symlink.md) | `own_file_that_two_requests_spell_differently_is_never_deleted` |
+| [The wipe deleted the user's own original](bug-wipe-deletes-own-shared-original.md) | `file_that_a_request_has_found_at_its_destination_is_never_deleted` |
 | [The wipe's dialog promised to keep what it deleted](bug-wipe-dialog-promises-to-keep-shared-downloads.md) | `file_that_a_request_has_found_at_its_destination_is_never_deleted` |
 | [A wipe left the entry that starts Vesna at login](bug-wipe-leaves-login-entry.md) | `wipe_removes_the_login_entry_however_the_directory_is_spelled` |
 | [On a read-only disk, a wipe left the node running and unlocked](bug-wipe-on-read-only-disk-leaves-node-serving.md) | `wipe_ends_a_node_on_a_read_only_disk` |
+| [A custodian without its disk confirmed withdrawals, and skipped a release](bug-withdrawal-confirmed-while-deposit-disk-is-absent.md) | `retractions_that_were_confirmed_without_the_disk_apply_when_it_returns` |
 | [What was left out was forgotten after 90 days, or by a restore](bug-withdrawals-expire.md) | `choices_outlast_their_share_for_good` |
 | [A withdrawn file was offered after an edit and a move](bug-withdrawn-file-offered-after-retag-and-move.md) | `withdrawn_file_stays_left_out_after_an_edit_and_a_move` |
 | [Searches that missed a name with all their words](bug-word-beside-a-number-makes-a-search-miss.md) | `words_beside_a_number_match_in_any_order` |
