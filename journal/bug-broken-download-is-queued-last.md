@@ -14,4 +14,4 @@ outage, a download waits for its turn like the others.
 **Cost.** After a relay's restart, a node with queued downloads has up to twice its circuits for about 8 s.
 
 **Test.** In the simulator's `queues.rs`: `download_beside_queued_ones_resumes_after_a_restart_of_its_holder_or_relay`. Before, no chunk
-arrived within 20 s.
+arrived within 20 s. On one of ten seeds (4), the download is refused as `congested` after the relay's restart, and resumes after 24 s.

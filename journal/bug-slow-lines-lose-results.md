@@ -51,7 +51,8 @@ at 100% CPU, `busy-relay` broke 8,000 circuits as `congested`. The first was not
 [the second only once more](scale.md#memory-in-busy-relay).
 
 **Tests.** `saturated_holder_answers_the_second_search_of_a_fetch`, which failed before, and
-`retries_get_half_of_a_short_budget_and_the_highest_count_is_first`.
+`retries_get_half_of_a_short_budget_and_the_highest_count_is_first`. On one of ten seeds of the first (7), 4 of 20 fetches have no
+result when the test ends, a few seconds after their second search. The cause is not known.
 
 Expected to fail: `known_issue_slow_holder_misses_searches_at_the_peak` (80%), and
 `known_issue_fetches_behind_a_slow_hop_find_nothing` (366 of 2,000 at fb2d487; from 200 on, its failure is no longer the expected one).
