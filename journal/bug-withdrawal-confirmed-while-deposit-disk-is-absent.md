@@ -9,8 +9,8 @@ unreleased until the next time.
 deleted and withheld files, and the returning disk gets those changes. An overdue release waits while such a deposit is empty. Refusing all
 requests was rejected, since a lost disk must be refilled.
 
-**Cost.** Until the disk returns, or for 30 days, whoever has the data directory can test whether a known file was taken back. An edit
-is recorded only if the old version was sent again before it. Otherwise the returned disk offers that until the publisher connects, like an old disk.
+**Cost.** Until the disk returns, or for 30 days, whoever has the data directory can test whether a known file was taken back. Files to
+withhold that were not sent again needed [a second fix](bug-withholding-lost-while-deposit-disk-is-absent.md).
 
 **Tests.** `retractions_that_were_confirmed_without_the_disk_apply_when_it_returns` and `overdue_release_waits_for_the_disk` in
 `crates/vesna/tests/end_to_end/deposit_faults.rs`.

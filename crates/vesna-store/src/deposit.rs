@@ -131,10 +131,14 @@ impl CustodianStorage for DepositStore {
         self.is_substitute(id) || !self.get_path(id).exists()
     }
 
+    fn withhold_absent_files(&mut self, id: DepositId, hashes: &[ContentHash]) -> io::Result<()> {
+        self.record_retractions(id, hashes.iter().map(|&hash| (hash, Some(Retraction::Withhold))))
+    }
+
     fn verify_files(&mut self, id: DepositId) {
-        // The next call tries again.
-        let _ = self.expire_substitute(id);
         if let Ok(store) = self.find_store(id) {
+            // The next call tries again.
+            let _ = self.expire_substitute(id, &store);
             store.verify_next_copies();
         }
     }

@@ -269,6 +269,9 @@ impl Custodian {
             Request::Withdraw(hashes) => {
                 self.find_deposit(link)?.1.delete_files(storage, &hashes)?;
             }
+            Request::WithholdAbsent(hashes) => {
+                storage.withhold_absent_files(self.find_deposit(link)?.1.id, &hashes)?;
+            }
             Request::Release { serial } => {
                 self.find_deposit(link)?.1.release_files(storage, serial)?;
             }
@@ -287,13 +290,14 @@ impl Custodian {
             }
         }
         let (Account { quota_bytes, .. }, inventory) = self.find_deposit(link)?;
-        let Inventory { used_bytes, released_serial, digest, .. } = *inventory;
+        let Inventory { id, used_bytes, released_serial, digest, .. } = *inventory;
         Ok(Response::Report(Report {
             quota_bytes,
             used_bytes,
             released_serial,
             digest,
             can_read: true,
+            may_lack_disk: storage.may_lack_disk(id),
         }))
     }
 

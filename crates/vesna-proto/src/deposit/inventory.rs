@@ -13,7 +13,7 @@ use crate::{ChunkSet, ContentHash, FileInfo, tree};
 const PAGE_LEN: usize = 8 * 1024;
 
 pub(super) struct Inventory {
-    id: DepositId,
+    pub(super) id: DepositId,
     files: BTreeMap<ContentHash, StoredFile>,
     /// The footprint of `files`. The incomplete file was admitted on top of it.
     pub(super) used_bytes: u64,

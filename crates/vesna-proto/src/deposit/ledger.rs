@@ -257,6 +257,15 @@ impl Ledger {
         hashes
     }
 
+    /// Returns the files to withhold that the custodian has stored for release, and no longer lists.
+    pub(super) fn list_absent_withheld_files(&self) -> BTreeSet<ContentHash> {
+        self.select_hashes(|record| {
+            record.must_be_withheld()
+                && record.digest.is_none()
+                && record.get_release_serial().is_some()
+        })
+    }
+
     /// Returns whether the user has taken back `stored`, a file of this or an earlier deposit.
     pub(super) fn is_retracted(&self, StoredFile { file, serial }: &StoredFile) -> bool {
         match self.records.get(&file.hash) {

@@ -12,9 +12,11 @@
 //!  8 end       key (32)                                                       -> done
 //!  9 padding   zeros                                                       -> padding reply
 //! 10 read      hash (32) | index (4)                                          -> content
+//! 11 withhold  count (1) | hashes                                             -> report
 //! 16 done
 //! 17 refused   reason (1)
 //! 18 report    quota (8) | used (8) | released serial (8) | digest (16) | 1, if it answers read
+//!              | 1, if it may lack its disk
 //! 19 page      count (1) | files
 //! 20 ready     index of the first absent chunk (4)
 //! 21 padding reply
@@ -87,6 +89,8 @@ pub(super) enum Request {
         hash: ContentHash,
         index: u32,
     },
+    /// Withholds files that the custodian does not list, if they return with its disk.
+    WithholdAbsent(Vec<ContentHash>),
 }
 
 /// From a custodian.
@@ -112,6 +116,8 @@ pub(super) struct Report {
     pub(super) digest: Digest,
     /// Whether the custodian answers [`Request::Read`].
     pub(super) can_read: bool,
+    /// Whether files may be on an absent disk. Only then is [`Request::WithholdAbsent`] sent.
+    pub(super) may_lack_disk: bool,
 }
 
 /// Why a custodian did not do what it was asked.
@@ -239,6 +245,10 @@ impl Request {
                 output.extend(hash.0.into_iter().chain(index.to_be_bytes()));
                 10
             }
+            Self::WithholdAbsent(hashes) => {
+                write_hashes(hashes, output);
+                11
+            }
         }
     }
 
@@ -261,6 +271,7 @@ impl Request {
             7 => Self::Release { serial: reader.read_u64()? },
             8 => Self::End { key: DepositKey(reader.read_array()?) },
             10 => Self::Read { hash: read_hash(reader)?, index: reader.read_u32()? },
+            11 => Self::WithholdAbsent(reader.read_list(read_hash)?),
             _ => return Ok(None),
         }))
     }
@@ -276,7 +287,7 @@ impl Response {
                 let values = [quota_bytes, used_bytes, released_serial];
                 output.extend(values.into_iter().flat_map(u64::to_be_bytes));
                 output.extend(report.digest.to_be_bytes());
-                output.push(report.can_read.into());
+                output.extend([report.can_read, report.may_lack_disk].map(u8::from));
                 18
             }
             Self::Page(files) => {
@@ -304,6 +315,7 @@ impl Response {
                 released_serial: reader.read_u64()?,
                 digest: Digest::from_be_bytes(reader.read_array()?),
                 can_read: reader.read_u8() == Ok(1),
+                may_lack_disk: reader.read_u8() == Ok(1),
             }),
             19 => Self::Page(reader.read_list(StoredFile::decode)?),
             20 => Self::Ready { next_index: reader.read_u32()? },

@@ -3,7 +3,7 @@
 //! In order of precedence, it presents its key, withdraws, compares the two lists, releases, and
 //! sends files. Only chunks overlap, so a response always answers the last request.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::message::{Refusal, Report, Request, Response};
@@ -27,6 +27,10 @@ pub(super) struct Session {
     listed_files: Option<Vec<StoredFile>>,
     /// `None` if the ledger has changed since it was built.
     pub(super) queue: Option<VecDeque<ContentHash>>,
+    /// The files to withhold that the custodian does not list. It is built with `queue`.
+    absent_hashes: BTreeSet<ContentHash>,
+    /// Those of `absent_hashes` that the custodian has recorded.
+    confirmed_absent_hashes: BTreeSet<ContentHash>,
     /// The size from which files do not fit.
     refused_size: Option<u64>,
     pub(super) transfer: Option<Transfer>,
@@ -117,10 +121,19 @@ impl Session {
             return Some(withdrawal);
         }
         let next_file = self.find_next_file(ledger);
+        let is_withholding = next_file.as_ref().is_some_and(|(stored, has_content)| {
+            *has_content && stored.serial == StoredFile::WITHHELD_SERIAL
+        });
+        if report.may_lack_disk && !is_withholding {
+            let hashes = self.absent_hashes.difference(&self.confirmed_absent_hashes);
+            let hashes = Vec::from_iter(hashes.copied().take(u8::MAX.into()));
+            if !hashes.is_empty() {
+                return Some(Request::WithholdAbsent(hashes));
+            }
+        }
         if !is_entry {
-            let (stored, has_content) = next_file?;
-            return (has_content && stored.serial == StoredFile::WITHHELD_SERIAL)
-                .then(|| Request::Commit(stored.into()));
+            let (stored, _) = next_file?;
+            return is_withholding.then(|| Request::Commit(stored.into()));
         }
         self.is_drained |= next_file.is_none() && is_library_settled;
         if is_library_settled
@@ -178,6 +191,9 @@ impl Session {
                 hashes.iter().for_each(|hash| _ = ledger.withdrawals.remove(hash));
                 self.queue = None;
             }
+            (Request::WithholdAbsent(hashes), Response::Report(_)) => {
+                self.confirmed_absent_hashes.extend(hashes);
+            }
             (Request::Chunk { .. }, Response::Done)
             | (Request::Release { .. }, Response::Report(_)) => {}
             _ => return Err(Refusal::InvalidRequest),
@@ -231,6 +247,8 @@ impl Session {
     fn build_queue(&mut self, ledger: &mut Ledger) {
         ledger.apply_report();
         ledger.remove_unlisted();
+        self.absent_hashes = ledger.list_absent_withheld_files();
+        self.confirmed_absent_hashes.retain(|hash| self.absent_hashes.contains(hash));
         let queue = ledger.build_queue(self.refused_size.unwrap_or(u64::MAX));
         self.transfer.take_if(|transfer| queue.front() != Some(&transfer.hash));
         (self.queue, self.is_drained, self.is_backlog_sent) = (Some(queue), false, false);

@@ -73,6 +73,11 @@ pub trait CustodianStorage {
         false
     }
 
+    /// Durably records that the files with `hashes` are withheld if an absent disk returns with them.
+    fn withhold_absent_files(&mut self, _id: DepositId, _hashes: &[ContentHash]) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Checks a bounded part of the files of an open deposit for damage.
     fn verify_files(&mut self, _id: DepositId) {}
 

@@ -83,32 +83,43 @@ impl DepositStore {
         if new == old { Ok(()) } else { self.save_retractions(&new) }
     }
 
-    /// Applies the record of `id` to `store` and erases it, unless `id` still has a substitute.
+    /// Applies the record of `id` to `store`, and erases it unless `store` is a substitute. A disk
+    /// that was empty at the creation of the directory has a substitute too.
     pub(super) fn apply_retractions(&self, id: DepositId, store: &CopyStore) -> io::Result<()> {
         let Some(retractions) = self.load_retractions()?.remove(&id) else { return Ok(()) };
-        if self.is_substitute(id) || !store.path().exists() {
+        if !store.path().exists() {
             return Ok(());
         }
-        store.load_new_files()?;
+        let load_result = store.load_new_files();
         let (key, mut deleted, mut withheld) = (self.load_key()?, Vec::new(), Vec::new());
         for copy in store.list_copies() {
             match retractions.get(&compute_fingerprint(&key, &copy.file.hash)) {
                 Some(Retraction::Delete) => deleted.push(copy.file.hash),
-                Some(Retraction::Withhold) if copy.state != CopyState::Partial => {
+                Some(Retraction::Withhold)
+                    if copy.state != CopyState::Partial
+                        && copy.owner_data != StoredFile::WITHHELD_SERIAL =>
+                {
                     let (state, owner_data) = (CopyState::Hidden, StoredFile::WITHHELD_SERIAL);
                     withheld.push(CopyDescription { state, owner_data, ..copy });
                 }
                 _ => {}
             }
         }
-        store.delete_copies(&deleted).and(store.commit_copies(&withheld))?;
-        self.erase_retractions(id)
+        let deletion_result =
+            if deleted.is_empty() { Ok(()) } else { store.delete_copies(&deleted) };
+        deletion_result.and(store.commit_copies(&withheld))?;
+        match self.is_substitute(id) {
+            // The record stays, so an unreadable file gets it when it is loaded.
+            true => Ok(()),
+            false => load_result.and_then(|()| self.erase_retractions(id)),
+        }
     }
 
     /// Makes the substitute of `id` an ordinary directory after [`MAX_SUBSTITUTE_AGE`].
-    pub(super) fn expire_substitute(&self, id: DepositId) -> io::Result<()> {
+    pub(super) fn expire_substitute(&self, id: DepositId, store: &CopyStore) -> io::Result<()> {
         let path = get_marker_path(&self.get_path(id));
         if path.metadata()?.modified()?.elapsed().is_ok_and(|age| age > MAX_SUBSTITUTE_AGE) {
+            self.apply_retractions(id, store)?;
             self.erase_retractions(id)?;
             fs::remove_file(path)?;
         }

@@ -305,16 +305,103 @@ fn overdue_release_waits_for_the_disk() {
     wait_until(|| search_names(&stranger) == ["Эфир 1.mp3", "Эфир 2.mp3"]);
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn files_that_only_the_absent_disk_has_are_withheld_when_it_returns() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    for name in ["edited", "excluded", "unchanged"] {
+        publisher.share_file(&format!("Эфир {name}.mp3"), name.as_bytes());
+    }
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 0]);
+    for name in ["deleted", "waiting"] {
+        publisher.share_file(&format!("Эфир {name}.mp3"), name.as_bytes());
+    }
+    wait_for_deposit(&publisher, "complete", [0, 2, 3, 0]);
+    custodian.stop_process();
+    publisher.share_file("Эфир edited.mp3", b"new version");
+    fs::remove_file(publisher.resolve_path("radio/Эфир deleted.mp3")).unwrap();
+    publisher.expect_success(&["share", "add", "radio", "--exclude", "radio/Эфир excluded.mp3"]);
+    wait_for_deposit(&publisher, "offline", [1, 2, 3, 3]);
+    swap_deposit_directory(&custodian);
+    custodian.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 2, 1, 3]);
+    publisher.kill();
+    custodian.stop_process();
+    swap_deposit_directory(&custodian);
+    custodian.set_clock_offset(7);
+    custodian.run(&[]);
+    wait_until(|| search_names(&stranger).iter().any(|name| name == "Эфир waiting.mp3"));
+    assert_eq!(search_names(&stranger), ["Эфир unchanged.mp3", "Эфир waiting.mp3"]);
+}
+
+#[test]
+fn replacement_disk_gets_the_withdrawals_from_its_absence() {
+    let [mut publisher, mut custodian] = start_line();
+    deposit_episodes(&publisher, &custodian);
+    custodian.stop_process();
+    fs::remove_dir_all(custodian.resolve_path("data/deposits")).unwrap();
+    wait_for_state(&publisher, "offline");
+    custodian.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 1, 1, 0]);
+    swap_and_refill_deposit(&publisher, &mut custodian);
+    assert_eq!(count_files_after_withdrawal_and_swap(&mut publisher, &mut custodian), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the copy below the mount point")]
+fn known_issue_copy_below_the_mount_point_outlives_its_withdrawal() {
+    let [mut publisher, mut custodian] = start_line();
+    deposit_episodes(&publisher, &custodian);
+    (0..2).for_each(|_| swap_and_refill_deposit(&publisher, &mut custodian));
+    let file_count = count_files_after_withdrawal_and_swap(&mut publisher, &mut custodian);
+    assert_eq!(file_count, 1, "known issue: the copy below the mount point");
+}
+
+/// Exchanges `deposits/` of the stopped `custodian` with a second directory, as a mount or an
+/// unmount does. That directory is empty at first.
+fn swap_deposit_directory(custodian: &TestNode) {
+    let [path, absent_path, temporary_path] =
+        ["data/deposits", "absent", "temporary"].map(|name| custodian.resolve_path(name));
+    fs::create_dir_all(&absent_path).unwrap();
+    fs::rename(&path, &temporary_path).unwrap();
+    fs::rename(&absent_path, path).unwrap();
+    fs::rename(temporary_path, absent_path).unwrap();
+}
+
+/// Restarts `custodian` with its other directory, and waits until that has both episodes.
+fn swap_and_refill_deposit(publisher: &TestNode, custodian: &mut TestNode) {
+    custodian.stop_process();
+    swap_deposit_directory(custodian);
+    wait_for_state(publisher, "offline");
+    custodian.run(&[]);
+    wait_for_deposit(publisher, "complete", [0, 1, 1, 0]);
+}
+
+/// Withdraws episode 1, kills `publisher`, and counts the files in the other directory of `custodian`.
+fn count_files_after_withdrawal_and_swap(
+    publisher: &mut TestNode,
+    custodian: &mut TestNode,
+) -> u64 {
+    publisher.expect_success(&["share", "remove", "radio/Эфир 1.mp3"]);
+    wait_until(|| get_status(custodian)["stored"][0]["file_count"] == 1);
+    publisher.kill();
+    custodian.stop_process();
+    swap_deposit_directory(custodian);
+    custodian.run(&[]);
+    let count_files = || get_status(custodian)["stored"][0]["file_count"].as_u64().unwrap();
+    wait_until(|| count_files() > 0);
+    count_files()
+}
+
 /// Calls `change` while `custodian` runs without the disk of its deposits, and restarts it with that.
 #[cfg(target_os = "linux")]
 fn run_without_deposit_disk(custodian: &mut TestNode, change: impl FnOnce()) {
-    let [path, absent_path] = ["data/deposits", "absent"].map(|name| custodian.resolve_path(name));
     custodian.stop_process();
-    fs::rename(&path, &absent_path).unwrap();
+    swap_deposit_directory(custodian);
     custodian.run(&[]);
     change();
     custodian.stop_process();
-    fs::remove_dir_all(&path).unwrap();
-    fs::rename(absent_path, path).unwrap();
+    swap_deposit_directory(custodian);
     custodian.run(&[]);
 }

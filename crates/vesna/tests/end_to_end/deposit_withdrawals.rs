@@ -255,6 +255,42 @@ fn restored_publisher_takes_back_an_excluded_file_and_the_edition_that_names_it(
 }
 
 #[test]
+fn restored_publisher_withholds_an_old_version_only_if_its_whole_directory_matches() {
+    let [mut publisher, custodian, stranger] = start_line();
+    publisher.share_file("Morning/Season/Эфир 1.mp3", b"first");
+    publisher.share_file("Interviews/Эфир 2.mp3", b"second");
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+    restore_backup(&mut publisher);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 2]);
+    publisher.write_file("Night/Season/Эфир 1.mp3", b"unrelated");
+    publisher.write_file("radio/Interviews/Эфир 2.mp3", b"edited");
+    for directory in ["Night", "radio/Interviews"] {
+        publisher.expect_success(&["share", "add", directory]);
+    }
+    wait_until(|| get_status(&publisher)["own"]["waiting"]["file_count"] == 2);
+    wait_until_complete(&publisher);
+    assert_eq!(search_names(&stranger), ["Эфир 1.mp3"]);
+}
+
+#[test]
+fn subdirectory_that_is_shared_after_a_restore_keeps_its_waiting_collection() {
+    let [mut publisher, custodian] = start_line();
+    start_deposit(&publisher, &custodian);
+    publisher.expect_success(&["deposit", "schedule"]);
+    publisher.share_file("Show/Эфир 1.mp3", b"first");
+    publisher.expect_success(&["collection", "create", "radio/Show", "--sign", "--title", "Серия"]);
+    wait_for_deposit(&publisher, "complete", [0, 2, 0, 0]);
+    restore_backup(&mut publisher);
+    wait_for_deposit(&publisher, "complete", [0, 2, 0, 2]);
+    publisher.write_file("radio/Show/Эфир 1.mp3", b"first");
+    publisher.expect_success(&["share", "add", "radio/Show"]);
+    wait_until(|| get_status(&publisher)["own"]["missing"]["file_count"] == 1);
+    wait_until_complete(&publisher);
+    assert_eq!(get_status(&publisher)["own"]["waiting"]["file_count"], 2);
+}
+
+#[test]
 fn pending_withdrawal_survives_a_lost_ledger_and_a_backup_after_a_stop() {
     for has_backup in [false, true] {
         let [mut publisher, mut custodian, stranger] = start_line();

@@ -4,6 +4,7 @@
 //! at most *withholds* it, which the return of the content undoes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use super::{FileState, Ledger, Record};
 use crate::deposit::{Absence, AbsentFile, FileOrigin, LibraryFile, PublisherStorage, Removal};
@@ -70,7 +71,7 @@ impl Ledger {
     }
 
     /// Hides each adopted recording, whose path is unknown, if the library has a new file under its
-    /// name and directory. The directories may be named to different depths.
+    /// name and its whole directory. The new share may name that directory to another depth.
     fn hide_adopted_versions(&mut self) {
         let is_adopted = |record: &&Record| record.origin.is_none() && record.is_recording();
         let mut adopted = BTreeMap::<&str, Vec<&FileInfo>>::new();
@@ -79,9 +80,12 @@ impl Ledger {
         }
         let mut hashes = BTreeSet::new();
         for new in self.records.values().filter(|new| new.rank.is_some() && new.serial.is_none()) {
-            let has_same_directory = |old: &&&FileInfo| {
-                let mut names = old.directory.rsplit('/').zip(new.file.directory.rsplit('/'));
-                names.all(|(old_name, new_name)| old_name == new_name)
+            let has_same_directory = |old: &&&FileInfo| match &*old.directory {
+                "" => new.file.directory.is_empty(),
+                directory => {
+                    Path::new(&new.file.directory).ends_with(directory)
+                        || new.get_parent_path().is_some_and(|path| path.ends_with(directory))
+                }
             };
             let candidates = adopted.get(&*new.file.name).into_iter().flatten();
             hashes.extend(candidates.filter(has_same_directory).map(|old| old.hash));
@@ -252,6 +256,10 @@ impl Ledger {
 }
 
 impl Record {
+    pub(super) fn get_parent_path(&self) -> Option<&Path> {
+        self.origin.as_ref()?.get_path()?.parent()
+    }
+
     /// Keeps only the last `depth` names of the directory, and returns whether that is a change.
     fn limit_directory_depth(&mut self, depth: usize) -> bool {
         let names = Vec::from_iter(self.file.directory.split('/'));

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{Ledger, Record};
+use crate::FileInfo;
 use crate::deposit::{FileOrigin, Member, StoredFile};
 
 impl Ledger {
@@ -63,9 +64,19 @@ impl Record {
     }
 
     /// Returns whether the custodian has this file under another description than the library.
+    /// Another depth of the same directory is no rename.
     fn has_unsent_rename(&self) -> bool {
         self.digest.zip(self.serial).is_some_and(|(digest, serial)| {
-            digest != StoredFile { file: self.file.clone(), serial }.compute_digest()
+            let is_stored_in = |directory| {
+                let file = FileInfo { directory, ..self.file.clone() };
+                digest == StoredFile { file, serial }.compute_digest()
+            };
+            if is_stored_in(self.file.directory.clone()) {
+                return false;
+            }
+            let names = self.get_parent_path().into_iter().flatten();
+            let names = Vec::from_iter(names.map(|name| name.to_string_lossy()));
+            !(0..=names.len()).any(|start| is_stored_in(names[start..].join("/")))
         })
     }
 

@@ -173,6 +173,20 @@ fn old_disk_of_a_custodian_releases_no_second_batch() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the overdue batch")]
+fn known_issue_refilled_custodian_skips_an_overdue_release() {
+    let mut testbed = deposit_backlog();
+    testbed.add_file("b", 1);
+    testbed.run_until_idle();
+    testbed.custodian.disk.copies.clear();
+    testbed.unix_s += 4 * DAY_S;
+    testbed.restart_custodian();
+    testbed.run_until_idle();
+    assert_eq!(testbed.custodian.disk.copies.len(), 2);
+    assert_eq!(testbed.list_offered(), "a b", "known issue: the overdue batch");
+}
+
+#[test]
 fn old_disk_of_a_publisher_does_not_reopen_the_backlog() {
     for is_sent in [true, false] {
         let mut testbed = Testbed::start_deposit();
