@@ -169,7 +169,7 @@ impl MirrorSequence {
     }
 
     fn share_uncopied_files(&self) {
-        for recording in self.recordings.iter().filter(|found| found.is_listed && !found.has_copy) {
+        for recording in self.recordings.iter().filter(|recording| !recording.has_copy) {
             let path = format!("radio/new/{}.mp3", recording.get_hash());
             self.listener.write_file(&path, &recording.content);
         }
