@@ -292,12 +292,22 @@ impl<'a> Driver<'a> {
         counts
     }
 
+    /// Returns the time of the last record before the run was resumed, or 0 if none has a time.
+    fn get_outage_start_s(&self) -> f64 {
+        (self.earlier_records.iter())
+            .filter_map(|record| match record {
+                Record::Event(event) => Some(event.t_s()),
+                Record::Hit { t_s, .. } => Some(*t_s),
+                _ => None,
+            })
+            .fold(0.0, f64::max)
+    }
+
     /// Records the outage as a `kill` of every node, and follows the fetches that it interrupted.
     fn resume_fetches(&self, operations: &mut JoinSet<()>) {
-        let (mut open_operations, mut last_s) = (HashSet::new(), 0.0);
+        let (mut open_operations, last_s) = (HashSet::new(), self.get_outage_start_s());
         for record in &self.earlier_records {
             let Record::Event(event) = record else { continue };
-            last_s = event.t_s().max(last_s);
             match event {
                 HistoryEvent::Issued { op, .. } => _ = open_operations.insert(op),
                 HistoryEvent::Completed { op, .. } | HistoryEvent::Failed { op, .. } => {
@@ -335,7 +345,9 @@ impl<'a> Driver<'a> {
                 _ => None,
             })
             .collect();
-        for action in self.scenario.actions.iter().filter(|action| action.at_s() < resumed_s) {
+        let outage = self.get_outage_start_s()..resumed_s;
+        for action in self.scenario.actions.iter().filter(|action| outage.contains(&action.at_s()))
+        {
             if let Action::Search(Search { id, .. }) | Action::Fetch(Fetch { id, .. }) = action
                 && !issued_ids.contains(id)
             {

@@ -177,8 +177,9 @@ fn unlisted_file_of_an_offline_holder_is_fetched_from_its_custodian() {
     assert_delivered(&load_history(directory.path()));
 }
 
-#[test]
-fn resumed_shard_records_the_operations_of_its_outage_as_failed() {
+/// Kills a shard before it issues a fetch at time 0, appends `earlier_records` to its output, and
+/// resumes it. Returns the events of that fetch.
+fn run_resumed_shard(host_prefix: &str, earlier_records: &[Value]) -> Vec<HistoryEvent> {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     write_scenario(path, 3, 12, &[build_fetch(0)]);
@@ -186,7 +187,7 @@ fn resumed_shard_records_the_operations_of_its_outage_as_failed() {
     let start_time = get_unix_s() + 20;
     let [.., high, low] = std::process::id().to_be_bytes();
     let arguments = format!(
-        "shard input.jsonl --hosts 127.202.{high}.{low} --index 0 --start-time {start_time} \
+        "shard input.jsonl --hosts {host_prefix}.{high}.{low} --index 0 --start-time {start_time} \
          --output-directory out --work-directory work"
     );
     let mut shard = spawn_harness(path, &arguments);
@@ -194,6 +195,10 @@ fn resumed_shard_records_the_operations_of_its_outage_as_failed() {
     shard.kill().unwrap();
     shard.wait().unwrap();
     wait_until(|| count_node_processes(path) == 0 && get_unix_s() > start_time);
+    let mut output = fs::File::options().append(true).open(path.join("out/shard-0.jsonl")).unwrap();
+    for record in earlier_records {
+        writeln!(output, "{record}").unwrap();
+    }
     for arguments in [
         &format!("{arguments} --resume"),
         "merge input.jsonl out/shard-0.jsonl --output-directory out",
@@ -202,6 +207,21 @@ fn resumed_shard_records_the_operations_of_its_outage_as_failed() {
     }
     let mut history = load_history(path);
     history.retain(|event| event.op().is_some());
+    history
+}
+
+#[test]
+fn resumed_shard_does_not_record_an_operation_that_was_due_before_its_outage() {
+    let records = [(0.4, FaultPhase::Begin), (0.5, FaultPhase::End)].map(|(t_s, phase)| {
+        json!({"event": HistoryEvent::Fault { t_s, action: FaultAction::Kill, node: 1, phase }})
+    });
+    let history = run_resumed_shard("127.203", &records);
+    assert!(history.is_empty(), "{history:?}");
+}
+
+#[test]
+fn resumed_shard_records_the_operations_of_its_outage_as_failed() {
+    let history = run_resumed_shard("127.202", &[]);
     assert!(
         matches!(history[..], [HistoryEvent::Issued { .. }, HistoryEvent::Failed { .. }]),
         "{history:?}"
