@@ -15,6 +15,7 @@ If the default route's source is a /32 that is private, or is beside an IPv4 sub
 and for `listen`.
 
 Cost: a tunnel or a cloud server with a private /32 publishes its IPv6 address only through `advertised_addresses`.
+`bug-ipsec-on-an-ipv6-line-publishes-the-real-address.md` and `bug-private-host-address-hides-public-ipv6.md` have since changed the rule.
 
 ## Test
 

@@ -556,6 +556,36 @@ def test_vpn_address_on_the_physical_interface_hides_its_others(network: Network
     assert list_invite_addresses(anna, "vera") == [f"10.8.0.2:{PORT}"]
 
 
+def test_vpn_address_on_an_ipv6_only_interface_hides_its_others(network: Network) -> None:
+    anna = network.add_home_host("anna", 6)
+    anna.start()
+    for family in ("-4", "-6"):
+        anna.run("ip", family, "rule", "add", "priority", "220", "table", "220")
+    for index, ip in enumerate(["10.8.0.2", "100.64.0.2", "192.0.2.9", "fd00:8::2"]):
+        anna.configure(f"address add {ip} dev eth0" + (" nodad" if ":" in ip else ""))
+        prefix, expected = ("::/0", f"[{ip}]") if ":" in ip else ("0.0.0.0/0", ip)
+        anna.configure(f"route replace {prefix} dev eth0 src {ip} table 220")
+        assert list_invite_addresses(anna, f"friend{index}") == [f"{expected}:{PORT}"], ip
+        anna.configure(f"address flush dev eth0 to {ip}")
+
+
+def test_private_host_address_without_a_vpn_keeps_public_ipv6(network: Network) -> None:
+    anna, vera = network.add_home_host("anna", 6), network.add_public_host("vera", 6)
+    vera.configure(
+        "address add 10.128.0.2/32 dev wan", "route add default via 10.128.0.1 dev wan onlink"
+    )
+    anna.start()
+    vera.start()
+    assert len(list_invite_addresses(vera, "boris")) == 2
+    make_friends(vera, anna)
+    vera.configure(
+        "address add 100.64.0.2/32 dev wan",
+        "route add default dev wan src 100.64.0.2 table 220",
+        "rule add priority 220 table 220",
+    )
+    assert list_invite_addresses(vera, "dina") == [f"100.64.0.2:{PORT}"]
+
+
 def test_unchanged_public_address_outlasts_a_new_private_one(network: Network) -> None:
     anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
     anna.start()

@@ -1,7 +1,7 @@
 //! The addresses of this machine that friends and invites may be given.
 
-use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::{fs, io};
 
 use if_addrs::{IfAddr, Interface};
 use vesna_link::InterfaceAddress;
@@ -12,6 +12,9 @@ const UNROUTED_IPS: [IpAddr; 2] = [
     IpAddr::V4(Ipv4Addr::new(198, 51, 100, 1)),
     IpAddr::V6(Ipv6Addr::new(0x3fff, 0, 0, 0, 0, 0, 0, 1)),
 ];
+
+/// The main IPv4 routing table, which has no policy routes. Only Linux has this file.
+const MAIN_ROUTE_TABLE_PATH: &str = "/proc/self/net/route";
 
 /// Returns the addresses at which a socket bound to the unspecified address `listen` can be reached,
 /// public ones first.
@@ -74,22 +77,42 @@ pub(crate) fn is_on_default_interface(ip: IpAddr) -> bool {
 
 /// Keeps only the addresses of the default route's interface, and returns whether there is one.
 ///
-/// IPsec has no interface of its own, and adds a /32 to the physical one. So a /32 source that is
-/// private, or is beside an IPv4 subnet, is kept alone.
+/// IPsec has no interface of its own, and adds a /32 or a /128 to the physical one. So such a source
+/// is kept alone, unless it is known to be native to the interface.
 fn retain_default_addresses(interfaces: &mut Vec<Interface>) -> bool {
     let default_ip = find_default_ip();
     let Some(default) = interfaces.iter().find(|own| Some(own.ip()) == default_ip).cloned() else {
         return false;
     };
     interfaces.retain(|own| own.name == default.name);
-    let is_subnet = |own: &Interface| matches!(&own.addr, IfAddr::V4(own) if own.prefixlen < 32);
-    if let IfAddr::V4(source) = &default.addr
-        && !is_subnet(&default)
-        && (source.ip.is_private() || interfaces.iter().any(is_subnet))
-    {
+    let may_be_ipsec = match &default.addr {
+        IfAddr::V4(source) if source.prefixlen == 32 => {
+            let route_table = fs::read_to_string(MAIN_ROUTE_TABLE_PATH).unwrap_or_default();
+            interfaces.iter().any(|own| own.ip().is_ipv4() && own.ip() != source.ip)
+                || !is_native_address(source.ip, &default.name, &route_table)
+        }
+        IfAddr::V4(_) => false,
+        IfAddr::V6(source) => source.prefixlen == 128,
+    };
+    if may_be_ipsec {
         *interfaces = vec![default];
     }
     true
+}
+
+/// Returns whether `ip`, the only IPv4 address of `interface_name`, is known not to be a VPN's.
+///
+/// That holds if `route_table` has a default IPv4 gateway there, which an IPv6-only network lacks,
+/// or if `ip` is in 192.0.0.0/29, which such a network translates to IPv6 (RFC 7335).
+fn is_native_address(ip: Ipv4Addr, interface_name: &str, route_table: &str) -> bool {
+    const UNSPECIFIED: &str = "00000000";
+    matches!(ip.octets(), [192, 0, 0, 0..8])
+        || route_table.lines().any(|line| {
+            // The second column is the destination, and the eighth is its mask.
+            matches!(Vec::from_iter(line.split_whitespace())[..],
+                [name, UNSPECIFIED, gateway, _, _, _, _, UNSPECIFIED, ..]
+                    if name == interface_name && gateway != UNSPECIFIED)
+        })
 }
 
 /// Returns the source address of the default route, if there is one.
@@ -106,4 +129,38 @@ pub(crate) fn find_source_ip(destination: IpAddr) -> io::Result<IpAddr> {
     let socket = UdpSocket::bind((unspecified, 0))?;
     socket.connect((destination, 1))?;
     Ok(socket.local_addr()?.ip())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PRIVATE_IP: Ipv4Addr = Ipv4Addr::new(10, 128, 0, 2);
+
+    #[test]
+    fn native_address_needs_a_default_gateway_on_its_interface() {
+        for (route, expected) in [
+            ("eth0 00000000 0100800A 0003 0 0 0 00000000 0 0 0", true),
+            ("eth1 00000000 0100800A 0003 0 0 0 00000000 0 0 0", false),
+            ("eth0 00000000 00000000 0001 0 0 0 00000000 0 0 0", false),
+            ("eth0 00000000 0100800A 0003 0 0 0 00000080 0 0 0", false),
+        ] {
+            assert_eq!(is_native_address(PRIVATE_IP, "eth0", route), expected, "{route}");
+        }
+    }
+
+    #[test]
+    fn address_of_464xlat_is_native() {
+        assert!(is_native_address(Ipv4Addr::new(192, 0, 0, 2), "en0", ""));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a server's /32 counts as IPsec")]
+    fn known_issue_host_address_hides_public_ipv6_without_a_route_table() {
+        // Windows and macOS have no `MAIN_ROUTE_TABLE_PATH`.
+        assert!(
+            is_native_address(PRIVATE_IP, "en0", ""),
+            "known issue: a server's /32 counts as IPsec"
+        );
+    }
 }
