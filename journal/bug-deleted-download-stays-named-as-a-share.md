@@ -1,4 +1,4 @@
-# A deleted download stayed named as a missing share
+# A deleted download stayed named as a missing share (partly fixed)
 
 **Found by** an independent test of the command line and the API.
 
@@ -12,3 +12,4 @@
 directory.
 
 **Test.** `renamed_shares::deleting_a_moved_download_erases_the_share_of_its_former_path`. Before, the share was still listed.
+`known_issue_deleting_a_moved_and_resaved_download_leaves_its_share` shows what is open.

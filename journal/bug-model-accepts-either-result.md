@@ -13,6 +13,9 @@ new step saves through a temporary file, and another makes two changes while the
 a withdrawn directory need a review; an acceptance expires when its content leaves the shares; and a copy of an edit that no scan has read
 is a new file.
 
+An independent test found that this change had also freed the result for an in-place edit beside a vanished private file, which hid
+[a regression](bug-retag-beside-a-deleted-download-is-withheld.md). It is now free only for a new path or a replaced inode.
+
 **Cost.** The first result is still free in those cases and for a new file in a directory that may be private, which tests of the store
 cover. The four default seeds do not show the leaks of 8441465; each has a test of its own.
 

@@ -18,4 +18,5 @@ inode, the name and the directory at once is still offered.
 
 **Test.** `resaved_withdrawn_file_needs_a_review_in_another_directory`, `resaved_download_needs_a_review_under_its_name_or_in_its_directory`
 and `withdrawn_copy_stays_withheld_through_edits_in_its_quiet_period` in `withdrawals.rs`. Before, each listed the edit as offered.
-`known_issue_withdrawn_file_is_resaved_under_another_name_in_another_directory` shows what is open.
+`known_issue_withdrawn_file_is_resaved_under_another_name_in_another_directory` and
+`known_issue_node_stops_between_two_saves_of_a_withdrawn_file` show what is open.

@@ -6,7 +6,8 @@
 tests+=(exclusion_in_another_letter_case_applies remount_withdraws_no_other_file
     remount_swaps_no_names edited_and_moved_file_is_withheld_without_exact_identifiers
     deleted_file_is_purged_under_another_device_number
-    renamed_exclusion_offers_no_new_file renamed_inner_share_keeps_its_options)
+    renamed_exclusion_offers_no_new_file renamed_inner_share_keeps_its_options
+    known_issue_new_directory_takes_the_path_of_a_renamed_share_on_exfat)
 
 # Usage: start_on_exfat NAME. Starts the node NAME, and mounts a new disk at NAME-disk.
 start_on_exfat() {
@@ -125,6 +126,22 @@ test_renamed_inner_share_keeps_its_options() {
     run_quietly nested share add nested-disk
     expect_offered_names nested "talk.mp3 notes.txt"
     stop_on_exfat nested
+}
+
+# Expected to fail: it passes only while the outer share offers phones.txt.
+test_known_issue_new_directory_takes_the_path_of_a_renamed_share_on_exfat() {
+    start_on_exfat rotated
+    mkdir rotated-disk/guests
+    for name in phones.txt talk.mp3; do echo "$name" >"rotated-disk/guests/$name"; done
+    run_quietly rotated share add rotated-disk/guests
+    run_quietly rotated share add rotated-disk --all-files
+    mv rotated-disk/guests rotated-disk/.hidden
+    mkdir rotated-disk/guests
+    run_quietly rotated share add rotated-disk
+    mv rotated-disk/.hidden rotated-disk/former
+    run_quietly rotated share add rotated-disk
+    expect_offered_names rotated "phones.txt talk.mp3"
+    stop_on_exfat rotated
 }
 
 is_name_purged() { run_quietly "$1" share add "$1-disk" && ! grep -qaF "$2" "$1/data/index.vesna"; }

@@ -1,6 +1,6 @@
 //! The library as a deposit sees it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use vesna_proto::ContentHash;
 use vesna_proto::deposit::{Absence, AbsentFile, FileOrigin, LibraryFile, Removal};
 
-use super::entry::find_absent_mount_point;
+use super::entry::{Entry, Stamp, find_absent_mount_point};
 use super::file_table::{Slot, State};
 use super::fingerprint::Subject;
 use super::policy::{Policy, Rule};
@@ -37,16 +37,28 @@ impl Library {
         shares.map(|share| share.path).filter(|path| path.starts_with(&root)).collect()
     }
 
-    /// Returns the removal of the canonical `path`, with the files that are there now.
-    pub(super) fn describe_share_removal(&self, path: &Path) -> Removal {
+    /// Returns the removal of the canonical `path`, with the files that are there now. Those among
+    /// `unindexed_files` that were only renamed have entries under their former paths.
+    pub(super) fn describe_share_removal(
+        &self,
+        path: &Path,
+        unindexed_files: &[(PathBuf, Stamp)],
+    ) -> Removal {
+        let stamps = unindexed_files.iter().map(|(_, stamp)| stamp);
+        let identities: HashSet<_> =
+            stamps.filter(|stamp| stamp.file_id().is_some()).map(Stamp::identity).collect();
+        let is_renamed = |entry: &Entry| identities.contains(&entry.stamp.identity());
         let mut entries = Vec::new();
         self.index.visit_slots(&[], |slot, _| {
-            if slot.state == State::Present && slot.entry.path().starts_with(path) {
+            if slot.state == State::Present
+                && (slot.entry.path().starts_with(path) || is_renamed(&slot.entry))
+            {
                 entries.push(slot.entry.clone());
             }
         });
         // The custodian may have the only copy of a file that has changed since the last scan.
-        let unchanged_entries = entries.iter().filter(|entry| entry.is_unchanged_on_disk());
+        let unchanged_entries =
+            entries.iter().filter(|entry| is_renamed(entry) || entry.is_unchanged_on_disk());
         let hashes = unchanged_entries.map(|entry| entry.hash()).collect();
         Removal { path: path.to_owned(), hashes, has_files: true }
     }

@@ -112,12 +112,14 @@ impl Draft {
         {
             return outer.clone();
         }
+        let replaced = current.clone().filter(|share| is_share && !share.is_file);
         let previous = former.or(current);
         let sends_names =
             |path| self.find_former_share(&policy, path).is_none_or(|share| share.directory_names);
         let mut share = ShareRule {
             path: root.to_owned(),
-            file_id: None,
+            file_id: replaced.as_ref().and_then(|share| share.file_id),
+            former_ids: replaced.map(|share| share.former_ids).unwrap_or_default(),
             is_file,
             // Naming a file asks for it, whatever its extension.
             all_files: options.all_files.unwrap_or(
@@ -127,7 +129,7 @@ impl Draft {
                 .or(previous.map(|share| share.directory_names))
                 .unwrap_or_else(|| root.ancestors().all(sends_names)),
         };
-        share.file_id = share.read_file_id();
+        share.set_file_id(share.read_file_id());
         match self.rules.shares.iter_mut().find(|existing| existing.path == root) {
             Some(existing) => *existing = share.clone(),
             None => self.rules.shares.push(share.clone()),
@@ -166,6 +168,7 @@ impl Draft {
             directory_names,
             is_file: false,
             file_id: None,
+            former_ids: BTreeSet::new(),
         })
     }
 

@@ -195,6 +195,14 @@ impl Stamp {
         self.changed_ns != 0 && self.changed_ns != later.changed_ns
     }
 
+    /// Returns whether the file is known to be untouched since before `other` was last written.
+    /// Only exact times of one device are compared, since another may have a different clock.
+    pub(super) fn is_older_than(&self, other: &Self) -> bool {
+        self.file_id().and(other.file_id()).is_some()
+            && self.device == other.device
+            && (1..other.modified_ns.min(other.changed_ns)).contains(&self.changed_ns)
+    }
+
     pub(super) fn has_stored_tree(&self) -> bool {
         self.size > MAX_SIZE_WITHOUT_TREE
     }

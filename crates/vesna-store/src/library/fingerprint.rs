@@ -8,10 +8,12 @@ use vesna_proto::ContentHash;
 
 use super::entry::Stamp;
 
+const CONTENT_TAG: u8 = b'c';
 const DIRECTORY_ID_HINT_TAG: u8 = b'j';
 const FILE_ID_TAG: u8 = b'i';
 const FILE_ID_HINT_TAG: u8 = b'h';
 const MEMBER_TAG: u8 = b'm';
+const NAME_HINT_TAG: u8 = b'N';
 const PATH_TAG: u8 = b'p';
 const STATE_TAG: u8 = b's';
 
@@ -53,8 +55,9 @@ pub(super) enum Subject<'a> {
     FileId(u64),
     /// An identifier that only suggests a restriction: see [`Stamp::file_id_hint`].
     FileIdHint(u64),
-    /// The name of a withdrawn file that the last scan has found. It expires like a hint.
-    NameHint(&'a Path),
+    /// The name of a withdrawn file that the last scan has found, and its index among those with
+    /// that name. It expires like a hint.
+    NameHint(&'a Path, u64),
     /// The [`Stamp::file_id_hint`] of a withdrawn or suspected directory.
     DirectoryIdHint(u64),
     /// The [`Stamp::file_id`] of a file that was withdrawn, by itself or with its directory. It
@@ -99,6 +102,14 @@ impl Fingerprint {
         matches!(self.0[0], FILE_ID_TAG | FILE_ID_HINT_TAG | DIRECTORY_ID_HINT_TAG)
     }
 
+    pub(super) fn is_name_hint(self) -> bool {
+        self.0[0] == NAME_HINT_TAG
+    }
+
+    pub(super) fn is_content(self) -> bool {
+        self.0[0] == CONTENT_TAG
+    }
+
     pub(super) fn is_directory_hint(self) -> bool {
         self.0[0] == DIRECTORY_ID_HINT_TAG
     }
@@ -130,7 +141,7 @@ impl FingerprintKey {
             Fingerprint(fingerprint)
         };
         match subject {
-            Subject::Content(hash) => compute(b'c', &hash.0),
+            Subject::Content(hash) => compute(CONTENT_TAG, &hash.0),
             Subject::OriginalContent(hash) => compute(b'o', &hash.0),
             Subject::UnreviewedContent(hash) => compute(b'u', &hash.0),
             Subject::SuspectedContent(hash) => compute(b'q', &hash.0),
@@ -141,8 +152,9 @@ impl FingerprintKey {
             Subject::Name(path) => {
                 compute(b'n', path.file_name().unwrap_or_default().as_encoded_bytes())
             }
-            Subject::NameHint(path) => {
-                compute(FILE_ID_HINT_TAG, path.file_name().unwrap_or_default().as_encoded_bytes())
+            Subject::NameHint(path, index) => {
+                let name = path.file_name().unwrap_or_default().as_encoded_bytes();
+                compute(NAME_HINT_TAG, &[&index.to_le_bytes(), name].concat())
             }
             Subject::ParentId(file_id) => compute(b'a', &file_id.to_le_bytes()),
             Subject::Member { directory, path, size } => {

@@ -77,6 +77,12 @@ impl Job {
         }
     }
 
+    /// Returns whether an entry has both the path and the exact identifier of the file.
+    pub(super) fn is_in_place_edit(&self, index: &Index) -> bool {
+        let previous_id = index.get_entry(&self.path).and_then(|entry| entry.stamp.file_id());
+        previous_id.is_some() && previous_id == self.stamp.file_id()
+    }
+
     /// Returns whether the file inherits a restriction, whatever its content is.
     pub(super) fn is_restricted_edit(&self, index: &Index) -> bool {
         let previous = index.get_entry(&self.path);

@@ -2,6 +2,7 @@
 //!
 //! The directory becomes a share at its new path. That never offers more than the outer share would.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use super::Library;
@@ -28,7 +29,7 @@ impl Library {
         // Otherwise, a command has requested the next scan.
         if draft.rules == *policy.rules() {
             for (share, file_id) in draft.rules.shares.iter_mut().zip(file_ids) {
-                share.file_id = file_id;
+                share.set_file_id(file_id);
             }
             draft.insert_moved_shares(moves);
             transaction.apply_draft(draft);
@@ -45,6 +46,7 @@ impl Draft {
             if self.rules.shares.iter().all(|other| other.path != share.path) {
                 for other in &mut self.rules.shares {
                     other.file_id.take_if(|file_id| Some(*file_id) == share.file_id);
+                    other.former_ids.retain(|&file_id| Some(file_id) != share.file_id);
                 }
                 self.rules.shares.push(share);
             }
@@ -55,7 +57,9 @@ impl Draft {
 impl Policy {
     /// Returns the share that each [`Item::MovedShare`] below `root` needs, if its path can be stored.
     pub(super) fn list_moves(&self, root: &Path) -> Vec<ShareRule> {
-        if !self.shares().iter().any(ShareRule::is_displaced) {
+        let is_displaced =
+            |share: &ShareRule| share.iter_file_ids().any(|id| share.is_displaced(id));
+        if !self.shares().iter().any(is_displaced) {
             return Vec::new();
         }
         let select_share = |item| match item {
@@ -74,6 +78,8 @@ impl Policy {
             path: path.into(),
             all_files: old.all_files && outer.all_files,
             directory_names: old.directory_names && outer.directory_names,
+            file_id: stamp.get_any_id(),
+            former_ids: BTreeSet::new(),
             ..*old
         };
         let is_stricter =
@@ -83,11 +89,12 @@ impl Policy {
 
     /// Returns the share whose directory has left its path, and has `stamp`.
     pub(super) fn find_displaced_share(&self, stamp: Stamp) -> Option<&ShareRule> {
-        let share = self.find_share_by_id(stamp.get_any_id()?)?;
+        let id = stamp.get_any_id()?;
+        let share = self.find_share_by_id(id)?;
         // A directory on another disk may have the same hint.
         let is_plausible = stamp.file_id().is_some()
             || find_absent_mount_point(&share.path, stamp.device).is_none();
-        (is_plausible && share.is_displaced()).then_some(share)
+        (is_plausible && share.is_displaced(id)).then_some(share)
     }
 
     /// Returns what the [`ShareRule::file_id`] of `share` should be.
@@ -105,10 +112,18 @@ impl ShareRule {
         Stamp::new(&self.path.symlink_metadata().ok()?).get_any_id()
     }
 
-    /// Returns whether this directory has left its path. A remount changes a hint too.
-    fn is_displaced(&self) -> bool {
-        self.file_id.filter(|_| !self.is_file).is_some_and(|id| {
-            self.read_file_id().is_none_or(|current_id| is_exact_id(id) && current_id != id)
-        })
+    /// Sets `file_id`. The directory that it replaces may still return under another path.
+    pub(super) fn set_file_id(&mut self, file_id: Option<u64>) {
+        let previous_id = std::mem::replace(&mut self.file_id, file_id);
+        if let Some(file_id) = file_id.filter(|_| !self.is_file) {
+            self.former_ids.extend(previous_id.filter(|&id| is_exact_id(id)));
+            self.former_ids.remove(&file_id);
+        }
+    }
+
+    /// Returns whether the directory `id` has left this path. A remount changes a hint too.
+    fn is_displaced(&self, id: u64) -> bool {
+        !self.is_file
+            && self.read_file_id().is_none_or(|current_id| is_exact_id(id) && current_id != id)
     }
 }

@@ -3,7 +3,7 @@
 //! Shares and withdrawals are rules on paths, and the rule with the longest path decides. A file
 //! that a share takes is offered unless its content is restricted.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf, is_separator};
@@ -81,13 +81,21 @@ pub(super) struct ShareRule {
     /// Recognizes the directory or the file after a rename: see [`Self::read_file_id`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) file_id: Option<u64>,
+    /// The exact identifiers of the directories that had `path` before, and that no walk has found.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) former_ids: BTreeSet<u64>,
 }
 
 impl ShareRule {
     /// Returns the subjects by which its options are found after its removal.
     pub(super) fn iter_subjects(&self) -> impl Iterator<Item = Subject<'_>> {
-        let file_id = self.file_id.filter(|&id| is_exact_id(id)).map(Subject::ShareId);
-        std::iter::once(Subject::Share(&self.path)).chain(file_id)
+        let file_ids = self.iter_file_ids().filter(|&id| is_exact_id(id)).map(Subject::ShareId);
+        std::iter::once(Subject::Share(&self.path)).chain(file_ids)
+    }
+
+    /// Returns [`Self::file_id`] and [`Self::former_ids`].
+    pub(super) fn iter_file_ids(&self) -> impl Iterator<Item = u64> {
+        self.file_id.iter().chain(&self.former_ids).copied()
     }
 
     /// Returns whether the path still leads to what was shared.
@@ -136,7 +144,7 @@ pub(super) enum Rule {
 pub(super) struct Policy {
     rules: Rules,
     share_indexes: HashMap<Vec<u8>, usize>,
-    /// The index of the shared directory with each [`ShareRule::file_id`].
+    /// The index of the shared directory with each [`ShareRule::file_id`], or else former one.
     indexes_by_id: HashMap<u64, usize>,
     /// The lengths of the shares' paths, sorted.
     path_lens: Vec<usize>,
@@ -153,8 +161,10 @@ impl Policy {
         path_lens.sort_unstable();
         let (key, withdrawn) = (restrictions.key(), restrictions.list_withdrawn_identifiers());
         let directories = rules.shares.iter().zip(0..).filter(|(share, _)| !share.is_file);
-        let indexes_by_id =
-            directories.filter_map(|(share, index)| Some((share.file_id?, index))).collect();
+        let former_ids = (directories.clone())
+            .flat_map(|(share, index)| share.former_ids.iter().map(move |&id| (id, index)));
+        let current_ids = directories.filter_map(|(share, index)| Some((share.file_id?, index)));
+        let indexes_by_id = former_ids.chain(current_ids).collect();
         Self { rules, share_indexes, indexes_by_id, path_lens, key, withdrawn }
     }
 
@@ -296,6 +306,7 @@ pub fn provision_shares(directory: &DataDirectory, paths: Vec<PathBuf>) -> Resul
         directory_names: true,
         is_file: false,
         file_id: None,
+        former_ids: BTreeSet::new(),
     };
     let rules = Rules { shares: paths.into_iter().map(build_rule).collect(), ..Rules::default() };
     directory.save_unsynced(FORMAT, &rules)

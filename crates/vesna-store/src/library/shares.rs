@@ -196,7 +196,7 @@ impl Library {
         let old_copy_count = list_offered_copies().len();
 
         let (mut draft, deposit_removal) =
-            (self.create_draft(), self.describe_share_removal(&target));
+            (self.create_draft(), self.describe_share_removal(&target, &unindexed_files));
         draft.withdraw_paths(&self.index, std::slice::from_ref(&target), unindexed_files);
         transaction.apply_draft(draft);
         self.schedule.restart_scan(|control| control.is_purge_requested = true);

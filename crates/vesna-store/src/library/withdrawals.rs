@@ -1,6 +1,7 @@
 //! Keeps the restrictions on their files after each walk, and expires those that have none.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
@@ -11,6 +12,7 @@ use super::draft::read_file_id;
 use super::entry::Stamp;
 use super::file_table::Slot;
 use super::fingerprint::{Fingerprint, Subject};
+use super::index::Index;
 use super::job::{Job, Work};
 use super::policy::{Policy, Rule};
 use super::private_directories::{PrivateDirectories, read_parent_id, read_sample};
@@ -47,17 +49,23 @@ impl Withdrawal {
     }
 
     /// Marks the current path and identifier, and adds a job for each file that is not hashed yet.
-    fn update_marks(&self, policy: &Policy, restrictions: &mut Restrictions, jobs: &mut Vec<Job>) {
+    fn update_marks(
+        &self,
+        policy: &Policy,
+        name_hints: &[Subject<'_>],
+        restrictions: &mut Restrictions,
+        jobs: &mut Vec<Job>,
+    ) {
         let identifiers = || Subject::iter_identifiers(&self.path, self.stamp.file_id());
         for id in restrictions.find_ids(Verdict::Withdrawn, identifiers()) {
             (identifiers().chain([Subject::Name(&self.path)]).chain(read_parent_id(&self.path)))
                 .chain(self.stamp.file_id_hint().map(Subject::FileIdHint))
                 .chain(read_directory_hint(&self.path))
+                .chain(name_hints.iter().copied())
                 .for_each(|subject| restrictions.add_mark(id, subject));
             restrictions.add_mark(id, Subject::Share(&policy.shares()[self.share_index].path));
             for &(ref path, stamp) in &self.files {
                 restrictions.mark_withdrawn_file(id, stamp);
-                restrictions.add_mark(id, Subject::NameHint(path));
                 let is_hashed = restrictions.has_mark(id, Subject::State(stamp));
                 let member = Subject::Member { directory: &self.path, path, size: stamp.size };
                 if *path != self.path
@@ -76,6 +84,26 @@ impl Withdrawal {
     }
 }
 
+/// The number of withdrawn files with each name.
+#[derive(Default)]
+struct NameCounts<'a>(HashMap<Option<&'a OsStr>, u64>);
+
+impl<'a> NameCounts<'a> {
+    /// Counts the files of `withdrawal`, and returns the [`Subject::NameHint`] of each.
+    fn add_files(&mut self, withdrawal: &'a Withdrawal) -> Vec<Subject<'a>> {
+        let add_file = |(path, _): &'a (PathBuf, Stamp)| {
+            let count = self.0.entry(path.file_name()).or_default();
+            *count += 1;
+            Subject::NameHint(path, *count - 1)
+        };
+        withdrawal.files.iter().map(add_file).collect()
+    }
+
+    fn get_count(&self, path: &Path) -> u64 {
+        self.0.get(&path.file_name()).copied().unwrap_or(0)
+    }
+}
+
 impl Library {
     /// Applies the findings of `scan` to the restrictions. Returns `None` if the scan is outdated.
     pub(super) fn update_restrictions(&self, policy: &Policy, scan: &mut Scan<'_>) -> Option<()> {
@@ -86,13 +114,26 @@ impl Library {
         }
         let mut draft = self.create_draft();
         if draft.restrictions.has_decisions() {
+            let mut name_counts = NameCounts::default();
             for withdrawal in &scan.withdrawals {
-                withdrawal.update_marks(policy, &mut draft.restrictions, &mut scan.jobs);
+                let name_hints = name_counts.add_files(withdrawal);
+                withdrawal.update_marks(
+                    policy,
+                    &name_hints,
+                    &mut draft.restrictions,
+                    &mut scan.jobs,
+                );
             }
             self.withdraw_successors(policy, scan, &mut draft.restrictions);
             let paths = scan.withdrawals.iter().map(|found| Subject::from_path(&found.path));
             let found_ids = draft.restrictions.find_ids(Verdict::Withdrawn, paths);
-            suspect_replacements(scan, &found_ids, &mut draft.restrictions);
+            suspect_replacements(
+                scan,
+                &self.index,
+                &found_ids,
+                &name_counts,
+                &mut draft.restrictions,
+            );
             migrate_identifiers(scan, &mut draft.restrictions);
             follow_directories(scan, &found_ids, &mut draft.restrictions);
             self.mark_private_parents(scan, &mut draft.restrictions);
@@ -208,13 +249,14 @@ impl Library {
         restrictions: &Restrictions,
     ) -> HashSet<Fingerprint> {
         let shares = policy.shares().iter().map(|share| Subject::Share(&share.path));
+        let mut name_counts = NameCounts::default();
         let withdrawals = scan.withdrawals.iter().flat_map(|withdrawal| {
             let states = withdrawal.files.iter().map(|&(_, stamp)| Subject::State(stamp));
             let stamps = withdrawal.files.iter().map(|&(_, stamp)| stamp).chain([withdrawal.stamp]);
             (Subject::iter_identifiers(&withdrawal.path, withdrawal.stamp.file_id()).chain(states))
                 .chain(stamps.filter_map(|stamp| stamp.file_id_hint().map(Subject::FileIdHint)))
                 .chain(withdrawal.stamp.file_id_hint().map(Subject::DirectoryIdHint))
-                .chain(withdrawal.files.iter().map(|(path, _)| Subject::NameHint(path)))
+                .chain(name_counts.add_files(withdrawal))
         });
         let directories =
             scan.hinted_directories.iter().map(|&(_, hint)| Subject::DirectoryIdHint(hint));
@@ -236,7 +278,9 @@ impl Library {
 /// which has vanished since the last scan. An editor may have saved that under a new path.
 fn suspect_replacements(
     scan: &Scan<'_>,
+    index: &Index,
     found_ids: &BTreeSet<DecisionId>,
+    name_counts: &NameCounts<'_>,
     restrictions: &mut Restrictions,
 ) {
     let new_jobs = scan.jobs.iter().filter(|job| job.is_new_content && job.share_index.is_some());
@@ -244,18 +288,20 @@ fn suspect_replacements(
         return;
     }
     let vanished_ids = &restrictions.list_tracked_withdrawals() - found_ids;
-    let found_files = scan.withdrawals.iter().flat_map(|withdrawal| &withdrawal.files);
-    let found_names: HashSet<_> = found_files.map(|(path, _)| path.file_name()).collect();
     for job in new_jobs {
         let path = job.path();
-        let has_vanished_name = !found_names.contains(&path.file_name())
-            && !restrictions.find_decisions(Subject::NameHint(path)).is_empty();
+        let name_count = name_counts.get_count(path);
+        // This index is marked only if the last scan has found more files with the name.
+        let has_vanished_name =
+            !restrictions.find_decisions(Subject::NameHint(path, name_count)).is_empty();
         let find_ids = || {
-            let subjects = read_parent_id(path).into_iter().chain([Subject::NameHint(path)]);
+            let name_hints = (0..name_count).map(|index| Subject::NameHint(path, index));
+            let subjects = read_parent_id(path).into_iter().chain(name_hints);
             restrictions.find_ids(Verdict::Withdrawn, subjects)
         };
-        if has_vanished_name || !(vanished_ids.is_empty() || find_ids().is_disjoint(&vanished_ids))
-        {
+        let matches_vanished_file = has_vanished_name
+            || !(vanished_ids.is_empty() || find_ids().is_disjoint(&vanished_ids));
+        if matches_vanished_file && !job.is_in_place_edit(index) {
             restrictions.suspect_file(job.stamp);
         }
     }

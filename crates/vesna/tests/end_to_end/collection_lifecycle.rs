@@ -58,6 +58,18 @@ fn withdrawing_a_renamed_and_edited_file_makes_its_collection_outdated() {
 }
 
 #[test]
+fn editing_a_file_whose_withdrawal_was_undone_leaves_its_collection_offered() {
+    let (node, path) = (TestNode::start(), "radio/Эфир/1.mp3");
+    publish_episode(&node, "1.mp3");
+    node.expect_success(&["share", "remove", path]);
+    node.expect_success(&["share", "add", path]);
+    publish_episode(&node, "2.mp3");
+    append_tag(&node, path);
+    node.expect_success(&["share", "add", "radio"]);
+    assert_eq!(list_states(&node), ["incomplete"]);
+}
+
+#[test]
 fn next_edition_is_not_offered_after_each_episode_was_withdrawn() {
     let [publisher, listener] = &start_line();
     let link = get_stable_link(&publish_episode(publisher, "1.mp3"));

@@ -7,6 +7,7 @@ use serde_json::json;
 use crate::backup::{export_to_new_home, import_and_run};
 use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
 use crate::harness::{TestNode, generate_content, start_line, wait_until};
+use crate::withdrawals::{append_tag, rename_path};
 
 const CREATE_EDITION: [&str; 6] = ["collection", "create", "radio", "--sign", "--title", "Серия"];
 
@@ -233,6 +234,25 @@ fn offered_edition_outlasts_a_moved_directory_and_not_a_moved_and_withdrawn_file
     publisher.expect_success(&["share", "remove", older_path]);
     wait_until_complete(publisher);
     assert_eq!(count_stored_files(custodian), 2);
+}
+
+#[test]
+fn withdrawal_directly_after_a_rename_deletes_only_unchanged_content() {
+    for (is_edited, expected_count) in [(false, 1), (true, 2)] {
+        let [publisher, custodian] = &start_line();
+        publisher.share_file("song.mp3", b"song");
+        publisher.share_file("1.mp3", b"memo");
+        start_deposit(publisher, custodian);
+        wait_for_deposit(publisher, "complete", [0, 0, 2, 0]);
+        if is_edited {
+            append_tag(publisher, "radio/1.mp3");
+        }
+        rename_path(publisher, "radio/1.mp3", "radio/private.mp3");
+        publisher.expect_success(&["share", "remove", "radio/private.mp3"]);
+        wait_until(|| get_status(publisher)["own"]["released"]["file_count"] == 1);
+        wait_until_complete(publisher);
+        assert_eq!(count_stored_files(custodian), expected_count, "{is_edited}");
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::fs;
 use crate::downloads::{has_trace, list_downloads, share_downloads};
 use crate::harness::{TestNode, start_line, wait_until};
 use crate::privacy::list_public_names;
-use crate::withdrawals::rename_path;
+use crate::withdrawals::{rename_path, replace_file};
 
 fn start_with_hidden_share() -> TestNode {
     let node = TestNode::start();
@@ -31,6 +31,26 @@ fn renamed_inner_share_keeps_its_options() {
     assert_eq!(list_public_names(&node), ["/news.mp3", "/talk.mp3"]);
     node.expect_success(&["share", "add", "radio/former", "--directory-names"]);
     assert_eq!(list_public_names(&node), ["/news.mp3", "former/Ivan/talk.mp3"]);
+}
+
+#[test]
+fn share_keeps_its_options_if_it_returns_after_another_directory_took_its_path() {
+    for scanned_path in ["radio", "radio/2026/guests"] {
+        let mut node = start_with_hidden_share();
+        node.expect_success(&["share", "add", "radio", "--all-files"]);
+        for outside_path in ["first", "second"] {
+            rename_path(&node, "radio/2026/guests", outside_path);
+            fs::create_dir(node.resolve_path("radio/2026/guests")).unwrap();
+            node.expect_success(&["share", "add", scanned_path]);
+        }
+        node.kill();
+        node.write_file("second/Olga/news.mp3", b"news");
+        rename_path(&node, "first", "radio/2");
+        rename_path(&node, "second", "radio/1");
+        node.run(&[]);
+        node.wait_for_indexing();
+        assert_eq!(list_public_names(&node), ["/news.mp3", "/talk.mp3"], "{scanned_path}");
+    }
 }
 
 #[test]
@@ -80,4 +100,22 @@ fn deleting_a_moved_download_erases_the_share_of_its_former_path() {
     node.expect_success(&["download", "delete", &list_downloads(node)[0]["id"].to_string()]);
     assert!(node.query_json(&["share", "list"]).is_empty());
     wait_until(|| !has_trace(&node.resolve_path("data"), "banned"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a missing share names the deleted download")]
+fn known_issue_deleting_a_moved_and_resaved_download_leaves_its_share() {
+    let [node, source] = &start_line();
+    fs::create_dir_all(node.resolve_path("saved/heard")).unwrap();
+    node.expect_success(&["get", &source.share_file("banned.mp3", b"talk"), "--output", "saved"]);
+    node.expect_success(&["share", "add", "saved/banned.mp3"]);
+    rename_path(node, "saved/banned.mp3", "saved/heard/banned.mp3");
+    node.share_file("song.mp3", b"song");
+    replace_file(node, "saved/heard/banned.mp3");
+    node.expect_success(&["share", "add", "radio"]);
+    let id = list_downloads(node)[0]["id"].to_string();
+    node.expect_success(&["download", "delete", &id, "--force"]);
+    assert!(!node.resolve_path("saved/heard/banned.mp3").exists());
+    let shares = node.expect_success(&["share", "list"]);
+    assert!(!shares.contains("banned"), "known issue: a missing share names the deleted download");
 }

@@ -334,6 +334,108 @@ fn resaved_download_needs_a_review_under_its_name_or_in_its_directory() {
 }
 
 #[test]
+fn in_place_edit_stays_offered_beside_a_deleted_download_or_withdrawn_file() {
+    let [source, mut node] = start_line();
+    node.share_file("song.mp3", b"song");
+    node.share_file("memo.mp3", b"memo");
+    node.expect_success(&["get", &source.share_file("talk.mp3", b"talk"), "--output", "radio"]);
+    assert_eq!(share_and_list(&node, &["--exclude", "radio/memo.mp3"]), ["/song.mp3"]);
+    for path in ["radio/talk.mp3", "radio/memo.mp3"] {
+        node.stop_process();
+        append_tag(&node, "radio/song.mp3");
+        fs::remove_file(node.resolve_path(path)).unwrap();
+        node.run(&[]);
+        node.wait_for_indexing();
+        assert_eq!(share_and_list(&node, &[]), ["/song.mp3"], "{path}");
+    }
+}
+
+#[test]
+fn older_file_with_the_name_of_a_deleted_download_is_offered() {
+    let [source, node] = start_line();
+    node.write_file("radio/1.mp3", b"song");
+    fs::create_dir(node.resolve_path("saved")).unwrap();
+    node.expect_success(&["get", &source.share_file("1.mp3", b"talk"), "--output", "saved"]);
+    scan_shares(&node);
+    fs::remove_file(node.resolve_path("saved/1.mp3")).unwrap();
+    assert_eq!(share_and_list(&node, &[]), ["/1.mp3"]);
+}
+
+#[test]
+fn damaged_file_is_offered_after_it_was_deleted_and_restored() {
+    let mut node = TestNode::start();
+    node.share_file("1.mp3", b"talk");
+    node.share_file("song.mp3", b"song");
+    node.stop_process();
+    let path = node.resolve_path("radio/1.mp3");
+    let modified_at = path.metadata().unwrap().modified().unwrap();
+    fs::write(&path, b"tall").unwrap();
+    fs::File::options().write(true).open(&path).unwrap().set_modified(modified_at).unwrap();
+    node.run(&[]);
+    node.expect_success(&["share", "add", "radio"]);
+    assert!(node.expect_success(&["share", "omitted"]).contains("changed"));
+    fs::remove_file(&path).unwrap();
+    scan_shares(&node);
+    node.write_file("radio/1.mp3", b"talk");
+    assert_eq!(share_and_list(&node, &[]), ["/1.mp3", "/song.mp3"]);
+}
+
+#[test]
+fn resaved_withdrawn_file_needs_a_review_although_another_has_its_name() {
+    let mut node = start_with_withdrawal("radio/private");
+    node.write_file("radio/private/olga/witness.mp3", b"another witness");
+    scan_shares(&node);
+    resave_file(&mut node, "radio/private/witness.mp3", "radio/public/witness.mp3");
+    assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"]);
+    node.write_file("radio/witness.mp3", b"another recording");
+    assert_eq!(share_and_list(&node, &[]).len(), 2);
+}
+
+#[test]
+fn deleted_withdrawn_file_withholds_no_later_file_although_another_has_its_name() {
+    let node = start_with_withdrawal("radio/private");
+    node.write_file("radio/public/witness.mp3", b"another witness");
+    share_and_list(&node, &["--exclude", "radio/public/witness.mp3"]);
+    fs::remove_file(node.resolve_path("radio/public/witness.mp3")).unwrap();
+    scan_shares(&node);
+    node.write_file("radio/public/news.mp3", b"news");
+    assert_eq!(share_and_list(&node, &[]), ["public/news.mp3", "public/song.mp3"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the second save of an unread edit is offered")]
+fn known_issue_node_stops_between_two_saves_of_a_withdrawn_file() {
+    let mut node = start_with_withdrawal("radio/private");
+    node.write_file("radio/public/1.mp3", &node.read_file("radio/private/witness.mp3"));
+    node.expect_success(&["share", "add", "radio"]);
+    replace_file(&node, "radio/public/1.mp3");
+    rename_path(&node, "radio/public/1.mp3", "radio/public/2.mp3");
+    scan_shares(&node);
+    resave_file(&mut node, "radio/public/2.mp3", "radio/public/3.mp3");
+    assert_eq!(
+        share_and_list(&node, &[]),
+        ["public/song.mp3"],
+        "known issue: the second save of an unread edit is offered"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an edit that overwrites an offered file is offered")]
+fn known_issue_edit_of_a_withdrawn_file_overwrites_an_offered_file_in_place() {
+    let mut node = TestNode::start();
+    node.share_file("song.mp3", b"song");
+    node.share_file("memo.mp3", b"memo");
+    share_and_list(&node, &["--exclude", "radio/memo.mp3"]);
+    node.stop_process();
+    fs::write(node.resolve_path("radio/song.mp3"), b"memoTAG").unwrap();
+    fs::remove_file(node.resolve_path("radio/memo.mp3")).unwrap();
+    node.run(&[]);
+    node.wait_for_indexing();
+    let names = share_and_list(&node, &[]);
+    assert!(names.is_empty(), "known issue: an edit that overwrites an offered file is offered");
+}
+
+#[test]
 #[should_panic(expected = "known issue: an edit with a new inode, name and directory is offered")]
 fn known_issue_withdrawn_file_is_resaved_under_another_name_in_another_directory() {
     let mut node = start_with_withdrawal("radio/private/witness.mp3");

@@ -40,7 +40,9 @@ impl Restrictions {
                         | Verdict::Edited
                         | Verdict::FormerShare { directory_names: true, .. }
                 )
-                && !(fingerprint.is_state() || fingerprint.is_file_id())
+                && !(fingerprint.is_state()
+                    || fingerprint.is_file_id()
+                    || fingerprint.is_name_hint())
             {
                 let verdict = match verdict {
                     Verdict::FormerShare { .. } => HIDDEN_NAMES,

@@ -38,7 +38,7 @@ impl Restrictions {
     /// Returns whether the user has withdrawn an edit of one of the listed `hashes`.
     pub(in crate::library) fn has_withdrawn_edit(&self, hashes: Vec<ContentHash>) -> bool {
         let ids = self.find_ids(Verdict::Edited, hashes.into_iter().map(Subject::OriginalContent));
-        let edits = self.marks.iter().filter(|mark| ids.contains(&mark.1) && !mark.0.is_file_id());
+        let edits = self.marks.iter().filter(|mark| ids.contains(&mark.1) && mark.0.is_content());
         let mut decisions = edits.flat_map(|mark| self.find_by_fingerprint(mark.0));
         !ids.is_empty() && decisions.any(|(_, verdict)| verdict == Verdict::Withdrawn)
     }

@@ -42,6 +42,7 @@ impl Restrictions {
         let is_obsolete = |fingerprint: Fingerprint, decision: &Decision| {
             // A file system may give the identifier of a deleted file to the next one.
             let is_transient = fingerprint.is_file_id()
+                || fingerprint.is_name_hint()
                 || (fingerprint.is_state() && is_complete)
                 || (decision.verdict == Verdict::Accepted && is_complete);
             (is_transient && !seen.contains(&fingerprint))

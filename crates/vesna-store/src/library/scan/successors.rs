@@ -85,17 +85,22 @@ impl Scan<'_> {
 
         let new_ids: HashSet<_> = new_jobs.clone().filter_map(|job| job.stamp.file_id()).collect();
         let file_ids: HashSet<_> = files.iter().filter_map(|file| file.1.get_any_id()).collect();
-        let vanished_paths = (files.iter())
+        let vanished_files = (files.iter())
             .filter(|(_, stamp)| stamp.file_id().is_none_or(|id| !new_ids.contains(&id)))
-            .map(|(path, _)| Path::new(path))
-            .filter(|path| Stamp::read(path).is_none());
-        let (parents, names): (HashSet<_>, HashSet<_>) =
-            vanished_paths.map(|path| (path.parent(), path.file_name())).unzip();
+            .map(|(path, stamp)| (Path::new(path), stamp))
+            .filter(|(path, _)| Stamp::read(path).is_none());
+        let (mut parents, mut stamps_by_name) = (HashSet::new(), HashMap::<_, Vec<_>>::new());
+        for (path, stamp) in vanished_files {
+            parents.insert(path.parent());
+            stamps_by_name.entry(path.file_name()).or_default().push(stamp);
+        }
         for job in new_jobs.filter(|job| job.share_index.is_some()) {
+            let mut namesakes = stamps_by_name.get(&job.path().file_name()).into_iter().flatten();
+            let matches_vanished_file = parents.contains(&job.path().parent())
+                || namesakes.any(|stamp| !job.stamp.is_older_than(stamp));
             let is_successor = vacated_paths.contains_key(&job.path)
                 || job.stamp.get_any_id().is_some_and(|id| file_ids.contains(&id))
-                || parents.contains(&job.path().parent())
-                || names.contains(&job.path().file_name());
+                || (matches_vanished_file && !job.is_in_place_edit(self.index));
             if is_successor && !job.is_restricted_edit(self.index) {
                 self.index.update_restrictions(&job.path, None, |restrictions| {
                     restrictions.suspect_file(job.stamp)
@@ -104,11 +109,12 @@ impl Scan<'_> {
         }
     }
 
-    /// Returns whether `entry` is withheld for a reason that no edit removes.
+    /// Returns whether `entry` is withheld because it may be private, as may each edit of it.
     fn withholds_edits(&self, entry: &Entry) -> bool {
         let restrictions = self.index.restrictions.read();
         restrictions.find_reason(entry).is_some_and(|reason| {
-            reason != OmissionReason::Unreviewed || restrictions.is_suspected(entry.hash())
+            !matches!(reason, OmissionReason::Unreviewed | OmissionReason::Changed)
+                || restrictions.is_suspected(entry.hash())
         })
     }
 }

@@ -184,8 +184,8 @@ impl Model {
         }
     }
 
-    /// A changed file may need a review if it has the directory or the name of a private one that
-    /// has left its path.
+    /// A file with a new path or inode may need a review if it has the directory or the name of a
+    /// private one that has left its path.
     fn handle_vanished_files(&mut self) {
         let vanished_paths = (self.scanned_hashes.iter())
             .filter(|&(path, hash)| {
@@ -193,7 +193,7 @@ impl Model {
             })
             .map(|(path, _)| path);
         let is_successor = |&(path, file): &(&PathBuf, &ModelFile)| {
-            self.scanned_hashes.get(path) != Some(&file.hash)
+            (!self.scanned_hashes.contains_key(path) || file.is_replaced)
                 && self.contents[&file.hash] == Privacy::Public
                 && (vanished_paths.clone())
                     .any(|old| old.parent() == path.parent() || old.file_name() == path.file_name())
