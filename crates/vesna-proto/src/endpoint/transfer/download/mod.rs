@@ -223,6 +223,10 @@ impl Download {
             {
                 locator = locator.map(|locator| self.discovery.promote_locator(locator));
             }
+            if matches!(state, SourceState::Congested | SourceState::Busy) {
+                // Locators are rarer then, and the loss of one does not show that the holder is gone.
+                self.discovery.extend_answer_timeout(now);
+            }
             if self.discovery.has_answer_timed_out(now) {
                 self.stall_reason = Some(StallReason::NotFound);
             } else if state == SourceState::Broken && self.last_break.is_none() {

@@ -118,6 +118,34 @@ fn route_that_is_silent_for_15_s_is_not_reported_as_missing() {
 }
 
 #[test]
+fn congested_route_is_reported_as_missing_only_after_three_locators() {
+    let (mut testbed, hash) = start_silent_download();
+    testbed.wait_until(20.0, |testbed| testbed.locators.len() == 1);
+    testbed.refusal = Some(BreakReason::Congested);
+    testbed.wait_until(200.0, |testbed| is_not_found(testbed, hash));
+    assert!(list_breaks(&testbed.downloader.resources.events).contains(&BreakReason::Congested));
+    assert_eq!(testbed.locators.len(), 3);
+}
+
+#[test]
+#[should_panic(expected = "absent files still wait")]
+fn known_issue_absent_batch_is_reported_late_beside_other_downloads() {
+    let mut testbed = Testbed::new(1);
+    let hashes = Vec::from_iter((0..400u32).map(|id| ContentHash::from_content(&id.to_be_bytes())));
+    hashes.iter().for_each(|&hash| testbed.start_download(hash));
+    testbed.run_for(1.0);
+    for id in 0..12 {
+        let file = testbed.share_file(id, 1000);
+        testbed.start_download(file.hash);
+        testbed.wait_until(2.0, |testbed| testbed.locators.iter().any(|sent| sent.1 == file.hash));
+        add_source(&mut testbed, &file, 1e6);
+        testbed.run_for(4.0);
+        assert!(testbed.is_verified(file.hash));
+    }
+    assert!(hashes.iter().all(|&hash| is_not_found(&testbed, hash)), "absent files still wait");
+}
+
+#[test]
 fn new_download_searches_at_once_beside_300_waiting_ones() {
     for waited_s in [0.0, 120.0] {
         let mut testbed = Testbed::new(2);

@@ -62,6 +62,8 @@ pub(super) struct Testbed {
     pub(super) uploads: Uploads,
     /// Cells for which this returns `false` are lost.
     pub(super) is_delivered: fn(&Cell) -> bool,
+    /// The error with which a relay answers each cell of the downloader.
+    pub(super) refusal: Option<crate::BreakReason>,
     /// Whether the cells of the holder are kept in `replies`.
     pub(super) is_recording: bool,
     pub(super) replies: Vec<Cell>,
@@ -78,6 +80,7 @@ impl Testbed {
             holder: Node::new(2 * seed + 1),
             uploads: Uploads::new(),
             is_delivered: |_| true,
+            refusal: None,
             is_recording: false,
             replies: Vec::new(),
             drop_reasons: Vec::new(),
@@ -158,7 +161,10 @@ impl Testbed {
         let hashes = self.downloads.handle_timeout(&mut self.downloader.borrow_context());
         self.locators.extend(hashes.into_iter().map(|hash| (now, hash)));
         while let Some(mut cell) = self.downloader.poll_cell() {
-            if (self.is_delivered)(&cell)
+            if let Some(reason) = self.refusal {
+                let context = &mut self.downloader.borrow_context();
+                self.downloads.handle_error(context, None, &cell.into_error(reason)).ok();
+            } else if (self.is_delivered)(&cell)
                 && let NextHop::Local(origin) = self.holder.pop_route(&mut cell)
             {
                 let context = &mut self.holder.borrow_context();
