@@ -15,7 +15,7 @@ A repeated request selected all files by default.
 ## Fix
 
 For a signed collection, it verifies the members and adds none. An unsigned collection is still fetched whole, as is an episode that was
-deleted by hand in the last 2 minutes.
+deleted by hand in the last 2 minutes. See also `bug-repeated-get-skips-lost-episodes.md`.
 
 ## Cost
 

@@ -93,6 +93,9 @@ pub(crate) struct Collection {
     pub(crate) name_check_stage: Option<NameCheckStage>,
     /// Whether the collection is signed, and `directory` was absent when a file was last found gone.
     pub(crate) is_directory_deleted: bool,
+    /// Whether every listed file was a member when one was found gone, and no command has removed a
+    /// member since. A listed file that is no member is then lost, and not declined.
+    pub(crate) lacks_only_lost_files: bool,
     /// Whether the collection is being fetched again, to request more of its files.
     pub(crate) is_reloading: bool,
     /// Whether no lookup of its stable link has been completed and stored since it was opened.

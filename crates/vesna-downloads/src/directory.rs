@@ -40,8 +40,9 @@ impl Downloads {
             return None;
         }
         let get_path = |member: &Request| {
-            let is_inside =
-                |path: &&Path| path.parent().is_some_and(|path| path.starts_with(&directory));
+            // At another depth, `directory` is a parent or a subdirectory of the moved one.
+            let depth = member.label.to_path().split('/').count();
+            let is_inside = |path: &&Path| path.ancestors().nth(depth) == Some(&directory);
             member.saved_path().filter(is_inside).filter(|_| !member.needs_move).map(PathBuf::from)
         };
         let paths = members.map(get_path).collect::<Option<_>>()?;

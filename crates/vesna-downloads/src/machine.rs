@@ -189,8 +189,10 @@ impl Downloads {
             };
             // By default all members are verified, and a signed collection gains no declined file.
             let is_signed = self.requests.get(id).is_some_and(Request::is_signed);
+            let adds_files = !is_signed
+                || self.get_collection(id).is_some_and(|found| found.lacks_only_lost_files);
             let reloaded =
-                resolve_selection(if is_signed { Selection::Added } else { Selection::All });
+                resolve_selection(if adds_files { Selection::All } else { Selection::Added });
             let selection = resolve_selection(Selection::All);
             for shown_id in [id].into_iter().chain(self.requests.list_member_ids(id)) {
                 self.set_hidden(shown_id, false);

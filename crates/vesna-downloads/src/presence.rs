@@ -92,6 +92,7 @@ impl Downloads {
                     .is_some_and(|request| request.removal.is_none() && !request.is_retracted)
                 {
                     self.set_retained(id, *has_directory, true);
+                    self.record_lost_member(id);
                 }
             } else if *presence == Presence::Altered && is_verifying == Some(true) {
                 self.detach_altered_file(id);

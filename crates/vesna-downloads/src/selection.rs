@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::Time;
 
 use crate::edition::Fingerprint;
+use crate::members::{MemberStage, Members};
 use crate::request::Request;
 use crate::{DownloadFailure, DownloadState, Downloads, Label, NewRequest, Presence, RequestError};
 
@@ -59,6 +60,29 @@ impl Downloads {
             _ => selection.contains(&member.label),
         };
         self.requests.iter_members(id).filter(is_selected).map(|member| member.id).collect()
+    }
+
+    /// Records that the file of `member_id` is gone, unless its collection has a declined file.
+    pub(crate) fn record_lost_member(&mut self, member_id: u64) {
+        let Some(id) = self.find_collection_id(member_id) else { return };
+        let member_count = self.requests.get_members(id).map_or(0, Members::count_listed);
+        if self.iter_stage(id, MemberStage::Removing).next().is_none() {
+            self.update_collection(id, |collection| {
+                collection.lacks_only_lost_files |= member_count == collection.listed_file_count;
+            });
+        }
+    }
+
+    /// Records that a command removes `member_id` from its collection.
+    pub(crate) fn record_declined_member(&mut self, member_id: u64) {
+        if let Some(id) = self.find_collection_id(member_id) {
+            self.update_collection(id, |collection| collection.lacks_only_lost_files = false);
+        }
+    }
+
+    /// Returns the ID of the collection whose edition lists `member_id`.
+    fn find_collection_id(&self, member_id: u64) -> Option<u64> {
+        Some(self.requests.get(member_id).filter(|member| !member.is_retracted)?.member_of?.id)
     }
 
     /// Reads the collection `id` again if `selection` has files that are not among its members.

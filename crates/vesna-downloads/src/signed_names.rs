@@ -19,6 +19,8 @@ use crate::{Action, DownloadFailure, DownloadState, Downloads};
 pub struct NameCheck {
     /// The directory of the collection.
     pub directory: PathBuf,
+    /// Whether `directory` does not exist. The storage sets it.
+    pub is_directory_absent: bool,
     id: u64,
     sequence_number: u64,
     hashes_by_path: BTreeMap<Fingerprint, Fingerprint>,
@@ -61,9 +63,16 @@ impl Downloads {
                 && !member.needs_move
                 && member.removal.is_none()
                 && collection.fingerprint_file(member).is_some_and(|(path, hash)| {
+                    let is_displaced = || {
+                        let path = member.saved_path().and_then(remove_name_number);
+                        let path =
+                            path.and_then(|path| fingerprint_path(&collection.directory, &path));
+                        [displaced_hash, path.and_then(|path| hashes_by_path.get(&path))]
+                            .contains(&Some(&hash))
+                    };
                     hashes_by_path
                         .get(&path)
-                        .map_or(displaced_hash == Some(&hash), |&expected| expected != hash)
+                        .map_or_else(is_displaced, |&expected| expected != hash)
                 })
         });
         for member_id in Vec::from_iter(misnamed_members.map(|member| member.id)) {
@@ -112,7 +121,13 @@ impl Downloads {
         self.update_collection(id, |collection| {
             collection.name_check_stage = Some(NameCheckStage::Running { sequence_number });
         });
-        let check = NameCheck { directory, id, sequence_number, hashes_by_path };
+        let check = NameCheck {
+            directory,
+            is_directory_absent: false,
+            id,
+            sequence_number,
+            hashes_by_path,
+        };
         self.actions.push_back(Action::CheckNames(check));
     }
 
@@ -120,7 +135,7 @@ impl Downloads {
     pub fn handle_names_checked(
         &mut self,
         now: Time,
-        NameCheck { id, sequence_number, .. }: NameCheck,
+        NameCheck { directory, is_directory_absent, id, sequence_number, .. }: NameCheck,
         conflicting_path: Option<PathBuf>,
     ) {
         let stage = self.get_collection(id).and_then(|found| found.name_check_stage.as_ref());
@@ -134,6 +149,15 @@ impl Downloads {
             collection.name_check_stage = conflicting_path
                 .map(|path| NameCheckStage::Failed { path: path.to_string_lossy().into() });
         });
+        // The request reports `directory` as its result, so the moved members are copied back.
+        if is_directory_absent {
+            let moved_members = self.iter_stage(id, MemberStage::Completed).filter(|member| {
+                member.saved_path().is_some_and(|path| !path.starts_with(&directory))
+            });
+            for member_id in Vec::from_iter(moved_members.map(|member| member.id)) {
+                self.resume_request(now, member_id);
+            }
+        }
         self.requests.stale_collections.insert(id);
         self.refresh_collections(now);
     }
@@ -162,6 +186,13 @@ impl Collection {
         let path = fingerprint_path(&self.directory, member.saved_path()?)?;
         Some((path, Fingerprint::new(&member.hash.0)))
     }
+}
+
+/// Returns `a.mp3` for the `path` `a (2).mp3`, or `None` if its name has no such number.
+fn remove_name_number(path: &Path) -> Option<PathBuf> {
+    let (stem, suffix) = path.file_name()?.to_str()?.rsplit_once(" (")?;
+    let (number, extension) = suffix.split_once(')')?;
+    number.parse::<u8>().is_ok().then(|| path.with_file_name(format!("{stem}{extension}")))
 }
 
 /// Returns the fingerprint of `path` relative to `directory`.

@@ -175,11 +175,12 @@ impl DownloadStore {
         });
     }
 
-    pub(crate) fn check_names(&self, check: NameCheck) {
+    pub(crate) fn check_names(&self, mut check: NameCheck) {
         let operations = self.operations.clone();
         self.name_checks.submit((), move || {
             let is_cancelled = || operations.is_stopping.load(Ordering::Relaxed);
             let path = signed_names::find_conflicting_file(&check, is_cancelled);
+            check.is_directory_absent = check.directory.try_exists().is_ok_and(|exists| !exists);
             operations.report(DownloadEvent::NamesChecked(check, path));
         });
     }

@@ -407,6 +407,27 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a longer anthology with other names takes the episode")]
+    fn known_issue_numbered_anthology_with_other_names_takes_an_episode() {
+        let series = (1..=4).map(|number| (number, format!("Беседы/Беседы {number}")));
+        let anthology = [11, 12, 2, 14, 15, 16]
+            .into_iter()
+            .zip(1..)
+            .map(|(file, n)| (file, format!("Лучшее/0{n} Запись")));
+        let expected = Vec::from_iter(series.clone().map(|(_, path)| path + ".mp3"));
+        for (paths, gap_count) in [
+            order_hits(series.clone().chain(anthology.clone())),
+            order_hits(anthology.chain(series)),
+        ] {
+            assert_eq!(
+                (&paths[..4], gap_count),
+                (&expected[..], 0),
+                "known issue: a longer anthology with other names takes the episode"
+            );
+        }
+    }
+
+    #[test]
     fn short_anthology_takes_no_episode_from_a_numbered_series() {
         let series = (1..=4).map(|number| (number, format!("Беседы/0{number} Беседа")));
         let anthology = [(11, "Дорога/Track 1".into()), (3, "Дорога/Track 2".into())];

@@ -236,6 +236,7 @@ impl Library {
     ) -> io::Result<()> {
         let path = file.path.canonicalize()?;
         let stamp = Stamp::read(&path).ok_or(io::ErrorKind::NotFound)?;
+        self.move_linked_record(&file.path, &path, stamp.device);
         let is_indexed = (self.index.get_entry(path.as_os_str()))
             .is_some_and(|entry| entry.hash() == hash && entry.is_unchanged_on_disk());
         let key = self.index.restrictions.read().key();
@@ -288,6 +289,25 @@ impl Library {
             self.schedule.restart_scan(|_| {});
         }
         self.index.flush()
+    }
+
+    /// Moves the record of `saved_path` to the canonical `path` on `device`, if a symbolic link has
+    /// replaced one of its directories. Otherwise the file would count as the user's own.
+    fn move_linked_record(&self, saved_path: &Path, path: &Path, device: u64) {
+        if saved_path == path || self.find_record(path).is_some() {
+            return;
+        }
+        let _transaction = self.begin_transaction();
+        if let Some((old_path, record)) = self.find_record(saved_path)
+            && Path::new(&old_path).canonicalize().is_ok_and(|resolved| resolved == path)
+        {
+            self.index.update_restrictions(path.as_os_str(), None, |restrictions| {
+                restrictions.set_download(&old_path, None);
+                restrictions
+                    .set_download(path.as_os_str(), Some(DownloadRecord { device, ..record }));
+            });
+            self.move_download_entries(&[(old_path, path.as_os_str().into())]);
+        }
     }
 
     fn draw_offer_end(&self) -> io::Result<u64> {

@@ -3,11 +3,30 @@
 use std::fs;
 
 use crate::download_identity::{read_directory, to_map};
+use crate::downloads::list_downloads;
 use crate::edition_files::{
-    DIRECTORY, FIRST_EDITION, assert_directory, fetch_first_edition, get_stable_link,
+    DIRECTORY, FIRST_EDITION, assert_directory, fetch_first_edition, find_id, get_stable_link,
     publish_edition,
 };
-use crate::harness::{start_line, wait_until};
+use crate::harness::{TestNode, start_line, wait_until};
+
+/// Renames `old_path` to `new_path`, both in the download directory, and lets `node` notice it.
+fn move_path(node: &TestNode, old_path: &str, new_path: &str) {
+    let output_directory = node.resolve_path("data/downloads");
+    let new_path = output_directory.join(new_path);
+    fs::create_dir_all(new_path.parent().unwrap()).unwrap();
+    fs::rename(output_directory.join(old_path), new_path).unwrap();
+    list_downloads(node);
+}
+
+/// Unlinks the episode `name`, and restarts `node` once it has noticed that.
+fn unlink_and_restart(node: &mut TestNode, name: &str) {
+    fs::remove_file(node.resolve_path(DIRECTORY).join(name)).unwrap();
+    wait_until(|| list_downloads(node).iter().any(|row| row["presence"] == "gone"));
+    node.stop_process();
+    node.run(&[]);
+    node.wait_for_friends();
+}
 
 #[test]
 fn deleted_directory_is_fetched_again() {
@@ -77,4 +96,114 @@ fn known_issue_get_prints_the_removed_directory_of_a_collection_without_listed_f
         listener.expect_success(&["get", &publish_edition(publisher, &FIRST_EDITION[1..])]);
     let is_present = listener.resolve_path(output.trim_end()).is_dir();
     assert!(is_present, "known issue: get prints a directory that a retraction has removed");
+}
+
+#[test]
+fn new_parent_of_a_moved_directory_gets_no_edition() {
+    let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..2]);
+    move_path(listener, "News", "Podcasts/News");
+    listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
+    assert!(!listener.resolve_path("data/downloads/Podcasts/03.mp3").exists());
+    assert_directory(listener, &FIRST_EDITION[2..]);
+}
+
+#[test]
+fn stable_link_restores_a_directory_that_was_not_followed() {
+    for new_path in ["Evening", ".Trash-1000/files/News"] {
+        let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
+        listener.write_file(&format!("{DIRECTORY}/cover.jpg"), b"own");
+        move_path(listener, "News", new_path);
+        let output = listener.expect_success(&["get", &get_stable_link(publisher)]);
+        assert_eq!(read_directory(listener.resolve_path(output.trim_end())), to_map(FIRST_EDITION));
+    }
+}
+
+#[test]
+fn repeated_hash_link_fetches_a_lost_episode_after_a_restart() {
+    let [mut listener, publisher] = start_line();
+    let link = publish_edition(&publisher, FIRST_EDITION);
+    listener.expect_success(&["get", &link]);
+    unlink_and_restart(&mut listener, "01.mp3");
+    listener.expect_success(&["get", &link, "--wait"]);
+    assert_directory(&listener, FIRST_EDITION);
+
+    unlink_and_restart(&mut listener, "01.mp3");
+    listener.expect_success(&["download", "delete", &find_id(&listener, "02.mp3")]);
+    listener.expect_success(&["get", &link, "--wait"]);
+    assert!(!listener.resolve_path(DIRECTORY).join("02.mp3").exists());
+}
+
+#[test]
+#[cfg(unix)]
+fn episodes_behind_a_symbolic_link_stay_downloads() {
+    let [listener, publisher] = &start_line();
+    let link = publish_edition(publisher, FIRST_EDITION);
+    listener.expect_success(&["get", &link]);
+    let directory = listener.resolve_path("data/downloads/Evening");
+    fs::rename(listener.resolve_path(DIRECTORY), &directory).unwrap();
+    std::os::unix::fs::symlink(&directory, listener.resolve_path(DIRECTORY)).unwrap();
+    listener.expect_success(&["get", &link]);
+    listener.expect_success(&["download", "delete", &find_id(listener, "News")]);
+    assert_eq!(read_directory(directory), to_map(&[]));
+}
+
+#[test]
+fn all_displaced_episodes_get_their_signed_names() {
+    let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..1]);
+    let paths = ["02.mp3", "03.mp3"].map(|name| listener.resolve_path(DIRECTORY).join(name));
+    paths.iter().for_each(|path| fs::write(path, "own").unwrap());
+    let link = publish_edition(publisher, FIRST_EDITION);
+    assert!(!listener.build_command(&["get", &link]).output().unwrap().status.success());
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    listener.expect_success(&["get", &link]);
+    assert_directory(listener, FIRST_EDITION);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lost episode counts as declined")]
+fn known_issue_lost_episode_beside_a_declined_one_is_not_fetched() {
+    let [mut listener, publisher] = start_line();
+    let link = publish_edition(&publisher, FIRST_EDITION);
+    listener.expect_success(&["get", &link, "--only", "01.mp3", "02.mp3"]);
+    unlink_and_restart(&mut listener, "01.mp3");
+    listener.expect_success(&["get", &link, "--wait"]);
+    let is_present = listener.resolve_path(DIRECTORY).join("01.mp3").exists();
+    assert!(is_present, "known issue: a lost episode counts as declined");
+}
+
+#[test]
+#[should_panic(expected = "known issue: episodes in the trash count as completed")]
+fn known_issue_next_edition_leaves_episodes_in_the_trash() {
+    let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..2]);
+    move_path(listener, "News", ".Trash-1000/files/News");
+    listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
+    let is_present = listener.resolve_path(DIRECTORY).join("01.mp3").exists();
+    assert!(is_present, "known issue: episodes in the trash count as completed");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a download that was moved back is not found")]
+fn known_issue_directory_that_was_moved_down_and_back_is_not_found() {
+    let [listener, _publisher] = &fetch_first_edition(FIRST_EDITION);
+    move_path(listener, "News", "Podcasts/News");
+    wait_until(|| {
+        list_downloads(listener).iter().any(|row| row["path"].to_string().contains("Podcasts"))
+    });
+    move_path(listener, "Podcasts/News", "News");
+    let is_found = list_downloads(listener).iter().all(|row| row["presence"] == "present");
+    assert!(is_found, "known issue: a download that was moved back is not found");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a deleted download directory counts as an absent disk")]
+fn known_issue_next_edition_omits_the_episodes_of_a_deleted_download_directory() {
+    let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..2]);
+    fs::remove_dir_all(listener.resolve_path("data/downloads")).unwrap();
+    wait_until(|| list_downloads(listener).iter().all(|row| row["state"] == "missing"));
+    let link = publish_edition(publisher, FIRST_EDITION);
+    let status = listener.build_command(&["get", &link]).output().unwrap().status;
+    assert!(
+        status.success() && listener.resolve_path(DIRECTORY).join("01.mp3").exists(),
+        "known issue: a deleted download directory counts as an absent disk"
+    );
 }

@@ -49,7 +49,7 @@ pub(crate) fn assert_directory(node: &TestNode, expected: Files) {
     assert_eq!(read_directory(node.resolve_path(DIRECTORY)), to_map(expected));
 }
 
-fn find_id(node: &TestNode, name: &str) -> String {
+pub(crate) fn find_id(node: &TestNode, name: &str) -> String {
     let download = list_downloads(node).into_iter().find(|download| download["name"] == name);
     download.unwrap()["id"].to_string()
 }
