@@ -47,6 +47,9 @@ pub struct FileChange {
     pub has_directory: bool,
     /// Returns whether the download is one of a given hash.
     pub matches_hash: Box<dyn Fn(ContentHash) -> bool>,
+    /// Returns whether the library's latest record at the path of `file` has a given hash. At a
+    /// start, the list has taken its paths from records that may be newer than this change.
+    pub matches_latest_hash: Box<dyn Fn(ContentHash) -> bool>,
 }
 
 impl Downloads {
@@ -101,7 +104,9 @@ impl Downloads {
             self.report_change(id, Change::State);
         }
         for change in changes.iter().filter(|change| change.old_path != change.file.path) {
-            self.release_path(now, &change.file.path, &change.matches_hash);
+            self.release_path(now, &change.file.path, |hash| {
+                (change.matches_hash)(hash) || (change.matches_latest_hash)(hash)
+            });
         }
     }
 

@@ -242,6 +242,7 @@ fn collection_goes_although_the_library_has_seen_its_files_being_deleted() {
         presence: Presence::Gone,
         has_directory: true,
         matches_hash: Box::new(|_| true),
+        matches_latest_hash: Box::new(|_| true),
     };
     harness.downloads.handle_file_changes(harness.now, &[change]);
     harness.confirm_removals();
@@ -262,4 +263,23 @@ fn edition_completes_only_when_its_moves_are_stored() {
     assert_eq!(harness.downloads.get_download(id).unwrap().state, DownloadState::Running);
     harness.run_actions();
     assert_eq!(harness.get(id).state, DownloadState::Completed);
+}
+
+#[test]
+fn outdated_move_takes_no_path_from_its_latest_download() {
+    for (latest_index, expected_count) in [(1, 3), (0, 2)] {
+        let (mut harness, _) = fetch_first_edition();
+        let files = harness.downloads.list_saved_files();
+        let (hash, latest_hash) = (files[0].1, files[latest_index].1);
+        let change = vesna_downloads::FileChange {
+            old_path: Path::new(DIRECTORY).join("former.mp3"),
+            file: files[1].0.clone(),
+            presence: Presence::Present,
+            has_directory: true,
+            matches_hash: Box::new(move |other| other == hash),
+            matches_latest_hash: Box::new(move |other| other == latest_hash),
+        };
+        harness.downloads.handle_file_changes(harness.now, &[change]);
+        assert_eq!(harness.downloads.list_saved_files().len(), expected_count);
+    }
 }

@@ -155,7 +155,14 @@ impl Harness {
         let Download { hash, path, size, .. } = self.get(id);
         let file = SavedFile { path: path.unwrap(), size: size.unwrap(), directory_count: 0 };
         let (old_path, matches_hash) = (file.path.clone(), Box::new(move |other| other == hash));
-        let change = FileChange { old_path, file, presence, has_directory: false, matches_hash };
+        let change = FileChange {
+            old_path,
+            file,
+            presence,
+            has_directory: false,
+            matches_latest_hash: matches_hash.clone(),
+            matches_hash,
+        };
         self.downloads.handle_file_changes(self.now, &[change]);
         self.advance_clock(0);
     }

@@ -128,7 +128,14 @@ impl DownloadDriver {
             });
             let matches_hash = Box::new(move |other| other == hash);
             let (old_path, file) = (file.path.clone(), file.clone());
-            FileChange { old_path, file, presence, has_directory: false, matches_hash }
+            FileChange {
+                old_path,
+                file,
+                presence,
+                has_directory: false,
+                matches_latest_hash: matches_hash.clone(),
+                matches_hash,
+            }
         };
         let changes = Vec::from_iter(listed_files.iter().map(to_change));
         self.machine.handle_file_changes(context.time, &changes);
@@ -147,12 +154,18 @@ impl DownloadDriver {
             match download {
                 Some(SavedDownload { file, presence, content, .. }) => {
                     let matches_hash = Box::new(move |hash| content.matches_hash(hash));
+                    let latest = context.protocol.storage().library().get_download(&file.path);
+                    let latest_content = latest.map(|latest| latest.content);
+                    let matches_latest_hash = Box::new(move |hash| {
+                        latest_content.is_some_and(|latest| latest.matches_hash(hash))
+                    });
                     file_changes.push(FileChange {
                         old_path,
                         file,
                         presence,
                         has_directory,
                         matches_hash,
+                        matches_latest_hash,
                     });
                 }
                 None => self.machine.handle_file_expiry(context.time, &old_path),

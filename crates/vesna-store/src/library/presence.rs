@@ -112,6 +112,10 @@ impl Library {
                 continue;
             }
             let updated = self.examine_download(&path, stamp, &record);
+            // A cancelled hash refuses a move, and accepts another file's identity for the record.
+            if self.schedule.lock().is_stopping {
+                return false;
+            }
             if updated.as_ref() == Some(&record) {
                 continue;
             }
@@ -238,7 +242,9 @@ impl Library {
     pub(super) fn follow_downloads(&self, moves: &[Move]) -> Vec<Move> {
         let (moves, refused_moves): (Vec<_>, Vec<_>) =
             moves.iter().partition(|file_move| self.is_move_plausible(file_move));
-        if moves.is_empty() || self.overwrites_moved_download(&moves, &refused_moves) {
+        let is_stopping = self.schedule.lock().is_stopping;
+        if is_stopping || moves.is_empty() || self.overwrites_moved_download(&moves, &refused_moves)
+        {
             return Vec::new();
         }
         let _transaction = self.begin_transaction();

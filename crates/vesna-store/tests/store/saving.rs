@@ -193,3 +193,21 @@ fn downloads_that_are_swapped_during_a_check_keep_their_records() {
         }
     }
 }
+
+#[test]
+fn check_during_a_stop_marks_no_swapped_download_as_altered() {
+    let mut fixture = Fixture::new();
+    for (name, size) in [("a.ogg", 100), ("b.ogg", 200)] {
+        let recording = Recording::new(name, size);
+        fixture.write_chunks(&recording, [0]);
+        fixture.publish(&recording, fixture.get_path("downloads/")).unwrap();
+    }
+    let (library, directory) = (fixture.store.library().clone(), fixture.get_path("downloads"));
+    drop(fixture.store);
+    for (old_name, name) in [("a.ogg", "x"), ("b.ogg", "a.ogg"), ("x", "b.ogg")] {
+        fs::rename(directory.join(old_name), directory.join(name)).unwrap();
+    }
+    library.check_downloads();
+    let presences = Vec::from_iter(library.list_downloads().iter().map(|saved| saved.presence));
+    assert_eq!(presences, [vesna_downloads::Presence::Present; 2]);
+}
