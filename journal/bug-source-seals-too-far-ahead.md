@@ -1,4 +1,4 @@
-# A source with a full uplink exceeded the bound on memory
+# A source with a full uplink exceeded the bound on memory (partly fixed)
 
 ## Found by
 
@@ -25,7 +25,7 @@ That did not suffice. At 8441465, the node used 56.4, 55.0 and 56.7 MB in three 
 to received cells, 3.7 to sealed ones, 2.1 to the duplicate filter, 1.4 to the emulated line and 1.3 to the reader.
 
 So a relay now queues at most 3 MiB of data, or 0.25 s of its uplink up to 6 MiB. One run then had no violation, with 50.6 MB of the
-permitted 51.0. That margin is smaller than the differences between runs.
+permitted 51.0. That margin is smaller than the differences between runs. The next run, at a104ca3, had 54.1 MB, so the bug is not closed.
 
 ## Cost
 

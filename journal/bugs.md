@@ -9,8 +9,13 @@ Their tests are expected to fail.
 
 | Bug | Test |
 | --- | --- |
+| [A large batch of absent files is reported late](bug-absent-batch-is-reported-late.md) | `known_issue_absent_batch_is_reported_late_beside_other_downloads` |
 | [The key of an added link lists a false name first](bug-added-link-lists-false-name-first.md) | `known_issue_key_of_an_added_link_lists_a_file_under_a_false_name_first` |
 | [A node remembers a search that it answered for hours](bug-answered-search-is-remembered.md) | `known_issue_holder_remembers_a_search_after_60_s` |
+| [The wipe does not find a collection that was moved down and back](bug-collection-moved-back-is-lost-to-the-wipe.md) | `known_issue_directory_that_was_moved_down_and_back_is_not_found` |
+| [A copy below the mount point of `deposits/` outlives its withdrawal](bug-covered-deposit-copy-outlives-withdrawal.md) | `known_issue_copy_below_the_mount_point_outlives_its_withdrawal` |
+| [A deleted download directory fails the next edition](bug-deleted-download-directory-fails-the-next-edition.md) | `known_issue_next_edition_omits_the_episodes_of_a_deleted_download_directory` |
+| [An edit of a withdrawn file is offered if it overwrites an offered file](bug-edit-overwrites-an-offered-file.md) | `known_issue_edit_of_a_withdrawn_file_overwrites_an_offered_file_in_place` |
 | [An entry can see what its client does](bug-entry-sees-its-client.md) | `known_issue_entry_learns_who_searches_for_what` |
 | [False hits mislead repair](bug-false-hits-mislead-repair.md) | `known_issue_false_hits_keep_repair_from_a_rare_shard` |
 | [A friend can confirm that a node serves a file](bug-friend-confirms-a-served-file.md) | `known_issue_friend_confirms_that_a_node_serves_a_file` |
@@ -19,9 +24,11 @@ Their tests are expected to fail.
 | [A large batch wastes part of a slow downlink](bug-large-batch-wastes-a-slow-downlink.md) | `known_issue_large_batch_on_a_slow_downlink_receives_over_1_25_times_its_bytes` |
 | [A start from the menu offers a set-up below an unmounted disk](bug-menu-start-sets-up-below-unmounted-disk.md) | `known_issue_start_offers_a_set_up_below_an_unmounted_disk` |
 | [A user without an online entry is cut off](bug-no-entry-no-network.md) | `known_issue_user_without_an_online_entry_finds_nothing` |
+| [A longer anthology with numbered names takes an episode](bug-numbered-anthology-takes-episode-again.md) | `known_issue_numbered_anthology_with_other_names_takes_an_episode` |
 | [An old passphrase and an old copy open later data](bug-old-passphrase-opens-later-data.md) | `known_issue_old_passphrase_and_old_copy_open_later_data` |
 | [One member can crowd out others](bug-one-member-crowds-out-others.md) | `known_issue_one_member_takes_most_of_a_holders_uplink` |
 | [Many open searches exceed the memory bound](bug-open-searches-exceed-memory-bound.md) | `known_issue_many_open_searches_exceed_the_memory_bound` |
+| [A custodian that is refilled skips an overdue release](bug-refilled-custodian-skips-overdue-release.md) | `known_issue_refilled_custodian_skips_an_overdue_release` |
 | [A file that appears just before a plain rename is overwritten](bug-rename-race-without-noreplace.md) | `known_issue_plain_rename_replaces_a_file_that_appears_after_the_check` |
 | [Hits are lost across 16 relays or more](bug-routes-overflow-below-18-relays.md) | `every_hit_crosses_15_relays` |
 | [A member can tell that files belong together](bug-stranger-links-files.md) | `known_issue_stranger_learns_that_files_have_one_holder` |
@@ -39,22 +46,31 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [An anthology took an episode from a series that needed pages](bug-anthology-takes-episode-from-paged-series.md) | `only_the_first_page_asks_again_for_the_files_of_holders_with_few_matches` |
 | [A change of custodian dropped the offered edition](bug-change-of-custodian-drops-offered-edition.md) | `offered_edition_outlasts_an_absent_disk_an_empty_custodian_and_a_change_of_custodian` |
 | [A closed tab left the download of a replaced edition waiting](bug-closed-tab-leaves-replaced-edition-waiting.md) | `known_issue_restart_leaves_the_request_for_a_replaced_edition_waiting` |
+| [A deleted download stayed named as a missing share](bug-deleted-download-stays-named-as-a-share.md) | `deleting_a_moved_download_erases_the_share_of_its_former_path` |
 | [Withdrawn files of an early edition stayed offered](bug-early-withdrawn-files-stay-offered.md) | `withdrawals_from_the_first_edition_are_limited_by_the_size_of_the_whole_mirror` |
 | [A route through a retired fallback timed out after a restart](bug-fallback-route-times-out-after-a-restart.md) | `route_through_a_retired_fallback_works_after_that_has_restarted` |
 | [Two friends could learn the addresses of the others](bug-false-observed-address.md) | `known_issue_entry_that_is_the_only_friend_online_chooses_the_address_in_a_beacon` |
+| [A stable link printed a directory that was moved](bug-get-prints-an-absent-directory.md) | `stable_link_restores_a_directory_that_was_not_followed` |
+| [A holder missed searches while its entry changed](bug-hits-lost-when-holders-entry-changes.md) | `repetition_reaches_a_holder_whose_active_entry_was_killed` |
 | [A start without both custodian files served the library](bug-lost-custodian-files-serve-the-library.md) | `publisher_that_loses_both_custodian_files_serves_nothing` |
 | [The library's model accepted either result for too long](bug-model-accepts-either-result.md) | `library_and_downloads_agree_with_the_model` |
 | [An outdated maintainer signed an old catalog](bug-outdated-maintainer-signs-old-catalog.md) | `maintainer_with_an_outdated_catalog_signs_nothing_until_it_has_restored_the_newest` |
 | [An own file that an earlier release had found was deleted](bug-own-file-found-by-earlier-release-is-deleted.md) | `own_file_that_an_earlier_release_has_listed_as_found_is_kept` |
+| [A server's private /32 hid its public IPv6 address](bug-private-host-address-hides-public-ipv6.md) | `test_private_host_address_without_a_vpn_keeps_public_ipv6` |
+| [A repeated request skipped lost episodes after a restart](bug-repeated-get-skips-lost-episodes.md) | `repeated_hash_link_fetches_a_lost_episode_after_a_restart` |
 | [Saving a withheld file anew offered it](bug-resaved-file-loses-its-restriction.md) | `resaved_withdrawn_file_needs_a_review_in_another_directory` |
 | [After a restart, a partial download searched last](bug-restart-queues-partial-download-last.md) | `partial_download_gets_three_locators_in_time_beside_thousands_without_a_chunk` |
+| [Deleting a download withheld the files that were retagged beside it](bug-retag-beside-a-deleted-download-is-withheld.md) | `in_place_edit_stays_offered_beside_a_deleted_download_or_withdrawn_file` |
 | [A returning custodian released a withdrawn file](bug-returning-custodian-releases-withdrawn-file.md) | `returning_custodian_learns_of_a_withdrawal_before_its_overdue_release` |
+| [A share lost its options if another directory took its path](bug-rotated-share-publishes-hidden-names.md) | `share_keeps_its_options_if_it_returns_after_another_directory_took_its_path` |
 | [Circuits broke when a better entry came online](bug-route-dies-when-entry-comes-online.md) | `entry_that_comes_online_breaks_no_circuit_of_either_end` |
 | [A list was complete although a holder had left, or its page was lost](bug-search-complete-after-holder-swap.md) | `holder_of_other_files_does_not_confirm_for_one_that_left` |
 | [A search whose query was lost was complete and empty](bug-search-lost-at-entry-restart.md) | `search_that_waits_for_its_entry_finds_holders_that_reconnect_later` |
 | [A seized key hid more by filling a mirror first](bug-seized-key-fills-mirror-to-hide-more.md) | `seized_key_unlists_or_renames_no_more_by_filling_the_mirror_first` |
 | [Downloads from a slow holder kept every circuit](bug-slow-holder-blocks-fast-download.md) | `downloads_from_a_slow_holder_do_not_block_one_from_a_fast_holder` |
 | [Searches miss files on slow lines](bug-slow-lines-lose-results.md) | `saturated_holder_answers_the_second_search_of_a_fetch` |
+| [A source with a full uplink exceeded the bound on memory](bug-source-seals-too-far-ahead.md) | `source_with_a_full_uplink_seals_at_most_3_mib_ahead` |
+| [A swap at a start or a stop dropped a member](bug-swap-at-a-start-drops-a-member.md) | `outdated_move_takes_no_path_from_its_latest_download` |
 | [Unsaved serial numbers locked a node out](bug-unsaved-dial-serials-lock-a-node-out.md) | `a_node_whose_dials_got_no_reply_connects_after_its_clock_went_back` |
 | [An unshared original that had replaced a download was deleted](bug-unshared-original-is-deleted.md) | `unshared_original_that_has_replaced_a_download_is_named_and_kept` |
 | [Thousands of downloads exceeded the bound on memory](bug-waiting-downloads-exceed-memory-limit.md) | `ten_thousand_waiting_downloads_stay_within_the_memory_bound` |
@@ -89,11 +105,13 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A continuation took over another client's search](bug-concurrent-search-makes-get-search-omit-files.md) | `continuation_takes_no_search_from_another_client` |
 | [A confirmed friendship expired with its invite](bug-confirmed-friendship-expires-with-the-invite.md) | `redeemed_invite_connects_after_its_expiry` |
 | [A confirmed setting lost to an earlier edit of the file](bug-confirmed-setting-is-not-saved-after-an-edit.md) | `confirmed_setting_replaces_an_edit_of_the_file` |
+| [A download behind a congested relay was reported as not found](bug-congested-download-is-not-found-after-a-restart.md) | `congested_route_is_reported_as_missing_only_after_three_locators` |
 | [A copy of an identity with a fast clock locked the original out](bug-copied-identity-with-a-fast-clock-is-not-noticed.md) | `a_copy_with_any_fast_clock_does_not_lock_the_original_out` |
 | [A withdrawn copy that was edited in its quiet period was offered](bug-copy-edited-in-the-share-is-offered.md) | `withdrawn_copy_stays_withheld_through_edits_in_its_quiet_period` |
 | [The correction of a duplicated episode was skipped](bug-correction-of-duplicate-is-skipped.md) | `correction_of_a_duplicated_episode_is_fetched` |
 | [A crash right after a release withheld released files that were then deleted](bug-crash-after-release-withholds-released-files.md) | `crash_right_after_a_requested_release_withholds_no_released_file` |
 | [The current edition named a file that `deposit withdraw` had deleted](bug-current-edition-names-withdrawn-missing-file.md) | `current_edition_that_names_a_withdrawn_missing_file_is_withheld_until_that_returns` |
+| [A custodian kept a file that was withdrawn directly after a rename](bug-custodian-keeps-a-renamed-and-withdrawn-file.md) | `withdrawal_directly_after_a_rename_deletes_only_unchanged_content` |
 | [A hit's cut removed the word that had matched](bug-cut-tag-loses-the-matched-word.md) | `cut_tag_keeps_the_matched_words` |
 | [A damaged link beside a valid one was skipped](bug-damaged-link-beside-a-valid-one-is-skipped.md) | `damaged_link_beside_a_valid_one_is_refused` |
 | [A damaged lock file, or a lost identity file, let `init` delete everything](bug-damaged-lock-file-destroys-identity.md) | `damaged_lock_file_is_no_wipe` |
@@ -105,7 +123,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A deleted deposit was reported as never agreed](bug-deleted-deposit-is-reported-as-never-agreed.md) | `publisher_never_serves_whatever_its_custodian_does` |
 | [A deleted directory still declined its episodes](bug-deleted-directory-declines-episodes.md) | `deleted_directory_is_fetched_again` |
 | [A deleted download directory blocked an edition](bug-deleted-download-directory-blocks-edition.md) | `deleted_download_directory_blocks_no_edition` |
-| [A deleted download stayed named as a missing share](bug-deleted-download-stays-named-as-a-share.md) | `deleting_a_moved_download_erases_the_share_of_its_former_path` |
+| [A deleted download withheld an older file of the same name](bug-deleted-download-withholds-a-namesake.md) | `older_file_with_the_name_of_a_deleted_download_is_offered` |
 | [Deleting the last episode made the next edition fetch all](bug-deleted-episodes-are-fetched-again.md) | `episodes_that_were_all_deleted_do_not_return_until_the_collection_is_deleted` |
 | [A deleted file on a renumbered disk was never purged](bug-deleted-file-on-renumbered-disk-is-never-purged.md) | `deleted_file_is_purged_under_another_device_number` |
 | [A deleted share blocked the backlog](bug-deleted-share-blocks-the-backlog.md) | `deleted_share_does_not_block_the_backlog` |
@@ -118,16 +136,19 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A depositor renamed another's file](bug-depositor-renames-file-of-another.md) | `later_depositor_does_not_rename_a_file_at_a_common_custodian` |
 | [A depositor's mirror served her own recording](bug-depositor-with-mirror-serves-its-own-recording.md) | `mirror_of_a_depositor_offers_neither_her_recording_nor_a_gap_that_names_it` |
 | [Dials exceeded the upload limit](bug-dials-exceed-the-upload-limit.md) | `handshakes_keep_the_upload_limit_and_leave_room_for_searches` |
+| [A displaced episode kept its numbered name](bug-displaced-episode-keeps-its-numbered-name.md) | `all_displaced_episodes_get_their_signed_names` |
 | [The documents contradicted each other](bug-documents-contradict-each-other.md) | See the file |
 | [`download delete` deleted the custodian's copy without `--all-copies`](bug-download-delete-destroys-deposited-copy.md) | `deletion_of_a_shared_download_leaves_its_deposited_copy` |
 | [Delete started to offer a file](bug-download-delete-starts-offering-the-file.md) | `deleting_the_entry_of_a_found_file_starts_no_offer` |
 | [An edit that kept a backup was offered](bug-download-edited-with-backup-is-offered.md) | `edit_that_keeps_a_backup_is_neither_offered_nor_deleted` |
 | [A path that is not Unicode broke the list of downloads](bug-download-moved-to-non-utf8-path-breaks-list.md) | `download_at_a_path_that_is_not_unicode_is_listed_stored_and_deleted` |
 | [A download completed below the mount point of an absent disk](bug-download-saved-below-unmounted-disk.md) | `download_is_not_saved_below_an_unmounted_disk` |
+| [Delete and the wipe left episodes behind a symbolic link](bug-downloads-behind-a-symbolic-link-count-as-own.md) | `episodes_behind_a_symbolic_link_stay_downloads` |
 | [Downloads resumed late after a relay's reboot](bug-downloads-resume-late-after-a-relay-reboot.md) | `downloads_move_within_10_s_of_a_relays_return_after_100_s` |
 | [`catalog restore --drop-missing` made mirrors delete copies that no command named](bug-drop-missing-deletes-copies-of-offline-mirror.md) | `restore_without_the_shard_of_an_offline_mirror_hides_only_withdrawn_files` |
 | [A friend was online before its address was stored](bug-early-backup-lacks-the-address.md) | `inviter_has_stored_the_address_of_a_friend_that_it_reports_online` |
 | [An edit after a restore left the old version served](bug-edit-after-restore-keeps-old-version-served.md) | `changes_between_a_restore_and_the_list_apply` |
+| [An edit after an undone withdrawal made a collection outdated](bug-edit-after-undone-withdrawal-ends-collection.md) | `editing_a_file_whose_withdrawal_was_undone_leaves_its_collection_offered` |
 | [An edit between a restore and the new share left the old version served](bug-edit-before-resharing-keeps-old-version-served.md) | `edit_before_the_library_is_shared_again_withholds_the_old_version` |
 | [Any edit deleted the custodian's version](bug-edit-deletes-deposited-version.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
 | [The old version stayed served if the new one was not offered](bug-edit-that-adds-a-comment-keeps-old-version-served.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
@@ -164,6 +185,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [An invite named the home address behind a VPN](bug-invite-names-the-home-address-behind-a-vpn.md) | `test_port_mapping_is_not_published_once_a_vpn_has_the_default_route` |
 | [An invite survived a step of the clock at a restart](bug-invite-survives-clock-step-at-restart.md) | `test_invite_expires_when_the_clock_goes_back_across_a_kill` |
 | [An invite had no address once the default route was gone](bug-invite-without-default-route-has-no-address.md) | `test_invite_after_the_loss_of_the_default_route_is_private_or_refused` |
+| [IPsec on an IPv6-only line published the real address](bug-ipsec-on-an-ipv6-line-publishes-the-real-address.md) | `test_vpn_address_on_an_ipv6_only_interface_hides_its_others` |
 | [A kill after a change of custodian took back every release](bug-kill-after-change-of-custodian-unreleases-archive.md) | `crash_between_the_choice_and_the_ledger_keeps_what_was_released` |
 | [A kill just before the rename lost a download](bug-kill-before-rename-loses-download.md) | `kills_between_a_record_and_its_rename_lose_no_file` |
 | [A custodian's disk that was mounted late served the old version of an edited file](bug-late-deposit-disk-serves-edited-version.md) | `disk_that_is_mounted_late_does_not_keep_an_old_version_served` |
@@ -184,6 +206,8 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A mirror's copies did not give way to a large deposited file](bug-mirror-copies-do-not-give-way-to-large-deposited-file.md) | `mirror_gives_way_to_a_large_deposited_file` |
 | [A purge reported a deletion that did not happen](bug-mirror-purge-reports-success-on-read-only-disk.md) | `purge_fails_until_it_is_saved` |
 | [A mistyped `--only` failed a completed collection](bug-mistyped-only-fails-collection.md) | `mistyped_selection_leaves_the_collection_completed` |
+| [A custodian's disk that was once empty got no withdrawal from its absence](bug-mounted-deposit-disk-counts-as-substitute.md) | `replacement_disk_gets_the_withdrawals_from_its_absence` |
+| [A moved collection took its new parent as its directory](bug-moved-collection-takes-over-its-new-parent.md) | `new_parent_of_a_moved_directory_gets_no_edition` |
 | [The rest of an edition stalled after the data directory had moved](bug-moved-data-directory-stalls-rest-of-edition.md) | `rest_of_a_replaced_edition_is_fetched_into_a_moved_data_directory` |
 | [Mutual invites dropped the host name](bug-mutual-invites-drop-the-host-name.md) | `both_of_two_mutual_inviters_keep_the_host_name_of_the_other` |
 | [A neighbor's report published the address behind a VPN](bug-neighbor-publishes-the-address-behind-a-vpn.md) | `test_report_of_a_neighbor_is_not_published_behind_a_vpn` |
@@ -245,6 +269,8 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [Returning to an existing deposit deleted its files](bug-request-after-old-backup-deletes-only-copies.md) | `change_to_a_deposit_with_other_serials_deletes_and_releases_nothing` |
 | [A request during an unmount was saved on the system disk](bug-request-during-unmount-saves-below-mount-point.md) | `download_is_not_saved_below_an_unmounted_disk` |
 | [A withdrawn file that an editor saved under a new name was offered](bug-resaved-withdrawn-file-is-offered.md) | `withdrawn_file_that_is_saved_anew_under_another_name_needs_a_review` |
+| [A resaved withdrawn file was offered if another had its name](bug-resaved-withdrawn-file-with-a-namesake-is-offered.md) | `resaved_withdrawn_file_needs_a_review_although_another_has_its_name` |
+| [Sharing a subdirectory after a restore withheld its waiting collection](bug-reshared-subdirectory-withholds-waiting-collection.md) | `subdirectory_that_is_shared_after_a_restore_keeps_its_waiting_collection` |
 | [A restart during an edition's renames numbered the files](bug-restart-during-edition-renames-misnames-files.md) | `moves_that_a_crash_kept_from_the_list_are_not_repeated_on_other_files` |
 | [A restart during the lookup marked a revoked edition as verified](bug-restart-marks-revoked-edition-verified.md) | `edition_is_not_verified_until_a_lookup_has_succeeded` |
 | [A restart deleted a catalog's shards at the custodian](bug-restart-withdraws-deposited-catalog-shards.md) | `offered_catalog_keeps_its_shards_until_its_successor_is_released` |
@@ -259,14 +285,17 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A restore brought back `--all-files`, and forgot hidden directory names](bug-restore-revives-all-files-option.md) | `restore_keeps_directory_names_hidden_and_offers_only_recordings` |
 | [A restore destroyed the old identity before it noticed that it could not start](bug-restore-with-busy-port.md) | `restore_that_cannot_start_destroys_nothing` |
 | [A restore withheld every released collection if any file had been left out](bug-restore-withholds-all-released-collections.md) | `exclusion_that_was_confirmed_before_a_restore_withholds_no_edition` |
+| [After a restore, a new file withheld unrelated recordings, and an edit in a shared subdirectory did not withhold its old version](bug-restore-withholds-unrelated-recordings-of-equal-name.md) | `restored_publisher_withholds_an_old_version_only_if_its_whole_directory_matches` |
 | [A restored catalog did not return the copies of retained shards](bug-restored-catalog-does-not-return-hidden-copies.md) | `restored_catalog_lists_the_copies_of_retained_shards_again` |
 | [A restored custodian released a second batch for one release time](bug-restored-custodian-releases-extra-batch.md) | `old_disk_of_a_custodian_releases_no_second_batch` |
+| [A damaged file needed a review after it was deleted and restored](bug-restored-damaged-file-is-unreviewed.md) | `damaged_file_is_offered_after_it_was_deleted_and_restored` |
 | [A restored download became an own file](bug-restored-download-becomes-own-file.md) | `restored_download_that_is_requested_again_stays_a_download` |
 | [After a restore, a former custodian went on serving a withdrawn file](bug-restored-former-custodian-serves-withdrawn-file.md) | `former_custodian_of_a_restored_publisher_withholds_what_was_taken_back_after_the_change` |
 | [A restored publisher could not withdraw an excluded file](bug-restored-publisher-cannot-withdraw-excluded-file.md) | `restored_publisher_takes_back_an_excluded_file_and_the_edition_that_names_it` |
 | [After a restore, the stable link went on naming a withdrawn file](bug-restored-publisher-leaves-collection-that-names-withdrawn-file.md) | `restored_publisher_takes_back_an_excluded_file_and_the_edition_that_names_it` |
 | [`init` and `backup import` could leave an identity without its settings](bug-restored-settings-lost-at-power-loss.md) | `new_node_survives_a_power_loss` |
 | [`deposit withdraw --missing` withdrew nothing while the list was lost](bug-restored-withdraw-missing-withdraws-nothing.md) | `withdrawal_of_the_missing_files_of_a_lost_list_applies_when_the_list_arrives` |
+| [A resumed shard excused an operation from before its outage](bug-resumed-shard-excuses-an-earlier-operation.md) | `resumed_shard_does_not_record_an_operation_that_was_due_before_its_outage` |
 | [A return to an earlier custodian released a waiting file](bug-return-to-custodian-releases-waiting-file.md) | `return_to_a_custodian_that_missed_the_stop_releases_no_waiting_file` |
 | [An own file that had returned was deleted](bug-returned-own-file-is-deleted.md) | `own_file_that_has_returned_is_never_deleted` |
 | [A reused file name deleted the only copy of an older recording](bug-reused-file-name-deletes-only-deposited-copy.md) | `name_of_a_missing_file_can_be_reused_after_a_restart` |
@@ -290,7 +319,6 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A slow disk nearly stopped all uploads](bug-slow-disk-stops-uploads.md) | `slow_file_blocks_no_other_file` |
 | [A link with a small MTU was online and carried nothing](bug-small-mtu-link-is-online-but-carries-no-download.md) | `a_path_below_the_minimum_mtu_of_quic_carries_every_lane` |
 | [A busy source reported no break, and was busy with two downloads](bug-source-busy-is-reported-at-one-end.md) | `busy_source_reports_each_break_that_its_downloaders_report` |
-| [A source with a full uplink exceeded the bound on memory](bug-source-seals-too-far-ahead.md) | `source_with_a_full_uplink_seals_at_most_3_mib_ahead` |
 | [A start before the VPN published the real address](bug-start-before-vpn-publishes-the-real-address.md) | `test_friend_is_told_only_its_own_interface_without_a_default_route` |
 | [`deposit stop` and `deposit request` erased a pending withdrawal](bug-stop-and-request-forgets-a-withdrawal.md) | `withdrawal_before_or_after_an_undone_stop_reaches_the_custodian` |
 | [A change of custodian deleted an only copy that the custodian had not listed](bug-stop-deletes-files-on-absent-custodian-disk.md) | `stop_is_refused_for_a_missing_file_that_the_custodian_does_not_list_now` |
@@ -328,4 +356,5 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A custodian without its disk confirmed withdrawals, and skipped a release](bug-withdrawal-confirmed-while-deposit-disk-is-absent.md) | `retractions_that_were_confirmed_without_the_disk_apply_when_it_returns` |
 | [What was left out was forgotten after 90 days, or by a restore](bug-withdrawals-expire.md) | `choices_outlast_their_share_for_good` |
 | [A withdrawn file was offered after an edit and a move](bug-withdrawn-file-offered-after-retag-and-move.md) | `withdrawn_file_stays_left_out_after_an_edit_and_a_move` |
+| [A custodian's returning disk served or released files that were edited, excluded or deleted in its absence](bug-withholding-lost-while-deposit-disk-is-absent.md) | `files_that_only_the_absent_disk_has_are_withheld_when_it_returns` |
 | [Searches that missed a name with all their words](bug-word-beside-a-number-makes-a-search-miss.md) | `words_beside_a_number_match_in_any_order` |
