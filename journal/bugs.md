@@ -14,6 +14,7 @@ Their tests are expected to fail.
 | [A node remembers a search that it answered for hours](bug-answered-search-is-remembered.md) | `known_issue_holder_remembers_a_search_after_60_s` |
 | [The wipe does not find a collection that was moved down and back](bug-collection-moved-back-is-lost-to-the-wipe.md) | `known_issue_directory_that_was_moved_down_and_back_is_not_found` |
 | [A copy below the mount point of `deposits/` outlives its withdrawal](bug-covered-deposit-copy-outlives-withdrawal.md) | `known_issue_copy_below_the_mount_point_outlives_its_withdrawal` |
+| [A crash just after a request fetches a deleted file again](bug-crash-after-request-fetches-deleted-file.md) | `known_issue_crash_after_a_request_fetches_a_deleted_file_again` |
 | [A deleted download directory fails the next edition](bug-deleted-download-directory-fails-the-next-edition.md) | `known_issue_next_edition_omits_the_episodes_of_a_deleted_download_directory` |
 | [An edit of a withdrawn file is offered if it overwrites an offered file](bug-edit-overwrites-an-offered-file.md) | `known_issue_edit_of_a_withdrawn_file_overwrites_an_offered_file_in_place` |
 | [An entry can see what its client does](bug-entry-sees-its-client.md) | `known_issue_entry_learns_who_searches_for_what` |
