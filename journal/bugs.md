@@ -70,6 +70,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A seized key hid more by filling a mirror first](bug-seized-key-fills-mirror-to-hide-more.md) | `seized_key_unlists_or_renames_no_more_by_filling_the_mirror_first` |
 | [Downloads from a slow holder kept every circuit](bug-slow-holder-blocks-fast-download.md) | `downloads_from_a_slow_holder_do_not_block_one_from_a_fast_holder` |
 | [Searches miss files on slow lines](bug-slow-lines-lose-results.md) | `saturated_holder_answers_the_second_search_of_a_fetch` |
+| [A link with a small MTU was online and carried nothing](bug-small-mtu-link-is-online-but-carries-no-download.md) | `a_path_below_the_minimum_mtu_of_quic_carries_every_lane` |
 | [A source with a full uplink exceeded the bound on memory](bug-source-seals-too-far-ahead.md) | `source_with_a_full_uplink_seals_at_most_3_mib_ahead` |
 | [A swap at a start or a stop dropped a member](bug-swap-at-a-start-drops-a-member.md) | `outdated_move_takes_no_path_from_its_latest_download` |
 | [Unsaved serial numbers locked a node out](bug-unsaved-dial-serials-lock-a-node-out.md) | `a_node_whose_dials_got_no_reply_connects_after_its_clock_went_back` |
@@ -318,7 +319,6 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A short anthology took an episode from a numbered series](bug-short-anthology-takes-episode-from-numbered-series.md) | `short_anthology_takes_no_episode_from_a_numbered_series` |
 | [A signature joined the title of a pasted link](bug-signature-joins-the-title-of-a-pasted-link.md) | See the file |
 | [A slow disk nearly stopped all uploads](bug-slow-disk-stops-uploads.md) | `slow_file_blocks_no_other_file` |
-| [A link with a small MTU was online and carried nothing](bug-small-mtu-link-is-online-but-carries-no-download.md) | `a_path_below_the_minimum_mtu_of_quic_carries_every_lane` |
 | [A busy source reported no break, and was busy with two downloads](bug-source-busy-is-reported-at-one-end.md) | `busy_source_reports_each_break_that_its_downloaders_report` |
 | [A start before the VPN published the real address](bug-start-before-vpn-publishes-the-real-address.md) | `test_friend_is_told_only_its_own_interface_without_a_default_route` |
 | [`deposit stop` and `deposit request` erased a pending withdrawal](bug-stop-and-request-forgets-a-withdrawal.md) | `withdrawal_before_or_after_an_undone_stop_reaches_the_custodian` |

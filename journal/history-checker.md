@@ -129,3 +129,31 @@ circuit that had already closed. It also rejected 31 romanized matches.
   that were read ahead, 3.2 in the links, and about 3.4 for its own searches. The relay's queue hardly appears. A source seals each chunk when
   it is requested, although a waiting request takes a few bytes. Sealing late would remove the largest part, but the delay mark must then count
   the request's wait too. The five seeds must be repeated after that.
+
+## The checks of 0.2.1
+
+**The five seeds** ran unchanged at a104ca3, on a machine that also compiled and tested. [The manual](../docs/promises.md#results) has the verdicts.
+On seed 2 the harness got 24% of a core instead of 40%, and fell 12 s behind. That violated `PunctualHarness`, `MonotonicProgress`,
+`ReportedBreaks`, `NoFailure`, `NoStall` and `Recall`. The one fall of progress is among records with one timestamp, after 30 s without any.
+The others were not traced. One more run, at e45368e, was on time and violated nothing.
+
+**An independent record.** A model that wrote none of the code drove rings of 22 to 28 real nodes with random chords, at a104ca3, in three runs of
+about 200 s. One had half of its nodes on fb2d487. Clients searched, fetched, paused and deleted, while nodes were killed (29 times), stopped (9),
+paused (22), cut off (13) and denied UDP (9). Links had no added latency. Its own checker found:
+
+| Promise | Cases | Violations |
+| --- | --- | --- |
+| A download completes with its hash, and leaves no other file | 3,482 | 0 |
+| Verified bytes never fall | 54,450 observations | 0 |
+| A break's reason has a cause | 1,775 | 0 |
+| A reachable copy gives a byte within 30 s | 7,838 observations | 0 |
+| A confirmed command lasts | 181,245 observations | 0 |
+| A result matches its query | 45,730 | 0 |
+| A node stays within its memory, and does not panic | 78 | 0 |
+| A `complete` list, or `get --search` with status 0, has every reachable file | 1,422 | 7 |
+
+Five of the seven fit [a holder's change of entry](bug-hits-lost-when-holders-entry-changes.md), and two were not traced. In an earlier run at
+8441465, with 46 searches a second and each one-word title repeated 1.7 times a second, recall was 44%; those lists said `incomplete`.
+
+**The 95 scripts** that showed the bugs of fb2d487 ran at e45368e, and 92 passed. The others show [routes of 18 relays](bug-routes-overflow-below-18-relays.md),
+[the memory of 4,900 downloads](bug-waiting-downloads-exceed-memory-limit.md) and [a small MTU](bug-small-mtu-link-is-online-but-carries-no-download.md).
