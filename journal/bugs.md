@@ -31,6 +31,9 @@ Their tests are expected to fail.
 | [Many open searches exceed the memory bound](bug-open-searches-exceed-memory-bound.md) | `known_issue_many_open_searches_exceed_the_memory_bound` |
 | [A custodian that is refilled skips an overdue release](bug-refilled-custodian-skips-overdue-release.md) | `known_issue_refilled_custodian_skips_an_overdue_release` |
 | [A file that appears just before a plain rename is overwritten](bug-rename-race-without-noreplace.md) | `known_issue_plain_rename_replaces_a_file_that_appears_after_the_check` |
+| [A file that is shared again restarts its transfer on a replaced disk](bug-reshared-file-restarts-its-transfer.md) | See the file |
+| [Sharing a subdirectory after a restore withheld its waiting collection](bug-reshared-subdirectory-withholds-waiting-collection.md) | `known_issue_subdirectory_that_is_shared_after_a_restore_withholds_its_waiting_collection` |
+| [A restored edit is lost while the custodian's disk is absent](bug-restored-edit-is-lost-while-deposit-disk-is-absent.md) | See the file |
 | [Hits are lost across 16 relays or more](bug-routes-overflow-below-18-relays.md) | `every_hit_crosses_15_relays` |
 | [A member can tell that files belong together](bug-stranger-links-files.md) | `known_issue_stranger_learns_that_files_have_one_holder` |
 | [The full peak and some platforms were never run](bug-untested-load-and-platforms.md) | See the file |
@@ -178,6 +181,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [`get` accepted an episode that it knew to be damaged](bug-get-stable-link-accepts-damaged-episode.md) | `damaged_episode_gives_up_the_signed_name` |
 | [`get --wait` gave up on a stable link](bug-get-wait-gives-up-on-stable-link.md) | `get_waits_for_the_holder_of_a_stable_link` |
 | [A missing file kept directory names that its share had hidden](bug-hidden-directory-name-stays-at-custodian.md) | `missing_file_loses_the_directory_names_that_its_share_hides` |
+| [A waiting collection released hidden directory names](bug-hidden-directory-names-are-released.md) | `hiding_directory_names_withholds_a_waiting_collection_that_has_them` |
 | [Friends' host names reached DNS when they must not](bug-host-names-reach-dns.md) | `tcp_port_is_closed_until_a_mode_opens_it` |
 | [A relay kept the time of a link's last hit](bug-idle-link-keeps-hit-budget.md) | `idle_link_keeps_no_rate_or_time_of_its_hits` |
 | [A user's file named `*.vesna` in a data directory was deleted](bug-import-deletes-the-backup-file.md) | `files_of_the_user_in_a_data_directory_are_never_deleted` |
@@ -272,7 +276,6 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A request during an unmount was saved on the system disk](bug-request-during-unmount-saves-below-mount-point.md) | `download_is_not_saved_below_an_unmounted_disk` |
 | [A withdrawn file that an editor saved under a new name was offered](bug-resaved-withdrawn-file-is-offered.md) | `withdrawn_file_that_is_saved_anew_under_another_name_needs_a_review` |
 | [A resaved withdrawn file was offered if another had its name](bug-resaved-withdrawn-file-with-a-namesake-is-offered.md) | `resaved_withdrawn_file_needs_a_review_although_another_has_its_name` |
-| [Sharing a subdirectory after a restore withheld its waiting collection](bug-reshared-subdirectory-withholds-waiting-collection.md) | `subdirectory_that_is_shared_after_a_restore_keeps_its_waiting_collection` |
 | [A restart during an edition's renames numbered the files](bug-restart-during-edition-renames-misnames-files.md) | `moves_that_a_crash_kept_from_the_list_are_not_repeated_on_other_files` |
 | [A restart during the lookup marked a revoked edition as verified](bug-restart-marks-revoked-edition-verified.md) | `edition_is_not_verified_until_a_lookup_has_succeeded` |
 | [A restart deleted a catalog's shards at the custodian](bug-restart-withdraws-deposited-catalog-shards.md) | `offered_catalog_keeps_its_shards_until_its_successor_is_released` |

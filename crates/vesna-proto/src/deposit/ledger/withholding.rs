@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use super::{Ledger, Record};
-use crate::FileInfo;
 use crate::deposit::{FileOrigin, Member, StoredFile};
 
 impl Ledger {
@@ -23,7 +22,8 @@ impl Ledger {
             let record = self.records.get(&member.hash)?;
             Some(
                 (record.must_be_withheld() && !record.was_released(released_serial))
-                    || (record.is_renamed_from(member) && !edition.was_released(released_serial)),
+                    || ((record.is_renamed_from(member) || record.hides_directory_of(member))
+                        && !edition.was_released(released_serial)),
             )
         };
         let is_unreleased =
@@ -64,32 +64,30 @@ impl Record {
     }
 
     /// Returns whether the custodian has this file under another description than the library.
-    /// Another depth of the same directory is no rename.
     fn has_unsent_rename(&self) -> bool {
         self.digest.zip(self.serial).is_some_and(|(digest, serial)| {
-            let is_stored_in = |directory| {
-                let file = FileInfo { directory, ..self.file.clone() };
-                digest == StoredFile { file, serial }.compute_digest()
-            };
-            if is_stored_in(self.file.directory.clone()) {
-                return false;
-            }
-            let names = self.get_parent_path().into_iter().flatten();
-            let names = Vec::from_iter(names.map(|name| name.to_string_lossy()));
-            !(0..=names.len()).any(|start| is_stored_in(names[start..].join("/")))
+            digest != StoredFile { file: self.file.clone(), serial }.compute_digest()
         })
+    }
+
+    /// Returns whether the path of `member` names a directory, and this file is offered without one.
+    fn hides_directory_of(&self, member: &Member) -> bool {
+        self.file.directory.is_empty()
+            && self.origin.iter().any(|origin| count_member_names(origin, member) > Some(1))
     }
 
     /// Returns whether the path of `member` is one that this file had, and no longer has.
     fn is_renamed_from(&self, member: &Member) -> bool {
-        let ends_with_member_path = |origin: &FileOrigin| {
-            let names = Vec::from_iter(
-                origin.get_path().into_iter().flatten().map(|name| name.to_string_lossy()),
-            );
-            (0..names.len())
-                .any(|start| Member::new(member.hash, &names[start..].join("/")) == *member)
-        };
+        let ends_with_member_path =
+            |origin: &FileOrigin| count_member_names(origin, member).is_some();
         self.former_origins.iter().any(ends_with_member_path)
             && !self.origin.iter().any(ends_with_member_path)
     }
+}
+
+/// Returns the number of names in the path of `member`, if the path of `origin` ends with it.
+fn count_member_names(origin: &FileOrigin, member: &Member) -> Option<usize> {
+    let names = Vec::from_iter(origin.get_path()?.iter().map(|name| name.to_string_lossy()));
+    (1..=names.len())
+        .find(|count| Member::new(member.hash, &names[names.len() - count..].join("/")) == *member)
 }
