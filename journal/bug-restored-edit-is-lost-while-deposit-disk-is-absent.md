@@ -11,4 +11,4 @@ disk. With the disk back, the old version was served.
 
 **Cost.** None.
 
-**Test.** None yet.
+**Test.** `deposit_faults::known_issue_restored_edit_is_lost_while_the_deposit_disk_is_absent`.

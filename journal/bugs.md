@@ -33,7 +33,7 @@ Their tests are expected to fail.
 | [A file that appears just before a plain rename is overwritten](bug-rename-race-without-noreplace.md) | `known_issue_plain_rename_replaces_a_file_that_appears_after_the_check` |
 | [A file that is shared again restarts its transfer on a replaced disk](bug-reshared-file-restarts-its-transfer.md) | See the file |
 | [Sharing a subdirectory after a restore withheld its waiting collection](bug-reshared-subdirectory-withholds-waiting-collection.md) | `known_issue_subdirectory_that_is_shared_after_a_restore_withholds_its_waiting_collection` |
-| [A restored edit is lost while the custodian's disk is absent](bug-restored-edit-is-lost-while-deposit-disk-is-absent.md) | See the file |
+| [A restored edit is lost while the custodian's disk is absent](bug-restored-edit-is-lost-while-deposit-disk-is-absent.md) | `known_issue_restored_edit_is_lost_while_the_deposit_disk_is_absent` |
 | [Hits are lost across 16 relays or more](bug-routes-overflow-below-18-relays.md) | `every_hit_crosses_15_relays` |
 | [A member can tell that files belong together](bug-stranger-links-files.md) | `known_issue_stranger_learns_that_files_have_one_holder` |
 | [The full peak and some platforms were never run](bug-untested-load-and-platforms.md) | See the file |

@@ -405,3 +405,32 @@ fn run_without_deposit_disk(custodian: &mut TestNode, change: impl FnOnce()) {
     swap_deposit_directory(custodian);
     custodian.run(&[]);
 }
+
+#[test]
+#[should_panic(expected = "the old version is served")]
+fn known_issue_restored_edit_is_lost_while_the_deposit_disk_is_absent() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    start_deposit(&publisher, &custodian);
+    publisher.share_file("Эфир 1.mp3", b"first");
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    custodian.stop_process();
+    publisher.share_file("Эфир 1.mp3", b"cut");
+    wait_until(|| get_status(&publisher)["own"]["missing"]["file_count"] == 1);
+    let [mount_path, disk_path] =
+        ["data/deposits", "disk"].map(|path| custodian.resolve_path(path));
+    fs::rename(&mount_path, &disk_path).unwrap();
+    fs::create_dir(&mount_path).unwrap();
+    crate::deposit_withdrawals::restore_backup(&mut publisher);
+    custodian.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 0, 0]);
+    custodian.stop_process();
+    fs::remove_dir_all(&mount_path).unwrap();
+    fs::rename(&disk_path, &mount_path).unwrap();
+    custodian.run(&[]);
+    wait_until(|| {
+        let own = &get_status(&publisher)["own"];
+        own["state"] == "complete" && own["missing"]["file_count"] == 1
+    });
+    stranger.wait_for_friends();
+    assert!(search_names(&stranger).is_empty(), "the old version is served");
+}

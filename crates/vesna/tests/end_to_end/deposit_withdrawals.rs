@@ -40,7 +40,7 @@ fn deposit_series(publisher: &TestNode, custodian: &TestNode) -> String {
     link
 }
 
-fn restore_backup(publisher: &mut TestNode) {
+pub(crate) fn restore_backup(publisher: &mut TestNode) {
     // A stop saves the custodian's address.
     publisher.stop_process();
     let mut restored = export_to_new_home(publisher);
