@@ -10,7 +10,7 @@ start repeats it.
 
 **Fix.** None. It needs a flush before each completion is reported. Nothing is lost, and Delete is not affected.
 
-**Cost.** The model now lets the list be stored before it deletes a file by hand. Its seeds, other steps and assertions are the same, and
+**Cost.** After a repeated request, the model now lets the list be stored before it deletes a file by hand. Its seeds, other steps and assertions are the same, and
 the case has a test of its own.
 
 **Test.** `edition_model::known_issue_crash_after_a_request_fetches_a_deleted_file_again`.

@@ -34,6 +34,8 @@ struct Model {
     /// The contents that the follower has fetched, and its user has not deleted.
     kept_contents: BTreeSet<String>,
     content_count: usize,
+    /// Whether the last edition was requested twice.
+    is_request_repeated: bool,
     steps: Vec<String>,
 }
 
@@ -48,6 +50,7 @@ impl Model {
             expected_files: Files::new(),
             kept_contents: BTreeSet::new(),
             content_count: 0,
+            is_request_repeated: false,
             steps: vec![format!("seed {seed}")],
         }
     }
@@ -104,7 +107,8 @@ impl Model {
         let link = publish_edition(&self.publisher, &files);
         self.steps.push(format!("edition {edition:?}"));
         let expected_files = self.predict_files(&edition);
-        if self.rng.random_bool(0.6) {
+        self.is_request_repeated = self.rng.random_bool(0.6);
+        if self.is_request_repeated {
             self.kill_during_request(&link, &expected_files);
         }
         let item = json!({ "hash": link, "members": "added" });
@@ -155,7 +159,9 @@ impl Model {
                     let id = self.find_id(|row| row["hash"] == hash);
                     self.follower.expect_success(&["download", "delete", &id]);
                 } else {
-                    self.wait_for_stored_completion();
+                    if self.is_request_repeated {
+                        self.wait_for_stored_completion();
+                    }
                     fs::remove_file(directory.join(name)).unwrap();
                 }
                 self.expected_files.remove(name);
