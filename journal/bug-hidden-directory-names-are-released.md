@@ -1,4 +1,4 @@
-# A waiting collection released hidden directory names
+# A waiting collection released hidden directory names (partly fixed)
 
 **Found by** an independent test of the fixes of deposits.
 
@@ -13,3 +13,7 @@ was released with them.
 
 **Test.** `deposit_withdrawals::hiding_directory_names_withholds_a_waiting_collection_that_has_them`, also after a restore. Before, it was
 never withheld.
+`copy_at_the_root_of_another_share_withholds_no_collection` covers a regression of the first version, which an independent test found.
+That test also showed that the names are still released with an inner share, an 8-bit name, or a copy in another share, since the ledger
+infers them from one path. `known_issue_hidden_name_of_an_inner_share_is_released` shows the first. The library judges all three rightly,
+and could tell the ledger; that was not tried.

@@ -55,6 +55,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A route through a retired fallback timed out after a restart](bug-fallback-route-times-out-after-a-restart.md) | `route_through_a_retired_fallback_works_after_that_has_restarted` |
 | [Two friends could learn the addresses of the others](bug-false-observed-address.md) | `known_issue_entry_that_is_the_only_friend_online_chooses_the_address_in_a_beacon` |
 | [A stable link printed a directory that was moved](bug-get-prints-an-absent-directory.md) | `stable_link_restores_a_directory_that_was_not_followed` |
+| [A waiting collection released hidden directory names](bug-hidden-directory-names-are-released.md) | `hiding_directory_names_withholds_a_waiting_collection_that_has_them` |
 | [A holder missed searches while its entry changed](bug-hits-lost-when-holders-entry-changes.md) | `repetition_reaches_a_holder_whose_active_entry_was_killed` |
 | [A start without both custodian files served the library](bug-lost-custodian-files-serve-the-library.md) | `publisher_that_loses_both_custodian_files_serves_nothing` |
 | [The library's model accepted either result for too long](bug-model-accepts-either-result.md) | `library_and_downloads_agree_with_the_model` |
@@ -181,7 +182,6 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [`get` accepted an episode that it knew to be damaged](bug-get-stable-link-accepts-damaged-episode.md) | `damaged_episode_gives_up_the_signed_name` |
 | [`get --wait` gave up on a stable link](bug-get-wait-gives-up-on-stable-link.md) | `get_waits_for_the_holder_of_a_stable_link` |
 | [A missing file kept directory names that its share had hidden](bug-hidden-directory-name-stays-at-custodian.md) | `missing_file_loses_the_directory_names_that_its_share_hides` |
-| [A waiting collection released hidden directory names](bug-hidden-directory-names-are-released.md) | `hiding_directory_names_withholds_a_waiting_collection_that_has_them` |
 | [Friends' host names reached DNS when they must not](bug-host-names-reach-dns.md) | `tcp_port_is_closed_until_a_mode_opens_it` |
 | [A relay kept the time of a link's last hit](bug-idle-link-keeps-hit-budget.md) | `idle_link_keeps_no_rate_or_time_of_its_hits` |
 | [A user's file named `*.vesna` in a data directory was deleted](bug-import-deletes-the-backup-file.md) | `files_of_the_user_in_a_data_directory_are_never_deleted` |

@@ -316,6 +316,38 @@ fn hiding_directory_names_withholds_a_waiting_collection_that_has_them() {
 }
 
 #[test]
+fn copy_at_the_root_of_another_share_withholds_no_collection() {
+    let [publisher, custodian] = start_line();
+    start_deposit(&publisher, &custodian);
+    publisher.expect_success(&["deposit", "schedule"]);
+    publisher.write_file("originals/Иванов/Эфир 1.mp3", b"first");
+    publisher.expect_success(&["share", "add", "originals/Иванов"]);
+    publisher.share_file("Иванов/Эфир 1.mp3", b"first");
+    publisher.expect_success(&["collection", "create", "radio", "--sign", "--title", "Серия"]);
+    wait_for_deposit(&publisher, "complete", [0, 2, 0, 0]);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+}
+
+#[test]
+#[should_panic(expected = "the hidden name is released")]
+fn known_issue_hidden_name_of_an_inner_share_is_released() {
+    let [publisher, custodian] = start_line();
+    start_deposit(&publisher, &custodian);
+    publisher.expect_success(&["deposit", "schedule"]);
+    publisher.share_file("Иванов/2024/Эфир 1.mp3", b"first");
+    publisher.expect_success(&["share", "add", "radio/Иванов"]);
+    publisher.expect_success(&["collection", "create", "radio", "--sign", "--title", "Серия"]);
+    wait_for_deposit(&publisher, "complete", [0, 2, 0, 0]);
+    publisher.expect_success(&["share", "add", "radio", "--no-directory-names"]);
+    wait_until(|| get_status(&publisher)["own"]["missing"]["file_count"] == 1);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_until(|| get_status(&publisher)["own"]["waiting"]["file_count"] == 0);
+    let released_count = get_status(&publisher)["own"]["released"]["file_count"].take();
+    assert_eq!(released_count, 1, "the hidden name is released");
+}
+
+#[test]
 #[should_panic(expected = "the collection is withheld")]
 fn known_issue_subdirectory_that_is_shared_after_a_restore_withholds_its_waiting_collection() {
     let [mut publisher, custodian] = start_line();

@@ -20,9 +20,11 @@ impl Ledger {
         }
         let is_retracted = |edition: &Record, member: &Member| {
             let record = self.records.get(&member.hash)?;
+            // The library lists no edition with a hidden name, and `record` may describe a copy.
+            let has_hidden_name = edition.rank.is_none() && record.hides_directory_of(member);
             Some(
                 (record.must_be_withheld() && !record.was_released(released_serial))
-                    || ((record.is_renamed_from(member) || record.hides_directory_of(member))
+                    || ((record.is_renamed_from(member) || has_hidden_name)
                         && !edition.was_released(released_serial)),
             )
         };
