@@ -1,4 +1,4 @@
-# A link with a small MTU was online and carried nothing (partly fixed)
+# A link with a small MTU was online and carried nothing
 
 ## Found
 
@@ -16,11 +16,17 @@ can join them.
 Counting losses alone failed: with a backlog, nothing is acknowledged, so no loss is declared. The first working version stayed at 9 kB/s,
 because the probes were too long as well. An outage looks like a stall, so splitting ends after a period that grows.
 
-On real processes, 1 MB now arrives after 22 to 55 s in 27 of 34 runs. The other 7 had at most one chunk after 60 s, and the cause is not known.
-A long message among short ones, whose acknowledgments hide the stall, was suspected, but arrives in virtual time. So no test shows the rest.
+With that, 1 MB took 13 to 59 s on real processes, and 3 of 40 runs (7 of 34 earlier) had nothing after 60 s. A long message among
+short ones was suspected, wrongly. A trace of the counters showed the cause: in the 3 s before the split, the lost long packets counted as
+congestion, and took the link's and the uplink's rate from 312 MB/s to the floor of 8 kB/s. One capacity probe then used up many seconds of
+that rate, the friend got no acknowledgment, and the link timed out. The new connection started unsplit, at the floor.
 
-Cost: about 10% more bytes while splitting, and a stall of 2 to 3 s at each new test. Both friends must have upgraded.
+So losses do not lower the rate until a full packet has been acknowledged in the current mode, and during that test the loss of two or three
+long packets starts the split. All 24 runs then took 2 to 3 s.
+
+Cost: about 10% more bytes while splitting, and a stall of up to 2 s at each new test. Both friends must have upgraded.
 
 ## Test
 
 In `vesna-link/tests/virtual_time`, `a_path_below_the_minimum_mtu_of_quic_carries_every_lane`, down to 900 bytes. Before, no message arrived.
+`a_path_below_the_minimum_mtu_keeps_its_link_and_its_rate` got 1,592 of 5,514 messages without the second change.

@@ -297,6 +297,31 @@ fn a_path_below_the_minimum_mtu_of_quic_carries_every_lane() {
 }
 
 #[test]
+fn a_path_below_the_minimum_mtu_keeps_its_link_and_its_rate() {
+    for (seed, line) in (0..4).flat_map(|seed| [(seed, Line::FAST_FIBER), (seed, Line::ADSL)]) {
+        let mut network = Network::new(seed, &[line; 2]);
+        network.max_datagram_len = 1200;
+        let ends = network.add_friendship(0, 1);
+        network.run_for(4.0);
+        // This needs half of the uplink for the 15 s, which include a test of long datagrams.
+        let message_count = (line.up_mbit * 1e6 / 8.0 * 7.5) as usize / 17_000;
+        network.get_friend(ends[0]).outbox =
+            vec![(Lane::Bulk, vec![7; 17_000]); message_count].into();
+        for _ in 0..150 {
+            // The acknowledgments of short packets let QUIC declare the long ones lost.
+            for end in ends {
+                network.get_friend(end).outbox.push_front((Lane::Control, vec![1; 50]));
+            }
+            network.run_for(0.1);
+        }
+        assert_eq!(ends.map(|end| network.get_friend(end).up_count), [1, 1], "seed {seed}");
+        let inbox = &network.get_friend(ends[1]).inbox;
+        let count = inbox.iter().filter(|(lane, _)| *lane == Lane::Bulk).count();
+        assert_eq!(count, message_count, "seed {seed}, {} Mbit/s", line.up_mbit);
+    }
+}
+
+#[test]
 fn a_restored_record_is_answered_whatever_the_clocks_have_said() {
     for (earlier_hours, restored_hours) in [(0, -24 * 365), (24 * 365, 0)] {
         let (mut network, ends) = connect_pair(15, CLEAN_LINE);

@@ -2,6 +2,9 @@
 //!
 //! Pings and most handshakes pass such a path, so the link comes up, and carries no message. An outage
 //! looks much the same, so datagrams are split only for a period, which grows while the loss returns.
+//!
+//! A *test* starts with the connection and after each period. It lasts until a full packet that left
+//! unsplit is acknowledged.
 
 use std::time::{Duration, Instant};
 
@@ -18,6 +21,9 @@ const MIN_WINDOW_COUNT: u8 = 3;
 const MIN_LOST_BYTES: u64 = 1500;
 const LOSS_FACTOR: u64 = 3;
 
+/// During a test, it is suspected as soon as this many bytes of long packets are lost.
+const MAX_TEST_LOST_BYTES: u64 = 2500;
+
 /// The first and the longest period of splitting, and its growth.
 const SPLIT_DURATIONS: [Duration; 2] = [Duration::from_secs(4), Duration::from_hours(1)];
 const SPLIT_DURATION_FACTOR: u32 = 8;
@@ -27,7 +33,11 @@ pub(super) struct BlackHoleDetector {
     start_counters: AckCounters,
     window_count: u8,
     split_end_time: Instant,
+    /// When splitting last began or ended.
+    mode_change_time: Instant,
     next_split_duration: Duration,
+    /// `long_lost_bytes` at the start of the latest test.
+    test_start_bytes: u64,
 }
 
 impl BlackHoleDetector {
@@ -37,8 +47,15 @@ impl BlackHoleDetector {
             start_counters: counters,
             window_count: 0,
             split_end_time: now,
+            mode_change_time: now,
             next_split_duration: SPLIT_DURATIONS[0],
+            test_start_bytes: counters.long_lost_bytes,
         }
+    }
+
+    /// Returns whether the loss of a long packet may be due to its length instead of congestion.
+    pub(super) fn is_length_suspect(&self, counters: &AckCounters) -> bool {
+        counters.full_send_time < Some(self.mode_change_time)
     }
 
     /// Returns whether long datagrams are to be split at `now`.
@@ -51,9 +68,18 @@ impl BlackHoleDetector {
                 self.record_window(&start, &counters);
             }
         }
+        if now < self.split_end_time {
+            return true;
+        }
+        if self.mode_change_time < self.split_end_time {
+            (self.mode_change_time, self.test_start_bytes) = (now, counters.long_lost_bytes);
+        }
+        let has_test_failed = self.is_length_suspect(&counters)
+            && counters.long_lost_bytes - self.test_start_bytes >= MAX_TEST_LOST_BYTES;
         let is_stalled =
             counters.unacked_long_time.is_some_and(|time| now >= time + STALL_DURATION);
-        if now >= self.split_end_time && (is_stalled || self.window_count >= MIN_WINDOW_COUNT) {
+        if is_stalled || has_test_failed || self.window_count >= MIN_WINDOW_COUNT {
+            self.mode_change_time = now;
             tracing::debug!(duration = ?self.next_split_duration, "splitting long datagrams");
             (self.split_end_time, self.window_count) = (now + self.next_split_duration, 0);
             self.next_split_duration =
@@ -65,7 +91,7 @@ impl BlackHoleDetector {
     fn record_window(&mut self, start: &AckCounters, end: &AckCounters) {
         let acked_bytes = end.acked_bytes - start.acked_bytes;
         let lost_bytes = end.lost_bytes - start.lost_bytes;
-        if end.full_ack_count > start.full_ack_count {
+        if end.full_send_time > start.full_send_time {
             (self.window_count, self.next_split_duration) = (0, SPLIT_DURATIONS[0]);
         } else if lost_bytes >= MIN_LOST_BYTES.max(LOSS_FACTOR * acked_bytes) {
             self.window_count += 1;

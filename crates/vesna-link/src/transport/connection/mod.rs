@@ -316,11 +316,13 @@ impl Connection {
     fn update_counters(&mut self, context: &mut Context) {
         let old = std::mem::replace(&mut self.counters, self.session.quic.get_ack_counters());
         let lost_bytes = self.counters.lost_bytes - old.lost_bytes;
+        let is_length_suspect =
+            self.black_hole.as_ref().is_some_and(|detector| detector.is_length_suspect(&old));
+        // On TCP, a loss is a connection that has stalled or closed, and says nothing of the line.
+        let is_congestion = self.get_transport() == Transport::Udp && !is_length_suspect;
         let feedback = Feedback {
             acked_bytes: self.counters.acked_bytes - old.acked_bytes,
-            // On TCP, a loss is a connection that has stalled or closed, and says nothing of the
-            // line.
-            lost_bytes: if self.get_transport() == Transport::Tcp { 0 } else { lost_bytes },
+            lost_bytes: if is_congestion { lost_bytes } else { 0 },
             in_flight_bytes: self.counters.in_flight_bytes,
         };
         self.path.record_feedback(feedback, &mut context.uplink);

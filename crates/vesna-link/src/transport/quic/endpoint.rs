@@ -159,8 +159,10 @@ fn count_received_frames(connection: &Connection) -> u64 {
 pub(crate) struct AckCounters {
     pub(crate) acked_bytes: u64,
     pub(crate) lost_bytes: u64,
-    /// The acknowledged packets of at least `base_mtu` bytes.
-    pub(crate) full_ack_count: u64,
+    /// The part of `lost_bytes` that was declared lost in amounts above [`MAX_UNSPLIT_LEN`].
+    pub(crate) long_lost_bytes: u64,
+    /// When the latest acknowledged packet of at least `base_mtu` bytes left.
+    pub(crate) full_send_time: Option<Instant>,
     base_mtu: u16,
     /// When more than [`MAX_UNSPLIT_LEN`] bytes first left at once after the last acknowledgment.
     pub(crate) unacked_long_time: Option<Instant>,
@@ -176,9 +178,11 @@ impl Controller for AckCounters {
         }
     }
 
-    fn on_ack(&mut self, now: Instant, _sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
         self.acked_bytes += bytes;
-        self.full_ack_count += u64::from(bytes >= self.base_mtu.into());
+        if bytes >= self.base_mtu.into() {
+            self.full_send_time = self.full_send_time.max(Some(sent));
+        }
         (self.last_ack_time, self.unacked_long_time) = (Some(now), None);
     }
 
@@ -188,6 +192,9 @@ impl Controller for AckCounters {
 
     fn on_congestion_event(&mut self, _now: Instant, _sent: Instant, _: bool, lost_bytes: u64) {
         self.lost_bytes += lost_bytes;
+        if lost_bytes > MAX_UNSPLIT_LEN as u64 {
+            self.long_lost_bytes += lost_bytes;
+        }
         self.in_flight_bytes = self.in_flight_bytes.saturating_sub(lost_bytes);
     }
 
