@@ -22,5 +22,5 @@ would leak it. Their routing interfaces were not tried.
 `test_private_host_address_without_a_vpn_keeps_public_ipv6` in `tests/nat`. Before, the invite had one address.
 `known_issue_host_address_hides_public_ipv6_without_a_route_table` shows the open part.
 
-An independent test of this fix showed that on Linux, a /32 whose default route has no gateway, as with PPPoE, now hides the IPv6 address
-too. No test covers that case.
+An independent test of this fix showed that on Linux, a /32 whose default route has no gateway, as with PPPoE, then hid the IPv6 address
+too. A point-to-point interface now needs no gateway: `test_point_to_point_host_address_keeps_public_ipv6`.

@@ -586,6 +586,19 @@ def test_private_host_address_without_a_vpn_keeps_public_ipv6(network: Network) 
     assert list_invite_addresses(vera, "dina") == [f"100.64.0.2:{PORT}"]
 
 
+def test_point_to_point_host_address_keeps_public_ipv6(network: Network) -> None:
+    anna = network.add_public_host("anna")
+    anna.configure(
+        "tuntap add ppp0 mode tun",
+        "link set ppp0 up",
+        "address add 100.64.0.2 peer 100.64.0.1 dev ppp0",
+        "address add 2001:db8:99::2/64 dev ppp0 nodad",
+        "route replace default dev ppp0",
+    )
+    anna.start()
+    assert f"[2001:db8:99::2]:{PORT}" in list_invite_addresses(anna, "boris")
+
+
 def test_unchanged_public_address_outlasts_a_new_private_one(network: Network) -> None:
     anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
     anna.start()

@@ -89,7 +89,7 @@ fn retain_default_addresses(interfaces: &mut Vec<Interface>) -> bool {
         IfAddr::V4(source) if source.prefixlen == 32 => {
             let route_table = fs::read_to_string(MAIN_ROUTE_TABLE_PATH).unwrap_or_default();
             interfaces.iter().any(|own| own.ip().is_ipv4() && own.ip() != source.ip)
-                || !is_native_address(source.ip, &default.name, &route_table)
+                || !is_native_address(source.ip, &default.name, default.is_p2p(), &route_table)
         }
         IfAddr::V4(_) => false,
         IfAddr::V6(source) => source.prefixlen == 128,
@@ -103,15 +103,21 @@ fn retain_default_addresses(interfaces: &mut Vec<Interface>) -> bool {
 /// Returns whether `ip`, the only IPv4 address of `interface_name`, is known not to be a VPN's.
 ///
 /// That holds if `route_table` has a default IPv4 gateway there, which an IPv6-only network lacks,
-/// or if `ip` is in 192.0.0.0/29, which such a network translates to IPv6 (RFC 7335).
-fn is_native_address(ip: Ipv4Addr, interface_name: &str, route_table: &str) -> bool {
+/// or if `ip` is in 192.0.0.0/29, which such a network translates to IPv6 (RFC 7335). The default
+/// route of a point-to-point interface, such as that of PPPoE, names no gateway.
+fn is_native_address(
+    ip: Ipv4Addr,
+    interface_name: &str,
+    is_point_to_point: bool,
+    route_table: &str,
+) -> bool {
     const UNSPECIFIED: &str = "00000000";
     matches!(ip.octets(), [192, 0, 0, 0..8])
         || route_table.lines().any(|line| {
             // The second column is the destination, and the eighth is its mask.
             matches!(Vec::from_iter(line.split_whitespace())[..],
                 [name, UNSPECIFIED, gateway, _, _, _, _, UNSPECIFIED, ..]
-                    if name == interface_name && gateway != UNSPECIFIED)
+                    if name == interface_name && (is_point_to_point || gateway != UNSPECIFIED))
         })
 }
 
@@ -145,13 +151,13 @@ mod tests {
             ("eth0 00000000 00000000 0001 0 0 0 00000000 0 0 0", false),
             ("eth0 00000000 0100800A 0003 0 0 0 00000080 0 0 0", false),
         ] {
-            assert_eq!(is_native_address(PRIVATE_IP, "eth0", route), expected, "{route}");
+            assert_eq!(is_native_address(PRIVATE_IP, "eth0", false, route), expected, "{route}");
         }
     }
 
     #[test]
     fn address_of_464xlat_is_native() {
-        assert!(is_native_address(Ipv4Addr::new(192, 0, 0, 2), "en0", ""));
+        assert!(is_native_address(Ipv4Addr::new(192, 0, 0, 2), "en0", false, ""));
     }
 
     #[test]
@@ -159,7 +165,7 @@ mod tests {
     fn known_issue_host_address_hides_public_ipv6_without_a_route_table() {
         // Windows and macOS have no `MAIN_ROUTE_TABLE_PATH`.
         assert!(
-            is_native_address(PRIVATE_IP, "en0", ""),
+            is_native_address(PRIVATE_IP, "en0", false, ""),
             "known issue: a server's /32 counts as IPsec"
         );
     }
