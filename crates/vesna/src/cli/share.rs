@@ -26,10 +26,6 @@ const UPGRADE_NOTICE: &str = "This version offers less than the last one did: on
     shares leave out, and `vesna share add PATH` offers a file or a download again. Directory \
     names are sent only after `vesna share add PATH --directory-names`.";
 
-const METADATA_NOTICE: &str = "Others get the files' names, the directory names below the share, \
-    and all that is inside the files: audio tags, comments, locations and pictures. \
-    `vesna share preview PATH` shows them. Others can make copies that you cannot take back.";
-
 const WITHDRAWAL_NOTICE: &str = "Your custodian serves its copies until you are both online, and \
     then deletes them. `vesna deposit status` shows what it still has.";
 const UNSAVED_ERROR: &str = "the withdrawal could not be stored in the data directory, so a restart \
@@ -127,7 +123,7 @@ pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format
             let progress = add_share(client, &request)?;
             report_share(client, &progress, format, is_asked)?;
             if !is_asked {
-                print_notice(METADATA_NOTICE);
+                print_metadata_notice(client, &progress.path)?;
                 super::deposit::print_serving_notice(client)?;
             }
             Ok(())
@@ -152,6 +148,22 @@ pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format
         }
         ShareCommand::Remove { path } => remove_share(client, &make_absolute(&path)?, format),
     }
+}
+
+/// Prints what others get from the innermost share that contains `path`.
+fn print_metadata_notice(client: &Client, path: &Path) -> Result<()> {
+    let ShareList { shares, .. } = client.get("shares")?;
+    let has_directory_names = (shares.iter().filter(|share| path.starts_with(&share.path)))
+        .max_by_key(|share| &share.path)
+        .is_some_and(|share| share.directory_names);
+    let directories =
+        if has_directory_names { " the directory names below the share," } else { "" };
+    print_notice(format_args!(
+        "Others get the files' names,{directories} and all that is inside the files: audio tags, \
+         comments, locations and pictures. `vesna share preview PATH` shows them. Others can make \
+         copies that you cannot take back."
+    ));
+    Ok(())
 }
 
 /// Prints the notice of an upgrade, unless the user has seen it.
