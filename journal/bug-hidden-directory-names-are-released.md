@@ -1,19 +1,20 @@
-# A waiting collection released hidden directory names (partly fixed)
+# A waiting collection released hidden directory names
 
-**Found by** an independent test of the fixes of deposits.
+**Found by** independent tests of the fixes of deposits.
 
 **Symptom.** After `share add --no-directory-names`, the recordings lost their directories, but the collection that waited at the custodian
-was released with them.
+was released with them. With an 8-bit name, a copy in another share or a lost ledger, it also released the former name of a renamed file.
 
-**Cause.** Only a withheld or renamed member withheld it.
+**Cause.** At first, only a withheld or renamed member withheld it. The first fix had the ledger infer hidden names, like renames, from the
+one path that it has of each file. That missed an inner share, a name that the library decodes, and a copy.
 
-**Fix.** So does a member whose path has a directory while its file is offered without one.
+**Fix.** The library decides, in `collections/member_paths.rs`, with the check that makes a collection outdated. The ledger passes it the
+content of each unreleased collection, and keeps no former paths. A withheld collection waits again only when every path is known to be
+published, so a lost list of shares or an absent disk ends no withholding.
 
-**Cost.** The user runs `collection create` again. [Another fix](bug-reshared-subdirectory-withholds-waiting-collection.md) was undone.
+**Cost.** The user runs `collection create` again. Each reading of the library parses the unreleased collections.
 
-**Test.** `deposit_withdrawals::hiding_directory_names_withholds_a_waiting_collection_that_has_them`, also after a restore. Before, it was
-never withheld.
-`copy_at_the_root_of_another_share_withholds_no_collection` covers a regression of the first version, which an independent test found.
-That test also showed that the names are still released with an inner share, an 8-bit name, or a copy in another share, since the ledger
-infers them from one path. `known_issue_hidden_name_of_an_inner_share_is_released` shows the first. The library judges all three rightly,
-and could tell the ledger; that was not tried.
+**Test.** In `deposit_withdrawals`: `hiding_directory_names_withholds_a_waiting_collection_that_has_them`,
+`hidden_name_of_an_inner_share_is_not_released`, `hidden_or_renamed_path_withholds_a_collection_despite_an_8_bit_name_or_a_copy` and
+`rename_withholds_a_waiting_collection_after_a_lost_ledger_or_a_restore`. Before, the collection was not withheld.
+`copy_at_the_root_of_another_share_withholds_no_collection` covers a regression of the first fix.

@@ -15,7 +15,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use serde::Serialize;
 use vesna_proto::deposit::{
     Absence, AbsentFile, Accounts, Choice, Custodian, CustodianStorage, DepositId, Deposits,
-    FileOrigin, Ledger, LibraryFile, Publisher, PublisherStorage, Removal, StoredFile,
+    FileOrigin, Ledger, LibraryFile, MemberPathState, Publisher, PublisherStorage, Removal,
+    StoredFile,
 };
 use vesna_proto::mirror::CopyState;
 use vesna_proto::{CHUNK_LEN, ChunkSet, ContentHash, FileInfo};
@@ -270,6 +271,15 @@ impl PublisherStorage for DepositStore {
 
     fn get_directory_depth(&self, path: &Path) -> Option<usize> {
         self.sources.library.find_directory_depth(path)
+    }
+
+    fn examine_members<'a>(
+        &self,
+        directory: Option<&Path>,
+        content: &[u8],
+        get_last_path: impl Fn(&ContentHash) -> Option<&'a Path>,
+    ) -> Option<Vec<(ContentHash, MemberPathState)>> {
+        self.sources.library.examine_members(directory, content, get_last_path)
     }
 
     fn is_successor(

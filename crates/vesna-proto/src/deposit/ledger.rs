@@ -10,7 +10,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::message::Digest;
-use super::{Choice, DepositId, FileOrigin, Member, PublisherStorage, StoredFile};
+use super::{Choice, DepositId, FileOrigin, Member, MemberPathState, PublisherStorage, StoredFile};
 use crate::tree::Tree;
 use crate::{ContentHash, FileInfo};
 
@@ -138,8 +138,8 @@ struct Record {
     /// The edition that replaces this one. The ledger has a record of it.
     #[serde(default, skip_serializing_if = "is_default")]
     successor: Option<ContentHash>,
-    /// Whether a member was withdrawn, or withheld or renamed before its release, which withholds
-    /// this edition.
+    /// Whether a member was withdrawn, or withheld or renamed before its release, or has a hidden
+    /// directory name, which withholds this edition.
     #[serde(default, skip_serializing_if = "is_default")]
     names_withdrawn_file: bool,
     /// The content of a collection or a statement, which the library erases once it has a successor.
@@ -151,9 +151,12 @@ struct Record {
     /// Whether it waits under a serial that another deposit has released.
     #[serde(default, skip_serializing_if = "is_default")]
     needs_new_serial: bool,
-    /// The paths that a recording has left before its release, while an edition may name them.
-    #[serde(default, skip_serializing_if = "is_default")]
-    former_origins: BTreeSet<FileOrigin>,
+    /// The content of an adopted collection, as read from the custodian since the start.
+    #[serde(skip)]
+    adopted_content: Option<Vec<u8>>,
+    /// The last result of [`PublisherStorage::examine_members`] for an unreleased collection.
+    #[serde(skip)]
+    member_states: Option<Vec<(ContentHash, MemberPathState)>>,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -184,7 +187,8 @@ impl Record {
             content: Vec::new(),
             removal_count: 0,
             needs_new_serial: false,
-            former_origins: BTreeSet::new(),
+            adopted_content: None,
+            member_states: None,
         }
     }
 

@@ -278,6 +278,13 @@ impl Request {
 }
 
 impl Response {
+    /// Returns the content, if this is chunk `index` of the file with `hash` and `size`.
+    pub(super) fn verify_chunk(self, hash: &ContentHash, size: u64, index: u32) -> Option<Vec<u8>> {
+        let Self::Chunk(mut encoded_chunk) = self else { return None };
+        tree::verify_chunk(hash, size, index, &encoded_chunk).ok()?;
+        Some(encoded_chunk.split_off(tree::get_proof_len(size, index)))
+    }
+
     /// Appends the fields, and returns the type.
     fn encode(&self, output: &mut Vec<u8>) -> u8 {
         match self {

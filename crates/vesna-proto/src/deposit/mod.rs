@@ -26,7 +26,7 @@ pub use self::publisher::{
 pub use self::schedule::Schedule;
 pub use self::storage::{
     Absence, AbsentFile, CustodianStorage, FileKind, FileOrigin, LibraryFile, Member,
-    PublisherStorage, Removal, StoredFile,
+    MemberPathState, PublisherStorage, Removal, StoredFile,
 };
 use crate::time::WallClock;
 use crate::{LinkId, Time};

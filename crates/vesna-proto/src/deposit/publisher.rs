@@ -365,6 +365,13 @@ impl Publisher {
         match &connection.request {
             None => {}
             Some(_) if !is_custodian => self.handle_former_response(storage, link, response),
+            &Some(Request::Read { index, .. }) if self.session.is_reading_collection => {
+                let has_read_all =
+                    self.session.handle_collection_chunk(&mut self.ledger, index, response);
+                if has_read_all {
+                    self.read_library(storage);
+                }
+            }
             Some(Request::Read { .. }) => self.handle_read_response(response),
             Some(request) => {
                 if let Ok(Response::Report(report)) = response {

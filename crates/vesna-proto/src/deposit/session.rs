@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::message::{Refusal, Report, Request, Response};
 use super::{Ledger, MAX_FILE_COUNT, PublisherStorage, StoredFile};
-use crate::{ContentHash, Time, tree};
+use crate::{CHUNK_LEN, ContentHash, FileInfo, Time, tree};
 
 /// The wait after a refusal. A custodian announces a new quota, but not a disk that has free space again.
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_secs(30);
@@ -31,6 +31,12 @@ pub(super) struct Session {
     absent_hashes: BTreeSet<ContentHash>,
     /// Those of `absent_hashes` that the custodian has recorded.
     confirmed_absent_hashes: BTreeSet<ContentHash>,
+    /// The adopted collection that is being read, and its verified content so far.
+    collection_read: Option<(FileInfo, Vec<u8>)>,
+    /// Whether the last request is for `collection_read`.
+    pub(super) is_reading_collection: bool,
+    /// The adopted collections that the custodian has failed to send.
+    unreadable_hashes: BTreeSet<ContentHash>,
     /// The size from which files do not fit.
     refused_size: Option<u64>,
     pub(super) transfer: Option<Transfer>,
@@ -70,6 +76,7 @@ impl Session {
         let is_interrupted = !self.has_presented_key
             || self.has_withdrawals(ledger)
             || self.listed_files.is_some()
+            || self.collection_read.is_some()
             || self.queue.is_none()
             || self.find_due_serial(ledger).is_some();
         !is_interrupted && self.transfer.as_ref().is_some_and(|transfer| !transfer.is_complete())
@@ -130,6 +137,11 @@ impl Session {
             if !hashes.is_empty() {
                 return Some(Request::WithholdAbsent(hashes));
             }
+        }
+        if let Some((file, content)) = self.collection_read.as_ref().filter(|_| !is_withholding) {
+            self.is_reading_collection = true;
+            let index = (content.len() / CHUNK_LEN) as u32;
+            return Some(Request::Read { hash: file.hash, index });
         }
         if !is_entry {
             let (stored, _) = next_file?;
@@ -201,6 +213,31 @@ impl Session {
         Ok(())
     }
 
+    /// Handles the `response` for chunk `index` of an adopted collection. Returns whether all are
+    /// read, after which the caller reads the library.
+    pub(super) fn handle_collection_chunk(
+        &mut self,
+        ledger: &mut Ledger,
+        index: u32,
+        response: Result<Response, Refusal>,
+    ) -> bool {
+        self.is_reading_collection = false;
+        let Some((file, mut content)) = self.collection_read.take() else { return true };
+        match response.ok().and_then(|response| response.verify_chunk(&file.hash, file.size, index))
+        {
+            None => _ = self.unreadable_hashes.insert(file.hash),
+            Some(chunk) => {
+                content.extend(chunk);
+                match (content.len() as u64) < file.size {
+                    true => self.collection_read = Some((file, content)),
+                    false => ledger.set_adopted_content(file.hash, content),
+                }
+            }
+        }
+        self.select_collection(ledger);
+        self.collection_read.is_none()
+    }
+
     pub(super) fn handle_refusal(
         &mut self,
         now: Time,
@@ -244,8 +281,20 @@ impl Session {
         Ok(())
     }
 
+    /// Starts to read the next adopted collection, unless one is being read.
+    fn select_collection(&mut self, ledger: &Ledger) {
+        if self.collection_read.is_none() && self.report.is_some_and(|report| report.can_read) {
+            let file = ledger.find_unread_collection(&self.unreadable_hashes);
+            self.collection_read = file.map(|file| (file.clone(), Vec::new()));
+        }
+    }
+
     fn build_queue(&mut self, ledger: &mut Ledger) {
         ledger.apply_report();
+        self.select_collection(ledger);
+        if self.collection_read.is_none() {
+            ledger.hide_unread_collections();
+        }
         ledger.remove_unlisted();
         self.absent_hashes = ledger.list_absent_withheld_files();
         self.confirmed_absent_hashes.retain(|hash| self.absent_hashes.contains(hash));

@@ -199,6 +199,19 @@ impl Member {
     }
 }
 
+/// What has become of the path under which a collection names a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MemberPathState {
+    /// The library offers the file under that path, or did so last.
+    Published,
+    /// The file's share does not send one of the directory names.
+    Hidden,
+    /// The file has left the path, and is offered under another.
+    Renamed,
+    /// The file is not scanned, or is missing.
+    Unknown,
+}
+
 /// A command by which the user has stopped sharing a path, or only its collection.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Removal {
@@ -268,6 +281,17 @@ pub trait PublisherStorage {
 
     /// Returns how many of the directories above `path` may be named, if a share covers it.
     fn get_directory_depth(&self, path: &Path) -> Option<usize>;
+
+    /// Returns the hash and the state of each member, if `content` is a collection. It lists
+    /// `directory`, if that is known. `get_last_path` returns where a share last had a hash.
+    fn examine_members<'a>(
+        &self,
+        _directory: Option<&Path>,
+        _content: &[u8],
+        _get_last_path: impl Fn(&ContentHash) -> Option<&'a Path>,
+    ) -> Option<Vec<(ContentHash, MemberPathState)>> {
+        None
+    }
 
     /// Returns whether the edition or statement `new`, which the library lists, replaces `old`.
     /// Each is a description, and an origin if that is known.

@@ -8,6 +8,7 @@ mod creation;
 mod deposit;
 mod fetched;
 mod following;
+mod member_paths;
 mod offering;
 mod sealing;
 mod signing;

@@ -116,6 +116,17 @@ impl Library {
         files.iter().map(explain_absence).collect()
     }
 
+    /// Returns whether a share may have `hash` at `path`: the file is not scanned, or its disk is absent.
+    pub(super) fn may_have_content(&self, path: &Path, hash: &ContentHash) -> bool {
+        let policy = self.get_policy();
+        match self.examine_path(&policy, path, hash) {
+            Absence::Unknown => path.exists(),
+            // Without an entry, a share that was moved is not distinguishable from an absent disk.
+            Absence::DiskAbsent => self.index.table.read().find_by_path(path.as_os_str()).is_some(),
+            _ => false,
+        }
+    }
+
     /// Returns why the file at `path` no longer offers `hash`.
     fn examine_path(&self, policy: &Policy, path: &Path, hash: &ContentHash) -> Absence {
         let share = match policy.find_rule(path) {

@@ -1,6 +1,7 @@
 //! A custodian deletes what its publisher's commands name, and at most hides anything else.
 
 use std::fs;
+use std::path::Path;
 
 use serde_json::json;
 
@@ -330,8 +331,7 @@ fn copy_at_the_root_of_another_share_withholds_no_collection() {
 }
 
 #[test]
-#[should_panic(expected = "the hidden name is released")]
-fn known_issue_hidden_name_of_an_inner_share_is_released() {
+fn hidden_name_of_an_inner_share_is_not_released() {
     let [publisher, custodian] = start_line();
     start_deposit(&publisher, &custodian);
     publisher.expect_success(&["deposit", "schedule"]);
@@ -347,9 +347,99 @@ fn known_issue_hidden_name_of_an_inner_share_is_released() {
     assert_eq!(released_count, 1, "the hidden name is released");
 }
 
+/// Deposits the file at `path` in `radio` and the collection of that share, which both wait.
+fn deposit_waiting_collection(publisher: &TestNode, custodian: &TestNode, path: &Path) {
+    start_deposit(publisher, custodian);
+    publisher.expect_success(&["deposit", "schedule"]);
+    let path = publisher.resolve_path("radio").join(path);
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, b"first").unwrap();
+    publisher.expect_success(&["share", "add", "radio"]);
+    publisher.expect_success(&CREATE_EDITION);
+    wait_for_deposit(publisher, "complete", [0, 2, 0, 0]);
+}
+
+fn wait_for_collection_state(publisher: &TestNode, expected_state: &str) {
+    wait_until(|| {
+        publisher.query_json(&["deposit", "files"]).iter().any(|file| {
+            file["name"].as_str().unwrap().ends_with(".vesna-collection")
+                && file["state"] == expected_state
+        })
+    });
+}
+
+#[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "the collection is withheld")]
-fn known_issue_subdirectory_that_is_shared_after_a_restore_withholds_its_waiting_collection() {
+fn hidden_or_renamed_path_withholds_a_collection_despite_an_8_bit_name_or_a_copy() {
+    use std::os::unix::ffi::OsStrExt;
+    for (directory, has_copy) in [(&b"\xc8\xe2\xe0\xed\xee\xe2"[..], false), (b"Ivanov", true)] {
+        let [mut publisher, custodian] = start_line();
+        let directory = Path::new(std::ffi::OsStr::from_bytes(directory));
+        deposit_waiting_collection(&publisher, &custodian, &directory.join("Эфир 1.mp3"));
+        if has_copy {
+            publisher.write_file("originals/Эфир 1.mp3", b"first");
+            publisher.expect_success(&["share", "add", "originals"]);
+        }
+        let [old_path, new_path] = [directory, Path::new("Witness")]
+            .map(|name| publisher.resolve_path("radio").join(name));
+        fs::rename(&old_path, &new_path).unwrap();
+        wait_for_collection_state(&publisher, "withheld");
+        fs::rename(new_path, old_path).unwrap();
+        wait_for_collection_state(&publisher, "waiting");
+        publisher.expect_success(&["share", "add", "radio", "--no-directory-names"]);
+        wait_for_collection_state(&publisher, "withheld");
+
+        // A lost list of shares hides no name, and publishes none either.
+        publisher.stop_process();
+        fs::remove_file(publisher.resolve_path("data/shares.vesna")).unwrap();
+        let _ = fs::remove_file(publisher.resolve_path("data/shares.required.vesna"));
+        publisher.run(&[]);
+        wait_until_complete(&publisher);
+        publisher.expect_success(&["deposit", "release"]);
+        wait_for_deposit(&publisher, "complete", [0, 0, 1, 2]);
+    }
+}
+
+#[test]
+fn move_to_a_share_without_directory_names_withholds_a_waiting_collection() {
+    let [publisher, custodian] = &start_line();
+    deposit_waiting_collection(publisher, custodian, Path::new("Иванов/Эфир 1.mp3"));
+    rename_path(publisher, "radio", "moved");
+    publisher.expect_success(&["share", "add", "moved", "--no-directory-names"]);
+    wait_until(|| get_status(publisher)["own"]["missing"]["file_count"] == 1);
+    wait_until_complete(publisher);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_for_deposit(publisher, "complete", [0, 0, 1, 1]);
+}
+
+#[test]
+fn rename_withholds_a_waiting_collection_after_a_lost_ledger_or_a_restore() {
+    for has_restore in [false, true] {
+        let [mut publisher, custodian] = start_line();
+        deposit_waiting_collection(&publisher, &custodian, Path::new("Иванов.mp3"));
+        publisher.share_file("Эфир 2.mp3", b"second");
+        publisher.expect_success(&["collection", "remove", "radio"]);
+        publisher.expect_success(&CREATE_EDITION);
+        wait_for_deposit(&publisher, "complete", [0, 3, 0, 0]);
+        if has_restore {
+            restore_backup(&mut publisher);
+            publisher.share_file("Свидетель.mp3", b"first");
+        } else {
+            rename_path(&publisher, "radio/Иванов.mp3", "radio/Свидетель.mp3");
+            wait_for_collection_state(&publisher, "withheld");
+            publisher.kill();
+            publisher.write_file("data/ledger.vesna", b"damaged");
+            publisher.run(&[]);
+        }
+        wait_until_complete(&publisher);
+        publisher.expect_success(&["deposit", "release"]);
+        wait_until(|| get_status(&publisher)["own"]["waiting"]["file_count"] == 0);
+        assert_eq!(get_status(&publisher)["own"]["released"]["file_count"], 2, "{has_restore}");
+    }
+}
+
+#[test]
+fn subdirectory_that_is_shared_after_a_restore_withholds_no_waiting_collection() {
     let [mut publisher, custodian] = start_line();
     start_deposit(&publisher, &custodian);
     publisher.expect_success(&["deposit", "schedule"]);

@@ -32,6 +32,7 @@ impl Ledger {
         removals.into_iter().for_each(|removal| self.apply_removal(removal));
         self.apply_absences(storage, unix_s);
         self.find_successors(storage);
+        self.examine_members(storage);
         if has_report {
             self.apply_report();
         } else {
@@ -133,10 +134,6 @@ impl Ledger {
         let create_record =
             || Record { removal_count, ..Record::new(file.clone(), !self.is_backlog_closed) };
         let record = self.records.entry(file.hash).or_insert_with(create_record);
-        if record.rank.is_none() && record.is_recording() {
-            record.former_origins.extend(record.origin.take_if(|old| *old != origin));
-        }
-        record.former_origins.remove(&origin);
         if record.rank.is_none() {
             if record.content.is_empty() {
                 record.content = content.as_deref().unwrap_or_default().to_vec();

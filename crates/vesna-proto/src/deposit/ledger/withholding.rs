@@ -2,60 +2,131 @@
 
 use std::collections::BTreeSet;
 
-use super::{Ledger, Record};
-use crate::deposit::{FileOrigin, Member, StoredFile};
+use super::{FileState, Ledger, Record};
+use crate::deposit::{FileOrigin, MemberPathState, PublisherStorage, StoredFile};
+use crate::{ContentHash, FileInfo, MAX_FETCHED_SIZE};
+
+/// The most bytes of adopted collections that are read from the custodian and kept in memory.
+const MAX_ADOPTED_CONTENT_LEN: u64 = 2 * MAX_FETCHED_SIZE;
 
 impl Ledger {
+    /// Asks the library about the paths in each collection that may not be released yet.
+    pub(super) fn examine_members(&mut self, storage: &impl PublisherStorage) {
+        let released_serial = self.peak_released_serial.max(self.released_serial);
+        for hash in self.select_hashes(|record| record.is_unreleased_collection(released_serial)) {
+            let edition = &self.records[&hash];
+            let states = match &edition.members {
+                // The list of a fetched collection is public already.
+                Some(members) if members.is_empty() => Some(Vec::new()),
+                _ => storage.examine_members(
+                    edition.origin.as_ref().and_then(FileOrigin::get_directory),
+                    edition.adopted_content.as_ref().unwrap_or(&edition.content),
+                    |hash| self.records.get(hash)?.origin.as_ref()?.get_path(),
+                ),
+            };
+            self.records.entry(hash).and_modify(|record| record.member_states = states);
+        }
+    }
+
+    /// Returns a waiting, adopted collection whose content is unknown, except `skipped_hashes`.
+    pub(in crate::deposit) fn find_unread_collection(
+        &self,
+        skipped_hashes: &BTreeSet<ContentHash>,
+    ) -> Option<&FileInfo> {
+        let contents = self.records.values().filter_map(|record| record.adopted_content.as_ref());
+        let total_len: u64 = contents.map(|content| content.len() as u64).sum();
+        let unread = self.records.values().find(|record| {
+            record.members.is_none()
+                && record.adopted_content.is_none()
+                && record.is_collection()
+                && record.get_state(self.released_serial) == FileState::Waiting
+                && !record.must_be_withheld()
+                && total_len + record.file.size <= MAX_ADOPTED_CONTENT_LEN
+                && !skipped_hashes.contains(&record.file.hash)
+        });
+        unread.map(|record| &record.file)
+    }
+
+    pub(in crate::deposit) fn set_adopted_content(&mut self, hash: ContentHash, content: Vec<u8>) {
+        self.records.entry(hash).and_modify(|record| record.adopted_content = Some(content));
+    }
+
+    /// Hides the adopted collections that could not be read, and may have a recording's former name.
+    pub(in crate::deposit) fn hide_unread_collections(&mut self) {
+        let released_serial = self.peak_released_serial.max(self.released_serial);
+        let mut hashes = self.list_adopted_after(released_serial, Record::has_unsent_rename);
+        hashes.retain(|hash| self.records[hash].member_states.is_none());
+        self.hide_files(&hashes);
+    }
+
     /// Withholds each collection with a serial above `max_released_serial` that has a retracted
     /// member, and ends the withholding of those whose members have all returned.
     pub(super) fn withhold_editions(&mut self, max_released_serial: u64) {
         let released_serial = self.peak_released_serial.max(self.released_serial);
-        let withheld_editions = self.records.values().filter(|record| record.names_withdrawn_file);
-        let withheld_members =
-            BTreeSet::from_iter(withheld_editions.flat_map(Record::iter_members).copied());
-        for (hash, record) in &mut self.records {
-            if record.was_released(released_serial) && !withheld_members.contains(hash) {
-                record.former_origins.clear();
-            }
-        }
-        let is_retracted = |edition: &Record, member: &Member| {
-            let record = self.records.get(&member.hash)?;
-            // The library lists no edition with a hidden name, and `record` may describe a copy.
-            let has_hidden_name = edition.rank.is_none() && record.hides_directory_of(member);
-            Some(
-                (record.must_be_withheld() && !record.was_released(released_serial))
-                    || ((record.is_renamed_from(member) || has_hidden_name)
-                        && !edition.was_released(released_serial)),
-            )
+        let is_withheld = |hash: &ContentHash| {
+            let record = self.records.get(hash)?;
+            Some(record.must_be_withheld() && !record.was_released(released_serial))
         };
-        let is_unreleased =
-            |record: &Record| record.is_collection() && !record.was_released(max_released_serial);
-        let changed_hashes = self.select_hashes(|record| {
-            let mut members = record.members.iter().flatten();
-            match record.names_withdrawn_file {
-                true => members.all(|member| is_retracted(record, member) == Some(false)),
-                false => {
-                    is_unreleased(record)
-                        && members.any(|member| is_retracted(record, member) == Some(true))
-                }
+        let has_published_paths = |edition: &Record| {
+            !edition.is_unreleased_collection(released_serial)
+                || edition.member_states.as_ref().is_some_and(|states| {
+                    states.iter().all(|&(_, state)| state == MemberPathState::Published)
+                })
+        };
+        let retracted_hashes = self.select_hashes(|edition| {
+            edition.is_unreleased_collection(max_released_serial)
+                && (edition.iter_members().any(|hash| is_withheld(hash) == Some(true))
+                    || self.has_retracted_path(edition, released_serial))
+        });
+        let changed_hashes = self.select_hashes(|edition| match edition.names_withdrawn_file {
+            true => {
+                edition.iter_members().all(|hash| is_withheld(hash) == Some(false))
+                    && has_published_paths(edition)
             }
+            false => edition.members.is_some() && retracted_hashes.contains(&edition.file.hash),
         });
-        // An adopted collection may name any recording that was stored before it.
-        let first_retracted_serial = (self.records.values())
-            .filter(|record| record.is_recording() && !record.was_released(max_released_serial))
-            .filter(|record| record.must_be_withheld() || record.has_unsent_rename())
-            .filter_map(Record::get_release_serial)
-            .min();
-        let adopted_hashes = first_retracted_serial.map_or_else(BTreeSet::new, |serial| {
-            self.select_hashes(|record| {
-                record.members.is_none() && is_unreleased(record) && record.serial > Some(serial)
-            })
-        });
+        let mut adopted_hashes =
+            self.list_adopted_after(max_released_serial, Record::must_be_withheld);
+        adopted_hashes
+            .extend(retracted_hashes.iter().filter(|hash| self.records[hash].members.is_none()));
         self.hide_files(&adopted_hashes);
         for hash in changed_hashes {
             self.records.entry(hash).and_modify(|record| record.names_withdrawn_file ^= true);
             self.needs_save = true;
         }
+    }
+
+    /// Returns whether `edition` has a hidden directory name, or a path that a file with a serial
+    /// above `released_serial` has left.
+    fn has_retracted_path(&self, edition: &Record, released_serial: u64) -> bool {
+        edition.member_states.iter().flatten().any(|(hash, state)| match state {
+            MemberPathState::Published | MemberPathState::Unknown => false,
+            MemberPathState::Hidden if edition.rank.is_none() => true,
+            MemberPathState::Hidden | MemberPathState::Renamed => {
+                self.records.get(hash).is_some_and(|record| !record.was_released(released_serial))
+            }
+        })
+    }
+
+    /// Returns the adopted collections that may name a recording which `is_retracted` and has a
+    /// serial above `released_serial`: those that were stored after it.
+    fn list_adopted_after(
+        &self,
+        released_serial: u64,
+        is_retracted: fn(&Record) -> bool,
+    ) -> BTreeSet<ContentHash> {
+        let first_retracted_serial = (self.records.values())
+            .filter(|record| record.is_recording() && !record.was_released(released_serial))
+            .filter(|record| is_retracted(record))
+            .filter_map(Record::get_release_serial)
+            .min();
+        first_retracted_serial.map_or_else(BTreeSet::new, |serial| {
+            self.select_hashes(|record| {
+                record.members.is_none()
+                    && record.is_unreleased_collection(released_serial)
+                    && record.serial > Some(serial)
+            })
+        })
     }
 }
 
@@ -65,31 +136,14 @@ impl Record {
         serial.is_some_and(|serial| serial <= released_serial)
     }
 
+    fn is_unreleased_collection(&self, released_serial: u64) -> bool {
+        self.is_collection() && !self.was_released(released_serial)
+    }
+
     /// Returns whether the custodian has this file under another description than the library.
     fn has_unsent_rename(&self) -> bool {
         self.digest.zip(self.serial).is_some_and(|(digest, serial)| {
             digest != StoredFile { file: self.file.clone(), serial }.compute_digest()
         })
     }
-
-    /// Returns whether the path of `member` names a directory, and this file is offered without one.
-    fn hides_directory_of(&self, member: &Member) -> bool {
-        self.file.directory.is_empty()
-            && self.origin.iter().any(|origin| count_member_names(origin, member) > Some(1))
-    }
-
-    /// Returns whether the path of `member` is one that this file had, and no longer has.
-    fn is_renamed_from(&self, member: &Member) -> bool {
-        let ends_with_member_path =
-            |origin: &FileOrigin| count_member_names(origin, member).is_some();
-        self.former_origins.iter().any(ends_with_member_path)
-            && !self.origin.iter().any(ends_with_member_path)
-    }
-}
-
-/// Returns the number of names in the path of `member`, if the path of `origin` ends with it.
-fn count_member_names(origin: &FileOrigin, member: &Member) -> Option<usize> {
-    let names = Vec::from_iter(origin.get_path()?.iter().map(|name| name.to_string_lossy()));
-    (1..=names.len())
-        .find(|count| Member::new(member.hash, &names[names.len() - count..].join("/")) == *member)
 }

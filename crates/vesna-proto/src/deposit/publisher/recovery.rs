@@ -64,14 +64,12 @@ impl Publisher {
 
     pub(super) fn handle_read_response(&mut self, response: Result<Response, Refusal>) {
         let Some((hash, index)) = self.recovery.requests.pop_front() else { return };
-        let result = match (response, self.ledger.find_stored_size(&hash)) {
-            (_, None) => Err(RecoveryError::NotStored),
-            (Ok(Response::Chunk(mut encoded_chunk)), Some(size))
-                if tree::verify_chunk(&hash, size, index, &encoded_chunk).is_ok() =>
-            {
-                Ok(encoded_chunk.split_off(tree::get_proof_len(size, index)))
+        let result = match self.ledger.find_stored_size(&hash) {
+            None => Err(RecoveryError::NotStored),
+            Some(size) => {
+                (response.ok().and_then(|response| response.verify_chunk(&hash, size, index)))
+                    .ok_or(RecoveryError::Damaged)
             }
-            _ => Err(RecoveryError::Damaged),
         };
         self.recovery.results.push_back(result);
     }

@@ -202,6 +202,34 @@ impl PublisherStorage for Disk {
         None
     }
 
+    fn examine_members<'a>(
+        &self,
+        _directory: Option<&Path>,
+        content: &[u8],
+        _get_last_path: impl Fn(&ContentHash) -> Option<&'a Path>,
+    ) -> Option<Vec<(ContentHash, MemberPathState)>> {
+        let examine_member = |member: &Member| {
+            let mut files = (self.library.iter())
+                .filter(|(_, content)| ContentHash::from_content(content) == member.hash)
+                .peekable();
+            let state = match files.peek().is_some() {
+                false => MemberPathState::Unknown,
+                true if files.any(|(name, _)| Member::new(member.hash, name) == *member) => {
+                    MemberPathState::Published
+                }
+                true => MemberPathState::Renamed,
+            };
+            (member.hash, state)
+        };
+        Some(
+            self.members
+                .get(&ContentHash::from_content(content))?
+                .iter()
+                .map(examine_member)
+                .collect(),
+        )
+    }
+
     fn is_successor(
         &self,
         (new, _): (&FileInfo, Option<&FileOrigin>),

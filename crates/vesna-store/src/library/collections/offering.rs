@@ -114,10 +114,9 @@ impl Offering {
     pub(super) fn is_outdated(&self, library: &Library) -> bool {
         self.path().filter(|_| !self.record.is_fetched).is_some_and(|root| {
             let is_shared = |member: &CollectionMember| {
-                let path = root.join(&member.path);
+                let path = library.locate_member(root, member);
                 library.is_still_shared(&path, &member.hash)
-                    && member.path.matches('/').count()
-                        <= library.get_policy().get_directory_depth(&path).into()
+                    && !library.hides_directory_of(&path, member)
             };
             let mut absent_hashes = Vec::from_iter(self.members().iter().map(|member| member.hash));
             absent_hashes
