@@ -100,7 +100,7 @@ pub struct PreviewFile {
     /// Stays the same in a later preview if the file is renamed.
     #[serde(default)]
     pub file_id: Option<String>,
-    /// A number that the files of this preview share if they seem to have the same content.
+    /// A number that the files of this preview share if they have the same content.
     #[serde(default)]
     pub copy_group: Option<usize>,
 }
@@ -143,13 +143,13 @@ impl Preview {
         visit(PreviewItem::Start { path, is_directory, all_files, directory_names })?;
         let (mut restrictions, mut withheld_files) = (self.restrictions.clone(), Vec::new());
         let directories = self.find_private_directories();
-        let copies = Copies::find(&self.policy, &self.root);
+        let mut copies = Copies::find(&self.policy, &self.root);
         copies.withdraw_contents(&mut restrictions);
         let mut visit = |mut item: PreviewItem| {
             if let PreviewItem::File(file) | PreviewItem::Omission { file: Some(file), .. } =
                 &mut item
             {
-                file.copy_group = copies.get_group(&file.path);
+                file.copy_group = copies.assign_group(&file.path);
             }
             visit(item)
         };

@@ -148,6 +148,20 @@ fn preview_leaves_out_the_copy_of_an_excluded_file() {
 }
 
 #[test]
+fn preview_takes_no_edit_of_the_same_size_for_a_copy() {
+    let (node, mut content) = (TestNode::start(), vec![1; 100_000]);
+    node.write_file("radio/original.wav", &content);
+    node.write_file("radio/copy.wav", &content);
+    content[20_000..30_000].fill(0);
+    node.write_file("radio/edit.wav", &content);
+    let items = node.query_json(&["share", "preview", "radio"]);
+    let [original, copy, edit] = ["original.wav", "copy.wav", "edit.wav"]
+        .map(|name| items.iter().find(|item| item["name"] == name).unwrap()["copy_group"].as_u64());
+    assert!(original.is_some() && copy == original);
+    assert_ne!(edit, original);
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn command_that_cannot_store_its_change_fails() {
     let mut node = start_with_withdrawal("radio/private");

@@ -1,9 +1,10 @@
 //! Finds the files of a preview that have the same content, since they are left out together.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
 use positioned_io::ReadAt;
+use vesna_proto::ContentHash;
 
 use super::hash_file;
 use crate::library::entry::Stamp;
@@ -16,12 +17,13 @@ use crate::library::withdrawals::Withdrawal;
 
 const SAMPLE_LEN: u64 = 4096;
 
-/// The files that have the size, the start, the middle and the end of another.
 #[derive(Default)]
 pub(super) struct Copies {
-    groups: HashMap<PathBuf, usize>,
+    /// The files that have the size, the start, the middle and the end of another.
+    candidates: HashSet<PathBuf>,
     /// Those of them that are withdrawn by their paths.
     withdrawn_files: Vec<(PathBuf, Stamp)>,
+    groups: HashMap<ContentHash, usize>,
 }
 
 impl Copies {
@@ -46,17 +48,19 @@ impl Copies {
             }
         }
         let mut copies = Self::default();
-        for (group, files) in by_digest.into_values().filter(|files| files.len() > 1).enumerate() {
+        for files in by_digest.into_values().filter(|files| files.len() > 1) {
             for (path, stamp, is_withdrawn) in files {
-                copies.groups.insert(path.clone(), group);
+                copies.candidates.insert(path.clone());
                 copies.withdrawn_files.extend(is_withdrawn.then(|| (path.clone(), *stamp)));
             }
         }
         copies
     }
 
-    pub(super) fn get_group(&self, path: &Path) -> Option<usize> {
-        self.groups.get(path).copied()
+    /// Returns a number for the content of the file at `path`, which it hashes if it may have a copy.
+    pub(super) fn assign_group(&mut self, path: &Path) -> Option<usize> {
+        let (hash, group_count) = (hash_file(self.candidates.get(path)?)?, self.groups.len());
+        Some(*self.groups.entry(hash).or_insert(group_count))
     }
 
     /// Marks the withdrawn contents that no scan has read yet, as the next one would.
