@@ -1,23 +1,15 @@
-# A deleted download directory fails the next edition (open)
+# A deleted download directory failed the next edition
 
-## Found by
+**Found by** an independent test of the fixes to downloads.
 
-An independent test of the fixes to downloads.
+**Symptom.** `get` reported an absent disk, while the node created the directory and fetched two of four episodes.
 
-## Symptom
+**Cause.** The old members were `disk_absent`, and a request for the added files did not run them again.
 
-`get` reported an absent disk, while the node created the directory and fetched two of four episodes.
+**Fix.** A request for a signed collection runs them again if the recorded mount point and device show that their disk is mounted. A first
+attempt without that condition failed every completed episode of an unmounted disk, and was undone.
 
-## Cause
+**Cost.** A download directory that was renamed counts as deleted, so its episodes are fetched again. An unsigned collection still needs
+`--all`, since its author must not learn which files were kept.
 
-The old members were `disk_absent`, and a request for the added files did not run them again.
-
-## Failed attempt
-
-Running such members again ended this case, but a deleted directory and an unmounted disk have the same presence. With the disk unmounted,
-a stable link then failed every completed episode, and they stayed failed after the disk had returned. That was worse, so it was undone.
-The library must report the two cases apart. `get --all` fetches the episodes.
-
-## Test
-
-`edition_directory::known_issue_next_edition_omits_the_episodes_of_a_deleted_download_directory`.
+**Test.** `edition_directory::next_edition_fetches_the_episodes_of_a_deleted_download_directory`.

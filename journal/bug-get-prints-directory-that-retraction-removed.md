@@ -1,26 +1,13 @@
-# `get` prints a directory that a retraction has removed (open)
+# `get` printed a directory that a retraction had removed
 
-## Found by
+**Found by** an independent test of the clients.
 
-An independent test of the clients.
+**Symptom.** An edition dropped the only episode that the user had. `get` exited with 0, and printed the directory, which no longer existed.
 
-## Symptom
+**Cause.** The move of the last file removes the empty directory.
 
-An edition drops the only episode that the user has. `get` says that files were left out and retracted, exits with 0, and prints the
-directory, which no longer exists.
+**Fix.** The check that ends a request creates it again. Delete and the wipe remove it, if it is empty, with `Title (retracted)`.
 
-## Cause
+**Cost.** The empty directory stays if the user moves the retracted files away.
 
-The move of the last file removes the empty directory.
-
-## Fix
-
-None. Keeping the directory was rejected: Delete and the wipe remove a directory only with its last file, so its title would stay on disk.
-
-## Cost
-
-None.
-
-## Test
-
-`edition_directory::known_issue_get_prints_the_removed_directory_of_a_collection_without_listed_files`.
+**Test.** `edition_directory::collection_with_only_retracted_files_has_a_directory_until_it_is_deleted`.

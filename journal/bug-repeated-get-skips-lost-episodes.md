@@ -1,31 +1,17 @@
-# A repeated request skipped lost episodes after a restart (partly fixed)
+# A repeated request skipped lost episodes after a restart
 
-## Found by
+**Found by** an independent test of the fixes to downloads.
 
-An independent test of the fixes to downloads.
+**Symptom.** Two of three episodes were unlinked. After a restart, `get` with the hash link exited with 0 and fetched neither.
 
-## Symptom
+**Cause.** A regression of `bug-repeated-hash-link-fetches-declined-episodes.md`. The stored list omits a member that is gone, so it counted
+as declined.
 
-Two of three episodes were unlinked. After a restart, `get` with the hash link exited with 0 and fetched neither.
+**Fix.** A signed collection stores the fingerprint of each path whose file has vanished without a command, and a repeated hash link fetches
+those. A first fix stored one flag, which failed beside a declined episode.
 
-## Cause
+**Cost.** `requests.vesna` tells an episode that was deleted by hand from one that was never chosen, until the next edition or the deletion
+of the collection. Delete leaves no such trace.
 
-A regression of `bug-repeated-hash-link-fetches-declined-episodes.md`. The stored list omits a member that is gone, so it counted as
-declined.
-
-## Fix
-
-A collection stores whether all listed files were members when one was found gone. A repeated hash link then fetches all. A command that
-removes a member clears the flag.
-
-What stays open: beside a declined episode, a lost one is still skipped. Telling them apart needs a stored record of each deleted file,
-which the list omits on purpose.
-
-## Cost
-
-One optional field in `requests.vesna`. While it is set, it shows that the whole edition was requested.
-
-## Test
-
-`edition_directory::repeated_hash_link_fetches_a_lost_episode_after_a_restart`.
-`edition_directory::known_issue_lost_episode_beside_a_declined_one_is_not_fetched` shows the rest.
+**Test.** `edition_directory::repeated_hash_link_fetches_a_lost_episode_after_a_restart`, `lost_episode_beside_a_declined_one_is_fetched`
+and `episode_stays_lost_through_a_selection_and_a_deletion_of_others`.

@@ -93,8 +93,17 @@ pub(crate) struct Collection {
     pub(crate) name_check_stage: Option<NameCheckStage>,
     /// Whether the collection is signed, and `directory` was absent when a file was last found gone.
     pub(crate) is_directory_deleted: bool,
-    /// Whether every listed file was a member when one was found gone, and no command has removed a
-    /// member since. A listed file that is no member is then lost, and not declined.
+    /// Whether the last check has found `directory` absent from its mounted disk.
+    #[serde(skip)]
+    pub(crate) is_directory_absent: bool,
+    /// Of the signed paths whose files have vanished without a command. Any other listed file that
+    /// is no member is declined, and so are these in the next edition.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) lost_paths: BTreeSet<Fingerprint>,
+    /// Whether the pending reload selects `lost_paths`.
+    pub(crate) selects_lost_paths: bool,
+    /// The earlier form of `lost_paths`: whether that has every path that is no member.
+    #[serde(skip_serializing)]
     pub(crate) lacks_only_lost_files: bool,
     /// Whether the collection is being fetched again, to request more of its files.
     pub(crate) is_reloading: bool,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use crate::request::Request;
-use crate::{Action, Change, Downloads, Selection};
+use crate::{Action, Change, Downloads, Presence, Selection};
 
 /// A directory beside that of a collection, in which all of its files now are.
 #[derive(Debug, PartialEq)]
@@ -20,7 +20,68 @@ pub struct DirectoryRename {
     id: u64,
 }
 
+/// The directory of a signed collection, which may have been deleted or trashed with its files.
+pub struct DirectoryCheck {
+    /// The request for the collection.
+    pub id: u64,
+    /// The directory of the collection.
+    pub directory: PathBuf,
+    /// Where its disk is mounted.
+    pub mount_point: Option<PathBuf>,
+    /// The last path of one of those files.
+    pub member_path: PathBuf,
+}
+
+/// Returns whether `path` is below the trash directory of Linux, macOS or Windows.
+fn is_in_trash(path: &Path) -> bool {
+    path.ancestors().skip(1).any(|directory| {
+        let name = directory.file_name().unwrap_or_default().to_string_lossy();
+        name.starts_with(".Trash")
+            || name.eq_ignore_ascii_case("$Recycle.Bin")
+            || directory.ends_with("Trash/files")
+    })
+}
+
 impl Downloads {
+    /// Returns whether the file of `member` is in the trash, or has vanished with its output
+    /// directory or its disk.
+    pub(crate) fn is_unavailable(&self, member: &Request) -> bool {
+        let Some((path, collection)) = member.saved_path().zip(self.find_collection(member)) else {
+            return false;
+        };
+        match path.starts_with(&collection.directory) {
+            true => member.presence == Presence::DiskAbsent,
+            false => member.presence.is_present() && is_in_trash(path),
+        }
+    }
+
+    /// Returns a check for each signed collection that has an unavailable member.
+    pub fn list_directory_checks(&self) -> Vec<DirectoryCheck> {
+        let signed = self.iter_collections().filter(|(request, _)| request.is_signed());
+        let checks = signed.filter_map(|(request, collection)| {
+            let mut members = self.requests.iter_members(request.id);
+            Some(DirectoryCheck {
+                member_path: members
+                    .find(|member| self.is_unavailable(member))?
+                    .saved_path()?
+                    .into(),
+                id: request.id,
+                directory: collection.directory.clone(),
+                mount_point: request.mount_point.clone(),
+            })
+        });
+        checks.collect()
+    }
+
+    /// Handles the `ids` of the [`DirectoryCheck`]s whose directory is absent from its mounted disk.
+    pub fn set_absent_directories(&mut self, ids: &BTreeSet<u64>) {
+        let changed = (self.iter_collections())
+            .filter(|(request, found)| found.is_directory_absent != ids.contains(&request.id));
+        for id in Vec::from_iter(changed.map(|(request, _)| request.id)) {
+            self.update_collection(id, |found| found.is_directory_absent = ids.contains(&id));
+        }
+    }
+
     /// Returns the renames that the paths of the members suggest. The disk must confirm them.
     pub fn list_directory_renames(&self) -> Vec<DirectoryRename> {
         self.iter_collections().filter_map(|(request, _)| self.find_rename(request)).collect()

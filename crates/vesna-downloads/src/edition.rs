@@ -38,6 +38,10 @@ impl Fingerprint {
         Self(u64::from_le_bytes(prefix))
     }
 
+    pub(crate) fn from_label(label: &Label) -> Self {
+        Self::new(label.to_path().as_bytes())
+    }
+
     /// Returns the fingerprints of `hash` and of `path`.
     fn from_file(hash: &ContentHash, path: &str) -> [Self; 2] {
         [&hash.0, path.as_bytes()].map(Self::new)
@@ -105,12 +109,24 @@ impl Downloads {
         let mut earlier = self.find_earlier_edition(directory, &listing);
         let added_selection = self.resolve_selection(directory, Selection::Added);
         let inherited = self.replace_earlier_editions(id, directory);
+        let is_directory_absent = (self.iter_collections())
+            .any(|(_, old)| old.directory == directory && old.is_directory_absent);
+        let selects_lost_paths = self.get_collection(id).is_some_and(|old| old.selects_lost_paths);
+        let (selected_paths, lost_paths) = match selects_lost_paths {
+            true => (self.list_lost_paths(id), BTreeSet::new()),
+            false => (BTreeSet::new(), self.list_lost_paths(id)),
+        };
         let Some((state, mut selections)) = self.requests.update(id, |request| {
             let is_reloaded = request.collection.is_some();
             let default_selection = if is_reloaded { Selection::All } else { Selection::Added };
             request.label = Label { name: listing.title.clone(), ..Label::default() };
             request.tags = None;
-            request.collection = Some(build_collection(&listing, directory).into());
+            let collection = Collection {
+                lost_paths,
+                is_directory_absent,
+                ..build_collection(&listing, directory)
+            };
+            request.collection = Some(collection.into());
             if let Some(inherited) = inherited {
                 (request.mount_point, request.is_retained, request.is_retained_by_directory) =
                     inherited;
@@ -136,6 +152,7 @@ impl Downloads {
             // The corrected file is retracted now, and no later request would replace it.
             let is_correction = is_signed && earlier.is_correction(&member);
             let is_selected = is_correction
+                || selected_paths.contains(&Fingerprint::from_label(&member.label))
                 || selections.iter().any(|selection| match selection {
                     Selection::Added => earlier.is_addition(&member, is_signed),
                     _ => selection.contains(&member.label),
@@ -210,6 +227,9 @@ impl Downloads {
                 collection
                     .hashes_by_path
                     .extend(fingerprints.iter().map(|&[hash, path]| (path, hash)));
+            }
+            if std::mem::take(&mut collection.lacks_only_lost_files) {
+                collection.lost_paths.extend(collection.hashes_by_path.keys());
             }
         });
     }

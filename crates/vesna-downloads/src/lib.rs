@@ -31,12 +31,13 @@ pub use action::{
     TargetKind,
 };
 pub use collection::{CollectionListing, CollectionOrigin, Member};
-pub use directory::DirectoryRename;
+pub use directory::{DirectoryCheck, DirectoryRename};
 pub use download::{
     CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Membership,
 };
 pub use list::{Environment, StoredRequests};
 pub use machine::{Downloads, MAX_UNFINISHED_COUNT, RequestError};
+pub use moves::RETRACTED_SUFFIX;
 pub use presence::{FileChange, Presence};
 pub use removal::{DeletedFile, Removal};
 pub use request::{Label, NewRequest};

@@ -189,11 +189,13 @@ impl Downloads {
             };
             // By default all members are verified, and a signed collection gains no declined file.
             let is_signed = self.requests.get(id).is_some_and(Request::is_signed);
-            let adds_files = !is_signed
-                || self.get_collection(id).is_some_and(|found| found.lacks_only_lost_files);
+            let is_default = selection.is_none();
             let reloaded =
-                resolve_selection(if adds_files { Selection::All } else { Selection::Added });
+                resolve_selection(if is_signed { Selection::Added } else { Selection::All });
             let selection = resolve_selection(Selection::All);
+            if is_default {
+                self.select_lost_paths(id);
+            }
             for shown_id in [id].into_iter().chain(self.requests.list_member_ids(id)) {
                 self.set_hidden(shown_id, false);
             }

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Makes the name of the directory for retracted files, which lies beside the collection's own.
-const RETRACTED_SUFFIX: &str = " (retracted)";
+pub const RETRACTED_SUFFIX: &str = " (retracted)";
 
 impl Downloads {
     /// Handles the answer to [`Action::MoveFiles`]: each move with the path where its file now is.

@@ -87,6 +87,7 @@ impl Downloads {
                 }
                 request.state == DownloadState::Running
             });
+            self.set_lost(id, *presence == Presence::Gone);
             if *presence == Presence::Gone {
                 // The library may see the node's own deletion, whose command has decided already.
                 if self
@@ -95,7 +96,6 @@ impl Downloads {
                     .is_some_and(|request| request.removal.is_none() && !request.is_retracted)
                 {
                     self.set_retained(id, *has_directory, true);
-                    self.record_lost_member(id);
                 }
             } else if *presence == Presence::Altered && is_verifying == Some(true) {
                 self.detach_altered_file(id);
@@ -144,6 +144,7 @@ impl Downloads {
             request.state.is_finished()
         };
         ids.retain(|&id| self.requests.update(id, take_file) == Some(true));
+        ids.iter().for_each(|&id| _ = self.set_lost(id, true));
         self.start_removals(now, &ids, Removal::KeepFile);
     }
 

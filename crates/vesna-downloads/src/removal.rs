@@ -79,7 +79,7 @@ impl Downloads {
         for &id in ids {
             self.requests.update(id, |request| request.is_retained = false);
         }
-        file_ids.union(&member_ids).for_each(|&id| self.record_declined_member(id));
+        file_ids.union(&member_ids).for_each(|&id| _ = self.set_lost(id, false));
         self.start_removals(now, &file_ids, removal);
         self.start_removals(now, &member_ids, Removal::KeepFile);
         self.refresh_collections(now);
@@ -134,7 +134,7 @@ impl Downloads {
     /// content. A collection that loses its last file this way is not retained.
     pub fn remove_copies(&mut self, now: Time, ids: &BTreeSet<u64>, removal: Removal) {
         ids.iter().for_each(|&id| self.set_retained(id, false, false));
-        ids.iter().for_each(|&id| self.record_declined_member(id));
+        ids.iter().for_each(|&id| _ = self.set_lost(id, false));
         self.start_removals(now, ids, removal);
         self.refresh_collections(now);
     }

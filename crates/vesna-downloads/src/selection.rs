@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::Time;
 
 use crate::edition::Fingerprint;
-use crate::members::{MemberStage, Members};
 use crate::request::Request;
 use crate::{DownloadFailure, DownloadState, Downloads, Label, NewRequest, Presence, RequestError};
 
@@ -54,35 +53,44 @@ pub(crate) fn iter_prefixes(path: &str) -> impl Iterator<Item = &str> {
 impl Downloads {
     /// Returns the members of the collection `id` that `selection` runs again.
     pub(crate) fn list_selected_members(&self, id: u64, selection: &Selection) -> Vec<u64> {
+        let is_directory_absent =
+            self.get_collection(id).is_some_and(|collection| collection.is_directory_absent);
         let is_selected = |member: &&Request| match selection {
             _ if member.needs_move || member.presence == Presence::Altered => true,
-            Selection::Added => !member.state.is_finished(),
+            Selection::Added => {
+                !member.state.is_finished() || (is_directory_absent && self.is_unavailable(member))
+            }
             _ => selection.contains(&member.label),
         };
         self.requests.iter_members(id).filter(is_selected).map(|member| member.id).collect()
     }
 
-    /// Records that the file of `member_id` is gone, unless its collection has a declined file.
-    pub(crate) fn record_lost_member(&mut self, member_id: u64) {
-        let Some(id) = self.find_collection_id(member_id) else { return };
-        let member_count = self.requests.get_members(id).map_or(0, Members::count_listed);
-        if self.iter_stage(id, MemberStage::Removing).next().is_none() {
-            self.update_collection(id, |collection| {
-                collection.lacks_only_lost_files |= member_count == collection.listed_file_count;
+    /// Sets whether the path of `member_id` is one of its collection's `lost_paths`.
+    pub(crate) fn set_lost(&mut self, member_id: u64, is_lost: bool) -> Option<()> {
+        let member = self.requests.get(member_id).filter(|member| !member.is_retracted)?;
+        let (id, path) = (member.member_of?.id, Fingerprint::from_label(&member.label));
+        let collection = self.get_collection(id).filter(|found| found.publisher_key.is_some())?;
+        // The library may see the node's own deletion, whose command has decided already.
+        let is_lost = is_lost && member.removal.is_none();
+        (collection.lost_paths.contains(&path) != is_lost).then(|| {
+            self.update_collection(id, |collection| match is_lost {
+                true => _ = collection.lost_paths.insert(path),
+                false => _ = collection.lost_paths.remove(&path),
             });
-        }
+        })
     }
 
-    /// Records that a command removes `member_id` from its collection.
-    pub(crate) fn record_declined_member(&mut self, member_id: u64) {
-        if let Some(id) = self.find_collection_id(member_id) {
-            self.update_collection(id, |collection| collection.lacks_only_lost_files = false);
-        }
+    pub(crate) fn list_lost_paths(&self, id: u64) -> BTreeSet<Fingerprint> {
+        self.get_collection(id).map(|found| found.lost_paths.clone()).unwrap_or_default()
     }
 
-    /// Returns the ID of the collection whose edition lists `member_id`.
-    fn find_collection_id(&self, member_id: u64) -> Option<u64> {
-        Some(self.requests.get(member_id).filter(|member| !member.is_retracted)?.member_of?.id)
+    /// Makes the next reload of the collection `id` request its lost files, if one is no member.
+    pub(crate) fn select_lost_paths(&mut self, id: u64) {
+        let mut paths = self.list_lost_paths(id);
+        for member in self.requests.iter_members(id).filter(|member| !member.is_retracted) {
+            paths.remove(&Fingerprint::from_label(&member.label));
+        }
+        self.update_collection(id, |collection| collection.selects_lost_paths = !paths.is_empty());
     }
 
     /// Reads the collection `id` again if `selection` has files that are not among its members.
@@ -95,7 +103,8 @@ impl Downloads {
             Selection::All => members.count() < collection.listed_file_count,
             _ => selection.find_unmatched_path(members.map(|member| &member.label)).is_some(),
         };
-        if !lacks_members {
+        let lacks_lost_files = *selection == Selection::Added && collection.selects_lost_paths;
+        if !(lacks_members || lacks_lost_files) {
             // Another command may be waiting for its own selection.
             if request.is_expanded() || request.state != DownloadState::Running {
                 self.stop_reloading(now, id);
@@ -138,7 +147,9 @@ impl Downloads {
 
     /// Makes the collection `id` stand for the members that it has.
     pub(crate) fn stop_reloading(&mut self, now: Time, id: u64) {
-        self.update_collection(id, |collection| collection.is_reloading = false);
+        self.update_collection(id, |collection| {
+            (collection.is_reloading, collection.selects_lost_paths) = (false, false);
+        });
         self.requests.stale_collections.insert(id);
         let hash = self.requests.update(id, |request| {
             (request.selection, request.other_selection) = (None, None);

@@ -158,6 +158,7 @@ impl Downloads {
             request.completion_count = request.completion_count.wrapping_add(1);
             request.removal.is_none()
         });
+        self.set_lost(id, false);
         if is_listed == Some(true) {
             self.report_change(id, Change::Completed);
         }

@@ -93,7 +93,7 @@ impl DownloadDriver {
                     results.map(|(file_move, result)| (file_move, result.map_err(to_failure)));
                 self.machine.handle_moved(context.time, results.collect());
             }
-            DownloadEvent::Checked => self.finish_check(),
+            DownloadEvent::Checked => self.finish_check(context),
             DownloadEvent::NamesChecked(check, conflicting_path) => {
                 self.machine.handle_names_checked(context.time, check, conflicting_path);
             }

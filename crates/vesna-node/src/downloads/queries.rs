@@ -4,7 +4,7 @@
 //! After a start it also waits for the stored chunks to be counted: the figures that a crash has
 //! left in the list are older than those that clients saw before it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use vesna_downloads::{FileChange, Presence, SavedFile};
@@ -82,23 +82,31 @@ impl DownloadDriver {
     }
 
     /// Ends a check of the files, once the directories of the collections are checked too.
-    pub(super) fn finish_check(&mut self) {
+    pub(super) fn finish_check(&mut self, context: &Context) {
         let mut directories = self.machine.list_retaining_directories();
         let mut renames = self.machine.list_directory_renames();
-        if directories.is_empty() && renames.is_empty() {
+        let mut checks = self.machine.list_directory_checks();
+        if directories.is_empty() && renames.is_empty() && checks.is_empty() {
+            self.machine.set_absent_directories(&BTreeSet::new());
             return self.queries.ended_check_count += 1;
         }
+        let library = context.protocol.storage().library().clone();
         let check_directories = move || {
+            checks.retain(|check| {
+                Output::is_directory_absent(&check.directory, check.mount_point.as_deref())
+                    && library.has_download_disk(&check.member_path)
+            });
             directories.retain(|(_, path, mount_point)| {
                 Output::is_directory_deleted(path, mount_point.as_deref())
             });
             renames.retain(Output::is_directory_renamed);
-            (directories, renames)
+            (directories, renames, BTreeSet::from_iter(checks.iter().map(|check| check.id)))
         };
         self.jobs.submit(
             JobKind::Directories,
             check_directories,
-            |downloads, context, (deleted, renames)| {
+            |downloads, context, (deleted, renames, absent_ids)| {
+                downloads.machine.set_absent_directories(&absent_ids);
                 for rename in renames {
                     if downloads.machine.handle_directory_rename(&rename) {
                         downloads.fetched_collections.move_collection(

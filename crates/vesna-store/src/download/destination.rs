@@ -143,8 +143,13 @@ pub(crate) fn check_disk_presence(library: &Library, path: &Path) -> Result<(), 
 impl Output {
     /// Returns whether `directory` is absent, although its parent and the disk at `mount_point` are not.
     pub fn is_directory_deleted(directory: &Path, mount_point: Option<&Path>) -> bool {
+        directory.parent().is_some_and(Path::is_dir)
+            && Self::is_directory_absent(directory, mount_point)
+    }
+
+    /// Returns whether `directory` is absent, although the disk at `mount_point` is not.
+    pub fn is_directory_absent(directory: &Path, mount_point: Option<&Path>) -> bool {
         directory.try_exists().is_ok_and(|exists| !exists)
-            && directory.parent().is_some_and(Path::is_dir)
             && check_mount_point(mount_point, directory).is_ok()
     }
 

@@ -65,7 +65,7 @@ impl Library {
 
     /// Returns whether the disk of the absent download at `path` is mounted and readable, as after
     /// the deletion of its output directory.
-    pub(crate) fn has_download_disk(&self, path: &Path) -> bool {
+    pub fn has_download_disk(&self, path: &Path) -> bool {
         self.find_record(path).is_some_and(|(path, record)| {
             let path = Path::new(&path);
             path.try_exists().is_ok() && find_absent_mount_point(path, record.device).is_none()

@@ -83,8 +83,7 @@ fn own_directory_that_has_received_all_episodes_gets_no_edition() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: get prints a directory that a retraction has removed")]
-fn known_issue_get_prints_the_removed_directory_of_a_collection_without_listed_files() {
+fn collection_with_only_retracted_files_has_a_directory_until_it_is_deleted() {
     let [listener, publisher] = &start_line();
     listener.expect_success(&[
         "get",
@@ -95,7 +94,9 @@ fn known_issue_get_prints_the_removed_directory_of_a_collection_without_listed_f
     let output =
         listener.expect_success(&["get", &publish_edition(publisher, &FIRST_EDITION[1..])]);
     let is_present = listener.resolve_path(output.trim_end()).is_dir();
-    assert!(is_present, "known issue: get prints a directory that a retraction has removed");
+    assert!(is_present, "get prints a directory that a retraction has removed");
+    listener.expect_success(&["download", "delete", &find_id(listener, "News")]);
+    assert_eq!(fs::read_dir(listener.resolve_path("data/downloads")).unwrap().count(), 0);
 }
 
 #[test]
@@ -160,25 +161,45 @@ fn all_displaced_episodes_get_their_signed_names() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a lost episode counts as declined")]
-fn known_issue_lost_episode_beside_a_declined_one_is_not_fetched() {
+fn lost_episode_beside_a_declined_one_is_fetched() {
     let [mut listener, publisher] = start_line();
     let link = publish_edition(&publisher, FIRST_EDITION);
     listener.expect_success(&["get", &link, "--only", "01.mp3", "02.mp3"]);
     unlink_and_restart(&mut listener, "01.mp3");
     listener.expect_success(&["get", &link, "--wait"]);
     let is_present = listener.resolve_path(DIRECTORY).join("01.mp3").exists();
-    assert!(is_present, "known issue: a lost episode counts as declined");
+    assert!(is_present, "a lost episode counts as declined");
+    assert_directory(&listener, &FIRST_EDITION[..2]);
 }
 
 #[test]
-#[should_panic(expected = "known issue: episodes in the trash count as completed")]
-fn known_issue_next_edition_leaves_episodes_in_the_trash() {
+fn episode_stays_lost_through_a_selection_and_a_deletion_of_others() {
+    let [mut listener, publisher] = start_line();
+    let link = publish_edition(&publisher, FIRST_EDITION);
+    listener.expect_success(&["get", &link, "--only", "01.mp3", "02.mp3"]);
+    unlink_and_restart(&mut listener, "01.mp3");
+    listener.expect_success(&["get", &link, "--wait", "--only", "03.mp3"]);
+    assert_directory(&listener, &FIRST_EDITION[1..]);
+    listener.expect_success(&["download", "delete", &find_id(&listener, "03.mp3")]);
+    listener.expect_success(&["get", &link, "--wait"]);
+    assert_directory(&listener, &FIRST_EDITION[..2]);
+}
+
+#[test]
+fn next_edition_leaves_a_single_episode_in_the_trash() {
+    let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..2]);
+    move_path(listener, "News/01.mp3", ".Trash-1000/files/01.mp3");
+    listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
+    assert_directory(listener, &FIRST_EDITION[1..]);
+}
+
+#[test]
+fn next_edition_restores_a_directory_from_the_trash() {
     let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..2]);
     move_path(listener, "News", ".Trash-1000/files/News");
     listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
     let is_present = listener.resolve_path(DIRECTORY).join("01.mp3").exists();
-    assert!(is_present, "known issue: episodes in the trash count as completed");
+    assert!(is_present, "episodes in the trash count as completed");
 }
 
 #[test]
@@ -195,8 +216,7 @@ fn known_issue_directory_that_was_moved_down_and_back_is_not_found() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a deleted download directory counts as an absent disk")]
-fn known_issue_next_edition_omits_the_episodes_of_a_deleted_download_directory() {
+fn next_edition_fetches_the_episodes_of_a_deleted_download_directory() {
     let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..2]);
     fs::remove_dir_all(listener.resolve_path("data/downloads")).unwrap();
     wait_until(|| list_downloads(listener).iter().all(|row| row["state"] == "missing"));
@@ -204,6 +224,6 @@ fn known_issue_next_edition_omits_the_episodes_of_a_deleted_download_directory()
     let status = listener.build_command(&["get", &link]).output().unwrap().status;
     assert!(
         status.success() && listener.resolve_path(DIRECTORY).join("01.mp3").exists(),
-        "known issue: a deleted download directory counts as an absent disk"
+        "a deleted download directory counts as an absent disk"
     );
 }
