@@ -278,6 +278,20 @@ fn known_issue_killed_relay_loses_hits() {
     assert_eq!(result_count, 2, "known issue: a killed relay loses the hits on their way");
 }
 
+#[test]
+fn list_is_not_complete_while_its_query_waits_for_a_lost_entry() {
+    check_seeds(4, |rng| {
+        let mut scenario = build_holdings(rng, &STAR, &[(2, 0..1), (3, 1..2)]);
+        scenario.entries.insert(1, vec![0]);
+        scenario.actions.push(create_fault(START_S + 2.0, FaultAction::Kill, 1, 10.0));
+        let mut network = start_observed_network(rng, &scenario, |_| false);
+        repeat_hits(&mut network, 3, 2.0, 1);
+        network.run_until(to_duration(START_S + 10.0));
+        assert_eq!(get_outcome(&network), (1, Some(SearchState::Paging)));
+        assert_eq!(finish_search(&mut network), (2, Some(SearchState::Complete)));
+    });
+}
+
 /// Node 4 has the friends 2 and 3.
 const DIAMOND: [(NodeId, NodeId); 6] = [(0, 1), (1, 2), (1, 3), (2, 4), (3, 4), (1, 5)];
 

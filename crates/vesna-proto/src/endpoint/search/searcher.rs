@@ -328,6 +328,10 @@ impl Searcher {
             let state = search.paging.end_round();
             search.set_state(context, id, state);
         }
+        if search.phase == Phase::Due && search.state == Some(SearchState::Complete) {
+            // The entry was lost, and with it the hits that were on their way.
+            search.report_state(context, id, SearchState::Paging);
+        }
         let mut query = None;
         if search.phase == Phase::Due && context.entries.get_active().is_none() {
             search.waiting_since.get_or_insert(now);
