@@ -3,9 +3,11 @@
 //! Each deposit is a [`CopyStore`] in a directory that is named after its ID. Nothing on the disk
 //! says which friend has that ID.
 
+mod covered;
 mod sources;
 mod substitute;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -23,7 +25,7 @@ use vesna_proto::{CHUNK_LEN, ChunkSet, ContentHash, FileInfo};
 use zeroize::Zeroizing;
 
 pub(crate) use self::sources::{OpenDeposits, Sources};
-use self::substitute::Retraction;
+use self::substitute::{Change, Retraction};
 use crate::directory::{ACCOUNTS, CUSTODIAN, DEPOSIT_DIRECTORY, generate_bytes};
 use crate::{CopyDescription, CopyStore, DataDirectory, Error, library, platform};
 
@@ -46,11 +48,13 @@ const RESERVED_SPACE: u64 = 256 << 20;
 pub struct DepositStore {
     directory: DataDirectory,
     sources: Arc<Sources>,
+    /// The open deposits whose copies were loaded from a substitute.
+    loaded_substitute_ids: BTreeSet<DepositId>,
 }
 
 impl DepositStore {
     pub(crate) fn new(directory: DataDirectory, sources: Arc<Sources>) -> Self {
-        Self { directory, sources }
+        Self { directory, sources, loaded_substitute_ids: BTreeSet::new() }
     }
 
     /// Loads the state of both sides. `seed` must be secret and random.
@@ -72,6 +76,19 @@ impl DepositStore {
 
     fn find_store(&self, id: DepositId) -> io::Result<Arc<CopyStore>> {
         self.sources.deposits.0.read().get(&id).cloned().ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    /// Loads the copies of `id`, and offers them after the recorded retractions are applied.
+    fn load_store(&mut self, id: DepositId) -> io::Result<()> {
+        self.create_directory(id)?;
+        let is_substitute = self.is_substitute(id);
+        let store = Arc::new(CopyStore::new(self.get_path(id), &*self.load_key()?));
+        store.load(&AtomicBool::new(false))?;
+        let result = self.apply_retractions(id, &store);
+        self.sources.deposits.0.write().insert(id, store);
+        self.loaded_substitute_ids.remove(&id);
+        self.loaded_substitute_ids.extend(is_substitute.then_some(id));
+        result
     }
 
     /// Returns the stored key, or a new one. The copies under a lost key stay, and are sent again.
@@ -104,14 +121,11 @@ impl CustodianStorage for DepositStore {
     }
 
     fn open_deposit(&mut self, id: DepositId) -> io::Result<Vec<(StoredFile, bool)>> {
-        let store = self.find_store(id).or_else(|_| {
-            self.create_directory(id)?;
-            let store = Arc::new(CopyStore::new(self.get_path(id), &*self.load_key()?));
-            store.load(&AtomicBool::new(false))?;
-            self.sources.deposits.0.write().insert(id, store.clone());
-            io::Result::Ok(store)
-        })?;
-        self.apply_retractions(id, &store)?;
+        match self.find_store(id) {
+            Ok(store) if !self.has_disk_changed(id) => self.apply_retractions(id, &store)?,
+            _ => self.load_store(id)?,
+        }
+        let store = self.find_store(id)?;
         let copies =
             store.list_copies().into_iter().filter(|copy| copy.state != CopyState::Partial);
         let files = copies.map(|CopyDescription { file, state, owner_data, .. }| {
@@ -128,16 +142,24 @@ impl CustodianStorage for DepositStore {
         self.find_store(id).map_or(0, |store| store.get_external_change_count())
     }
 
+    fn has_disk_changed(&self, id: DepositId) -> bool {
+        self.get_path(id).exists()
+            && self.is_substitute(id) != self.loaded_substitute_ids.contains(&id)
+    }
+
     fn may_lack_disk(&self, id: DepositId) -> bool {
         self.is_substitute(id) || !self.get_path(id).exists()
     }
 
     fn withhold_absent_files(&mut self, id: DepositId, hashes: &[ContentHash]) -> io::Result<()> {
-        self.record_retractions(id, hashes.iter().map(|&hash| (hash, Some(Retraction::Withhold))))
+        let changes = hashes.iter().map(|&hash| (hash, Change::Retract(Retraction::Withhold)));
+        self.apply_changes(id, changes, |_| Ok(()))
     }
 
     fn verify_files(&mut self, id: DepositId) {
-        if let Ok(store) = self.find_store(id) {
+        if let Ok(store) = self.find_store(id)
+            && !self.has_disk_changed(id)
+        {
             // The next call tries again.
             let _ = self.expire_substitute(id, &store);
             store.verify_next_copies();
@@ -147,6 +169,10 @@ impl CustodianStorage for DepositStore {
     fn start_file(&mut self, id: DepositId, hash: &ContentHash, size: u64) -> io::Result<ChunkSet> {
         let store = self.find_store(id)?;
         self.create_directory(id)?;
+        if self.is_substitute(id) && self.load_covered_changes(id)?.is_none() {
+            self.register_substitute(id)?;
+        }
+        self.cancel_deletion(id, hash)?;
         let stored_bytes = u64::from(store.count_partial_chunks(hash)) * CHUNK_LEN as u64;
         let needed_bytes = CopyState::Offered.compute_footprint(size).saturating_sub(stored_bytes);
         check_free_space(&store, needed_bytes)
@@ -197,22 +223,24 @@ impl CustodianStorage for DepositStore {
             rank: self.sources.deposits.compute_rank(id, &stored.file.hash),
             is_damaged: false,
         });
-        self.find_store(id)?.commit_copies(&Vec::from_iter(descriptions))?;
-        let changes = files.iter().map(|StoredFile { file, serial }| {
-            (file.hash, (*serial == StoredFile::WITHHELD_SERIAL).then_some(Retraction::Withhold))
+        let descriptions = Vec::from_iter(descriptions);
+        let changes = files.iter().map(|StoredFile { file, serial }| match *serial {
+            StoredFile::WITHHELD_SERIAL => (file.hash, Change::Retract(Retraction::Withhold)),
+            _ => (file.hash, Change::Describe(file)),
         });
-        self.record_retractions(id, changes)
+        self.apply_changes(id, changes, |store| store.commit_copies(&descriptions))
     }
 
     fn delete_files(&mut self, id: DepositId, hashes: &[ContentHash]) -> io::Result<()> {
-        self.find_store(id)?.delete_copies(hashes)?;
-        self.record_retractions(id, hashes.iter().map(|&hash| (hash, Some(Retraction::Delete))))
+        let changes = hashes.iter().map(|&hash| (hash, Change::Retract(Retraction::Delete)));
+        self.apply_changes(id, changes, |store| store.delete_copies(hashes))
     }
 
     fn delete_deposit(&mut self, id: DepositId) -> io::Result<()> {
         self.sources.deposits.0.write().remove(&id);
         CopyStore::delete_directory(&self.get_path(id))?;
         self.erase_retractions(id)?;
+        self.unregister_substitute(id)?;
         // An absent disk leaves the directory empty too, so the accounts must agree.
         let accounts: Accounts =
             self.directory.load(ACCOUNTS).map_err(convert_error)?.unwrap_or_default();

@@ -27,7 +27,8 @@ pub(crate) enum DepositError {
     DepositHasMissingFiles { count: usize },
     #[error(
         "this node has lost the list of your deposit, so the custodian might delete the only copies \
-         of files; wait until it connects, or give them up with `vesna deposit withdraw --missing`"
+         of files; wait until it connects and has its disk, or give them up with \
+         `vesna deposit withdraw --missing`"
     )]
     DepositListLost,
     #[error(

@@ -27,6 +27,20 @@ pub struct Account {
     /// The last serial of a batch that is decided, and whose files may not all be offered yet.
     #[serde(default)]
     pub(super) due_serial: Option<u64>,
+    /// The batch of the next release, for a custodian that lacks its files by then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) next_batch: Option<Batch>,
+    /// A batch whose files were absent at its time. It is due when the files before it are released
+    /// again. A publisher that has lost its ledger reuses the serials, and repeats no release.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) deferred_batch: Option<Batch>,
+}
+
+/// The files above `released_serial` and up to `last_serial`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Batch {
+    pub(super) released_serial: u64,
+    pub(super) last_serial: u64,
 }
 
 impl Account {
@@ -37,6 +51,8 @@ impl Account {
             next_release_unix_s: u64::MAX,
             max_release_unix_s: 0,
             due_serial: None,
+            next_batch: None,
+            deferred_batch: None,
         }
     }
 
@@ -44,6 +60,7 @@ impl Account {
     pub fn skip_missed_releases(&mut self) {
         self.max_release_unix_s = self.get_max_release_time();
         self.next_release_unix_s = u64::MAX;
+        (self.next_batch, self.deferred_batch) = (None, None);
     }
 
     /// Replaces the schedule, whose first release is after `unix_s` and after every earlier reading.
@@ -51,6 +68,7 @@ impl Account {
         let reached_unix_s =
             self.get_max_release_time().saturating_sub(self.schedule.get_period_s());
         self.max_release_unix_s = schedule.get_next_time(reached_unix_s.max(unix_s));
+        self.next_batch = None;
         (self.schedule, self.next_release_unix_s) = (schedule, schedule.get_next_time(unix_s));
     }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::account::Batch;
 use super::inventory::Inventory;
 use super::message::{Message, Refusal, Report, Request, Response};
 use super::{Account, Accounts, CustodianStorage, DepositId};
@@ -178,7 +179,19 @@ impl Custodian {
         link: LinkId,
         request: Request,
     ) {
+        let account = self.presented_ids.get(&link).and_then(|id| self.accounts.get(id));
+        // The next check corrects the batch after any other request.
+        let may_change_batch = match &request {
+            Request::Commit(stored) => (account.and_then(|account| account.next_batch))
+                .is_none_or(|batch| stored.serial == batch.last_serial + 1),
+            Request::Hello { .. } | Request::Withdraw(_) | Request::Release { .. } => true,
+            _ => false,
+        };
         let response = self.run_request(unix_s, storage, link, request);
+        if may_change_batch && let Some(id) = self.get_presented_id(link) {
+            self.update_next_batch(unix_s, storage, id);
+            self.flush_accounts(storage);
+        }
         self.outbox.push_back((link, Message::Response(response)));
     }
 
@@ -202,7 +215,10 @@ impl Custodian {
         self.check_at = now + CHECK_INTERVAL;
         let is_online = !self.online_links.is_empty();
         if is_online && std::mem::take(&mut self.has_come_online) {
-            let is_overdue = self.accounts.values().any(|account| account.is_release_due(unix_s));
+            let is_overdue = self
+                .accounts
+                .values()
+                .any(|account| account.is_release_due(unix_s) || account.deferred_batch.is_some());
             self.release_at = if is_overdue { now + WITHDRAWAL_WINDOW } else { now };
         }
         for id in Vec::from_iter(self.accounts.keys().copied()) {
@@ -210,12 +226,13 @@ impl Custodian {
             // After a failure of the disk, the next check tries again.
             self.reopen_if_changed(storage, id).ok();
             let is_due = self.accounts[&id].is_release_due(unix_s);
-            let lacks_disk = storage.count_files(id) == 0 && storage.may_lack_disk(id);
-            let is_delayed = is_due && (!is_online || now < self.release_at || lacks_disk);
+            let is_delayed = (is_due || self.accounts[&id].deferred_batch.is_some())
+                && (!is_online || now < self.release_at || lacks_disk(storage, id));
             let is_released = !is_delayed && self.release_if_due(unix_s, storage, id).is_ok();
             if let Some(inventory) = self.inventories.get_mut(&id) {
                 inventory.set_release_overdue(is_due && !is_released);
             }
+            self.update_next_batch(unix_s, storage, id);
         }
         self.flush_accounts(storage);
     }
@@ -273,7 +290,9 @@ impl Custodian {
                 storage.withhold_absent_files(self.find_deposit(link)?.1.id, &hashes)?;
             }
             Request::Release { serial } => {
-                self.find_deposit(link)?.1.release_files(storage, serial)?;
+                let (_, inventory) = self.find_deposit(link)?;
+                inventory.release_files(storage, serial)?;
+                inventory.requested_serial = serial;
             }
             Request::Read { hash, index } => {
                 return self
@@ -297,6 +316,7 @@ impl Custodian {
             released_serial,
             digest,
             can_read: true,
+            can_withhold_absent: true,
             may_lack_disk: storage.may_lack_disk(id),
         }))
     }
@@ -338,6 +358,15 @@ impl Custodian {
         if account.is_release_due(unix_s) {
             let last_serial = inventory.find_batch_end(account.schedule.max_file_count.into());
             account.due_serial = account.due_serial.max(last_serial);
+            let absent_batch =
+                account.next_batch.take().filter(|batch| Some(batch.last_serial) > last_serial);
+            account.deferred_batch = absent_batch.or(account.deferred_batch);
+        }
+        let reached_serial = inventory.released_serial.max(inventory.requested_serial);
+        if let Some(batch) =
+            account.deferred_batch.take_if(|batch| batch.released_serial <= reached_serial)
+        {
+            account.due_serial = account.due_serial.max(Some(batch.last_serial));
         }
         account.record_clock(unix_s);
         self.save_account(storage, id, account)?;
@@ -351,6 +380,24 @@ impl Custodian {
             self.has_unsaved_accounts = true;
         }
         Ok(())
+    }
+
+    /// Updates [`Account::next_batch`], unless its release is due or its files are absent.
+    fn update_next_batch(&mut self, unix_s: u64, storage: &impl CustodianStorage, id: DepositId) {
+        let Some((account, inventory)) = self.accounts.get_mut(&id).zip(self.inventories.get(&id))
+        else {
+            return;
+        };
+        let released_serial = inventory.released_serial;
+        let last_serial = inventory.find_batch_end(account.schedule.max_file_count.into());
+        let is_absent = account.next_batch.is_some_and(|old| {
+            Some(old.last_serial) > last_serial
+                && (released_serial < old.released_serial || lacks_disk(storage, id))
+        });
+        if !is_absent && !account.is_release_due(unix_s) {
+            let batch = last_serial.map(|last_serial| Batch { released_serial, last_serial });
+            self.has_unsaved_accounts |= std::mem::replace(&mut account.next_batch, batch) != batch;
+        }
     }
 
     /// Replaces the account `id` on the disk and then in memory, unless it is unchanged.
@@ -391,4 +438,8 @@ impl Custodian {
     fn create_notice(&self) -> Message {
         Message::Notice { has_mirror: self.mirror_quota_bytes > 0, is_metered: self.is_metered }
     }
+}
+
+fn lacks_disk(storage: &impl CustodianStorage, id: DepositId) -> bool {
+    storage.count_files(id) == 0 && storage.may_lack_disk(id)
 }

@@ -20,6 +20,8 @@ pub(super) struct Inventory {
     pub(super) digest: Digest,
     /// The files up to this serial are offered.
     pub(super) released_serial: u64,
+    /// The highest serial whose release the publisher has requested, even if that file is lost.
+    pub(super) requested_serial: u64,
     /// `released_serial` and the highest waiting serial at the start of the delay of a due release.
     overdue_serials: Option<(u64, u64)>,
     /// [`CustodianStorage::get_external_change_count`] before `files` was read.
@@ -46,6 +48,7 @@ impl Inventory {
             used_bytes: 0,
             digest: 0,
             released_serial,
+            requested_serial: 0,
             overdue_serials: None,
             external_change_count,
             partial: None,
@@ -64,6 +67,7 @@ impl Inventory {
     /// Returns whether `storage` has lost or found a file since this was opened.
     pub(super) fn is_outdated(&self, storage: &impl CustodianStorage) -> bool {
         self.count_files() != storage.count_files(self.id)
+            || storage.has_disk_changed(self.id)
             || self.external_change_count != storage.get_external_change_count(self.id)
     }
 

@@ -9,7 +9,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use super::message::Digest;
+use super::message::{Digest, Report};
 use super::{Choice, DepositId, FileOrigin, Member, MemberPathState, PublisherStorage, StoredFile};
 use crate::tree::Tree;
 use crate::{ContentHash, FileInfo};
@@ -90,9 +90,15 @@ pub struct Ledger {
     /// Whether the custodian has ever accepted this deposit.
     #[serde(default)]
     pub(super) was_accepted: bool,
-    /// The [`Choice::retracted_hashes`] of a lost ledger, until the custodian's list arrives.
+    /// The [`Choice::retracted_hashes`] of a lost ledger, until the custodian's whole list arrives.
     #[serde(default, skip_serializing_if = "is_default")]
     inherited_retractions: BTreeSet<ContentHash>,
+    /// Whether this replaces a lost ledger, and the custodian may have lacked its disk ever since.
+    #[serde(default, skip_serializing_if = "is_default")]
+    is_list_partial: bool,
+    /// Like `is_list_partial`, until the user gives up the files on that disk.
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_unknown_files: bool,
     /// Whether a decision was made that the next start could not make again.
     #[serde(skip)]
     pub(super) needs_save: bool,
@@ -263,11 +269,38 @@ impl Ledger {
 
     /// Returns the files to withhold that the custodian has stored for release, and no longer lists.
     pub(super) fn list_absent_withheld_files(&self) -> BTreeSet<ContentHash> {
-        self.select_hashes(|record| {
+        let mut hashes = self.select_hashes(|record| {
             record.must_be_withheld()
                 && record.digest.is_none()
                 && record.get_release_serial().is_some()
-        })
+        });
+        hashes.extend(
+            self.inherited_retractions.iter().filter(|hash| !self.records.contains_key(hash)),
+        );
+        hashes
+    }
+
+    /// Returns whether the deposit may have files that this ledger does not know.
+    pub(super) fn may_lack_files(&self) -> bool {
+        self.is_list_lost || self.has_unknown_files
+    }
+
+    /// Records whether the custodian has its disk, from the first `report` of a session.
+    pub(super) fn record_disk_state(&mut self, report: &Report) {
+        if report.may_lack_disk {
+            self.is_list_partial |= self.is_list_lost || self.is_list_abandoned;
+            self.has_unknown_files |= self.is_list_lost;
+        } else if std::mem::take(&mut self.is_list_partial) {
+            (self.has_unknown_files, self.needs_save) = (false, true);
+            if report.digest != self.compute_digest() {
+                // The disk has the serials of the lost ledger, which this one has issued again.
+                (self.inherited_serial, self.inherited_due_serial) = (Some(0), self.due_serial);
+                self.tombstones.clear();
+                self.is_list_lost = true;
+            } else if !self.is_list_lost {
+                self.inherited_retractions.clear();
+            }
+        }
     }
 
     /// Returns whether the user has taken back `stored`, a file of this or an earlier deposit.
@@ -314,6 +347,7 @@ impl Ledger {
 
     /// Records that the custodian has no file.
     pub(super) fn record_deletion(&mut self) {
+        (self.is_list_partial, self.has_unknown_files) = (false, false);
         self.merge_list(Vec::new());
         self.withdrawals.clear();
         self.remove_unlisted();
@@ -403,7 +437,10 @@ impl Ledger {
     pub(super) fn merge_list(&mut self, files: Vec<StoredFile>) {
         self.records.values_mut().for_each(|record| record.digest = None);
         let was_list_lost = std::mem::take(&mut self.is_list_lost);
-        let retractions = std::mem::take(&mut self.inherited_retractions);
+        let retractions = match self.is_list_partial {
+            true => self.inherited_retractions.clone(),
+            false => std::mem::take(&mut self.inherited_retractions),
+        };
         let last_known_serial = self.inherited_serial.unwrap_or(self.last_serial);
         let is_foreign = |stored: &StoredFile| {
             stored.serial > last_known_serial && stored.serial != StoredFile::WITHHELD_SERIAL
@@ -469,6 +506,7 @@ impl Ledger {
 
     pub(super) fn record_stored(&mut self, stored: &StoredFile) {
         self.started_hash.take_if(|hash| *hash == stored.file.hash);
+        self.inherited_retractions.remove(&stored.file.hash);
         if stored.serial != StoredFile::WITHHELD_SERIAL {
             self.last_serial = self.last_serial.max(stored.serial);
         }

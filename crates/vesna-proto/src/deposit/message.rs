@@ -16,7 +16,7 @@
 //! 16 done
 //! 17 refused   reason (1)
 //! 18 report    quota (8) | used (8) | released serial (8) | digest (16) | 1, if it answers read
-//!              | 1, if it may lack its disk
+//!              | 1, if it may lack its disk | 1, if it always answers withhold
 //! 19 page      count (1) | files
 //! 20 ready     index of the first absent chunk (4)
 //! 21 padding reply
@@ -116,8 +116,10 @@ pub(super) struct Report {
     pub(super) digest: Digest,
     /// Whether the custodian answers [`Request::Read`].
     pub(super) can_read: bool,
-    /// Whether files may be on an absent disk. Only then is [`Request::WithholdAbsent`] sent.
+    /// Whether files may be on an absent disk.
     pub(super) may_lack_disk: bool,
+    /// Whether [`Request::WithholdAbsent`] is sent even without `may_lack_disk`.
+    pub(super) can_withhold_absent: bool,
 }
 
 /// Why a custodian did not do what it was asked.
@@ -294,7 +296,10 @@ impl Response {
                 let values = [quota_bytes, used_bytes, released_serial];
                 output.extend(values.into_iter().flat_map(u64::to_be_bytes));
                 output.extend(report.digest.to_be_bytes());
-                output.extend([report.can_read, report.may_lack_disk].map(u8::from));
+                output.extend(
+                    [report.can_read, report.may_lack_disk, report.can_withhold_absent]
+                        .map(u8::from),
+                );
                 18
             }
             Self::Page(files) => {
@@ -323,6 +328,7 @@ impl Response {
                 digest: Digest::from_be_bytes(reader.read_array()?),
                 can_read: reader.read_u8() == Ok(1),
                 may_lack_disk: reader.read_u8() == Ok(1),
+                can_withhold_absent: reader.read_u8() == Ok(1),
             }),
             19 => Self::Page(reader.read_list(StoredFile::decode)?),
             20 => Self::Ready { next_index: reader.read_u32()? },

@@ -187,7 +187,7 @@ impl Publisher {
         let old_custodian = self.choice.custodian.filter(|old| Some(old.key.to_id()) != id);
         if old_custodian.is_some() {
             match self.ledger.count_only_copies(storage, None) {
-                0 if self.ledger.is_list_lost => return Err(ChoiceError::ListLost),
+                0 if self.ledger.may_lack_files() => return Err(ChoiceError::ListLost),
                 0 => {}
                 count => return Err(ChoiceError::MissingFiles(count)),
             }
@@ -375,6 +375,9 @@ impl Publisher {
             Some(Request::Read { .. }) => self.handle_read_response(response),
             Some(request) => {
                 if let Ok(Response::Report(report)) = response {
+                    if matches!(request, Request::Hello { .. }) {
+                        self.ledger.record_disk_state(&report);
+                    }
                     // The release of an edition withdraws its predecessor.
                     self.is_library_changed |= self.ledger.record_released(report.released_serial);
                     self.ledger.next_release_unix_s =

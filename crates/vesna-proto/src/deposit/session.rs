@@ -131,7 +131,7 @@ impl Session {
         let is_withholding = next_file.as_ref().is_some_and(|(stored, has_content)| {
             *has_content && stored.serial == StoredFile::WITHHELD_SERIAL
         });
-        if report.may_lack_disk && !is_withholding {
+        if (report.may_lack_disk || report.can_withhold_absent) && !is_withholding {
             let hashes = self.absent_hashes.difference(&self.confirmed_absent_hashes);
             let hashes = Vec::from_iter(hashes.copied().take(u8::MAX.into()));
             if !hashes.is_empty() {

@@ -68,6 +68,11 @@ pub trait CustodianStorage {
         0
     }
 
+    /// Returns whether the disk of a deposit was mounted or unmounted since it was opened.
+    fn has_disk_changed(&self, _id: DepositId) -> bool {
+        false
+    }
+
     /// Returns whether the files of a deposit may be on a disk that is not mounted.
     fn may_lack_disk(&self, _id: DepositId) -> bool {
         false

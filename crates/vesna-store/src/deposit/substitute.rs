@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
-use vesna_proto::ContentHash;
 use vesna_proto::deposit::{DepositId, StoredFile};
 use vesna_proto::mirror::CopyState;
+use vesna_proto::{ContentHash, FileInfo};
 
 use super::{DepositStore, KEY_DOCUMENTS, convert_error};
 use crate::directory::DEPOSIT_DIRECTORY;
@@ -27,6 +27,13 @@ const MAX_SUBSTITUTE_AGE: Duration = Duration::from_hours(30 * 24);
 pub(super) enum Retraction {
     Delete,
     Withhold,
+}
+
+/// What a publisher does to a stored file.
+pub(super) enum Change<'a> {
+    /// It is released, now or in its turn, under this description.
+    Describe(&'a FileInfo),
+    Retract(Retraction),
 }
 
 /// By the ID of the deposit, and by a keyed hash of the file's hash.
@@ -62,38 +69,73 @@ impl DepositStore {
         Ok(())
     }
 
-    /// Records `changes` if `id` has a substitute. `None` undoes the retraction of its hash.
-    pub(super) fn record_retractions(
+    /// Calls `apply`, which makes `changes` in the directory of `id` that is in use, and records
+    /// them for its other directory. A failure of the record does not prevent the changes.
+    pub(super) fn apply_changes<'a>(
         &self,
         id: DepositId,
-        changes: impl Iterator<Item = (ContentHash, Option<Retraction>)>,
+        changes: impl Iterator<Item = (ContentHash, Change<'a>)>,
+        apply: impl FnOnce(&CopyStore) -> io::Result<()>,
     ) -> io::Result<()> {
-        if !self.is_substitute(id) {
-            return Ok(());
+        let (store, changes) = (self.find_store(id)?, Vec::from_iter(changes));
+        let covered_result = match self.is_substitute(id) {
+            true => Ok(()),
+            false => self.record_covered_changes(id, &changes),
+        };
+        apply(&store)?;
+        // Until the next check, `store` has the index of a substitute that a mount has covered.
+        match self.is_substitute(id) || self.loaded_substitute_ids.contains(&id) {
+            true => self.record_retractions(id, &changes).and(covered_result),
+            false => covered_result,
         }
+    }
+
+    /// Turns a recorded deletion of `hash`, which is being sent again, into a withholding. That
+    /// spares the partial copy, and the commit ends it.
+    pub(super) fn cancel_deletion(&self, id: DepositId, hash: &ContentHash) -> io::Result<()> {
+        let Some(retractions) = self.load_retractions()?.remove(&id) else { return Ok(()) };
+        match retractions.contains_key(&compute_fingerprint(&*self.load_key()?, hash)) {
+            true => self.record_retractions(id, &[(*hash, Change::Retract(Retraction::Withhold))]),
+            false => Ok(()),
+        }
+    }
+
+    fn record_retractions(
+        &self,
+        id: DepositId,
+        changes: &[(ContentHash, Change)],
+    ) -> io::Result<()> {
         let (key, old) = (self.load_key()?, self.load_retractions()?);
         let mut new = old.clone();
         let retractions = new.entry(id).or_default();
-        for (hash, retraction) in changes {
-            let fingerprint = compute_fingerprint(&key, &hash);
-            retractions.remove(&fingerprint);
-            retractions.extend(retraction.map(|retraction| (fingerprint, retraction)));
+        for (hash, change) in changes {
+            let fingerprint = compute_fingerprint(&key, hash);
+            match *change {
+                Change::Describe(_) => retractions.remove(&fingerprint),
+                Change::Retract(retraction) => retractions.insert(fingerprint, retraction),
+            };
         }
         new.retain(|_, retractions| !retractions.is_empty());
-        if new == old { Ok(()) } else { self.save_retractions(&new) }
+        if new == old { Ok(()) } else { self.save_map(RETRACTIONS, &new) }
     }
 
-    /// Applies the record of `id` to `store`, and erases it unless `store` is a substitute. A disk
-    /// that was empty at the creation of the directory has a substitute too.
+    /// Applies the records of `id` to `store`, and erases the one that was kept for it. A disk that
+    /// was empty at the creation of the directory has a substitute too.
     pub(super) fn apply_retractions(&self, id: DepositId, store: &CopyStore) -> io::Result<()> {
-        let Some(retractions) = self.load_retractions()?.remove(&id) else { return Ok(()) };
         if !store.path().exists() {
+            return Ok(());
+        }
+        let is_substitute = self.is_substitute(id);
+        let retractions = self.load_retractions()?.remove(&id).unwrap_or_default();
+        let covered_changes = self.load_covered_changes(id)?.filter(|_| is_substitute);
+        if retractions.is_empty() && covered_changes.is_none() {
             return Ok(());
         }
         let load_result = store.load_new_files();
         let (key, mut deleted, mut withheld) = (self.load_key()?, Vec::new(), Vec::new());
         for copy in store.list_copies() {
-            match retractions.get(&compute_fingerprint(&key, &copy.file.hash)) {
+            let retraction = retractions.get(&compute_fingerprint(&key, &copy.file.hash)).copied();
+            match retraction.or_else(|| covered_changes.as_ref()?.find_retraction(&key, &copy)) {
                 Some(Retraction::Delete) => deleted.push(copy.file.hash),
                 Some(Retraction::Withhold)
                     if copy.state != CopyState::Partial
@@ -108,19 +150,27 @@ impl DepositStore {
         let deletion_result =
             if deleted.is_empty() { Ok(()) } else { store.delete_copies(&deleted) };
         deletion_result.and(store.commit_copies(&withheld))?;
-        match self.is_substitute(id) {
-            // The record stays, so an unreadable file gets it when it is loaded.
-            true => Ok(()),
-            false => load_result.and_then(|()| self.erase_retractions(id)),
+        // While a record stays, an unreadable file gets it when it is loaded.
+        if !is_substitute {
+            return load_result.and_then(|()| self.erase_retractions(id));
         }
+        if covered_changes.is_some() {
+            // The time below the mount does not count towards `MAX_SUBSTITUTE_AGE`.
+            File::create(get_marker_path(store.path()))?.set_modified(SystemTime::now())?;
+            return load_result.map_or(Ok(()), |()| self.register_substitute(id));
+        }
+        Ok(())
     }
 
     /// Makes the substitute of `id` an ordinary directory after [`MAX_SUBSTITUTE_AGE`].
     pub(super) fn expire_substitute(&self, id: DepositId, store: &CopyStore) -> io::Result<()> {
         let path = get_marker_path(&self.get_path(id));
-        if path.metadata()?.modified()?.elapsed().is_ok_and(|age| age > MAX_SUBSTITUTE_AGE) {
+        if path.metadata()?.modified()?.elapsed().is_ok_and(|age| age > MAX_SUBSTITUTE_AGE)
+            && self.load_covered_changes(id)?.is_none()
+        {
             self.apply_retractions(id, store)?;
             self.erase_retractions(id)?;
+            self.unregister_substitute(id)?;
             fs::remove_file(path)?;
         }
         Ok(())
@@ -128,22 +178,27 @@ impl DepositStore {
 
     pub(super) fn erase_retractions(&self, id: DepositId) -> io::Result<()> {
         let mut retractions = self.load_retractions()?;
-        retractions.remove(&id).map_or(Ok(()), |_| self.save_retractions(&retractions))
+        retractions.remove(&id).map_or(Ok(()), |_| self.save_map(RETRACTIONS, &retractions))
     }
 
     fn load_retractions(&self) -> io::Result<Retractions> {
         Ok(self.directory.load_replaceable(RETRACTIONS).map_err(convert_error)?.unwrap_or_default())
     }
 
-    fn save_retractions(&self, retractions: &Retractions) -> io::Result<()> {
-        match retractions.is_empty() {
-            true => self.directory.destroy_document(RETRACTIONS).map_err(convert_error),
-            false => self.save_document(RETRACTIONS, retractions),
+    /// Replaces the document `name` by `map`, or erases it if `map` is empty.
+    pub(super) fn save_map(
+        &self,
+        name: &'static str,
+        map: &BTreeMap<DepositId, impl Serialize>,
+    ) -> io::Result<()> {
+        match map.is_empty() {
+            true => self.directory.destroy_document(name).map_err(convert_error),
+            false => self.save_document(name, map),
         }
     }
 }
 
-fn compute_fingerprint(key: &[u8; 32], hash: &ContentHash) -> ContentHash {
+pub(super) fn compute_fingerprint(key: &[u8; 32], hash: &ContentHash) -> ContentHash {
     let key = blake3::derive_key("vesna 3 deposit retraction", key);
     ContentHash(blake3::keyed_hash(&key, &hash.0).into())
 }

@@ -18,6 +18,7 @@ const FILE_NAMES: &[&str] = &[
     "deposit-key",
     "deposit-key-copy",
     "deposit-retractions",
+    "deposit-substitutes",
     "editions",
     "index",
     "keys",

@@ -9,7 +9,7 @@ use vesna::api::Endpoint;
 use crate::downloads::list_downloads;
 use crate::harness::{TestNode, WAIT_TIMEOUT, start_line, wait_until};
 
-struct Response {
+pub(crate) struct Response {
     status: u16,
     /// The status line and the headers, in lower case.
     head: String,
@@ -43,7 +43,12 @@ fn send_request(node: &TestNode, request: &str, headers: &[&str], body: &str) ->
     Response { status: head[9..12].parse().unwrap(), head: head.to_lowercase(), body: body.into() }
 }
 
-fn send_as_owner(node: &TestNode, request: &str, headers: &[&str], body: &str) -> Response {
+pub(crate) fn send_as_owner(
+    node: &TestNode,
+    request: &str,
+    headers: &[&str],
+    body: &str,
+) -> Response {
     let authorization = format!("Authorization: Bearer {}", read_endpoint(node).token);
     send_request(node, request, &[headers, &[&authorization]].concat(), body)
 }

@@ -5,9 +5,11 @@ use std::fs;
 use serde_json::json;
 
 use crate::backup::{export_to_new_home, import_and_run};
+use crate::deposit_withdrawals::restore_backup;
 use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
 use crate::downloads::has_trace;
-use crate::harness::{TestNode, start_line, wait_until};
+use crate::harness::{TestNode, generate_content, start_line, wait_until};
+use crate::withdrawals::rename_path;
 
 /// Deposits episode 1, which is released, and episode 2, which waits.
 fn deposit_episodes(publisher: &TestNode, custodian: &TestNode) {
@@ -273,11 +275,16 @@ fn former_custodian_of_a_restored_publisher_withholds_what_was_taken_back_after_
 #[cfg(target_os = "linux")]
 #[test]
 fn retractions_that_were_confirmed_without_the_disk_apply_when_it_returns() {
+    run_for_each_disk_fault(check_retractions_without_the_disk);
+}
+
+#[cfg(target_os = "linux")]
+fn check_retractions_without_the_disk(fault: DiskFault) {
     let [mut publisher, mut custodian, stranger] = start_line();
     (1..=3).for_each(|number| _ = publisher.share_file(&format!("Эфир {number}.mp3"), &[number]));
     start_deposit(&publisher, &custodian);
     wait_for_deposit(&publisher, "complete", [0, 0, 3, 0]);
-    run_without_deposit_disk(&mut custodian, || {
+    run_without_deposit_disk(&mut custodian, fault, || {
         publisher.expect_success(&["share", "remove", "radio/Эфир 1.mp3"]);
         wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
         publisher.share_file("Эфир 2.mp3", b"edited");
@@ -294,12 +301,17 @@ fn retractions_that_were_confirmed_without_the_disk_apply_when_it_returns() {
 #[cfg(target_os = "linux")]
 #[test]
 fn overdue_release_waits_for_the_disk() {
+    run_for_each_disk_fault(check_overdue_release_without_the_disk);
+}
+
+#[cfg(target_os = "linux")]
+fn check_overdue_release_without_the_disk(fault: DiskFault) {
     let [mut publisher, mut custodian, stranger] = start_line();
     deposit_episodes(&publisher, &custodian);
     publisher.kill();
     custodian.set_clock_offset(7);
     // This is longer than the delay of an overdue release, which has no other visible end.
-    run_without_deposit_disk(&mut custodian, || {
+    run_without_deposit_disk(&mut custodian, fault, || {
         std::thread::sleep(std::time::Duration::from_secs(45))
     });
     wait_until(|| search_names(&stranger) == ["Эфир 1.mp3", "Эфир 2.mp3"]);
@@ -349,16 +361,133 @@ fn replacement_disk_gets_the_withdrawals_from_its_absence() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the copy below the mount point")]
-fn known_issue_copy_below_the_mount_point_outlives_its_withdrawal() {
+fn copy_below_the_mount_point_gets_its_withdrawal() {
     let [mut publisher, mut custodian] = start_line();
     deposit_episodes(&publisher, &custodian);
     (0..2).for_each(|_| swap_and_refill_deposit(&publisher, &mut custodian));
     let file_count = count_files_after_withdrawal_and_swap(&mut publisher, &mut custodian);
-    assert_eq!(file_count, 1, "known issue: the copy below the mount point");
+    assert_eq!(file_count, 1);
 }
 
-/// Exchanges `deposits/` of the stopped `custodian` with a second directory, as a mount or an
+#[test]
+fn copies_below_the_mount_point_get_edits_and_renames_and_the_others_stay() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    let [_, withdrawn_hash, ..] = ["edited", "withdrawn", "renamed", "deleted", "unchanged"]
+        .map(|name| publisher.share_file(&format!("Эфир {name}.mp3"), name.as_bytes()));
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 5, 0]);
+    for _ in 0..2 {
+        restart_with_other_directory(&publisher, &mut custodian);
+        wait_for_deposit(&publisher, "complete", [0, 0, 5, 0]);
+    }
+    publisher.share_file("Эфир edited.mp3", b"new version 1");
+    publisher.share_file("Эфир withdrawn.mp3", b"new version 2");
+    rename_path(&publisher, "radio/Эфир renamed.mp3", "radio/Эфир public.mp3");
+    fs::remove_file(publisher.resolve_path("radio/Эфир deleted.mp3")).unwrap();
+    publisher.expect_success(&["share", "add", "radio"]);
+    wait_for_deposit(&publisher, "complete", [0, 2, 3, 3]);
+    publisher.expect_success(&["deposit", "withdraw", &withdrawn_hash]);
+    wait_until(|| get_status(&publisher)["own"]["withdrawal_count"] == 0);
+    publisher.kill();
+    custodian.stop_process();
+    swap_deposit_directory(&custodian);
+    custodian.run(&[]);
+    stranger.wait_for_friends();
+    wait_until(|| !search_names(&stranger).is_empty());
+    assert_eq!(search_names(&stranger), ["Эфир deleted.mp3", "Эфир unchanged.mp3"]);
+    assert_eq!(get_status(&custodian)["stored"][0]["file_count"], 4);
+    publisher.run(&[]);
+    wait_until(|| {
+        search_names(&stranger) == ["Эфир deleted.mp3", "Эфир public.mp3", "Эфир unchanged.mp3"]
+    });
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn disk_gets_the_withdrawals_from_a_second_absence_after_a_month() {
+    let [mut publisher, mut custodian] = start_line();
+    deposit_episodes(&publisher, &custodian);
+    (0..2).for_each(|_| swap_and_refill_deposit(&publisher, &mut custodian));
+    custodian.set_clock_offset(40);
+    restart_with_other_directory(&publisher, &mut custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+    assert_eq!(count_files_after_withdrawal_and_swap(&mut publisher, &mut custodian), 1);
+}
+
+#[test]
+fn withdrawal_before_a_late_mount_does_not_delete_the_file_after_it_is_shared_again() {
+    let [mut publisher, mut custodian] = start_line();
+    deposit_episodes(&publisher, &custodian);
+    swap_and_refill_deposit(&publisher, &mut custodian);
+    publisher.share_file("Эфир 3.mp3", b"third");
+    wait_for_deposit(&publisher, "complete", [0, 2, 1, 0]);
+    publisher.expect_success(&["share", "remove", "radio/Эфир 3.mp3"]);
+    wait_for_deposit(&publisher, "complete", [0, 1, 1, 0]);
+    swap_deposit_directory(&custodian);
+    publisher.expect_success(&["share", "add", "radio", "--include", "radio/Эфир 3.mp3"]);
+    wait_for_deposit(&publisher, "complete", [0, 2, 1, 0]);
+    publisher.kill();
+    custodian.stop_process();
+    custodian.run(&[]);
+    wait_until(|| get_status(&custodian)["stored"][0]["file_count"] != 0);
+    assert_eq!(get_status(&custodian)["stored"][0]["file_count"], 3);
+}
+
+#[cfg(unix)]
+#[test]
+fn transfer_of_a_file_that_is_shared_again_survives_a_restart_on_a_replaced_disk() {
+    use std::os::unix::fs::MetadataExt;
+    fn count_allocated_bytes(path: &std::path::Path) -> u64 {
+        match fs::read_dir(path) {
+            Ok(entries) => {
+                entries.flatten().map(|entry| count_allocated_bytes(&entry.path())).sum()
+            }
+            Err(_) => path.metadata().map_or(0, |metadata| metadata.blocks() * 512),
+        }
+    }
+    let [mut publisher, mut custodian] = start_line();
+    deposit_episodes(&publisher, &custodian);
+    swap_and_refill_deposit(&publisher, &mut custodian);
+    publisher.share_file("Эфир 3.mp3", &generate_content(4_000_000));
+    wait_for_deposit(&publisher, "complete", [0, 2, 1, 0]);
+    publisher.expect_success(&["share", "remove", "radio/Эфир 3.mp3"]);
+    wait_until(|| get_status(&custodian)["stored"][0]["file_count"] == 2);
+    crate::api::send_as_owner(
+        &publisher,
+        "PATCH /api/settings",
+        &[],
+        r#"{"upload_limit_kbit":2000}"#,
+    );
+    publisher.expect_success(&["share", "add", "radio", "--include", "radio/Эфир 3.mp3"]);
+    let path = custodian.resolve_path("data/deposits");
+    wait_until(|| count_allocated_bytes(&path) > 300_000);
+    publisher.kill();
+    custodian.stop_process();
+    custodian.run(&[]);
+    wait_until(|| get_status(&custodian)["stored"][0]["file_count"] == 2);
+    assert!(count_allocated_bytes(&path) > 300_000, "the partial copy is deleted");
+}
+
+#[test]
+fn publisher_that_is_restored_while_the_disk_is_absent_deletes_hides_and_releases_nothing() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    deposit_episodes(&publisher, &custodian);
+    custodian.stop_process();
+    swap_deposit_directory(&custodian);
+    restore_backup(&mut publisher);
+    custodian.run(&[]);
+    publisher.share_file("Эфир embargoed.mp3", b"third");
+    wait_for_deposit(&publisher, "complete", [0, 1, 0, 0]);
+    let output = publisher.build_command(&["deposit", "stop"]).output().unwrap();
+    assert!(String::from_utf8(output.stderr).unwrap().contains("list of your deposit"));
+    restart_with_other_directory(&publisher, &mut custodian);
+    wait_for_deposit(&publisher, "complete", [0, 2, 1, 2]);
+    stranger.wait_for_friends();
+    assert_eq!(search_names(&stranger), ["Эфир 1.mp3"]);
+    assert_eq!(get_status(&publisher)["own"]["is_list_lost"], false);
+}
+
+/// Exchanges `deposits/` of `custodian` with a second directory, as a mount or an
 /// unmount does. That directory is empty at first.
 fn swap_deposit_directory(custodian: &TestNode) {
     let [path, absent_path, temporary_path] =
@@ -369,12 +498,16 @@ fn swap_deposit_directory(custodian: &TestNode) {
     fs::rename(temporary_path, absent_path).unwrap();
 }
 
-/// Restarts `custodian` with its other directory, and waits until that has both episodes.
-fn swap_and_refill_deposit(publisher: &TestNode, custodian: &mut TestNode) {
+fn restart_with_other_directory(publisher: &TestNode, custodian: &mut TestNode) {
     custodian.stop_process();
     swap_deposit_directory(custodian);
     wait_for_state(publisher, "offline");
     custodian.run(&[]);
+}
+
+/// Restarts `custodian` with its other directory, and waits until that has both episodes.
+fn swap_and_refill_deposit(publisher: &TestNode, custodian: &mut TestNode) {
+    restart_with_other_directory(publisher, custodian);
     wait_for_deposit(publisher, "complete", [0, 1, 1, 0]);
 }
 
@@ -394,21 +527,47 @@ fn count_files_after_withdrawal_and_swap(
     count_files()
 }
 
-/// Calls `change` while `custodian` runs without the disk of its deposits, and restarts it with that.
+/// How the disk of `deposits/` is absent, and how it returns.
 #[cfg(target_os = "linux")]
-fn run_without_deposit_disk(custodian: &mut TestNode, change: impl FnOnce()) {
+#[derive(Clone, Copy, Debug)]
+struct DiskFault {
+    /// Whether an empty `deposits/` remains.
+    has_mount_point: bool,
+    /// Whether the custodian runs when the disk returns.
+    is_mounted_late: bool,
+}
+
+#[cfg(target_os = "linux")]
+fn run_for_each_disk_fault(check: fn(DiskFault)) {
+    std::thread::scope(|scope| {
+        for (has_mount_point, is_mounted_late) in [(true, false), (false, false), (true, true)] {
+            let fault = DiskFault { has_mount_point, is_mounted_late };
+            let builder = std::thread::Builder::new().name(format!("{fault:?}"));
+            builder.spawn_scoped(scope, move || check(fault)).unwrap();
+        }
+    });
+}
+
+/// Calls `change` while `custodian` runs without the disk of its deposits, and returns that disk.
+#[cfg(target_os = "linux")]
+fn run_without_deposit_disk(custodian: &mut TestNode, fault: DiskFault, change: impl FnOnce()) {
     custodian.stop_process();
     swap_deposit_directory(custodian);
+    if !fault.has_mount_point {
+        fs::remove_dir(custodian.resolve_path("data/deposits")).unwrap();
+    }
     custodian.run(&[]);
     change();
+    if fault.is_mounted_late {
+        return swap_deposit_directory(custodian);
+    }
     custodian.stop_process();
     swap_deposit_directory(custodian);
     custodian.run(&[]);
 }
 
 #[test]
-#[should_panic(expected = "the old version is served")]
-fn known_issue_restored_edit_is_lost_while_the_deposit_disk_is_absent() {
+fn edit_that_is_restored_while_the_deposit_disk_is_absent_applies_when_it_returns() {
     let [mut publisher, mut custodian, stranger] = start_line();
     start_deposit(&publisher, &custodian);
     publisher.share_file("Эфир 1.mp3", b"first");
@@ -420,7 +579,7 @@ fn known_issue_restored_edit_is_lost_while_the_deposit_disk_is_absent() {
         ["data/deposits", "disk"].map(|path| custodian.resolve_path(path));
     fs::rename(&mount_path, &disk_path).unwrap();
     fs::create_dir(&mount_path).unwrap();
-    crate::deposit_withdrawals::restore_backup(&mut publisher);
+    restore_backup(&mut publisher);
     custodian.run(&[]);
     wait_for_deposit(&publisher, "complete", [0, 0, 0, 0]);
     custodian.stop_process();

@@ -99,6 +99,7 @@ impl Ledger {
         &mut self,
         selected_hash: Option<ContentHash>,
     ) -> usize {
+        self.has_unknown_files &= selected_hash.is_some();
         if selected_hash.is_none() && std::mem::take(&mut self.is_list_lost) {
             self.is_list_abandoned = true;
             // The library's files keep their records, which exempt them when the list arrives.

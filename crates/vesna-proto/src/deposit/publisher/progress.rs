@@ -53,7 +53,8 @@ pub struct DepositProgress {
     pub missing: FileTotals,
     /// The files that the custodian keeps, and neither offers nor releases.
     pub withheld: FileTotals,
-    /// Whether the ledger was lost, so that the totals lack files until the custodian connects.
+    /// Whether the ledger was lost, so that the totals lack files until the custodian connects
+    /// with its disk.
     pub is_list_lost: bool,
     /// The number of withdrawals that the custodian has not confirmed. That of a lost list counts as one.
     pub withdrawal_count: usize,
@@ -89,7 +90,7 @@ impl Publisher {
             released: count_files(|state, _| state == FileState::Released),
             missing: count_files(|_, is_missing| is_missing),
             withheld: count_files(|state, _| state == FileState::Withheld),
-            is_list_lost: self.ledger.is_list_lost,
+            is_list_lost: self.ledger.may_lack_files(),
             withdrawal_count: self.ledger.withdrawals.len()
                 + usize::from(self.ledger.is_list_abandoned),
             has_backlog: self.ledger.has_backlog(),

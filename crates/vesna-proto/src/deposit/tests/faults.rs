@@ -173,8 +173,7 @@ fn old_disk_of_a_custodian_releases_no_second_batch() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the overdue batch")]
-fn known_issue_refilled_custodian_skips_an_overdue_release() {
+fn refilled_custodian_makes_its_overdue_release() {
     let mut testbed = deposit_backlog();
     testbed.add_file("b", 1);
     testbed.run_until_idle();
@@ -183,7 +182,34 @@ fn known_issue_refilled_custodian_skips_an_overdue_release() {
     testbed.restart_custodian();
     testbed.run_until_idle();
     assert_eq!(testbed.custodian.disk.copies.len(), 2);
-    assert_eq!(testbed.list_offered(), "a b", "known issue: the overdue batch");
+    assert_eq!(testbed.list_offered(), "a b");
+}
+
+#[test]
+fn overdue_batch_of_a_refilled_custodian_has_only_the_files_that_were_due() {
+    for is_ledger_lost in [false, true] {
+        let mut testbed = deposit_backlog();
+        (0..25).for_each(|index| testbed.add_file(&format!("b{index:02}"), 1));
+        testbed.run_until_idle();
+        testbed.add_file("an embargoed", 1);
+        testbed.run_until_idle();
+        testbed.custodian.disk.copies.clear();
+        testbed.unix_s += 4 * DAY_S;
+        testbed.restart_custodian();
+        // The release time passes before the refill starts, and a restart follows.
+        testbed.disconnect();
+        testbed.custodian.queues.handle_link_up(crate::LinkId::from_bytes([4; 6]));
+        testbed.run_until_idle();
+        if is_ledger_lost {
+            testbed.publisher.disk.ledger = Ledger::default();
+        }
+        testbed.restart_custodian();
+        testbed.restart_publisher();
+        testbed.run_until_idle();
+        let expected_count = if is_ledger_lost { 0 } else { 21 };
+        assert_eq!(testbed.get_progress().released.file_count, expected_count);
+        assert!(!testbed.list_offered().contains("embargoed"));
+    }
 }
 
 #[test]

@@ -451,8 +451,13 @@ fn withheld_file_is_recovered_and_other_content_is_refused() {
 #[test]
 fn report_without_its_last_bytes_announces_no_reading() {
     let wrap_report = |report| Message::Response(Ok(Response::Report(report)));
-    let bytes =
-        wrap_report(Report { can_read: true, may_lack_disk: true, ..Report::default() }).encode();
-    let decoded = Message::decode(&bytes[..bytes.len() - 2]).unwrap();
+    let bytes = wrap_report(Report {
+        can_read: true,
+        may_lack_disk: true,
+        can_withhold_absent: true,
+        ..Report::default()
+    })
+    .encode();
+    let decoded = Message::decode(&bytes[..bytes.len() - 3]).unwrap();
     assert_eq!(decoded, Some(wrap_report(Report::default())));
 }

@@ -100,7 +100,10 @@ fn describe_own_deposit(OwnDeposit { custodian, schedule, progress, .. }: &OwnDe
         rows.push(("Withdrawn", format!("{files}, which the custodian has not deleted yet")));
     }
     if progress.is_list_lost {
-        rows.push(("List", "lost; the custodian restores it when you are both online".to_owned()));
+        rows.push((
+            "List",
+            "lost; the custodian restores it when it is online and has its disk".to_owned(),
+        ));
     }
     if progress.missing.file_count > 0 {
         let advice = "not in your library, but not withdrawn; see `vesna deposit withdraw`";

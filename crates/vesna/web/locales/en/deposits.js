@@ -51,7 +51,7 @@ export const DEPOSITS = {
   "deposit.missing": "Gone from your library, but not withdrawn: {count} ({size})",
   "deposit.withheld": "Kept by the custodian and sent to nobody: {count} ({size})",
   "deposit.listLost":
-    "The list of your deposited files is lost. The custodian restores it when you are both online.",
+    "The list of your deposited files is lost. The custodian restores it when it is online and has its disk.",
   "deposit.withdrawalNotice":
     "Your custodian sends its copies until you are both online, and then deletes them.",
   "deposit.files": "Deposited files",
@@ -104,7 +104,7 @@ export const DEPOSITS = {
   "error.deposit_has_missing_files":
     "Your custodian would delete files that are gone from your library ({count}). Put them back or withdraw them first.",
   "error.deposit_list_lost":
-    "The list of your deposited files is lost, so your custodian might delete their only copies. Wait until the custodian connects, or withdraw the missing files first.",
+    "The list of your deposited files is lost, so your custodian might delete their only copies. Wait until the custodian connects and has its disk, or withdraw the missing files first.",
   "error.file_not_missing": "This is not a deposited file that is gone from your library.",
   "error.withdrawal_not_saved":
     "The withdrawal cannot be saved, because your disk is full or fails. A restart may undo it.",

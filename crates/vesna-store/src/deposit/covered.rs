@@ -1,0 +1,161 @@
+//! What has become of the copies in a [substitute](super::substitute) that a mount covers.
+//!
+//! The node cannot reach those copies, and they return at the next start without the disk. So the
+//! changes are recorded until then, however long that takes. The record identifies no deleted file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::deposit::{DepositId, StoredFile};
+use vesna_proto::mirror::CopyState;
+use vesna_proto::{ContentHash, FileInfo};
+
+use super::substitute::{Change, Retraction, compute_fingerprint};
+use super::{DepositStore, convert_error};
+use crate::CopyDescription;
+
+const SUBSTITUTES: &str = "deposit-substitutes";
+
+/// The deposits that have a substitute. The value is `None` while that is in use.
+type Substitutes = BTreeMap<DepositId, Option<CoveredChanges>>;
+
+/// The changes since a substitute was last in use.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct CoveredChanges {
+    /// The stored files that were withheld, renamed or stored again, by their fingerprints.
+    files: BTreeMap<ContentHash, ChangedFile>,
+    /// The serial of each deleted file, and one byte of its fingerprint.
+    tombstones: BTreeSet<(u64, u8)>,
+    /// Two bytes of the fingerprint of each retracted file whose serial is unknown.
+    prefixes: BTreeSet<[u8; 2]>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct ChangedFile {
+    /// The serial before the first change.
+    serial: Option<u64>,
+    /// The fingerprint of the directory and the name, unless the file is withheld.
+    path: Option<ContentHash>,
+}
+
+impl CoveredChanges {
+    /// Returns what the substitute has to do with `copy`. `key` is that of the deposits.
+    pub(super) fn find_retraction(
+        &self,
+        key: &[u8; 32],
+        copy: &CopyDescription,
+    ) -> Option<Retraction> {
+        let fingerprint = compute_fingerprint(key, &copy.file.hash);
+        let prefix = get_prefix(&fingerprint);
+        let is_outdated = match self.files.get(&fingerprint) {
+            Some(changed) => changed.path != Some(compute_path_fingerprint(key, &copy.file)),
+            None if self.tombstones.contains(&(copy.owner_data, prefix[0])) => {
+                return Some(Retraction::Delete);
+            }
+            // A prefix may be that of another file, so it deletes nothing.
+            None => self.prefixes.contains(&prefix),
+        };
+        is_outdated.then_some(Retraction::Withhold)
+    }
+
+    /// Records `change` of the file `hash`. `old_copy` is its complete copy on the mounted disk.
+    fn record_change(
+        &mut self,
+        key: &[u8; 32],
+        (hash, change): &(ContentHash, Change),
+        old_copy: Option<CopyDescription>,
+    ) {
+        let fingerprint = compute_fingerprint(key, hash);
+        let (prefix, recorded) = (get_prefix(&fingerprint), self.files.remove(&fingerprint));
+        let old_serial = old_copy.as_ref().map(|copy| copy.owner_data);
+        let serial = (recorded.as_ref().map_or(old_serial, |changed| changed.serial))
+            .filter(|&serial| serial != StoredFile::WITHHELD_SERIAL);
+        match (change, serial) {
+            (Change::Describe(file), _) => {
+                let is_changed = match old_copy {
+                    Some(copy) => copy.file != **file,
+                    None => {
+                        self.prefixes.contains(&prefix)
+                            || self.tombstones.iter().any(|&(_, byte)| byte == prefix[0])
+                    }
+                };
+                if is_changed || recorded.is_some() {
+                    let path = Some(compute_path_fingerprint(key, file));
+                    self.files.insert(fingerprint, ChangedFile { serial, path });
+                }
+            }
+            (Change::Retract(Retraction::Withhold), _) => {
+                self.files.insert(fingerprint, ChangedFile { serial, path: None });
+            }
+            (Change::Retract(Retraction::Delete), Some(serial)) => {
+                self.tombstones.insert((serial, prefix[0]));
+            }
+            (Change::Retract(Retraction::Delete), None) => _ = self.prefixes.insert(prefix),
+        }
+    }
+}
+
+impl DepositStore {
+    /// Records `changes` if `id` has a substitute that is not in use. Call it before they are made.
+    pub(super) fn record_covered_changes(
+        &self,
+        id: DepositId,
+        changes: &[(ContentHash, Change)],
+    ) -> io::Result<()> {
+        self.update_substitutes(|substitutes| {
+            if let Some(covered) = substitutes.get_mut(&id) {
+                let (key, covered) = (self.load_key()?, covered.get_or_insert_default());
+                for change in changes {
+                    let old_copy = self.find_store(id)?.get_description(&change.0);
+                    let old_copy = old_copy.filter(|copy| copy.state != CopyState::Partial);
+                    covered.record_change(&key, change, old_copy);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Returns the changes that the substitute of `id` lacks, if a mount has covered it.
+    pub(super) fn load_covered_changes(&self, id: DepositId) -> io::Result<Option<CoveredChanges>> {
+        Ok(self.load_substitutes()?.remove(&id).flatten())
+    }
+
+    /// Records that `id` has a substitute, which is in use and lacks no change.
+    pub(super) fn register_substitute(&self, id: DepositId) -> io::Result<()> {
+        self.update_substitutes(|substitutes| {
+            substitutes.insert(id, None);
+            Ok(())
+        })
+    }
+
+    pub(super) fn unregister_substitute(&self, id: DepositId) -> io::Result<()> {
+        self.update_substitutes(|substitutes| {
+            substitutes.remove(&id);
+            Ok(())
+        })
+    }
+
+    fn load_substitutes(&self) -> io::Result<Substitutes> {
+        Ok(self.directory.load_replaceable(SUBSTITUTES).map_err(convert_error)?.unwrap_or_default())
+    }
+
+    fn update_substitutes(
+        &self,
+        update: impl FnOnce(&mut Substitutes) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let old = self.load_substitutes()?;
+        let mut new = old.clone();
+        update(&mut new)?;
+        if new == old { Ok(()) } else { self.save_map(SUBSTITUTES, &new) }
+    }
+}
+
+fn get_prefix(fingerprint: &ContentHash) -> [u8; 2] {
+    [fingerprint.0[0], fingerprint.0[1]]
+}
+
+fn compute_path_fingerprint(key: &[u8; 32], file: &FileInfo) -> ContentHash {
+    let path = format!("{}/{}", file.directory, file.name);
+    compute_fingerprint(key, &ContentHash::from_content(path.as_bytes()))
+}
