@@ -18,8 +18,12 @@ The list of fb2d487 says whether the last completion created the file. If it did
 unknown, also in the wipe of a node that has not started since. So is that of a file which is older than the first release. A run with the
 binary of fb2d487 confirmed Delete and both wipes.
 
-A file from 2027 or later is still deleted if 12702c6 found it, or if its entry left the list under fb2d487. Nothing records the difference
-there.
+The origin is also unknown if the index of 12702c6 has no mark for a listed file, or the end of its offer shows that the request came long
+after the file's last write.
+
+What stays open: a file that 12702c6 found within 10 to 50 minutes of its last write has the same records as a download, and so has one whose
+entry left the list under fb2d487. Keeping those would make the wipe leave every download of 12702c6. A wipe before the first start does not
+read the old index.
 
 ## Cost
 
@@ -29,4 +33,5 @@ saved with a clock before 2027, are named by the wipe and not deleted.
 ## Test
 
 `saving::own_file_that_an_earlier_release_has_listed_as_found_is_kept` and `imported_file_that_predates_every_release_is_kept`.
-`known_issue_recent_unshared_own_file_in_the_list_of_12702c6_is_deleted` shows what remains.
+`recent_own_file_that_only_the_list_of_12702c6_has_is_kept` and `migration::tests::own_file_that_is_older_than_its_offer_is_kept`.
+`known_issue_own_file_that_12702c6_found_just_after_its_last_write_is_deleted` shows what remains.

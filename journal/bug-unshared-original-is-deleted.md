@@ -1,32 +1,19 @@
-# An unshared original that had replaced a download was deleted (partly fixed)
+# An unshared original that had replaced a download was deleted
 
-## Found by
+**Found by** an independent test of the fixes of downloads.
 
-An independent test of the fixes of downloads.
+**Symptom.** The user moved an original that no share had over its downloaded copy. Delete or the wipe deleted it.
 
-## Symptom
+**Cause.** The node had never seen the original, so the content alone permitted the deletion.
 
-The user moved an original that no share had over its downloaded copy. Delete or the wipe deleted it.
+**Fix.** A record and its tombstone keep the modification time of the saved file. Another inode counts as that download only if it has this
+time, up to rounding and time zones, or was written in place in a directory that is newer than the download, as by `cp -r`. Any other file
+has an unknown origin: Delete refuses it, and the wipe names it and fails. A first fix accepted every later time. An own directory that has
+replaced the download's, and was created and filled after the download, has the metadata of such a copy and counts as one.
 
-## Cause
+**Cost.** Changed variants in restrictions.vesna. A tombstone has the time of its download for 90 days. A download that was copied without
+its times needs `--force` if it is in its old directory, was renamed or given another owner afterwards, or the file system has no creation
+times.
 
-The node had never seen the original, so the content alone permitted the deletion.
-
-## Fix
-
-A record and its tombstone keep the modification time of the saved file. A restored copy has that time, up to rounding and time zones, or a
-later one. Another file with an earlier time has an unknown origin: Delete refuses it, and the wipe names it and fails.
-
-An original with a later time is still deleted. No metadata tells it from a download that was restored by a plain copy, and keeping those
-would make the wipe leave every download after such a restore.
-
-## Cost
-
-Changed variants in restrictions.vesna. A tombstone has the time of its download for 90 days. A download that was both copied and backdated
-must be deleted by hand or with `--force`.
-
-## Test
-
-`download_origin::unshared_original_that_has_replaced_a_download_is_named_and_kept`, with
-`download_that_was_backdated_or_restored_from_a_copy_is_wiped` as its control.
-`known_issue_newer_unshared_original_that_has_replaced_a_download_is_deleted` shows what remains.
+**Test.** In `download_origin`: `unshared_original_that_has_replaced_a_download_is_named_and_kept`,
+`newer_unshared_original_that_has_replaced_a_download_is_kept` and `copied_directory_is_wiped_except_for_a_file_that_was_moved_into_it`.

@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::SystemTime;
 
 use vesna_downloads::{CompletionId, SavedFile};
 use vesna_proto::ContentHash;
@@ -74,6 +75,8 @@ impl SaveAttempt<'_> {
         if !self.copy_and_verify(&content, io::sink()).add_context("read", source)? {
             return Err(Error::ContentMismatch);
         }
+        // A directory that is newer than its download counts as a restored copy.
+        let _ = content.set_modified(SystemTime::now());
         content.sync_all().add_context("flush", source)?;
         drop(content);
         match self.rename_to_destination(source) {

@@ -19,10 +19,13 @@ use super::fingerprint::{Fingerprint, FingerprintKey, Subject};
 use super::policy::DOWNLOAD_OFFER_DURATION_S;
 use super::policy::ShareRule;
 use super::restrictions::{DownloadRecord, Grant, Verdict};
-use super::saved_version::{SavedVersion, predates_download};
+use super::saved_version::{SavedVersion, is_other_file};
 use super::{ExpectedContent, Library, LocalFile, Offer, OmissionReason, Presence};
 use crate::directory::generate_bytes;
 use crate::{Error, Event, Relocation};
+
+/// The longest time from the last write of a download to its completion, in seconds.
+const MAX_SAVE_DURATION_S: u64 = 10 * 60;
 
 /// A file that a download has saved, whether or not the list of downloads still has it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,15 +75,15 @@ impl Origin {
         }
     }
 
-    /// Returns whether a file with `stamp` and the downloaded content may be the user's original.
-    pub(super) fn is_unknown(self, stamp: Stamp, key: FingerprintKey) -> bool {
+    /// Returns whether `path`, with `stamp` and the downloaded content, may be the user's original.
+    pub(super) fn is_unknown(self, path: &Path, stamp: Stamp, key: FingerprintKey) -> bool {
         match self {
             Self::Found => false,
             Self::Unknown => true,
             Self::Duplicate(_, identity) => {
                 key.compute_fingerprint(Subject::Identity(stamp)) != identity
             }
-            _ => predates_download(stamp, self.get_version(), key),
+            _ => is_other_file(path, stamp, self.get_version(), key),
         }
     }
 }
@@ -191,7 +194,8 @@ impl Library {
             } else {
                 let metadata = path.ancestors().find_map(|ancestor| ancestor.metadata().ok());
                 let device = metadata.map_or(0, |metadata| Stamp::new(&metadata).device);
-                let origin = self.take_former_origin(&path, content).unwrap_or(Origin::Imported);
+                // Every release has marked the files that it created, and the migration keeps that.
+                let origin = self.take_former_origin(&path, content).unwrap_or(Origin::Unknown);
                 self.insert_record(&path, file, *hash, device, origin);
             }
         }
@@ -580,7 +584,21 @@ impl DownloadRecord {
 
     /// Returns whether the file at `path` may be the user's original, although this is a download.
     pub(super) fn is_origin_unknown(&self, path: &OsStr, key: FingerprintKey) -> bool {
-        Stamp::read(Path::new(path)).is_some_and(|stamp| self.origin.is_unknown(stamp, key))
+        let path = Path::new(path);
+        Stamp::read(path).is_some_and(|stamp| self.resolve_origin().is_unknown(path, stamp, key))
+    }
+
+    /// Returns `origin`, unless 12702c6 has found the file. That release stored only the end of the
+    /// offer, and `saved_at_unix_s` is the file's modification time.
+    pub(super) fn resolve_origin(&self) -> Origin {
+        let latest_end_unix_s =
+            self.saved_at_unix_s + MAX_SAVE_DURATION_S + DOWNLOAD_OFFER_DURATION_S.end();
+        match self.origin {
+            Origin::Imported if self.offered_until_unix_s > Some(latest_end_unix_s) => {
+                Origin::Unknown
+            }
+            origin => origin,
+        }
     }
 
     /// Returns whether `path` does not have the file that was last found there.

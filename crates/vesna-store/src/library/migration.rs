@@ -208,3 +208,36 @@ pub(super) fn migrate_list_of_paths(paths: Value) -> Option<Value> {
 pub(super) fn is_old_index(content: &[u8], path: &Path) -> bool {
     matches!(Format::INDEX.split_header(content, path), Ok((2, _))) || content.is_empty()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Imports the entry that 12702c6 wrote for an own file which a request found `age_s` after its
+    /// last write, and returns whether a deletion would refuse it.
+    fn is_found_file_kept(age_s: u64) -> bool {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let (path, stamp) = (Arc::from(file.path().as_os_str()), Stamp::read(file.path()).unwrap());
+        let old =
+            EntryV1 { path, hash: [0; 32], stamp: (0, 0, 0, 0), _tags: None, download_name: None };
+        let offered_until_unix_s = Some(stamp.modified_unix_s() + age_s + 20 * 60);
+        let entry = EntryV2 { stamp, offered_until_unix_s, ..old.into() };
+        let (mut index, mut restrictions) = (OldIndex::default(), Restrictions::default());
+        index.apply_record(OldRecord::Insert(entry, Vec::new()));
+        index.import_restrictions(&mut Rules::default(), &mut restrictions);
+        let (path, record) = &restrictions.list_downloads()[0];
+        record.is_origin_unknown(path, restrictions.key())
+    }
+
+    #[test]
+    fn own_file_that_is_older_than_its_offer_is_kept() {
+        assert!(is_found_file_kept(3600));
+    }
+
+    /// A download has the same entry and the same metadata.
+    #[test]
+    #[should_panic(expected = "known issue: a new own file that 12702c6 found is deleted")]
+    fn known_issue_own_file_that_12702c6_found_just_after_its_last_write_is_deleted() {
+        assert!(is_found_file_kept(1), "known issue: a new own file that 12702c6 found is deleted");
+    }
+}

@@ -225,7 +225,7 @@ impl Library {
                     SavedVersion::new(stamp, self.index.restrictions.read().key()),
                 )
             }
-            (origin, _) => origin,
+            _ => record.resolve_origin(),
         };
         (!is_expired).then(|| DownloadRecord {
             origin,

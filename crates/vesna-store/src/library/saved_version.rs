@@ -1,8 +1,9 @@
-//! Tells a restored download from an older file that has the same content.
+//! Tells a restored download from another file that has the same content.
 //!
-//! A copy of a download has the modification time of that download, or a later one. An earlier
-//! time belongs to another file, which may be the user's original.
+//! A copy of a download has the modification time of that download, or else was written into a
+//! later copy of its directory. Any other file may be the user's original.
 
+use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,9 @@ const FINE_TOLERANCE_NS: i64 = SECOND_NS / 100;
 /// FAT stores local times, so another time zone shifts them by a multiple of the step.
 const TIME_ZONE_STEP_NS: i64 = 15 * 60 * SECOND_NS;
 const MAX_TIME_ZONE_SHIFT_NS: i64 = 26 * 3600 * SECOND_NS;
+
+/// How long after its last write a copying program may still rename a file or set its mode.
+const MAX_COPY_DELAY_NS: i64 = 2 * SECOND_NS;
 
 /// 2027-01-01, before the first release.
 const FIRST_RELEASE_UNIX_S: u64 = 1_798_761_600;
@@ -37,16 +41,44 @@ impl SavedVersion {
     }
 }
 
-/// Returns whether the file with `stamp` is older than a download with `version`, and is not that
-/// download with a changed time. A download without a `version` is from any earlier release.
-pub(super) fn predates_download(
+/// Returns whether the file at `path` with `stamp` is neither a download with `version` nor a
+/// restored copy of that. A download without a `version` is from any earlier release.
+pub(super) fn is_other_file(
+    path: &Path,
     stamp: Stamp,
     version: Option<SavedVersion>,
     key: FingerprintKey,
 ) -> bool {
     let Some(version) = version else { return predates_first_release(stamp) };
-    is_earlier(stamp.version().1 as i64, version.modified_ns as i64)
-        && SavedVersion::new(stamp.with_modified_ns(version.modified_ns), key) != version
+    let (modified_ns, saved_ns) = (stamp.version().1 as i64, version.modified_ns as i64);
+    SavedVersion::new(stamp.with_modified_ns(version.modified_ns), key) != version
+        && (is_earlier(modified_ns, saved_ns)
+            || (is_later(modified_ns, saved_ns) && !is_in_copied_directory(path, stamp, saved_ns)))
+}
+
+/// Returns whether the file with `stamp` was written at `path` and not moved there, and its
+/// directory was created after `saved_ns`.
+fn is_in_copied_directory(path: &Path, stamp: Stamp, saved_ns: i64) -> bool {
+    let ((_, modified_ns, _), changed_ns) = stamp.state();
+    let created = path.parent().and_then(|parent| parent.metadata().ok()?.created().ok());
+    let created = created.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    (changed_ns as i64).saturating_sub(modified_ns as i64) <= MAX_COPY_DELAY_NS
+        && created.is_some_and(|time| time.as_nanos() as i64 > saved_ns + get_resolution(saved_ns))
+}
+
+/// Returns the greatest rounding error that `time_ns` can have, in nanoseconds.
+fn get_resolution(time_ns: i64) -> i64 {
+    match (time_ns % SECOND_NS, time_ns % FINE_TOLERANCE_NS) {
+        (0, _) => COARSE_TOLERANCE_NS,
+        (_, 0) => FINE_TOLERANCE_NS,
+        _ => 0,
+    }
+}
+
+/// Returns whether `modified_ns` follows `saved_ns` by more than a copy with its times can.
+fn is_later(modified_ns: i64, saved_ns: i64) -> bool {
+    // Some programs pass a time as a floating-point number.
+    exceeds_tolerance(modified_ns.saturating_sub(saved_ns), get_resolution(modified_ns).max(1000))
 }
 
 /// A clock that is itself before the first release gives every download such a time. The file must
@@ -63,7 +95,11 @@ pub(super) fn predates_first_release(stamp: Stamp) -> bool {
 fn is_earlier(modified_ns: i64, saved_ns: i64) -> bool {
     let tolerance_ns =
         if modified_ns % SECOND_NS == 0 { COARSE_TOLERANCE_NS } else { FINE_TOLERANCE_NS };
-    let age_ns = saved_ns.saturating_sub(modified_ns);
+    exceeds_tolerance(saved_ns.saturating_sub(modified_ns), tolerance_ns)
+}
+
+/// Returns whether `age_ns` is positive, and no shift of the time zone within `tolerance_ns`.
+fn exceeds_tolerance(age_ns: i64, tolerance_ns: i64) -> bool {
     age_ns > MAX_TIME_ZONE_SHIFT_NS + tolerance_ns
         || (age_ns > 0 && (age_ns + tolerance_ns) % TIME_ZONE_STEP_NS > 2 * tolerance_ns)
 }

@@ -151,10 +151,9 @@ fn imported_file_that_predates_every_release_is_kept() {
 
 /// 12702c6 has listed the recent file without recording whether it created it.
 #[test]
-#[should_panic(expected = "known issue: a recent own file that 12702c6 found is deleted")]
-fn known_issue_recent_unshared_own_file_in_the_list_of_12702c6_is_deleted() {
+fn recent_own_file_that_only_the_list_of_12702c6_has_is_kept() {
     let is_kept = is_imported_file_kept(|_, _| {});
-    assert!(is_kept, "known issue: a recent own file that 12702c6 found is deleted");
+    assert!(is_kept, "a recent own file that 12702c6 found is deleted");
 }
 
 #[test]

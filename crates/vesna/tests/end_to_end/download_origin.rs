@@ -218,10 +218,26 @@ fn download_that_was_backdated_or_restored_from_a_copy_is_wiped() {
     assert_eq!(read_directory(node.resolve_path("usb")), to_map(&[]));
 }
 
-/// Nothing tells this file from a download that was restored without its modification time.
 #[test]
-#[should_panic(expected = "known issue: a newer original that replaces a download is deleted")]
-fn known_issue_newer_unshared_original_that_has_replaced_a_download_is_deleted() {
+fn copied_directory_is_wiped_except_for_a_file_that_was_moved_into_it() {
+    let [mut node, source] = start_line();
+    for name in ["copied.mp3", "moved.mp3"] {
+        source.share_file(name, name.as_bytes());
+        node.expect_success(&["get", &create_link(name, name.as_bytes()), "-o", "usb/"]);
+    }
+    node.stop_process();
+    fs::remove_dir_all(node.resolve_path("usb")).unwrap();
+    node.write_file("private/moved.mp3", b"moved.mp3");
+    std::thread::sleep(Duration::from_secs(3));
+    node.write_file("usb/copied.mp3", b"copied.mp3");
+    move_file(&node, "private/moved.mp3", "usb/moved.mp3");
+    let (status, stderr) = run_command(&node, WIPE);
+    assert_eq!(read_directory(node.resolve_path("usb")), to_map(&[("moved.mp3", "moved.mp3")]));
+    assert!(status == Some(1) && stderr.contains("moved.mp3"), "{stderr}");
+}
+
+#[test]
+fn newer_unshared_original_that_has_replaced_a_download_is_kept() {
     let [node, source] = &start_line();
     source.share_file("talk.mp3", b"talk");
     node.expect_success(&["get", &create_link("talk.mp3", b"talk"), "-o", "usb/"]);
@@ -229,5 +245,5 @@ fn known_issue_newer_unshared_original_that_has_replaced_a_download_is_deleted()
     move_file(node, "private/talk.mp3", "usb/talk.mp3");
     run_command(node, WIPE);
     let is_kept = node.resolve_path("usb/talk.mp3").exists();
-    assert!(is_kept, "known issue: a newer original that replaces a download is deleted");
+    assert!(is_kept, "a newer original that replaces a download is deleted");
 }

@@ -99,7 +99,7 @@ impl Evidence {
 impl Tombstone {
     fn new(path: &OsStr, record: &DownloadRecord) -> Self {
         let DownloadRecord { identity, content, .. } = *record;
-        let evidence = match record.origin {
+        let evidence = match record.resolve_origin() {
             _ if record.is_own() => Evidence::Own { identity, content },
             Origin::Duplicate(_, identity) => Evidence::Duplicate { identity, content },
             Origin::Unknown => Evidence::Unknown { identity, content },
@@ -260,7 +260,7 @@ impl Tombstones {
                 .map(|content| ExpectedContent { key: self.key, content, verified_state: None });
             let file = SavedFile { path: path.clone(), size, directory_count };
             let is_own = evidence.is_own();
-            let is_origin_unknown = evidence.to_origin().is_unknown(stamp, self.key);
+            let is_origin_unknown = evidence.to_origin().is_unknown(&path, stamp, self.key);
             Some((
                 path,
                 (
