@@ -1,24 +1,16 @@
-# The wipe does not find a collection that was moved down and back (open)
+# The wipe did not find a collection that was moved down and back
 
-## Found by
+**Found by** an independent test of the fixes to downloads.
 
-An independent test of the fixes to downloads.
+**Symptom.** After `mv News Podcasts/News` and back, the wipe named the last paths of the episodes, exited with 1 and left the files.
 
-## Symptom
+**Cause.** A record derived its output directory from `directory_count`. A move to another depth set that to 0, so later searches started at
+the new parent.
 
-After `mv News Podcasts/News` and back, the episodes are `disk_absent`. The wipe names their last paths, exits with 1 and leaves the files.
+**Fix.** A record and its tombstone store their depth below the output directory, and a search starts at both. A directory that moves as a
+whole still counts as that of its download.
 
-## Cause
+**Cost.** Version 3 of restrictions.vesna. A move before the upgrade has no stored depth.
 
-A record derives its output directory from `directory_count`. A move to another depth sets that to 0, so later searches start at the new
-parent.
-
-## Fix
-
-None. Two changes were considered and not built. With the full depth as `directory_count`, `share add Podcasts` would offer the downloads,
-and Delete would remove the user's empty directories. A search from an ancestor would leave the directory that the user chose. The record
-needs its output directory as a field, which changes the format of `restrictions.vesna`.
-
-## Test
-
-`edition_directory::known_issue_directory_that_was_moved_down_and_back_is_not_found`.
+**Test.** `edition_directory::directory_that_was_moved_down_and_back_is_found` and
+`wipe_finds_a_directory_that_was_moved_back_while_the_node_was_stopped`.

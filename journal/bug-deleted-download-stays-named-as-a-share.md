@@ -1,4 +1,4 @@
-# A deleted download stayed named as a missing share (partly fixed)
+# A deleted download stayed named as a missing share
 
 **Found by** an independent test of the command line and the API.
 
@@ -6,10 +6,11 @@
 
 **Cause.** Delete removed only the shares at the download's current path.
 
-**Fix.** It also removes a missing share of a single file that has the download's identifier.
+**Fix.** A record keeps a keyed hash of each share that its file or its directory has left. Delete removes such a share if it is missing:
+that of a directory with the directory's last file. A first fix compared inodes, which an editor replaces.
 
-**Cost.** None. The share stays, listed as missing, if an editor has replaced the moved file's inode, or if it was that of a renamed
-directory.
+**Cost.** A field in restrictions.vesna.
 
-**Test.** `renamed_shares::deleting_a_moved_download_erases_the_share_of_its_former_path`. Before, the share was still listed.
-`known_issue_deleting_a_moved_and_resaved_download_leaves_its_share` shows what is open.
+**Test.** `renamed_shares::deleting_a_moved_download_erases_the_share_of_its_former_path`,
+`deleting_a_moved_and_resaved_download_erases_its_share` and
+`edition_directory::deleting_a_renamed_collection_erases_the_share_of_its_former_directory`.

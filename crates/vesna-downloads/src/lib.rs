@@ -39,6 +39,7 @@ pub use list::{Environment, StoredRequests};
 pub use machine::{Downloads, MAX_UNFINISHED_COUNT, RequestError};
 pub use moves::RETRACTED_SUFFIX;
 pub use presence::{FileChange, Presence};
+pub use recovery::FileRecord;
 pub use removal::{DeletedFile, Removal};
 pub use request::{Label, NewRequest};
 pub use selection::Selection;

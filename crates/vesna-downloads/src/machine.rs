@@ -11,8 +11,8 @@ use crate::list::RequestList;
 use crate::request::{Activity, Request};
 use crate::transfer::Transfer;
 use crate::{
-    Action, Change, CompletionId, Download, DownloadFailure, DownloadState, Label, NewRequest,
-    Presence, SavedFile, Selection, StoredRequests, Target, TargetKind,
+    Action, Change, Download, DownloadFailure, DownloadState, FileRecord, Label, NewRequest,
+    Presence, Selection, StoredRequests, Target, TargetKind,
 };
 
 /// The most requests that are not completed. Every change rewrites the whole stored list.
@@ -60,12 +60,11 @@ impl Downloads {
     /// Like [`Self::new`], but first applies the completions and moves that a crash has kept from
     /// `stored`.
     ///
-    /// `find_files` returns the recorded files of a hash, each with the completion that created it,
-    /// even if the user has renamed or changed it.
+    /// `find_files` returns the recorded files of a hash, even those that were renamed or changed.
     pub fn restore(
         now: Time,
         stored: StoredRequests,
-        find_files: impl Fn(ContentHash) -> Vec<(SavedFile, Option<CompletionId>)>,
+        find_files: impl Fn(ContentHash) -> Vec<FileRecord>,
     ) -> Self {
         let mut downloads = Self {
             requests: RequestList::restore(stored),

@@ -161,18 +161,22 @@ impl Downloads {
     }
 
     /// Gives an altered file its own request before `id` is fetched again, so that the user can
-    /// still find and delete it. In a signed collection, it must also give up the signed name.
+    /// still find and delete it. In a signed collection, it must also give up a signed name.
     pub(crate) fn detach_altered_file(&mut self, id: u64) {
         let request = self.requests.get(id).filter(|request| request.presence == Presence::Altered);
         let Some(request @ Request { file: Some(file), .. }) = &request.cloned() else { return };
-        let is_signed = self
-            .find_collection(request)
-            .is_some_and(|collection| collection.publisher_key.is_some());
-        let altered_id = self.add_saved_file(request.hash, file.clone());
+        let needs_move = request.needs_move
+            || self.find_collection(request).is_some_and(|found| found.is_signed_path(&file.path));
+        // The user may have moved an edit that has its own request back over the episode.
+        let earlier_id = (self.requests.iter_by_path(&file.path))
+            .find(|other| other.is_retracted && other.id != id && other.hash == request.hash)
+            .map(|other| other.id);
+        let altered_id =
+            earlier_id.unwrap_or_else(|| self.add_saved_file(request.hash, file.clone()));
         self.requests.update(altered_id, |altered| {
             altered.set_state(DownloadState::Missing);
             (altered.presence, altered.label) = (Presence::Altered, request.label.clone());
-            (altered.member_of, altered.needs_move) = (request.member_of, is_signed);
+            (altered.member_of, altered.needs_move) = (request.member_of, needs_move);
             altered.is_retracted = request.member_of.is_some();
         });
         self.requests.update(id, |request| {

@@ -10,11 +10,22 @@ use vesna_proto::{ContentHash, Time};
 use crate::request::Request;
 use crate::{CompletionId, Downloads, SavedFile};
 
+/// The storage's record of a download.
+#[derive(Clone)]
+pub struct FileRecord {
+    /// Where it is.
+    pub file: SavedFile,
+    /// The completion that has created it.
+    pub creation_id: Option<CompletionId>,
+    /// The last completion that has found it in place.
+    pub verification_id: Option<CompletionId>,
+}
+
 impl Downloads {
     /// Gives each request the file that `find_files` has for it, and returns the recorded files.
     pub(crate) fn apply_records(
         &mut self,
-        find_files: impl Fn(ContentHash) -> Vec<(SavedFile, Option<CompletionId>)>,
+        find_files: impl Fn(ContentHash) -> Vec<FileRecord>,
     ) -> BTreeSet<(PathBuf, ContentHash)> {
         let mut recorded_files = BTreeSet::new();
         for hash in BTreeSet::from_iter(self.requests.iter().map(|request| request.hash)) {
@@ -23,8 +34,15 @@ impl Downloads {
             for &id in &ids {
                 let index = self.requests.get(id).map_or(0, |request| request.completion_count);
                 let expected_id = Some(CompletionId { request_id: id, index });
-                if let Some((file, _)) = files.iter().find(|(_, other)| *other == expected_id) {
-                    self.complete_request(id, file.clone(), true);
+                let is_expected = |record: &&FileRecord| {
+                    [record.creation_id, record.verification_id].contains(&expected_id)
+                };
+                if let Some(record) = files.iter().find(is_expected) {
+                    self.complete_request(
+                        id,
+                        record.file.clone(),
+                        record.creation_id == expected_id,
+                    );
                 }
             }
             for id in ids {
@@ -35,31 +53,29 @@ impl Downloads {
                     self.requests.update(id, |request| request.file = Some(file));
                 }
             }
-            recorded_files.extend(files.into_iter().map(|(file, _)| (file.path, hash)));
+            recorded_files.extend(files.into_iter().map(|record| (record.file.path, hash)));
         }
         recorded_files
     }
 
     /// Returns the one of `files` that is the file of `request`, if the list has its old path.
-    fn find_moved_file(
-        &self,
-        request: &Request,
-        files: &[(SavedFile, Option<CompletionId>)],
-    ) -> Option<SavedFile> {
+    fn find_moved_file(&self, request: &Request, files: &[FileRecord]) -> Option<SavedFile> {
         let path = request.saved_path()?;
-        if files.iter().any(|(file, _)| file.path == path) {
+        if files.iter().any(|record| record.file.path == path) {
             return None;
         }
-        let unlisted = files.iter().filter(|(file, _)| {
+        let unlisted = files.iter().filter(|FileRecord { file, .. }| {
             self.requests.iter_by_path(&file.path).all(|other| other.hash != request.hash)
         });
         let directories = self.find_directories(request).filter(|_| request.needs_move);
         let is_in_collection = |file: &SavedFile| {
             directories.iter().flatten().any(|directory| file.path.starts_with(directory))
         };
-        (unlisted.clone().find(|(_, id)| id.is_some_and(|id| id.request_id == request.id)))
-            .or_else(|| unlisted.clone().find(|(file, _)| is_in_collection(file)))
-            .map(|(file, _)| file.clone())
+        (unlisted
+            .clone()
+            .find(|record| record.creation_id.is_some_and(|id| id.request_id == request.id)))
+        .or_else(|| unlisted.clone().find(|record| is_in_collection(&record.file)))
+        .map(|record| record.file.clone())
     }
 
     /// Takes each path of `recorded_files` from the requests for other content.

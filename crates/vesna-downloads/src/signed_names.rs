@@ -174,6 +174,14 @@ impl Downloads {
 }
 
 impl Collection {
+    /// Returns whether the collection is signed, and lists a file that is saved as `path`.
+    pub(crate) fn is_signed_path(&self, path: &Path) -> bool {
+        fingerprint_path(&self.directory, path).is_some_and(|path| {
+            self.hashes_by_path.contains_key(&path)
+                || self.sanitized_files.iter().any(|file| file.0 == path)
+        })
+    }
+
     /// Returns [`Self::hashes_by_path`] with the sanitized paths, and without the paths that files
     /// of different content share after sanitizing.
     fn index_saved_paths(&self) -> BTreeMap<Fingerprint, Fingerprint> {

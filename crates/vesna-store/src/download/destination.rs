@@ -161,6 +161,8 @@ impl Output {
             && entries.all(|entry| {
                 entry.file_type().is_dir()
                     || entry.file_name().as_encoded_bytes().starts_with(b".")
+                    || (["Thumbs.db", "desktop.ini"].iter())
+                        .any(|name| entry.file_name().eq_ignore_ascii_case(name))
                     || rename.paths.contains(entry.path())
             })
     }

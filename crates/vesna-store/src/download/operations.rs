@@ -148,6 +148,7 @@ impl Operations {
         // An offer of a local copy would show that the node has held the file before.
         let is_local_copy = is_new && tree_path.is_none();
         let completion = Completion {
+            id: target.completion_id(),
             tree_path,
             allows_offer: target.kind.allows_offer() && !is_local_copy,
             signed_directory: target.output_path.as_deref().filter(|_| target.is_signed),

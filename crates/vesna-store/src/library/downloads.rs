@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vesna_downloads::{CompletionId, SavedFile};
+use vesna_downloads::{CompletionId, FileRecord, SavedFile};
 use vesna_proto::ContentHash;
 
 use super::entry::{Entry, Record, Stamp, find_absent_mount_point, is_exact_id};
@@ -18,7 +18,7 @@ use super::file_table::State;
 use super::fingerprint::{Fingerprint, FingerprintKey, Subject};
 use super::policy::DOWNLOAD_OFFER_DURATION_S;
 use super::policy::ShareRule;
-use super::restrictions::{DownloadRecord, Grant, Verdict};
+use super::restrictions::{DownloadRecord, Grant, RecordExtension, Verdict};
 use super::saved_version::{SavedVersion, is_other_file};
 use super::{ExpectedContent, Library, LocalFile, Offer, OmissionReason, Presence};
 use crate::directory::generate_bytes;
@@ -90,6 +90,7 @@ impl Origin {
 
 /// What [`Library::add_download`] must know of a file besides its path and its hash.
 pub(crate) struct Completion<'a> {
+    pub(crate) id: CompletionId,
     /// The file's tree, which is moved, or `None` if the file was copied or found at its path.
     pub(crate) tree_path: Option<&'a Path>,
     /// Whether `share_downloads` may offer the file by hash, for 20 to 60 minutes.
@@ -236,7 +237,7 @@ impl Library {
         &self,
         file: &SavedFile,
         hash: ContentHash,
-        Completion { tree_path, allows_offer, signed_directory }: Completion<'_>,
+        Completion { id: completion_id, tree_path, allows_offer, signed_directory }: Completion<'_>,
     ) -> io::Result<()> {
         let path = file.path.canonicalize()?;
         let stamp = Stamp::read(&path).ok_or(io::ErrorKind::NotFound)?;
@@ -267,6 +268,7 @@ impl Library {
                     false => Origin::Created(id),
                 };
             }
+            record.extension.verification_id = (!is_created).then_some(completion_id);
             (record.presence, record.identity) = (Presence::Present, Some(identity));
             if !record.is_own() {
                 record.offered_until_unix_s = offer_end_unix_s.or(record.offered_until_unix_s);
@@ -336,7 +338,9 @@ impl Library {
         let _transaction = self.begin_transaction();
         let (path, _) = resolve_free_path(&file.path)?;
         let Some((old_path, mut record)) = self.find_record(old_path) else { return rename() };
+        let output_directory = record.get_output_directory(Path::new(&old_path));
         record.set_file(file);
+        record.keep_output_directory(output_directory, &path);
         self.index.set_download(path.as_os_str(), Some(record));
         (self.index.flush().and_then(|()| rename()))
             .inspect_err(|_| self.index.set_download(path.as_os_str(), None))?;
@@ -412,6 +416,20 @@ impl Library {
 
         // The user may have added the file, or its collection's directory, to the library.
         let own_paths = Path::new(&path).ancestors().take(1 + record.directory_count);
+        let key = self.index.restrictions.read().key();
+        let is_former_share = |share: &ShareRule| {
+            let fingerprint = key.compute_fingerprint(Subject::Share(&share.path));
+            let has_share =
+                |record: &DownloadRecord| record.extension.former_shares.contains(&fingerprint);
+            // A directory that still has a file keeps its share.
+            let is_directory_deleted = || {
+                record.directory_count > 0
+                    && own_paths.clone().all(|own| !own.exists())
+                    && !(self.index.restrictions.read().list_downloads().iter())
+                        .any(|(_, other)| has_share(other))
+            };
+            has_share(&record) && (share.is_file || is_directory_deleted())
+        };
         let is_deleted = |share: &ShareRule| {
             let is_former_path = share.is_file
                 && share.file_id.is_some_and(|id| {
@@ -419,7 +437,9 @@ impl Library {
                         && (is_exact_id(id)
                             || share.path.file_name() == Path::new(&path).file_name())
                 });
-            (is_former_path || own_paths.clone().any(|own| own == share.path))
+            (is_former_path
+                || is_former_share(share)
+                || own_paths.clone().any(|own| own == share.path))
                 && !share.path.exists()
         };
         if !self.get_policy().shares().iter().any(is_deleted) {
@@ -451,15 +471,13 @@ impl Library {
         records.iter().map(|(path, record)| self.describe_download(path, record)).collect()
     }
 
-    /// Returns a function from a hash to the files that downloads have durably saved with it, each
-    /// with the completion that created it. Neither reads the disk.
-    pub fn index_completions(
-        &self,
-    ) -> impl Fn(ContentHash) -> Vec<(SavedFile, Option<CompletionId>)> + use<> {
+    /// Returns a function from a hash to the files that downloads have durably saved with it.
+    /// Neither reads the disk.
+    pub fn index_completions(&self) -> impl Fn(ContentHash) -> Vec<FileRecord> + use<> {
         let restrictions = self.index.restrictions.read();
         let mut files: HashMap<Fingerprint, Vec<_>> = HashMap::new();
         for (_, record) in restrictions.list_downloads() {
-            let completion_id = match record.origin {
+            let creation_id = match record.origin {
                 Origin::Intended(_) => continue,
                 // Format version 1 has this for an intent too.
                 Origin::Created(_) if record.identity.is_none() => continue,
@@ -467,7 +485,13 @@ impl Library {
                 Origin::Duplicate(id, _) | Origin::Versioned(id, _) => id,
                 Origin::Imported | Origin::Found | Origin::Unknown => None,
             };
-            files.entry(record.content).or_default().push((record.to_saved_file(), completion_id));
+            let (file, verification_id) =
+                (record.to_saved_file(), record.extension.verification_id);
+            files.entry(record.content).or_default().push(FileRecord {
+                file,
+                creation_id,
+                verification_id,
+            });
         }
         let key = restrictions.key();
         move |hash| {
@@ -562,6 +586,7 @@ impl DownloadRecord {
             is_shared: false,
             presence: Presence::Present,
             presence_since_unix_s: now_unix_s,
+            extension: RecordExtension::default(),
         }
     }
 
@@ -620,10 +645,5 @@ impl DownloadRecord {
     pub(super) fn to_saved_file(&self) -> SavedFile {
         let Self { size, directory_count, .. } = *self;
         SavedFile { path: (&*self.saved_path).into(), size, directory_count }
-    }
-
-    /// Returns the directory that the user chose for the download at `path`.
-    pub(super) fn get_output_directory<'a>(&self, path: &'a Path) -> &'a Path {
-        path.ancestors().take(2 + self.directory_count).last().unwrap_or(path)
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 pub use vesna_downloads::Presence;
 
 use super::downloads::{Origin, read_identity};
-use super::entry::{Stamp, find_absent_mount_point};
+use super::entry::{FileState, Stamp, find_absent_mount_point};
 use super::file_table::State;
 use super::fingerprint::{Fingerprint, Subject};
 use super::restrictions::{DownloadRecord, RETENTION_S, Tombstones};
@@ -240,7 +240,9 @@ impl Library {
     /// Moves the records of the downloads that the user has renamed, and returns those of `moves`
     /// that no other thread has made in the meantime.
     pub(super) fn follow_downloads(&self, moves: &[Move]) -> Vec<Move> {
-        let (moves, refused_moves): (Vec<_>, Vec<_>) =
+        let states: HashMap<_, _> =
+            moves.iter().map(|file_move| (file_move, self.read_move_state(file_move))).collect();
+        let (mut moves, refused_moves): (Vec<_>, Vec<_>) =
             moves.iter().partition(|file_move| self.is_move_plausible(file_move));
         let is_stopping = self.schedule.lock().is_stopping;
         if is_stopping || moves.is_empty() || self.overwrites_moved_download(&moves, &refused_moves)
@@ -249,52 +251,101 @@ impl Library {
         }
         let _transaction = self.begin_transaction();
         let key = self.index.restrictions.read().key();
-        let records = self.index.restrictions.read().list_downloads();
+        let records: HashMap<_, _> =
+            self.index.restrictions.read().list_downloads().into_iter().collect();
         let identities: HashSet<_> =
-            records.iter().filter_map(|(_, record)| record.identity).collect();
-        let recorded_paths: HashSet<_> = records.into_iter().map(|(path, _)| path).collect();
-        let (mut made_moves, mut changes) = (Vec::new(), Vec::new());
-        // All are taken first, because two files may have swapped their names.
-        let take_record = |(old_path, path): &Move| {
-            let record = self.index.restrictions.read().get_download(old_path).cloned();
-            let record = record.filter(|record| record.is_displaced(old_path, key))?;
+            records.values().filter_map(|record| record.identity).collect();
+        moves.retain(|(old_path, _)| {
+            records.get(old_path).is_some_and(|record| record.is_displaced(old_path, key))
+        });
+        // A rename or another thread may have outdated the checks, which then replace no record.
+        let is_current = |file_move: &Move| states[file_move] == self.read_move_state(file_move);
+        if !states.keys().all(|file_move| is_current(file_move)) {
+            moves.retain(|file_move| {
+                !records.contains_key(&file_move.1)
+                    && states[file_move].0 == self.read_move_state(file_move).0
+            });
+        }
+        let mut old_paths = HashSet::new();
+        moves.retain(|(old_path, _)| old_paths.insert(old_path));
+        let (mut updates, mut changes) = (Vec::new(), Vec::new());
+        for (old_path, path) in &moves {
             // An editor renames the file to a backup, and writes its edit under the old name.
             let edit_stamp = Stamp::read(Path::new(old_path)).filter(|&stamp| {
                 !identities.contains(&key.compute_fingerprint(Subject::Identity(stamp)))
             });
-            self.index.update_restrictions(old_path, None, |restrictions| match edit_stamp {
-                Some(stamp) => restrictions.record_edit(old_path, stamp),
-                None => restrictions.set_download(old_path, None),
-            });
-            Some((old_path.clone(), path.clone(), record, edit_stamp.is_some()))
-        };
-        for (old_path, path, mut record, is_edited) in
-            Vec::from_iter(moves.into_iter().filter_map(take_record))
-        {
-            let [old_directory, directory] =
-                [&old_path, &path].map(|path| record.get_output_directory(Path::new(path)));
-            if old_directory != directory {
-                record.directory_count = 0;
-            }
-            let old_saved_path = std::mem::replace(&mut record.saved_path, path.clone());
-            if record.presence != Presence::Altered {
-                record.presence = Presence::Present;
-            }
-            // A crash during `move_download` leaves a record at both paths.
-            let is_duplicate =
-                (self.index.restrictions.read().get_download(&path)).is_some_and(|other| {
-                    (other.content, other.identity) == (record.content, record.identity)
-                });
-            if !is_duplicate {
-                self.index.set_download(&path, Some(record));
-            }
+            let (record, replaced) = (&records[old_path], records.get(path));
             // The list keeps the edit, unless it must learn that another download was overwritten.
-            let is_backup = is_edited && !recorded_paths.contains(&path);
-            changes.push((old_saved_path, if is_backup { &old_path } else { &path }.clone()));
-            made_moves.push((old_path, path));
+            let is_backup = edit_stamp.is_some() && replaced.is_none();
+            changes
+                .push((record.saved_path.clone(), if is_backup { old_path } else { path }.clone()));
+            // Another request for the same content has this file now, which may be altered.
+            let copy = replaced
+                .filter(|other| other.content == record.content && !old_paths.contains(path));
+            changes.extend(copy.map(|copy| (copy.saved_path.clone(), path.clone())));
+            // A crash during `move_download` leaves a record at both paths.
+            let is_duplicate = copy.is_some_and(|copy| copy.identity == record.identity);
+            let moved = (!is_duplicate).then(|| self.build_moved_record(record, old_path, path));
+            updates.push((old_path, edit_stamp, path, moved));
+        }
+        // In one update, so that no reader sees a download without a record. All old paths are
+        // vacated first, because two files may have swapped their names.
+        self.index.update_restrictions(OsStr::new(""), None, |restrictions| {
+            for &(old_path, edit_stamp, ..) in &updates {
+                match edit_stamp {
+                    Some(stamp) => restrictions.record_edit(old_path, stamp),
+                    None => restrictions.set_download(old_path, None),
+                }
+            }
+            for (.., path, record) in updates.into_iter().filter(|update| update.3.is_some()) {
+                restrictions.set_download(path, record);
+            }
+        });
+        // This decides the offer of each path again.
+        for path in moves.iter().flat_map(|(old_path, path)| [old_path, path]) {
+            self.index.update_restrictions(path, None, |_| {});
         }
         self.report_downloads(changes);
-        made_moves
+        moves.into_iter().cloned().collect()
+    }
+
+    /// Returns the content and the identity in the records of both paths, and the new path's state.
+    fn read_move_state(
+        &self,
+        (old_path, path): &Move,
+    ) -> (impl PartialEq + use<>, Option<FileState>) {
+        let records = [old_path, path].map(|path| {
+            self.index
+                .restrictions
+                .read()
+                .get_download(path)
+                .map(|record| (record.content, record.identity))
+        });
+        (records, Stamp::read(Path::new(path)).map(|stamp| stamp.state()))
+    }
+
+    /// Returns `record` as it is after the user has moved its file from `old_path` to `path`.
+    fn build_moved_record(
+        &self,
+        record: &DownloadRecord,
+        old_path: &OsStr,
+        path: &Arc<OsStr>,
+    ) -> DownloadRecord {
+        let (key, old_path) = (self.index.restrictions.read().key(), Path::new(old_path));
+        let own_paths = old_path.ancestors().take(1 + record.directory_count);
+        let mut record = DownloadRecord { saved_path: path.clone(), ..record.clone() };
+        let policy = self.get_policy();
+        let shares =
+            policy.shares().iter().filter(|share| own_paths.clone().any(|own| own == share.path));
+        record
+            .extension
+            .former_shares
+            .extend(shares.map(|share| key.compute_fingerprint(Subject::Share(&share.path))));
+        record.apply_move(old_path, Path::new(path));
+        if record.presence != Presence::Altered {
+            record.presence = Presence::Present;
+        }
+        record
     }
 
     /// Returns whether one of `moves` would replace the record of a download that has made a move

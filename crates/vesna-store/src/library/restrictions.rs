@@ -11,6 +11,7 @@ mod backup;
 mod edits;
 mod expiry;
 mod log;
+mod record_extension;
 mod tombstones;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -24,6 +25,7 @@ use vesna_proto::ContentHash;
 pub(super) use self::backup::RestrictionBackup;
 pub(super) use self::expiry::RETENTION_S;
 pub(super) use self::log::{RestrictionLog, decode_restrictions};
+pub(super) use self::record_extension::RecordExtension;
 use self::tombstones::Tombstone;
 pub(super) use self::tombstones::Tombstones;
 use super::downloads::Origin;
@@ -111,6 +113,9 @@ pub(super) struct DownloadRecord {
     pub(super) is_shared: bool,
     pub(super) presence: Presence,
     pub(super) presence_since_unix_s: u64,
+    /// [`Change::ExtendedDownload`] stores it.
+    #[serde(skip)]
+    pub(super) extension: RecordExtension,
 }
 
 impl DownloadRecord {
@@ -127,6 +132,9 @@ pub(super) enum Change {
     Mark(Fingerprint, DecisionId, bool),
     Download(Arc<OsStr>, Option<Box<DownloadRecord>>),
     Tombstone(Fingerprint, Option<Box<Tombstone>>),
+    ExtendedDownload(Arc<OsStr>, Box<RecordExtension>, Box<DownloadRecord>),
+    /// A tombstone with its [`RecordExtension::extra_depth`].
+    NestedTombstone(Fingerprint, Box<Tombstone>, u32),
 }
 
 impl Change {
@@ -135,6 +143,9 @@ impl Change {
         match self {
             Self::Download(path, record) => {
                 Self::Download(path, record.filter(|record| record.is_stored()))
+            }
+            Self::ExtendedDownload(path, _, record) if !record.is_stored() => {
+                Self::Download(path, None)
             }
             change => change,
         }
@@ -180,6 +191,14 @@ impl Restrictions {
             Change::Tombstone(path, Some(tombstone)) => {
                 _ = self.tombstones.insert(path, *tombstone)
             }
+            Change::ExtendedDownload(path, extension, mut record) => {
+                record.extension = *extension;
+                self.apply_change(Change::Download(path, Some(record)));
+            }
+            Change::NestedTombstone(path, mut tombstone, extra_depth) => {
+                tombstone.extra_depth = extra_depth as usize;
+                self.tombstones.insert(path, *tombstone);
+            }
             Change::Tombstone(path, None) => _ = self.tombstones.remove(&path),
         }
     }
@@ -200,9 +219,9 @@ impl Restrictions {
             .map(|(&id, &decision)| Change::Decision(id, Some(Box::new(decision))));
         let marks = self.marks.iter().map(|&(fingerprint, id)| Change::Mark(fingerprint, id, true));
         let downloads = (self.downloads.iter().filter(|(_, record)| record.is_stored()))
-            .map(|(path, record)| Change::Download(path.clone(), Some(Box::new(record.clone()))));
+            .map(|(path, record)| Change::from_download(path.clone(), Some(record.clone())));
         let tombstones = (self.tombstones.iter())
-            .map(|(&path, tombstone)| Change::Tombstone(path, Some(Box::new(tombstone.clone()))));
+            .map(|(&path, tombstone)| Change::from_tombstone(path, Some(tombstone.clone())));
         let key = std::iter::once(Change::Key(Box::new(self.key)));
         key.chain(decisions).chain(marks).chain(downloads).chain(tombstones)
     }
@@ -360,7 +379,7 @@ impl Restrictions {
     pub(super) fn set_download(&mut self, path: &OsStr, record: Option<DownloadRecord>) {
         if self.get_download(path) != record.as_ref() {
             self.update_tombstone(path.as_ref(), record.as_ref());
-            self.make_change(Change::Download(path.into(), record.map(Box::new)));
+            self.make_change(Change::from_download(path.into(), record));
         }
     }
 

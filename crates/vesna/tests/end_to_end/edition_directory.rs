@@ -203,8 +203,7 @@ fn next_edition_restores_a_directory_from_the_trash() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a download that was moved back is not found")]
-fn known_issue_directory_that_was_moved_down_and_back_is_not_found() {
+fn directory_that_was_moved_down_and_back_is_found() {
     let [listener, _publisher] = &fetch_first_edition(FIRST_EDITION);
     move_path(listener, "News", "Podcasts/News");
     wait_until(|| {
@@ -212,7 +211,7 @@ fn known_issue_directory_that_was_moved_down_and_back_is_not_found() {
     });
     move_path(listener, "Podcasts/News", "News");
     let is_found = list_downloads(listener).iter().all(|row| row["presence"] == "present");
-    assert!(is_found, "known issue: a download that was moved back is not found");
+    assert!(is_found, "a download that was moved back is not found");
 }
 
 #[test]
@@ -226,4 +225,58 @@ fn next_edition_fetches_the_episodes_of_a_deleted_download_directory() {
         status.success() && listener.resolve_path(DIRECTORY).join("01.mp3").exists(),
         "a deleted download directory counts as an absent disk"
     );
+}
+
+#[test]
+fn wipe_finds_a_directory_that_was_moved_back_while_the_node_was_stopped() {
+    let [mut listener, publisher] = start_line();
+    listener.expect_success(&["get", &publish_edition(&publisher, FIRST_EDITION), "-o", "usb/"]);
+    let [path, nested_path] =
+        ["usb/News", "usb/Podcasts/News"].map(|path| listener.resolve_path(path));
+    fs::create_dir(listener.resolve_path("usb/Podcasts")).unwrap();
+    fs::rename(&path, &nested_path).unwrap();
+    wait_until(|| list_downloads(&listener)[1]["path"].to_string().contains("Podcasts"));
+    listener.stop_process();
+    fs::rename(&nested_path, &path).unwrap();
+    listener.expect_success(&["wipe", "--yes", "--downloads"]);
+    assert!(!path.exists() && listener.resolve_path("usb/Podcasts").exists());
+}
+
+#[test]
+fn renamed_directory_with_a_thumbnail_cache_is_followed() {
+    let [listener, _publisher] = &fetch_first_edition(FIRST_EDITION);
+    listener.write_file(&format!("{DIRECTORY}/Thumbs.db"), b"cache");
+    move_path(listener, "News", "Evening");
+    wait_until(|| list_downloads(listener)[0]["path"].to_string().contains("Evening"));
+}
+
+#[test]
+fn edit_keeps_the_name_that_the_user_gave_it() {
+    let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..2]);
+    move_path(listener, "News/01.mp3", "News/cut.mp3");
+    listener.write_file(&format!("{DIRECTORY}/cut.mp3"), b"cut");
+    listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
+    assert_directory(listener, &[FIRST_EDITION, &[("cut.mp3", "cut")]].concat());
+}
+
+#[test]
+fn edit_that_is_moved_back_over_its_episode_counts_as_altered() {
+    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
+    let link = get_stable_link(publisher);
+    listener.write_file(&format!("{DIRECTORY}/01.mp3"), b"cut");
+    listener.expect_success(&["get", &link]);
+    move_path(listener, "News (retracted)/01.mp3", "News/01.mp3");
+    listener.expect_success(&["get", &link]);
+    assert_directory(listener, FIRST_EDITION);
+    assert_eq!(list_downloads(listener)[0]["collection"]["retracted_file_count"], 1);
+    assert_eq!(listener.read_file(&format!("{DIRECTORY} (retracted)/01.mp3")), b"cut");
+}
+
+#[test]
+fn deleting_a_renamed_collection_erases_the_share_of_its_former_directory() {
+    let [listener, _publisher] = &fetch_first_edition(FIRST_EDITION);
+    listener.expect_success(&["share", "add", DIRECTORY]);
+    move_path(listener, "News", "Evening");
+    listener.expect_success(&["download", "delete", &find_id(listener, "News")]);
+    assert!(listener.query_json(&["share", "list"]).is_empty());
 }

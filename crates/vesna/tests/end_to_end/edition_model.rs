@@ -34,8 +34,6 @@ struct Model {
     /// The contents that the follower has fetched, and its user has not deleted.
     kept_contents: BTreeSet<String>,
     content_count: usize,
-    /// Whether the last edition was requested twice.
-    is_request_repeated: bool,
     steps: Vec<String>,
 }
 
@@ -50,7 +48,6 @@ impl Model {
             expected_files: Files::new(),
             kept_contents: BTreeSet::new(),
             content_count: 0,
-            is_request_repeated: false,
             steps: vec![format!("seed {seed}")],
         }
     }
@@ -107,8 +104,7 @@ impl Model {
         let link = publish_edition(&self.publisher, &files);
         self.steps.push(format!("edition {edition:?}"));
         let expected_files = self.predict_files(&edition);
-        self.is_request_repeated = self.rng.random_bool(0.6);
-        if self.is_request_repeated {
+        if self.rng.random_bool(0.6) {
             self.kill_during_request(&link, &expected_files);
         }
         let item = json!({ "hash": link, "members": "added" });
@@ -159,9 +155,6 @@ impl Model {
                     let id = self.find_id(|row| row["hash"] == hash);
                     self.follower.expect_success(&["download", "delete", &id]);
                 } else {
-                    if self.is_request_repeated {
-                        self.wait_for_stored_completion();
-                    }
                     fs::remove_file(directory.join(name)).unwrap();
                 }
                 self.expected_files.remove(name);
@@ -197,14 +190,6 @@ impl Model {
         };
         self.steps.push(step);
         self.assert_files();
-    }
-
-    /// A start repeats a request whose end was not stored, and that fetches a missing file again.
-    fn wait_for_stored_completion(&self) {
-        wait_until(|| list_downloads(&self.follower).iter().all(|row| row["state"] != "running"));
-        // Each command stores the list before it replies.
-        let client = connect_client(&self.follower);
-        client.post::<Value>("downloads/pause", &json!({ "ids": [] })).unwrap();
     }
 
     fn find_id(&self, predicate: impl Fn(&Value) -> bool) -> String {
@@ -264,8 +249,7 @@ fn follower_matches_the_model_through_random_editions() {
 }
 
 #[test]
-#[should_panic(expected = "the deleted file has returned")]
-fn known_issue_crash_after_a_request_fetches_a_deleted_file_again() {
+fn crash_after_a_request_fetches_no_deleted_file_again() {
     let [mut follower, publisher] = start_line();
     let link = publish_edition(&publisher, &[("01.mp3", "take 1"), ("02.mp3", "take 2")]);
     let path = follower.resolve_path(DIRECTORY).join("02.mp3");

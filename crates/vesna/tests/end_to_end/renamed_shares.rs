@@ -103,8 +103,7 @@ fn deleting_a_moved_download_erases_the_share_of_its_former_path() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a missing share names the deleted download")]
-fn known_issue_deleting_a_moved_and_resaved_download_leaves_its_share() {
+fn deleting_a_moved_and_resaved_download_erases_its_share() {
     let [node, source] = &start_line();
     fs::create_dir_all(node.resolve_path("saved/heard")).unwrap();
     node.expect_success(&["get", &source.share_file("banned.mp3", b"talk"), "--output", "saved"]);
@@ -117,5 +116,5 @@ fn known_issue_deleting_a_moved_and_resaved_download_leaves_its_share() {
     node.expect_success(&["download", "delete", &id, "--force"]);
     assert!(!node.resolve_path("saved/heard/banned.mp3").exists());
     let shares = node.expect_success(&["share", "list"]);
-    assert!(!shares.contains("banned"), "known issue: a missing share names the deleted download");
+    assert!(!shares.contains("banned"), "a missing share names the deleted download");
 }

@@ -25,12 +25,26 @@ const MAX_EXTRA_DEPTH: usize = 2;
 /// or of its identity once other content has that path.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::library) struct Tombstone {
-    /// The directory that the user chose.
+    /// The directory that the user chose, or has moved the download to.
     output_directory: Arc<OsStr>,
     directory_count: usize,
     evidence: Evidence,
     size: u64,
     created_at_unix_s: u64,
+    /// How far `output_directory` is below the chosen one. [`Change::NestedTombstone`] stores it.
+    #[serde(skip)]
+    pub(super) extra_depth: usize,
+}
+
+impl Change {
+    pub(super) fn from_tombstone(key: Fingerprint, tombstone: Option<Tombstone>) -> Self {
+        match tombstone {
+            Some(tombstone @ Tombstone { extra_depth: depth @ 1.., .. }) => {
+                Self::NestedTombstone(key, tombstone.into(), depth as u32)
+            }
+            tombstone => Self::Tombstone(key, tombstone.map(Box::new)),
+        }
+    }
 }
 
 /// What recognizes the file of a [`Tombstone`]. Format version 1 has the first two variants.
@@ -97,6 +111,12 @@ impl Evidence {
 }
 
 impl Tombstone {
+    /// Returns the directories at which a search for the download starts.
+    fn iter_roots(&self) -> impl Iterator<Item = &Path> {
+        let directory = Path::new(&self.output_directory);
+        directory.ancestors().nth(self.extra_depth).into_iter().chain([directory])
+    }
+
     fn new(path: &OsStr, record: &DownloadRecord) -> Self {
         let DownloadRecord { identity, content, .. } = *record;
         let evidence = match record.resolve_origin() {
@@ -106,7 +126,8 @@ impl Tombstone {
             origin => Evidence::Content { identity, content, version: origin.get_version() },
         };
         Self {
-            output_directory: record.get_output_directory(path.as_ref()).as_os_str().into(),
+            output_directory: record.get_parent_directory(path.as_ref()).as_os_str().into(),
+            extra_depth: record.extension.extra_depth,
             directory_count: record.directory_count,
             evidence,
             size: record.size,
@@ -129,13 +150,13 @@ impl Restrictions {
         {
             let replaced =
                 Tombstone { created_at_unix_s: record.presence_since_unix_s, ..previous };
-            self.make_change(Change::Tombstone(identity, Some(replaced.into())));
+            self.make_change(Change::from_tombstone(identity, Some(replaced)));
         }
         let has_file = |record: &&DownloadRecord| record.has_created_file() || record.is_own();
         let tombstone = (record.filter(|record| !record.is_stored()).filter(has_file))
             .map(|record| Tombstone::new(path, record));
         if self.tombstones.get(&fingerprint) != tombstone.as_ref() {
-            self.make_change(Change::Tombstone(fingerprint, tombstone.map(Box::new)));
+            self.make_change(Change::from_tombstone(fingerprint, tombstone));
         }
     }
 
@@ -238,8 +259,10 @@ impl Tombstones {
     pub(in crate::library) fn find_files(&self) -> HashMap<PathBuf, (Fingerprint, RecordedFile)> {
         let (mut depths, mut by_identity) = (HashMap::new(), HashMap::new());
         for (&path, tombstone) in &self.by_path {
-            let depth = depths.entry(&*tombstone.output_directory).or_default();
-            *depth = (1 + tombstone.directory_count + MAX_EXTRA_DEPTH).max(*depth);
+            for root in tombstone.iter_roots() {
+                let depth = depths.entry(root).or_default();
+                *depth = (1 + tombstone.directory_count + MAX_EXTRA_DEPTH).max(*depth);
+            }
             by_identity.extend(tombstone.evidence.get_identity().map(|identity| (identity, path)));
         }
         let match_file = |path: PathBuf| {
@@ -247,10 +270,10 @@ impl Tombstones {
             let identity = self.key.compute_fingerprint(Subject::Identity(stamp));
             let hash_path = || self.key.compute_fingerprint(Subject::from_path(&path));
             let key = by_identity.get(&identity).copied().unwrap_or_else(hash_path);
-            let &Tombstone { ref output_directory, directory_count, size, evidence, .. } =
+            let tombstone @ &Tombstone { directory_count, size, evidence, .. } =
                 self.by_path.get(&key)?;
-            let has_same_depth =
-                path.ancestors().nth(1 + directory_count) == Some(Path::new(output_directory));
+            let parent = path.ancestors().nth(1 + directory_count);
+            let has_same_depth = tombstone.iter_roots().any(|root| Some(root) == parent);
             let directory_count = if has_same_depth { directory_count } else { 0 };
             let has_identity = evidence.get_identity() == Some(identity);
             let read_content = || has_identity.then(|| self.read_downloaded_content(&path))?;
@@ -305,6 +328,7 @@ mod tests {
                 evidence: Evidence::Identity(identity),
                 size: 4,
                 created_at_unix_s: 0,
+                extra_depth: 0,
             };
             restrictions.tombstones.insert(identity, tombstone);
             let (_, recorded) = &restrictions.copy_tombstones().find_files()[&path];
