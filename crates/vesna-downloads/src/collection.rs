@@ -13,8 +13,8 @@ use crate::edition::Fingerprint;
 use crate::request::Request;
 use crate::signed_names::NameCheckStage;
 use crate::{
-    Action, Change, DownloadFailure, Downloads, FailureCause, Label, MAX_UNFINISHED_COUNT,
-    Selection, Target,
+    Action, Change, DownloadFailure, DownloadState, Downloads, FailureCause, Label,
+    MAX_UNFINISHED_COUNT, Selection, Target,
 };
 
 /// How often a collection may list one file, as it may a cover in each episode's directory. The
@@ -162,6 +162,22 @@ impl Downloads {
         self.actions.push_back(Action::ReleaseDirectory(vacant_directory));
         self.end_publication(now, hash);
         self.refresh_collections(now);
+    }
+
+    /// Gives each running collection of another author the origin that `find_origin` has for its hash.
+    pub fn update_origins(
+        &mut self,
+        find_origin: impl Fn(ContentHash) -> Option<CollectionOrigin>,
+    ) {
+        let origins = (self.iter_collections())
+            .filter(|(request, collection)| {
+                request.state == DownloadState::Running
+                    && collection.origin != CollectionOrigin::Local
+            })
+            .filter_map(|(request, _)| Some((request.id, find_origin(request.hash)?)));
+        for (id, origin) in Vec::from_iter(origins) {
+            self.update_collection(id, |collection| collection.origin = origin);
+        }
     }
 
     /// Returns the IDs of the collections whose stable links have yet to be looked up.

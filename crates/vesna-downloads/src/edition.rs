@@ -120,7 +120,7 @@ impl Downloads {
             let is_reloaded = request.collection.is_some();
             let default_selection = if is_reloaded { Selection::All } else { Selection::Added };
             request.label = Label { name: listing.title.clone(), ..Label::default() };
-            request.tags = None;
+            (request.tags, request.fallbacks) = (None, Vec::new());
             let collection = Collection {
                 lost_paths,
                 is_directory_absent,

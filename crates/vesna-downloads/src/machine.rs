@@ -454,7 +454,7 @@ impl Request {
         self.collection.as_ref().is_some_and(|collection| collection.publisher_key.is_some())
     }
 
-    fn is_renamable(&self) -> bool {
+    pub(crate) fn is_renamable(&self) -> bool {
         self.file.is_none() && self.collection.is_none() && self.member_of.is_none()
     }
 }

@@ -8,7 +8,9 @@ use vesna_proto::{ContentHash, StallReason, Tags};
 
 use crate::collection::Collection;
 use crate::removal::RemovalStage;
-use crate::{DownloadFailure, DownloadState, Membership, Presence, SavedFile, Selection};
+use crate::{
+    DownloadFailure, DownloadState, EditionFallback, Membership, Presence, SavedFile, Selection,
+};
 
 /// An argument of [`crate::Downloads::start_requests`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,6 +105,8 @@ pub(crate) struct Request {
     /// What another command has selected, while `selection` has paths.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) other_selection: Option<Selection>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) fallbacks: Vec<EditionFallback>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) collection: Option<Box<Collection>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -183,6 +187,7 @@ impl Request {
             completion_count: 0,
             selection: None,
             other_selection: None,
+            fallbacks: Vec::new(),
             collection: None,
             member_of: None,
             is_hidden: false,

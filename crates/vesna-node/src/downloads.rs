@@ -14,7 +14,7 @@ use std::path::Path;
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use vesna_downloads::{Environment, StoredRequests};
+use vesna_downloads::{EditionFallback, Environment, StoredRequests};
 use vesna_proto::{ContentHash, DownloadStatus, FileInfo, StallReason, Time};
 use vesna_store::{Offer, Relocation};
 
@@ -32,6 +32,9 @@ use crate::{Download, DownloadState, Error};
 /// The changes of the library in this time cause one pass over the running downloads.
 const LIBRARY_CHECK_DELAY: Duration = Duration::from_secs(1);
 
+/// How often the stalled downloads are looked up in the mirror and the deposits.
+const COPY_CHECK_INTERVAL: Duration = Duration::from_secs(3);
+
 pub(crate) struct DownloadDriver {
     machine: vesna_downloads::Downloads,
     environment: Environment,
@@ -42,6 +45,9 @@ pub(crate) struct DownloadDriver {
     removals: Vec<PendingRemoval>,
     /// When to look for the stalled downloads in the library, which has changed.
     library_check_time: Option<Instant>,
+    copy_check_time: Instant,
+    /// The transfers that began with an import. A damaged copy must not restart them for ever.
+    imported_hashes: HashSet<ContentHash>,
     /// The hashes that have left the list since [`Self::take_removed_hashes`].
     removed_hashes: HashSet<ContentHash>,
 }
@@ -101,6 +107,8 @@ impl DownloadDriver {
             jobs: Jobs::new(waker),
             removals: Vec::new(),
             library_check_time: None,
+            copy_check_time: context.now,
+            imported_hashes: HashSet::new(),
             removed_hashes: HashSet::new(),
         };
         downloads.restore_lookups(context);
@@ -140,6 +148,19 @@ impl DownloadDriver {
         self.machine.resume_requests(context.time, ids)?;
         self.run_actions(context);
         self.get_downloads(context, ids)
+    }
+
+    pub(crate) fn add_fallback(&mut self, id: u64, fallback: EditionFallback) -> bool {
+        self.machine.add_fallback(id, fallback)
+    }
+
+    pub(crate) fn list_fallbacks(&self) -> Vec<(u64, EditionFallback)> {
+        self.machine.list_fallbacks()
+    }
+
+    pub(crate) fn replace_hash(&mut self, context: &mut Context, id: u64, hash: ContentHash) {
+        self.machine.replace_hash(context.time, id, hash);
+        self.run_actions(context);
     }
 
     pub(crate) fn get_download(&self, context: &Context, id: u64) -> Result<Download, Error> {
@@ -208,6 +229,16 @@ impl DownloadDriver {
             let store = context.protocol.storage();
             self.machine
                 .recover_held_files(context.time, |target| store.can_copy_from_library(target));
+        }
+        // The machine has a timeout every second while a transfer runs.
+        if self.copy_check_time <= context.now {
+            self.copy_check_time = context.now + COPY_CHECK_INTERVAL;
+            let store = context.protocol.storage();
+            self.machine.update_origins(|hash| collections::find_copy_origin(context, hash));
+            self.machine.recover_held_files(context.time, |target| {
+                !self.imported_hashes.contains(&target.hash)
+                    && store.find_import_source(target).is_some()
+            });
         }
         self.machine.handle_timeout(context.time, |hash| get_durable_status(context, hash));
         self.run_actions(context);

@@ -234,6 +234,15 @@ impl Store {
     ///
     /// Call it, and wait for the answer, each time before chunks of the hash start to be written.
     pub fn recover_download(&mut self, target: Target) {
+        if let Some(copies) = self.find_import_source(&target) {
+            self.downloads.import_copy(target.hash, copies);
+        }
+        let uses_library = self.uses_library(&target);
+        self.downloads.recover(target, uses_library);
+    }
+
+    /// Returns the copies of a deposit or of the mirror from which `target` may be taken.
+    pub fn find_import_source(&self, target: &Target) -> Option<Arc<CopyStore>> {
         // A node's own queries never reach its mirror, which may have the only copy.
         let allows_import = match target.kind {
             TargetKind::Member(CollectionOrigin::Depositor) => {
@@ -242,11 +251,7 @@ impl Store {
             TargetKind::Member(CollectionOrigin::Catalog) => self.has_mirror_copy(&target.hash),
             kind => kind.allows_local_copy(),
         };
-        if allows_import && let Some(copies) = self.find_copy_store(&target.hash) {
-            self.downloads.import_copy(target.hash, copies);
-        }
-        let uses_library = self.uses_library(&target);
-        self.downloads.recover(target, uses_library);
+        allows_import.then(|| self.find_copy_store(&target.hash))?
     }
 
     /// Returns whether a file in the library can take the place of the transfer for `target`. It

@@ -19,7 +19,13 @@ impl DownloadDriver {
     fn run_action(&mut self, context: &mut Context, action: Action) {
         let store = context.protocol.storage_mut();
         match action {
-            Action::Recover(target) => store.recover_download(target),
+            Action::Recover(target) => {
+                match store.find_import_source(&target) {
+                    Some(_) => self.imported_hashes.insert(target.hash),
+                    None => self.imported_hashes.remove(&target.hash),
+                };
+                store.recover_download(target);
+            }
             Action::StartTransfer { hash, resume } => {
                 self.discard_member_hits(context, hash);
                 context.protocol.start_download(context.time, hash, resume);
@@ -41,7 +47,10 @@ impl DownloadDriver {
                 });
                 context.documents.run_after_save(context.now, Document::Downloads, publish);
             }
-            Action::DiscardPartial(hash) => store.discard_download(hash),
+            Action::DiscardPartial(hash) => {
+                self.imported_hashes.remove(&hash);
+                store.discard_download(hash);
+            }
             Action::Remove { id, hash, file, deletion } => {
                 store.remove_download(id, hash, file, deletion);
             }

@@ -109,10 +109,8 @@ impl DownloadDriver {
         let hash = self.machine.get_download(id).ok().map(|download| download.hash);
         if hash.is_some_and(|hash| store.library().is_own_collection(&hash)) {
             CollectionOrigin::Local
-        } else if hash.is_some_and(|hash| store.has_deposited_copy(&hash)) {
-            CollectionOrigin::Depositor
-        } else if hash.is_some_and(|hash| store.has_mirror_copy(&hash)) {
-            CollectionOrigin::Catalog
+        } else if let Some(origin) = hash.and_then(|hash| find_copy_origin(context, hash)) {
+            origin
         } else if collection.publisher_key.is_some_and(is_known) {
             CollectionOrigin::KnownPublisher
         } else {
@@ -175,6 +173,15 @@ impl DownloadDriver {
             }
         }
         Some(())
+    }
+}
+
+/// Returns the origin of the collection `hash`, if a deposit or the mirror stores it.
+pub(super) fn find_copy_origin(context: &Context, hash: ContentHash) -> Option<CollectionOrigin> {
+    let store = context.protocol.storage();
+    match store.has_deposited_copy(&hash) {
+        true => Some(CollectionOrigin::Depositor),
+        false => store.has_mirror_copy(&hash).then_some(CollectionOrigin::Catalog),
     }
 }
 

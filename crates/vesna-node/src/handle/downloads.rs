@@ -12,8 +12,8 @@ use crate::documents::Document;
 use crate::downloads::DownloadDriver;
 use crate::error::downloads::DownloadCommandError;
 use crate::{
-    ContentReader, DeleteOptions, DeletionPlan, Download, Error, Handle, NewRequest, OtherCopy,
-    Removal, Reply,
+    ContentReader, DeleteOptions, DeletionPlan, Download, EditionFallback, Error, Handle,
+    NewRequest, OtherCopy, Removal, Reply,
 };
 
 impl Handle {
@@ -69,6 +69,28 @@ impl Handle {
     pub fn pause_downloads(&self, ids: Vec<u64>) -> Reply<Vec<Download>> {
         self.call_and_save(Command::Downloads, Document::Downloads, move |downloads, context| {
             downloads.pause_downloads(context, &ids)
+        })
+    }
+
+    /// Stores `fallback` until the collection of the request `id` arrives. Returns whether it is new.
+    pub fn add_edition_fallback(&self, id: u64, fallback: EditionFallback) -> Reply<bool> {
+        self.call_and_save(Command::Downloads, Document::Downloads, move |downloads, _| {
+            Ok(downloads.add_fallback(id, fallback))
+        })
+    }
+
+    /// Returns each stored fallback with the ID of its request.
+    pub fn list_edition_fallbacks(&self) -> Reply<Vec<(u64, EditionFallback)>> {
+        self.request(|responder| {
+            Command::Downloads(Box::new(|driver, _| responder.send(Ok(driver.list_fallbacks()))))
+        })
+    }
+
+    /// Makes `id` a request for the edition `hash`, if it still waits for its collection.
+    pub fn replace_requested_edition(&self, id: u64, hash: ContentHash) -> Reply<()> {
+        self.call_and_save(Command::Downloads, Document::Downloads, move |downloads, context| {
+            downloads.replace_hash(context, id, hash);
+            Ok(())
         })
     }
 

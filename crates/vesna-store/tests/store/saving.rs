@@ -210,3 +210,37 @@ fn check_during_a_stop_marks_no_swapped_download_as_altered() {
     let presences = Vec::from_iter(library.list_downloads().iter().map(|saved| saved.presence));
     assert_eq!(presences, [vesna_downloads::Presence::Present; 2]);
 }
+
+#[test]
+fn downloads_have_their_records_at_every_moment_of_repeated_swaps() {
+    let mut fixture = Fixture::new();
+    let hashes = [("a.ogg", 100), ("b.ogg", 200)].map(|(name, size)| {
+        let recording = Recording::new(name, size);
+        fixture.write_chunks(&recording, [0]);
+        fixture.publish(&recording, fixture.get_path("downloads/")).unwrap();
+        recording.info.hash
+    });
+    let (library, directory) = (fixture.store.library().clone(), fixture.get_path("downloads"));
+    let swaps = std::thread::spawn(move || {
+        for round in 0..2000 {
+            std::thread::sleep(std::time::Duration::from_micros(round));
+            for (old_name, name) in [("a.ogg", "x"), ("b.ogg", "a.ogg"), ("x", "b.ogg")] {
+                fs::rename(directory.join(old_name), directory.join(name)).unwrap();
+            }
+        }
+    });
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !swaps.is_finished() {
+                library.check_downloads();
+            }
+        });
+        while !swaps.is_finished() {
+            let find_files = library.index_completions();
+            assert_eq!(hashes.map(|hash| find_files(hash).len()), [1, 1]);
+        }
+    });
+    library.check_downloads();
+    let presences = Vec::from_iter(library.list_downloads().iter().map(|saved| saved.presence));
+    assert_eq!(presences, [vesna_downloads::Presence::Present; 2]);
+}

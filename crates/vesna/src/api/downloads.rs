@@ -14,6 +14,7 @@ use vesna_node::{
 
 use super::error::ApiError;
 use super::follows::resolve_stable_links;
+use super::replacement::add_fallbacks;
 use super::routes::{App, AppRouter, Input, JsonResult, resolve_path};
 
 /// The longest body of a route for many downloads, in bytes: 20,000 items of 800 bytes.
@@ -131,9 +132,11 @@ async fn start_download(
     app: App,
     Input(mut request): Input<DownloadRequest>,
 ) -> JsonResult<Download> {
-    resolve_stable_links(&app, std::slice::from_mut(&mut request.item)).await?;
+    let links = resolve_stable_links(&app, std::slice::from_mut(&mut request.item)).await?;
     let request = request.item.into_request(resolve_output(request.output)?)?;
-    Ok(Json(app.node.start_downloads(vec![request]).await?.remove(0)))
+    let mut downloads = app.node.start_downloads(vec![request]).await?;
+    add_fallbacks(&app, &downloads, links).await?;
+    Ok(Json(downloads.remove(0)))
 }
 
 /// The `output` of several items is a directory, whether it exists or not.
@@ -141,12 +144,13 @@ async fn start_downloads(
     app: App,
     Input(mut batch): Input<DownloadBatch>,
 ) -> JsonResult<DownloadList> {
-    resolve_stable_links(&app, &mut batch.items).await?;
+    let links = resolve_stable_links(&app, &mut batch.items).await?;
     let has_several_items = batch.items.len() > 1;
     let output_path = resolve_output(batch.output)?
         .map(|path| if has_several_items { path.join("") } else { path });
     let requests = batch.items.into_iter().map(|item| item.into_request(output_path.clone()));
     let downloads = app.node.start_downloads(requests.collect::<Result<_, _>>()?).await?;
+    add_fallbacks(&app, &downloads, links).await?;
     Ok(Json(DownloadList { downloads }))
 }
 

@@ -40,14 +40,16 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/follows/remove", post(remove_follow))
 }
 
-/// Replaces each stable link in `items` by the link of its newest edition.
+/// Replaces each stable link in `items` by the link of its newest edition, and returns the stable
+/// link of each item.
 pub(super) async fn resolve_stable_links(
     app: &App,
     items: &mut [DownloadItem],
-) -> Result<(), ApiError> {
-    let mut resolutions = Vec::new();
-    for item in items {
+) -> Result<Vec<Option<StableLink>>, ApiError> {
+    let (mut resolutions, mut links) = (Vec::new(), vec![None; items.len()]);
+    for (index, item) in items.iter_mut().enumerate() {
         if let Link::Stable(link) = item.hash.parse()? {
+            links[index] = Some(link.clone());
             resolutions.push((item, app.node.resolve_link(link)));
         }
     }
@@ -57,7 +59,7 @@ pub(super) async fn resolve_stable_links(
         // Repeating the link must restore no file that the user has deleted.
         item.members.get_or_insert(vesna_node::Selection::Added);
     }
-    Ok(())
+    Ok(links)
 }
 
 fn parse_stable_link(text: &str) -> Result<StableLink, LinkError> {

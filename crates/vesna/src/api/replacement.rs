@@ -5,7 +5,10 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use serde::{Deserialize, Serialize};
-use vesna_node::{ContentHash, Download, EditionListing, Link, Removal, Selection};
+use vesna_node::{
+    ContentHash, Download, DownloadState, EditionFallback, EditionListing, FallbackSelection, Link,
+    Removal, Selection, StableLink,
+};
 
 use super::error::ApiError;
 use super::routes::{App, Input, JsonResult};
@@ -14,6 +17,10 @@ use super::types::DownloadItem;
 /// How long a request waits for the list of its edition, before a newer one is looked up.
 const LIST_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The wait between two lookups doubles from the first to the second.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,18 +34,68 @@ pub(super) async fn replace_edition(
     app: App,
     Input(request): Input<ReplacementRequest>,
 ) -> JsonResult<Option<EditionListing>> {
+    let ReplacementRequest { id, link, hashes } = request;
+    let link = link.parse::<Link>()?.into_stable()?.to_string();
+    let fallback = EditionFallback { link, selection: FallbackSelection::Hashes(hashes) };
     // The task goes on if the client disconnects.
-    let result = tokio::spawn(run_replacement(app, request)).await;
-    Ok(Json(result.unwrap_or(Ok(None))?))
+    let task = tokio::spawn(async move {
+        let is_new = app.node.add_edition_fallback(id, fallback.clone()).await?;
+        let result = run_replacement(&app, id, fallback.clone()).await;
+        if is_new && !matches!(result, Ok(Some(_))) && awaits_collection(&app, id).await {
+            tokio::spawn(repeat_replacement(app, id, fallback));
+        }
+        result
+    });
+    Ok(Json(task.await.unwrap_or(Ok(None))?))
+}
+
+/// Makes each of `downloads` that has one of `links` follow that until its collection arrives.
+pub(super) async fn add_fallbacks(
+    app: &App,
+    downloads: &[Download],
+    links: Vec<Option<StableLink>>,
+) -> Result<(), ApiError> {
+    for (download, link) in downloads.iter().zip(links) {
+        let Some(link) = link.filter(|_| download.collection.is_none()) else { continue };
+        let fallback =
+            EditionFallback { link: link.to_string(), selection: FallbackSelection::Unchanged };
+        if app.node.add_edition_fallback(download.id, fallback.clone()).await? {
+            tokio::spawn(repeat_replacement(app.clone(), download.id, fallback));
+        }
+    }
+    Ok(())
+}
+
+/// Continues the replacements that were pending when the node stopped.
+pub(super) async fn resume_replacements(app: App) {
+    for (id, fallback) in app.node.list_edition_fallbacks().await.unwrap_or_default() {
+        tokio::spawn(repeat_replacement(app.clone(), id, fallback));
+    }
+}
+
+async fn awaits_collection(app: &App, id: u64) -> bool {
+    let download = app.node.get_download(id).await;
+    download.is_ok_and(|download| download.collection.is_none() && !download.state.is_finished())
+}
+
+async fn repeat_replacement(app: App, id: u64, fallback: EditionFallback) {
+    let mut delay = MIN_RETRY_DELAY;
+    while awaits_collection(&app, id).await {
+        // A lookup fails while the node or the publisher is offline.
+        let _ = run_replacement(&app, id, fallback.clone()).await;
+        tokio::time::sleep(delay).await;
+        delay = MAX_RETRY_DELAY.min(2 * delay);
+    }
 }
 
 async fn run_replacement(
-    app: App,
-    ReplacementRequest { id, link, hashes }: ReplacementRequest,
+    app: &App,
+    id: u64,
+    EditionFallback { link, selection }: EditionFallback,
 ) -> Result<Option<EditionListing>, ApiError> {
-    let link = Link::Stable(link.parse::<Link>()?.into_stable()?);
+    let link = link.parse::<Link>()?.into_stable()?;
     let is_waiting = |download: &Download| {
-        download.collection.is_none() && download.state == vesna_node::DownloadState::Running
+        download.collection.is_none() && download.state == DownloadState::Running
     };
     let deadline = Instant::now() + LIST_TIMEOUT;
     while Instant::now() < deadline {
@@ -47,7 +104,12 @@ async fn run_replacement(
             return Ok(None);
         }
     }
-    let newest = app.node.show_collection(link).await?;
+    let FallbackSelection::Hashes(hashes) = selection else {
+        let newest = app.node.resolve_link(link).await?.require_collection()?.to_file_info();
+        app.node.replace_requested_edition(id, newest.hash).await?;
+        return Ok(None);
+    };
+    let newest = app.node.show_collection(Link::Stable(link)).await?;
     let downloads = app.node.list_downloads().await?;
     let is_due = match downloads.iter().find(|download| download.id == id) {
         Some(old) => is_waiting(old) && old.hash != newest.hash,

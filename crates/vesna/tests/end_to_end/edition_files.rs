@@ -445,8 +445,7 @@ fn mistyped_selection_leaves_the_collection_completed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restart leaves the request for a replaced edition")]
-fn known_issue_restart_leaves_the_request_for_a_replaced_edition_waiting() {
+fn request_for_a_replaced_edition_is_moved_after_a_restart() {
     let [mut listener, publisher] = start_line();
     let item = json!({ "hash": publish_edition(&publisher, &FIRST_EDITION[..2]) });
     publish_edition(&publisher, FIRST_EDITION);
@@ -461,5 +460,5 @@ fn known_issue_restart_leaves_the_request_for_a_replaced_edition_waiting() {
     listener.run(&[]);
     let is_completed = || list_downloads(&listener).iter().any(|row| row["state"] == "completed");
     wait_until(|| is_completed() || list_downloads(&listener)[0]["stall"] == "not_found");
-    assert!(is_completed(), "known issue: a restart leaves the request for a replaced edition");
+    assert!(is_completed(), "a restart leaves the request for a replaced edition");
 }

@@ -16,6 +16,7 @@ mod deposit_faults;
 mod deposit_withdrawals;
 mod deposits;
 mod download_identity;
+mod download_imports;
 #[cfg(target_os = "linux")]
 mod download_memory;
 mod download_origin;
@@ -24,6 +25,7 @@ mod edition_directory;
 mod edition_files;
 mod edition_integrity;
 mod edition_model;
+mod edition_replacement;
 mod editions;
 mod entries;
 mod fetch;

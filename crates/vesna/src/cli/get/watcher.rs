@@ -66,8 +66,15 @@ impl<'a> Watcher<'a> {
 
     /// Waits until the next download has ended, and returns it with its result.
     pub(super) fn wait_for_next(&mut self) -> Result<Option<(Download, Result<()>)>> {
-        let Some(id) = self.pending_ids.pop_front() else { return Ok(None) };
+        let Some(mut id) = self.pending_ids.pop_front() else { return Ok(None) };
         loop {
+            if let Some(download) = self.find_successor(id)? {
+                id = download.id;
+                self.downloads.insert(id, Watched { download, is_removed: false });
+                // The queued events of the successor are older than `download`.
+                self.subscribe_again()?;
+                continue;
+            }
             let watched = &self.downloads[&id];
             if let Some(result) = self.get_result(watched) {
                 return Ok(Some((watched.download.clone(), result)));
@@ -78,6 +85,18 @@ impl<'a> Watcher<'a> {
             self.draw_progress(id);
             self.read_event()?;
         }
+    }
+
+    /// Returns the edition that has taken over the unfinished files of the removed collection `id`.
+    fn find_successor(&self, id: u64) -> Result<Option<Download>> {
+        let Watched { download: old, is_removed } = &self.downloads[&id];
+        if !is_removed || old.collection.is_none() || old.state != DownloadState::Running {
+            return Ok(None);
+        }
+        let DownloadList { downloads } = self.client.get("downloads")?;
+        Ok(downloads
+            .into_iter()
+            .find(|new| new.id != id && new.collection.is_some() && new.path == old.path))
     }
 
     pub(super) fn print_notice(&self, text: impl Display) {
