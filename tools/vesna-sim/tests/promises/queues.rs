@@ -77,6 +77,14 @@ fn downloads_from_a_slow_holder_do_not_block_one_from_a_fast_holder() {
 }
 
 #[test]
+fn opens_of_a_batch_do_not_overflow_the_own_uplink() {
+    check_seeds(14, |rng| {
+        let (network, _) = start_slow_downloads(rng, 150);
+        assert_eq!(Recorder::get(&network, 0).breaks, []);
+    });
+}
+
+#[test]
 fn download_beside_queued_ones_resumes_after_a_restart_of_its_holder_or_relay() {
     for node in [3, 1] {
         check_seeds(2, |rng| {

@@ -33,7 +33,7 @@ impl DownloadTable {
             downloads: BTreeMap::new(),
             started_count: 0,
             verified_copies: Vec::new(),
-            table: CircuitTable::default(),
+            table: CircuitTable::new(),
             locator_budget: LocatorBudget::new(),
             hit_cache: HitCache::default(),
             poll_at: None,
@@ -150,9 +150,10 @@ impl DownloadTable {
         let mut due: Vec<_> =
             self.downloads.values_mut().filter(|download| download.poll_at <= now).collect();
         due.iter_mut().for_each(|download| download.poll_writes(context, &mut self.table));
-        for priority in due.iter_mut().filter_map(|download| download.take_answered_priority()) {
-            self.locator_budget.record_answer(now, priority);
+        for answer in due.iter_mut().filter_map(|download| download.take_answer()) {
+            self.locator_budget.record_answer(now, answer);
         }
+        let loss_start = self.locator_budget.find_suspected_loss_start(now);
         let (mut complete, mut running): (Vec<_>, Vec<_>) =
             due.into_iter().partition(|download| download.is_stored());
         running.sort_by_key(|download| download.serial);
@@ -160,32 +161,40 @@ impl DownloadTable {
         let verified_keys: Vec<_> =
             complete.iter().map(|download| (download.owner, download.hash)).collect();
 
-        let mut searching: Vec<_> = (running.into_iter())
-            .filter_map(|download| {
-                Some((download.poll(context, &mut self.table, network_load)?, download))
-            })
-            .collect();
-        searching.sort_by(|(left, _), (right, _)| left.compare_precedence(right));
+        let mut searching = Vec::with_capacity(running.len());
+        searching.extend(running.into_iter().filter_map(|download| {
+            Some((download.poll(context, &mut self.table, network_load)?, download))
+        }));
+        // A stable sort would copy the list, which has megabytes if thousands of downloads wait.
+        searching.sort_unstable_by(|left, right| {
+            left.0.compare_precedence(&right.0).then(left.1.serial.cmp(&right.1.serial))
+        });
         let continued_count =
             searching.partition_point(|(locator, _)| locator.priority == Priority::Continue);
-        let mut searching: Vec<_> = searching.into_iter().enumerate().collect();
-        searching.sort_by_key(|&(index, _)| index.checked_sub(continued_count).unwrap_or(index));
+        let count = searching.len();
+        let alternating_indexes = (0..count).flat_map(|index| {
+            let other_index = Some(continued_count + index).filter(|&other| other < count);
+            (index < continued_count).then_some(index).into_iter().chain(other_index)
+        });
         let mut locators = Vec::new();
-        for (_, (locator, download)) in searching {
+        for index in alternating_indexes {
+            let (locator, download) = &mut searching[index];
             // The mirror decides for itself when a copy that found no source is tried again.
             let is_allowed =
                 download.owner != Owner::Mirror || locator.priority != Priority::Repeat;
             if is_allowed && self.locator_budget.try_charge(now, locator.priority) {
-                download.record_locator(now, &locator);
+                download.record_locator(now, locator);
                 locators.push(download.hash);
-            } else if is_allowed && self.locator_budget.has_recent_answer(now) {
+            } else if is_allowed
+                && loss_start.is_some_and(|start| download.has_searched_since(start))
+            {
                 // The holder that answers the others may have this file too.
                 download.extend_answer_timeout(now);
             }
         }
         for key @ (owner, hash) in verified_keys {
             let content =
-                self.downloads.get_mut(&key).map(|done| std::mem::take(&mut done.content));
+                self.downloads.get_mut(&key).map(|done| std::mem::take(&mut done.content).into());
             self.remove(context, key);
             match owner {
                 Owner::Memory => context

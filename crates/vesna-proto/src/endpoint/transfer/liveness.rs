@@ -12,6 +12,9 @@ pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(3);
 /// break in either direction is reported to both ends within the promised 15 s.
 pub(super) const BREAK_TIMEOUT: Duration = Duration::from_secs(13);
 
+/// A keepalive interval at each end, and a round trip.
+const MAX_ACK_AGE: Duration = Duration::from_secs(9);
+
 /// The resolution of the recorded sending times. It can only make the timeout earlier.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -36,6 +39,15 @@ impl Liveness {
             self.samples.push_back((self.sent_counter, now));
         }
         self.sent_counter
+    }
+
+    pub(super) fn has_sent(&self) -> bool {
+        self.sent_counter > 0
+    }
+
+    /// Returns whether acknowledgements are as recent as a working route keeps them.
+    pub(super) fn has_recent_ack(&self, now: Time) -> bool {
+        now - self.acked_sent_at <= MAX_ACK_AGE
     }
 
     pub(super) fn record_ack(&mut self, ack: u32) {

@@ -1,5 +1,8 @@
 //! How many locators a node may flood. Each costs every node in the network one query.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use super::download::HIT_TIMEOUT;
 use crate::Time;
 use crate::rate::TokenBucket;
@@ -17,6 +20,9 @@ const RESERVED_TOKENS: f64 = 64.0;
 const DISCOUNTS_PER_ANSWER: u32 = 8;
 const MAX_DISCOUNT_COUNT: u32 = 128;
 
+/// The time without a repeat after which due ones count as displaced by first locators.
+const REPEAT_STARVATION_TIME: Duration = Duration::from_secs(1);
+
 /// The order in which downloads get locators, from first to last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Priority {
@@ -31,12 +37,22 @@ pub(super) enum Priority {
     Repeat,
 }
 
+/// A locator that has brought a chunk. Unlike a hit, that cannot be forged.
+#[derive(Clone, Copy)]
+pub(super) struct Answer {
+    pub(super) priority: Priority,
+    /// When its download had started, or had received the chunk before.
+    pub(super) waiting_since: Time,
+}
+
 pub(super) struct LocatorBudget {
     tokens: TokenBucket,
     /// The repeats that cost one token.
     discount_count: u32,
-    /// When a locator last brought a chunk. Unlike a hit, that cannot be forged.
-    answered_at: Option<Time>,
+    /// The time of each answer within [`HIT_TIMEOUT`], and that of the first locator related to it.
+    answers: VecDeque<(Time, Time)>,
+    /// When the last repeat was sent.
+    repeated_at: Time,
 }
 
 impl LocatorBudget {
@@ -44,22 +60,28 @@ impl LocatorBudget {
         Self {
             tokens: TokenBucket::new(TOKEN_RATE, TOKEN_CAPACITY),
             discount_count: 0,
-            answered_at: None,
+            answers: VecDeque::new(),
+            repeated_at: Time::ZERO,
         }
     }
 
-    /// Records that a locator of `priority` has brought a chunk.
-    pub(super) fn record_answer(&mut self, now: Time, priority: Priority) {
-        self.answered_at = Some(now);
-        if priority == Priority::Repeat {
+    pub(super) fn record_answer(&mut self, now: Time, answer: Answer) {
+        let is_repeat = answer.priority == Priority::Repeat;
+        self.answers.push_back((now, if is_repeat { Time::ZERO } else { answer.waiting_since }));
+        if is_repeat {
             self.discount_count =
                 (self.discount_count + DISCOUNTS_PER_ANSWER).min(MAX_DISCOUNT_COUNT);
         }
     }
 
-    /// Returns whether a locator has brought a chunk within [`HIT_TIMEOUT`].
-    pub(super) fn has_recent_answer(&self, now: Time) -> bool {
-        self.answered_at.is_some_and(|answered_at| now - answered_at < HIT_TIMEOUT)
+    /// Returns the time from which unanswered locators may have missed a holder that answers now.
+    ///
+    /// An answered repeat shows that locators were lost. An answered first locator says nothing
+    /// about those that were sent before its download began to wait, if repeats can test them.
+    pub(super) fn find_suspected_loss_start(&mut self, now: Time) -> Option<Time> {
+        while self.answers.pop_front_if(|(at, _)| now - *at >= HIT_TIMEOUT).is_some() {}
+        let start = self.answers.iter().map(|&(_, start)| start).min()?;
+        Some(if now - self.repeated_at >= REPEAT_STARVATION_TIME { Time::ZERO } else { start })
     }
 
     /// Charges one locator, and returns whether the budget allows it.
@@ -72,8 +94,10 @@ impl LocatorBudget {
         let is_allowed = self.tokens.refill(now) >= cost + reserve;
         if is_allowed {
             self.tokens.take(cost);
-            self.discount_count =
-                self.discount_count.saturating_sub((priority == Priority::Repeat).into());
+            if priority == Priority::Repeat {
+                self.discount_count = self.discount_count.saturating_sub(1);
+                self.repeated_at = now;
+            }
         }
         is_allowed
     }

@@ -144,7 +144,7 @@ impl Download {
 
 /// Copies the data of a verified chunk into `content`, which is that of a file of `size` bytes.
 fn write_to_memory(
-    content: &mut Vec<u8>,
+    content: &mut Box<[u8]>,
     size: u64,
     index: u32,
     encoded_chunk: &[u8],
@@ -152,7 +152,9 @@ fn write_to_memory(
     if size > MAX_FETCHED_SIZE {
         return Err(WriteError::Failed);
     }
-    content.resize(size as usize, 0);
+    if content.len() != size as usize {
+        *content = vec![0; size as usize].into();
+    }
     let data = &encoded_chunk[encoded_chunk.len() - get_chunk_len(size, index)..];
     content[get_chunk_offset(index) as usize..][..data.len()].copy_from_slice(data);
     Ok(())

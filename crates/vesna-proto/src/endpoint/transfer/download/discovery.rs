@@ -6,14 +6,15 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 
 use crate::endpoint::transfer::liveness::BREAK_TIMEOUT;
-use crate::endpoint::transfer::locator_budget::Priority;
+use crate::endpoint::transfer::locator_budget::{Answer, Priority};
 use crate::{DownloadError, Time, Tuning};
 
 /// The wait for a locator's hits, and the shortest interval between locators that bring none.
 pub(crate) const HIT_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The locators after which a file that nobody serves is reported as unavailable.
-const MAX_FAILED_LOCATOR_COUNT: u32 = 3;
+const MAX_FAILED_LOCATOR_COUNT: u8 = 3;
+const ANSWER_TIMEOUT: Duration = HIT_TIMEOUT.saturating_mul(MAX_FAILED_LOCATOR_COUNT as u32);
 
 /// From then on, the interval grows by the time waited, multiplied by the network's load. So a
 /// quiet network finds a returning holder in seconds, and a busy one keeps its budget.
@@ -33,7 +34,7 @@ const MIN_EXTRA_LOCATOR_INTERVAL: Duration = Duration::from_secs(6);
 const EXTRA_LOCATOR_INTERVAL: Duration = Duration::from_secs(180);
 
 /// The gain in rate which shows that the bottleneck was a relay, and not an end's own line.
-const USEFUL_GAIN: f64 = 1.5;
+const USEFUL_GAIN: f32 = 1.5;
 
 /// The state of a download's routes.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,7 +42,7 @@ pub(super) enum SourceState {
     /// Circuits that are fast enough or not yet measured, or a route that has failed only once.
     Sufficient,
     /// Circuits that are slow. `rate` is in chunks per second.
-    Slow { rate: f64, remaining_time: Duration },
+    Slow { rate: f32, remaining_s: f32 },
     /// Busy sources, whose downloaders will soon be holders.
     Busy,
     /// Routes that have no capacity.
@@ -70,7 +71,7 @@ impl DueLocator {
 
 pub(super) struct Discovery {
     /// When the last locator was sent.
-    sent_at: Option<Time>,
+    pub(super) sent_at: Option<Time>,
     /// No locator is due before this time.
     held_until: Time,
     /// When the newest chunk arrived, or the download started.
@@ -78,24 +79,24 @@ pub(super) struct Discovery {
     /// That of the next locator, unless it is for more speed.
     priority: Priority,
     /// The locators since the last chunk that were sent without any route.
-    failed_locator_count: u32,
+    failed_locator_count: u8,
     /// The locators of [`Priority::Continue`] since the last chunk.
-    promoted_count: u32,
+    promoted_count: u8,
     /// When a holder was last known to be online, or the download was last unable to search.
     silent_since: Time,
     /// When the oldest locator that no hit or chunk has followed times out. The silence before a
     /// break was detected counts toward it.
     answer_deadline: Option<Time>,
     /// The locators that were sent toward `answer_deadline`.
-    unanswered_count: u32,
+    unanswered_count: u8,
     /// The priority of the last locator that was sent for lack of a route, until a chunk arrives.
     pending_priority: Option<Priority>,
-    /// The same from then on, until the budget of locators takes it.
-    pub(super) answered_priority: Option<Priority>,
+    /// That locator from then on, until the budget of locators takes it.
+    pub(super) answer: Option<Answer>,
     /// The locators that were sent for more speed since the last that brought some.
     extra_count: u32,
     /// The highest rate at which such a locator was sent.
-    extra_rate: f64,
+    extra_rate: f32,
     /// Scales the intervals, so that downloads that break together do not search together.
     jitter: f64,
     has_seen_corruption: bool,
@@ -116,7 +117,7 @@ impl Discovery {
             answer_deadline: None,
             unanswered_count: 0,
             pending_priority: None,
-            answered_priority: None,
+            answer: None,
             extra_count: 0,
             extra_rate: 0.0,
             jitter: rng.random_range(0.5..1.5),
@@ -126,9 +127,11 @@ impl Discovery {
     }
 
     pub(super) fn record_chunk(&mut self, now: Time) {
+        if let Some(priority) = self.pending_priority.take() {
+            self.answer = Some(Answer { priority, waiting_since: self.delivered_at });
+        }
         (self.delivered_at, self.priority) = (now, Priority::Resume);
         (self.failed_locator_count, self.promoted_count, self.is_reported) = (0, 0, false);
-        self.answered_priority = self.pending_priority.take().or(self.answered_priority);
         self.reset_answer_timeout(now);
     }
 
@@ -141,7 +144,7 @@ impl Discovery {
     pub(super) fn extend_answer_timeout(&mut self, now: Time) {
         let unsent_count = MAX_FAILED_LOCATOR_COUNT.saturating_sub(self.unanswered_count);
         if let Some(deadline) = self.answer_deadline.as_mut().filter(|deadline| now < **deadline) {
-            *deadline = (now + HIT_TIMEOUT * unsent_count).max(*deadline);
+            *deadline = (now + HIT_TIMEOUT * unsent_count.into()).max(*deadline);
         }
     }
 
@@ -178,18 +181,18 @@ impl Discovery {
     ) -> Option<DueLocator> {
         let since_locator = self.sent_at.map_or(Duration::MAX, |at| now - at);
         let since_chunk = now - self.delivered_at;
-        let excess_wait = since_chunk.saturating_sub(HIT_TIMEOUT * MAX_FAILED_LOCATOR_COUNT);
+        let excess_wait = since_chunk.saturating_sub(ANSWER_TIMEOUT);
         let backoff = excess_wait.mul_f64(network_load.max(MIN_BACKOFF_SHARE)).min(MAX_BACKOFF);
         let is_due = match state {
             SourceState::Sufficient => false,
-            SourceState::Slow { rate, remaining_time } => {
+            SourceState::Slow { rate, remaining_s } => {
                 let max_count = tuning.max_extra_locator_count;
                 let interval = match self.count_extra(rate).checked_sub(max_count) {
                     None => MIN_EXTRA_LOCATOR_INTERVAL,
                     Some(_) if max_count == 0 => return None,
                     Some(excess_count) => EXTRA_LOCATOR_INTERVAL * (excess_count + 1),
                 };
-                remaining_time >= MIN_REMAINING_TIME && since_locator >= interval
+                remaining_s >= MIN_REMAINING_TIME.as_secs_f32() && since_locator >= interval
             }
             SourceState::Busy => since_locator >= (HIT_TIMEOUT + backoff).mul_f64(self.jitter),
             SourceState::Congested => {
@@ -220,19 +223,20 @@ impl Discovery {
 
     pub(super) fn record_locator(&mut self, now: Time, locator: &DueLocator) {
         self.sent_at = Some(now);
-        self.promoted_count += u32::from(locator.priority == Priority::Continue);
+        self.promoted_count += u8::from(locator.priority == Priority::Continue);
         if let SourceState::Slow { rate, .. } = locator.state {
             self.extra_count = self.count_extra(rate) + 1;
             self.extra_rate = self.extra_rate.max(rate);
         } else {
-            self.failed_locator_count += u32::from(locator.state == SourceState::Empty);
+            self.failed_locator_count = self
+                .failed_locator_count
+                .saturating_add((locator.state == SourceState::Empty).into());
             let silence = match locator.state {
                 SourceState::Broken => (now - self.silent_since).min(BREAK_TIMEOUT),
                 _ => Duration::ZERO,
             };
-            self.answer_deadline
-                .get_or_insert(now + (HIT_TIMEOUT * MAX_FAILED_LOCATOR_COUNT - silence));
-            self.unanswered_count += 1;
+            self.answer_deadline.get_or_insert(now + (ANSWER_TIMEOUT - silence));
+            self.unanswered_count = self.unanswered_count.saturating_add(1);
             self.pending_priority =
                 matches!(locator.state, SourceState::Broken | SourceState::Empty)
                     .then_some(locator.priority);
@@ -262,7 +266,7 @@ impl Discovery {
     }
 
     /// Returns the locators that have brought no speed, given the current `rate`.
-    fn count_extra(&self, rate: f64) -> u32 {
+    fn count_extra(&self, rate: f32) -> u32 {
         if rate >= USEFUL_GAIN * self.extra_rate { 0 } else { self.extra_count }
     }
 }
@@ -304,11 +308,11 @@ mod tests {
 
     #[test]
     fn slow_download_repeats_locators_only_while_they_bring_speed() {
-        let to_state = |rate| SourceState::Slow { rate, remaining_time: Duration::MAX };
+        let to_state = |rate| SourceState::Slow { rate, remaining_s: f32::MAX };
         assert_eq!(list_locator_times(180, 0.0, |_| to_state(5.0)).len(), 2);
-        let growing = list_locator_times(60, 0.0, |second| to_state((second as f64 / 6.0).exp2()));
+        let growing = list_locator_times(60, 0.0, |second| to_state((second as f32 / 6.0).exp2()));
         assert!(growing.len() >= 10, "{growing:?}");
-        let ending = SourceState::Slow { rate: 5.0, remaining_time: Duration::from_secs(2) };
+        let ending = SourceState::Slow { rate: 5.0, remaining_s: 2.0 };
         assert_eq!(list_locator_times(60, 0.0, |_| ending), []);
     }
 

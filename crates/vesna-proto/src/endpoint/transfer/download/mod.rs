@@ -7,7 +7,7 @@ use self::circuit::{Circuit, Reply};
 use self::discovery::{Discovery, DueLocator, SourceState};
 use self::progress::ChunkProgress;
 use super::DropReason;
-use super::locator_budget::Priority;
+use super::locator_budget::Answer;
 use crate::endpoint::Context;
 use crate::rate::MBIT;
 use crate::wire::{Cell, Label, RouteError};
@@ -38,6 +38,10 @@ pub(super) use turns::{TURN_INTERVAL, rotate_circuits};
 /// The longest time for which circuits may pass keepalives and no usable chunk. That is a route
 /// without capacity, or a source that withholds the proof of a false size.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(25);
+
+/// The part of that time after which the status says `Congested`. The circuits stay open, since a
+/// busy relay can drop several chunks of one by chance.
+const STARVATION_TIMEOUT: Duration = Duration::from_secs(14);
 
 /// The longest interval between two checks of the timers.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -86,7 +90,7 @@ pub(super) struct Download {
     pub(super) poll_at: Time,
     pub(super) owner: Owner,
     /// The verified chunks of [`Owner::Memory`].
-    pub(super) content: Vec<u8>,
+    pub(super) content: Box<[u8]>,
     /// For each size that a circuit's hit claims. Only the true one remains once it is proved.
     progress_by_size: BTreeMap<u64, ChunkProgress>,
     circuits: Vec<Circuit>,
@@ -107,7 +111,7 @@ pub(super) struct Download {
     paused_until: Time,
     /// The end of the last turn that the download was granted while it was queued.
     turn_end: Time,
-    /// The reason if the node lacks the means for a circuit, or no holder answers.
+    /// The reason if the node lacks the means for a circuit, no holder answers, or no chunk passes.
     stall_reason: Option<StallReason>,
 }
 
@@ -125,7 +129,7 @@ impl Download {
             hash,
             serial,
             owner,
-            content: Vec::new(),
+            content: Box::default(),
             poll_at: context.now,
             discovery,
             progress_by_size: progress.into_iter().collect(),
@@ -165,6 +169,13 @@ impl Download {
         let progress = get_progress(&mut self.progress_by_size, circuit);
         let reply = circuit.handle_cell(context, link, &mut cell, progress)?;
         self.poll_at = self.poll_at.min(circuit.controller.get_request_time().max(context.now));
+        if matches!(
+            reply,
+            Reply::Alive | Reply::Closed(BreakReason::SourceBusy | BreakReason::Congested)
+        ) {
+            // Like a hit, the source's own cell shows that it is online.
+            self.discovery.reset_answer_timeout(context.now);
+        }
         match reply {
             Reply::Alive => {}
             Reply::Closed(reason) => self.break_circuit(context, table, index, reason),
@@ -236,8 +247,11 @@ impl Download {
         } else {
             self.discovery.reset_answer_timeout(now);
         }
+        if self.is_starved(now) {
+            self.stall_reason = Some(StallReason::Broken(BreakReason::Congested));
+        }
         for index in 0..self.circuits.len() {
-            self.send_requests(context, index);
+            self.send_requests(context, table, index);
         }
         // A circuit whose request time has passed waits for a chunk to open its window.
         let request_times = self.circuits.iter().map(|c| c.controller.get_request_time());
@@ -253,9 +267,13 @@ impl Download {
         self.discovery.record_locator(now, locator);
     }
 
-    /// Returns the priority of the last locator, once, when a chunk has followed it.
-    pub(super) fn take_answered_priority(&mut self) -> Option<Priority> {
-        self.discovery.answered_priority.take()
+    /// Returns the last locator, once, when a chunk has followed it.
+    pub(super) fn take_answer(&mut self) -> Option<Answer> {
+        self.discovery.answer.take()
+    }
+
+    pub(super) fn has_searched_since(&self, time: Time) -> bool {
+        self.discovery.sent_at >= Some(time)
     }
 
     pub(super) fn extend_answer_timeout(&mut self, now: Time) {
@@ -281,6 +299,7 @@ impl Download {
         let stall = match (self.write_error, self.stall_reason, self.last_break) {
             (Some(WriteError::DiskFull), ..) => Some(StallReason::DiskFull),
             (Some(_), ..) => Some(StallReason::WriteFailed),
+            (_, Some(reason @ StallReason::Broken(_)), _) => Some(reason),
             _ if circuit_count > 0 => None,
             (_, Some(StallReason::Offline), Some(reason)) => Some(StallReason::Broken(reason)),
             (_, Some(reason), _) => Some(reason),
@@ -309,6 +328,15 @@ impl Download {
 
     fn is_complete(&self) -> bool {
         self.find_proved_progress().is_some_and(ChunkProgress::is_complete)
+    }
+
+    /// Returns whether a circuit has passed only keepalives for [`STARVATION_TIMEOUT`].
+    fn is_starved(&self, now: Time) -> bool {
+        !self.is_disk_congested
+            && self.circuits.iter().any(|circuit| {
+                now - self.advanced_at.max(circuit.opened_at) >= STARVATION_TIMEOUT
+                    && circuit.channel.liveness.has_recent_ack(now)
+            })
     }
 
     fn check_timers(&mut self, context: &mut Context<'_>, table: &mut CircuitTable) {
@@ -340,10 +368,9 @@ impl Download {
             let slow_rate =
                 slow_share * context.tuning.slow_download_mbit * MBIT / CHUNK_LEN as f64;
             let rate = self.get_expected_rate(context.now);
-            let remaining_time =
-                Duration::from_secs_f64(f64::from(progress.count_unclaimed()) / rate);
+            let remaining_s = (f64::from(progress.count_unclaimed()) / rate) as f32;
             return match rate < slow_rate {
-                true => SourceState::Slow { rate, remaining_time },
+                true => SourceState::Slow { rate: rate as f32, remaining_s },
                 false => SourceState::Sufficient,
             };
         }

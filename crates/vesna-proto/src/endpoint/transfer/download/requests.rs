@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::Download;
+use super::{CircuitTable, Download};
 use crate::Time;
 use crate::endpoint::Context;
 use crate::rate::MBIT;
@@ -22,10 +22,19 @@ const MAX_HALVING_COUNT: u8 = 3;
 const FAST_UPLINK_RATE: f64 = 25.0 * MBIT;
 
 impl Download {
-    pub(super) fn send_requests(&mut self, context: &mut Context<'_>, index: usize) {
+    pub(super) fn send_requests(
+        &mut self,
+        context: &mut Context<'_>,
+        table: &mut CircuitTable,
+        index: usize,
+    ) {
         loop {
             let allowance = self.circuits[index].get_allowance(context);
-            let allowance = if self.is_disk_congested { 0 } else { allowance };
+            let channel = &self.circuits[index].channel;
+            let is_opening = channel.heard_at.is_none();
+            let is_throttled =
+                is_opening && !table.can_repeat_open(context) && channel.liveness.has_sent();
+            let allowance = if self.is_disk_congested || is_throttled { 0 } else { allowance };
             let (runs, is_duplicated) = self.assign_chunks(context.now, index, allowance);
             let is_done = runs.is_empty();
             let weight = self.owner.get_weight() * self.compute_share(index).max(MIN_SHARE);
@@ -38,6 +47,9 @@ impl Download {
             self.circuits[index].send_request(context, request, is_duplicated, weight);
             if is_done {
                 return;
+            }
+            if is_opening {
+                table.charge_open(context.now);
             }
         }
     }

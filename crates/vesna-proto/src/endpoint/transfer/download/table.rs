@@ -8,7 +8,7 @@ use super::{DownloadKey, Owner};
 use crate::endpoint::Context;
 use crate::endpoint::transfer::DropReason;
 use crate::endpoint::transfer::liveness::BREAK_TIMEOUT;
-use crate::rate::MBIT;
+use crate::rate::{MBIT, TokenBucket};
 use crate::wire::frame::Frame;
 use crate::wire::{Cell, Kind, Label};
 use crate::{BreakReason, LinkId, StallReason, Time};
@@ -25,10 +25,16 @@ const MAX_STARTING_CHUNK_COUNT: u32 = 192;
 const MAX_CHUNKS_PER_START: u32 = 8;
 const START_TIME: Duration = Duration::from_secs(4);
 
+/// The approximate length of an open cell on the line, in bytes.
+const OPEN_CELL_LEN: f64 = 500.0;
+
 /// The most closed circuits that are remembered. One more evicts the oldest.
 const MAX_CLOSED_COUNT: usize = 1024;
 
-#[derive(Default)]
+/// The share of the uplink, and of one second of it, for open cells. The scheduler sends control
+/// cells at 25% of the uplink, and refuses opens while a second of those is queued.
+const OPEN_SHARE: f64 = 0.12;
+
 pub(crate) struct CircuitTable {
     open: BTreeMap<Label, DownloadKey>,
     /// The first circuits of new downloads, oldest first: when each opened, and its chunks.
@@ -39,9 +45,36 @@ pub(crate) struct CircuitTable {
     closed: BTreeMap<Label, (Channel, Option<BreakReason>)>,
     /// When the closed circuits are forgotten, in order.
     expiries: VecDeque<(Time, Label)>,
+    /// In bytes. Every request is an open cell until its source has replied.
+    open_budget: TokenBucket,
 }
 
 impl CircuitTable {
+    pub(crate) fn new() -> Self {
+        Self {
+            open: BTreeMap::new(),
+            starts: VecDeque::new(),
+            starting_chunk_count: 0,
+            closed: BTreeMap::new(),
+            expiries: VecDeque::new(),
+            open_budget: TokenBucket::new(0.0, f64::INFINITY),
+        }
+    }
+
+    /// Returns whether a circuit may send a further request before its source has replied.
+    ///
+    /// Cells reach the queue only after their virtual hops, so its length would show this too late.
+    pub(super) fn can_repeat_open(&mut self, context: &Context<'_>) -> bool {
+        let rate = OPEN_SHARE * context.scheduler.get_uplink_rate();
+        self.open_budget.set_rate(rate, rate);
+        self.open_budget.refill(context.now) >= OPEN_CELL_LEN
+    }
+
+    pub(super) fn charge_open(&mut self, now: Time) {
+        let balance = self.open_budget.refill(now);
+        self.open_budget.take(OPEN_CELL_LEN.min(balance));
+    }
+
     pub(super) fn insert(&mut self, label: Label, key: DownloadKey) {
         self.open.insert(label, key);
     }

@@ -128,8 +128,28 @@ fn congested_route_is_reported_as_missing_only_after_three_locators() {
 }
 
 #[test]
-#[should_panic(expected = "absent files still wait")]
-fn known_issue_absent_batch_is_reported_late_beside_other_downloads() {
+fn circuit_that_passes_only_keepalives_shows_as_congested_within_15_s_and_stays_open() {
+    let mut testbed = Testbed::new(1);
+    let key = (Owner::User, start_slow_download(&mut testbed).hash);
+    let get_stall = |testbed: &Testbed| testbed.downloads.get_status(key).unwrap().stall;
+    testbed.is_delivered = |cell| cell.kind != Kind::Data;
+    testbed.run_for(15.0);
+    assert_eq!(get_stall(&testbed), Some(StallReason::Broken(BreakReason::Congested)));
+    testbed.is_delivered = |_| true;
+    testbed.wait_until(8.0, |testbed| get_stall(testbed).is_none());
+    assert_eq!(list_breaks(&testbed.downloader.resources.events), []);
+}
+
+#[test]
+fn holder_whose_keepalives_arrive_is_no_longer_reported_as_missing() {
+    let (mut testbed, hash) = start_silent_download();
+    testbed.wait_until(26.0, |testbed| is_not_found(testbed, hash));
+    testbed.is_delivered = |cell| cell.kind != Kind::Data;
+    testbed.wait_until(10.0, |testbed| !is_not_found(testbed, hash));
+}
+
+#[test]
+fn absent_batch_is_reported_in_time_beside_other_downloads() {
     let mut testbed = Testbed::new(1);
     let hashes = Vec::from_iter((0..400u32).map(|id| ContentHash::from_content(&id.to_be_bytes())));
     hashes.iter().for_each(|&hash| testbed.start_download(hash));
