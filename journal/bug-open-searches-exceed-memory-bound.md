@@ -1,4 +1,4 @@
-# Many open searches exceed the memory bound (open)
+# Many open searches exceeded the memory bound
 
 **Found by** [the checker](history-checker.md), and again with a script that opens searches through the API and does not read them.
 
@@ -8,12 +8,13 @@ broad searches, which was not measured again, and up to 138 MB against a target 
 
 **Cause.** Each open search keeps its results and its connection's buffers, about 130 kB here, and only their numbers are limited.
 
-**Tried.** Lists of own files [are bounded](recall.md), and connections share one router. A common budget in bytes was not tried.
+**Fix.** By heaptrack, results were 78 of the 101 MB of 900 searches. All searches now share a budget of 12,000 results, own files and hits
+alike. Suspended searches give way first. Beyond that, a search lists 8 files, and ends as `incomplete` if it has found more. A lower limit
+on searches would refuse those that the test network's flooder and overload presets issue.
 
-**Why it stays open.** It needs a script of the owner's that runs hundreds of searches at once, and it loses nothing. A lower limit on searches
-would refuse those that the test network's flooder and overload presets issue.
+**Cost.** Three simultaneous searches of 5,000 files are no longer all whole, and an older one may no longer be continued.
 
 **Related.** The tag parser [can panic](library-index.md#the-tag-parser-can-panic) on a damaged file, which is caught. A failed allocation
 in it could not be caught. No file that causes one is known, so it has no test.
 
-**Test.** `known_issue_many_open_searches_exceed_the_memory_bound`, expected to fail.
+**Test.** `many_open_searches_stay_within_the_memory_bound`, a known issue before.

@@ -18,17 +18,26 @@ encoded document 6.5. Each queued download also had room for four sources.
 The list and its snapshot share the requests, the trees hold pointers, and the lists of sources and circuits have no spare room. 10,000
 waiting downloads now take 24.5 MB of anonymous memory, and 46.0 MB in all.
 
-Still open, with about 21 MB of the binary to add: 20,000 take 44 to 48 MB, of which a save takes 13. The `get --search` takes 40 to 45 MB,
-and 64.0 MB in all. Of that, whole lists in the API's replies and queued events are 12 MB, and the allocator keeps about 9 MB that are free.
-With one arena, or a fixed threshold for `mmap`, it still took 31 MB, so no single change closes it. Replies and saves would have to be
-streamed.
+That left 20,000 waiting downloads with 42 MB of heap, and one request for 12,000 with 53 MB. The allocator keeps most of such a peak.
+
+| Part, by heaptrack | MB | Change |
+| --- | --- | --- |
+| The actions of one request, and their queue, which never shrank | 14.7 | A checked request starts in batches of 256. The queues of actions and events shrink. |
+| The encoded list and its sealed copy | 12.9 | `SealingWriter` seals a document while it is encoded. The format is the same. |
+| The JSON of a reply | 8.4 | Lists of downloads are encoded as they are sent. |
+| The reply's list, grown by doubling | 6.7 | One allocation |
+| Requests, transfers and the protocol's downloads | 23.3 | Rare fields are boxed, and counters are narrower. |
+| The order of due locators | 2.7 | Sorted in place |
+
+A fixed threshold for `mmap` would save up to 5 MB more after one large request, and nothing for the 20,000. It needs `unsafe` code.
 
 ## Cost
 
-One allocation for each change of a request.
+One allocation for each change of a request. A list is encoded twice for a reply, once for its length. Long names and paths still add to
+the 20,000 downloads, whose margin is about 2 MB.
 
 ## Test
 
 `ten_thousand_waiting_downloads_stay_within_the_memory_bound`, which measured 33.6 MB on fb2d487 against its limit of 30.
-`known_issue_twenty_thousand_waiting_downloads_exceed_the_memory_bound` and
-`known_issue_one_request_for_thousands_of_downloads_exceeds_the_memory_bound` show the rest.
+`twenty_thousand_waiting_downloads_stay_within_the_memory_bound` and `one_request_for_thousands_of_downloads_stays_within_the_memory_bound`
+were known issues, and now measure 28 and 23 MB. `record_opens_for_any_length_and_size_of_writes` checks the writer against `ring`.

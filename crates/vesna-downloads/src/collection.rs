@@ -314,7 +314,7 @@ impl Downloads {
         if hashes.chunk_by(PartialEq::eq).any(|copies| copies.len() > MAX_COPY_COUNT) {
             return Err(DownloadFailure::RepeatedFile { max_count: MAX_COPY_COUNT });
         }
-        let selection = request.selection.as_ref().unwrap_or(&Selection::All);
+        let selection = request.selection.as_deref().unwrap_or(&Selection::All);
         let labels = listing.members.iter().map(|member| &member.label);
         if let Some(path) = selection.find_unmatched_path(labels) {
             return Err(DownloadFailure::UnknownMember { path: path.to_owned() });

@@ -131,11 +131,9 @@ impl Downloads {
                 (request.mount_point, request.is_retained, request.is_retained_by_directory) =
                     inherited;
             }
-            let selection = request.selection.take().unwrap_or(default_selection);
-            (
-                request.state,
-                Vec::from_iter(request.other_selection.take().into_iter().chain([selection])),
-            )
+            let selection = request.selection.take().map_or(default_selection, |own| *own);
+            let other_selection = request.other_selection.take().map(|other| *other);
+            (request.state, Vec::from_iter(other_selection.into_iter().chain([selection])))
         }) else {
             return;
         };

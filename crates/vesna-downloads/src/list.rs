@@ -69,7 +69,7 @@ impl StoredRequests {
 
     /// Returns the files that the requests have saved, each with its hash.
     pub fn iter_saved_files(&self) -> impl Iterator<Item = (&SavedFile, ContentHash)> {
-        self.requests.iter().filter_map(|request| Some((request.file.as_ref()?, request.hash)))
+        self.requests.iter().filter_map(|request| Some((request.file.as_deref()?, request.hash)))
     }
 }
 

@@ -23,6 +23,9 @@ pub const MAX_UNFINISHED_COUNT: usize = 20_000;
 /// chunks and its completed file on disk.
 const STORE_DELAY_PER_REQUEST: Duration = Duration::from_millis(6);
 
+/// The capacity that the empty queue of actions keeps. A command on a long list needs megabytes.
+const RETAINED_ACTION_CAPACITY: usize = 256;
+
 /// Why a command was refused. It changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
 #[serde(tag = "reason", rename_all = "snake_case")]
@@ -39,7 +42,7 @@ pub enum RequestError {
 /// A node's download requests.
 pub struct Downloads {
     pub(crate) requests: RequestList,
-    pub(crate) transfers: BTreeMap<ContentHash, Transfer>,
+    pub(crate) transfers: BTreeMap<ContentHash, Box<Transfer>>,
     pub(crate) actions: VecDeque<Action>,
     /// The collections whose members wait for [`Action::StoreEdition`].
     pub(crate) unstored_ids: BTreeSet<u64>,
@@ -99,6 +102,9 @@ impl Downloads {
 
     /// Returns the next action to execute.
     pub fn poll_action(&mut self) -> Option<Action> {
+        if self.actions.is_empty() {
+            self.actions.shrink_to(RETAINED_ACTION_CAPACITY);
+        }
         self.actions.pop_front()
     }
 
@@ -173,8 +179,18 @@ impl Downloads {
         now: Time,
         new_requests: Vec<NewRequest>,
     ) -> Result<Vec<u64>, RequestError> {
+        self.check_requests(&new_requests)?;
+        Ok(self.start_checked_requests(now, new_requests))
+    }
+
+    /// Returns the error with which [`Self::start_requests`] would refuse `new_requests`.
+    pub fn check_requests(&self, new_requests: &[NewRequest]) -> Result<(), RequestError> {
         self.check_capacity(new_requests.iter().filter(|new| !self.is_requested(new)).count())?;
-        new_requests.iter().try_for_each(|new| self.check_selection(new))?;
+        new_requests.iter().try_for_each(|new| self.check_selection(new))
+    }
+
+    /// Starts some of the requests that [`Self::check_requests`] has accepted, and returns their IDs.
+    pub fn start_checked_requests(&mut self, now: Time, new_requests: Vec<NewRequest>) -> Vec<u64> {
         let mut ids = Vec::new();
         for new in new_requests {
             let selection = new.selection.clone();
@@ -206,7 +222,7 @@ impl Downloads {
             ids.push(id);
         }
         self.refresh_collections(now);
-        Ok(ids)
+        ids
     }
 
     /// Pauses the running requests among `ids` and their members.
@@ -364,7 +380,7 @@ impl Downloads {
     pub(crate) fn fail_request(&mut self, id: u64, failure: DownloadFailure) {
         self.requests.update(id, |request| {
             request.set_state(DownloadState::Failed);
-            request.failure = Some(failure);
+            request.failure = Some(failure.into());
         });
         self.report_change(id, Change::Failed);
     }
@@ -394,7 +410,7 @@ impl Downloads {
         let sibling = self.requests.iter_by_hash(request.hash).find(is_sibling);
         let parent = request.member_of.and_then(|membership| self.requests.get(membership.id));
         let own = Some(request).filter(|request| parent.is_some() && request.presence.is_present());
-        let saved_file = own.and_then(|own| own.file.clone()).filter(|file| {
+        let saved_file = own.and_then(|own| own.file.as_deref().cloned()).filter(|file| {
             self.find_collection(request)
                 .is_some_and(|found| file.path.starts_with(&found.directory))
         });
@@ -437,7 +453,7 @@ impl Downloads {
                 .and_then(|byte_count| byte_count.checked_div(bytes_per_s)),
             circuit_count,
             stall,
-            failure: request.failure.clone(),
+            failure: request.failure.as_deref().cloned(),
             collection: self.summarize_collection(request),
             member_of: request.member_of,
             is_retracted: request.is_retracted,

@@ -182,7 +182,7 @@ impl Downloads {
                 (DownloadState::Running, None)
             }
             (_, DownloadState::Completed) => self.advance_name_check(id),
-            (_, state) => (state, first.failure.clone()),
+            (_, state) => (state, first.failure.as_deref().cloned()),
         })
     }
 
@@ -214,7 +214,8 @@ impl Downloads {
         if has_changed {
             self.requests.update(id, |request| {
                 (request.activity, request.label.size, request.verified_bytes) = figures;
-                (request.state, request.failure, request.presence) = (state, failure, presence);
+                (request.state, request.failure, request.presence) =
+                    (state, failure.map(Box::new), presence);
             });
             self.report_change(id, change);
         }

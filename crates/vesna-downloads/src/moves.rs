@@ -44,7 +44,7 @@ impl Downloads {
                         member.presence = Presence::Present;
                         member.set_state(DownloadState::Completed);
                     }
-                    member.file = Some(file_move.file.clone());
+                    member.file = Some(file_move.file.clone().into());
                 });
                 paths.push((path, hash));
             } else if self.requests.get(id).is_some_and(|member| !member.has_file()) {
@@ -115,6 +115,6 @@ impl Downloads {
             ..target.clone()
         };
         let target = Some(target).filter(|_| !member.is_retracted);
-        Some(FileMove { file: member.file.clone()?, retracted_target, target })
+        Some(FileMove { file: member.file.as_deref().cloned()?, retracted_target, target })
     }
 }

@@ -57,7 +57,7 @@ impl Downloads {
     pub fn list_saved_files(&self) -> Vec<(SavedFile, ContentHash)> {
         self.requests
             .iter()
-            .filter_map(|request| Some((request.file.clone()?, request.hash)))
+            .filter_map(|request| Some((request.file.as_deref().cloned()?, request.hash)))
             .collect()
     }
 
@@ -74,14 +74,14 @@ impl Downloads {
         for change in changes {
             let requests = self.requests.iter_by_path(&change.old_path).filter(|request| {
                 (change.matches_hash)(request.hash)
-                    && (request.file.as_ref(), request.presence)
+                    && (request.file.as_deref(), request.presence)
                         != (Some(&change.file), change.presence)
             });
             updates.extend(requests.map(|request| (request.id, change)));
         }
         for (id, FileChange { file, presence, has_directory, .. }) in updates {
             let is_verifying = self.requests.update(id, |request| {
-                (request.file, request.presence) = (Some(file.clone()), *presence);
+                (request.file, request.presence) = (Some(file.clone().into()), *presence);
                 if request.state.is_finished() {
                     request.set_state(presence.to_state());
                 }
@@ -155,7 +155,7 @@ impl Downloads {
         let id = self.requests.add(hash, Some(file.path.clone()), label);
         self.requests.update(id, |request| {
             request.set_state(DownloadState::Completed);
-            (request.verified_bytes, request.file) = (file.size, Some(file));
+            (request.verified_bytes, request.file) = (file.size, Some(file.into()));
         });
         id
     }
@@ -172,7 +172,7 @@ impl Downloads {
             .find(|other| other.is_retracted && other.id != id && other.hash == request.hash)
             .map(|other| other.id);
         let altered_id =
-            earlier_id.unwrap_or_else(|| self.add_saved_file(request.hash, file.clone()));
+            earlier_id.unwrap_or_else(|| self.add_saved_file(request.hash, *file.clone()));
         self.requests.update(altered_id, |altered| {
             altered.set_state(DownloadState::Missing);
             (altered.presence, altered.label) = (Presence::Altered, request.label.clone());

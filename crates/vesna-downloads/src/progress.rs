@@ -101,7 +101,7 @@ impl Downloads {
     /// Returns the IDs of the active requests that `status` has changed.
     fn apply_status(&mut self, now: Time, hash: ContentHash, status: DownloadStatus) -> Vec<u64> {
         let DownloadStatus { verified_bytes, circuit_count, stall, .. } = status;
-        let activity = match self.transfers.get_mut(&hash) {
+        let activity = match self.transfers.get_mut(&hash).map(Box::as_mut) {
             Some(Transfer { stage: Stage::Receiving { meter, .. }, .. }) => {
                 let bytes_per_s = meter.record_status(now, &status);
                 let is_blocked = matches!(stall, Some(StallReason::Broken(_)))

@@ -50,7 +50,7 @@ impl Downloads {
                 if let Some(file) =
                     request.and_then(|request| self.find_moved_file(request, &files))
                 {
-                    self.requests.update(id, |request| request.file = Some(file));
+                    self.requests.update(id, |request| request.file = Some(file.into()));
                 }
             }
             recorded_files.extend(files.into_iter().map(|record| (record.file.path, hash)));

@@ -293,7 +293,7 @@ impl Downloads {
             let request = self.requests.get(id).filter(|_| !self.moving_ids.contains_key(&id));
             let Some(request) = request else { continue };
             let deletion = request.find_deletion();
-            let file = request.file.clone().filter(|file| {
+            let file = request.file.as_deref().cloned().filter(|file| {
                 (self.requests.iter_by_path(&file.path))
                     .all(|other| other.removal.is_some() || other.hash != hash)
             });

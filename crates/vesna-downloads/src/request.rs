@@ -67,6 +67,7 @@ impl Label {
     }
 }
 
+/// The larger fields that a waiting request lacks are boxed, since 20,000 may wait.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Request {
     pub(crate) id: u64,
@@ -88,10 +89,10 @@ pub(crate) struct Request {
     pub(crate) state: DownloadState,
     pub(crate) verified_bytes: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) failure: Option<DownloadFailure>,
+    pub(crate) failure: Option<Box<DownloadFailure>>,
     /// Stays while a completed request is verified again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) file: Option<SavedFile>,
+    pub(crate) file: Option<Box<SavedFile>>,
     #[serde(default, skip_serializing_if = "Presence::is_present")]
     pub(crate) presence: Presence,
     /// Whether the last completion created `file`, and did not find it there.
@@ -101,10 +102,10 @@ pub(crate) struct Request {
     pub(crate) completion_count: u32,
     /// What to fetch once the content has been read as a collection.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) selection: Option<Selection>,
+    pub(crate) selection: Option<Box<Selection>>,
     /// What another command has selected, while `selection` has paths.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) other_selection: Option<Selection>,
+    pub(crate) other_selection: Option<Box<Selection>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) fallbacks: Vec<EditionFallback>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -212,7 +213,7 @@ impl Request {
             && !self.is_expanded()
             && self.removal.is_none()
             && !matches!(
-                self.failure,
+                self.failure.as_deref(),
                 Some(
                     DownloadFailure::FalseSize { .. }
                         | DownloadFailure::RepeatedFile { .. }

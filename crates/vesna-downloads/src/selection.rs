@@ -123,7 +123,7 @@ impl Downloads {
     pub(crate) fn discard_refused_selection(&mut self, now: Time, id: u64) {
         if self.requests.get(id).is_some_and(|request| {
             request.collection.is_some()
-                && matches!(request.failure, Some(DownloadFailure::UnknownMember { .. }))
+                && matches!(request.failure.as_deref(), Some(DownloadFailure::UnknownMember { .. }))
         }) {
             self.stop_reloading(now, id);
         }
@@ -165,19 +165,19 @@ impl Request {
         let is_pending = self.state == DownloadState::Running
             && (self.collection.is_none() || self.selection.is_some());
         if !is_pending {
-            return (self.selection, self.other_selection) = (selection, None);
+            return (self.selection, self.other_selection) = (selection.map(Box::new), None);
         }
         let (mut paths, mut other) = (BTreeSet::new(), self.other_selection.take());
-        for selection in [self.selection.take(), selection] {
+        for selection in [self.selection.take().map(|earlier| *earlier), selection] {
             match selection.unwrap_or(Selection::Added) {
                 Selection::Paths(mut added) => paths.append(&mut added),
-                _ if other == Some(Selection::All) => {}
-                selection => other = Some(selection),
+                _ if other.as_deref() == Some(&Selection::All) => {}
+                selection => other = Some(selection.into()),
             }
         }
         (self.selection, self.other_selection) = match paths.is_empty() {
             true => (other, None),
-            false => (Some(Selection::Paths(paths)), other),
+            false => (Some(Selection::Paths(paths).into()), other),
         };
     }
 }

@@ -79,7 +79,7 @@ impl Downloads {
     /// `status` is absent if that chunk has completed the download.
     pub fn handle_started(&mut self, now: Time, file: &FileInfo, status: Option<DownloadStatus>) {
         let Some(Transfer { stage: Stage::Receiving { size, .. }, .. }) =
-            self.transfers.get_mut(&file.hash)
+            self.transfers.get_mut(&file.hash).map(Box::as_mut)
         else {
             return;
         };
@@ -112,7 +112,7 @@ impl Downloads {
     ) {
         let Some(hash) = self.requests.get(id).map(|request| request.hash) else { return };
         let Some(Transfer { stage: Stage::Publishing { size }, corruption_count, full_ids }) =
-            self.transfers.get_mut(&hash)
+            self.transfers.get_mut(&hash).map(Box::as_mut)
         else {
             return;
         };
@@ -154,7 +154,7 @@ impl Downloads {
                 let name = file.path.file_name().unwrap_or_default();
                 request.label.name = name.to_string_lossy().into_owned();
             }
-            (request.file, request.has_new_file) = (Some(file), is_new);
+            (request.file, request.has_new_file) = (Some(file.into()), is_new);
             request.completion_count = request.completion_count.wrapping_add(1);
             request.removal.is_none()
         });
@@ -232,7 +232,9 @@ impl Downloads {
 
     /// Stops the protocol's download, so that the next one starts with no backoff.
     pub(crate) fn stop_receiving(&mut self, hash: ContentHash) {
-        if let Some(Transfer { stage: Stage::Receiving { .. }, .. }) = self.transfers.get(&hash) {
+        if let Some(Transfer { stage: Stage::Receiving { .. }, .. }) =
+            self.transfers.get(&hash).map(Box::as_ref)
+        {
             self.transfers.remove(&hash);
             self.actions.push_back(Action::StopTransfer(hash));
         }
@@ -262,7 +264,7 @@ impl Downloads {
         if let Stage::AwaitingSpace { .. } = stage {
             full_ids.clear();
         }
-        self.transfers.insert(hash, Transfer { stage, corruption_count, full_ids });
+        self.transfers.insert(hash, Transfer { stage, corruption_count, full_ids }.into());
         self.schedule_report(now);
     }
 

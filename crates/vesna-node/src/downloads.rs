@@ -199,7 +199,12 @@ impl DownloadDriver {
     }
 
     fn get_downloads(&self, context: &Context, ids: &[u64]) -> Result<Vec<Download>, Error> {
-        ids.iter().map(|&id| self.get_download(context, id)).collect()
+        // `collect` would grow the list in steps, whose megabytes the allocator keeps.
+        let mut downloads = Vec::with_capacity(ids.len());
+        for &id in ids {
+            downloads.push(self.get_download(context, id)?);
+        }
+        Ok(downloads)
     }
 
     pub(crate) fn handle_started(&mut self, context: &mut Context, file: &FileInfo) {

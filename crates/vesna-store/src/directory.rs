@@ -11,6 +11,7 @@ mod key_file;
 mod lock;
 mod own_files;
 mod passphrase;
+mod sealing_writer;
 mod shared_document;
 mod temporary;
 mod wipe;
@@ -172,13 +173,13 @@ impl DataDirectory {
         &self,
         name: &str,
         format: Format,
-        body: &[u8],
+        write_body: impl FnOnce(&mut File) -> io::Result<()>,
         is_durable: bool,
     ) -> Result<(), Error> {
         let _guard = self.0.write_lock.lock();
         let write_content = |file: &mut File| {
             file.write_all(&format.build_header())?;
-            file.write_all(body)
+            write_body(file)
         };
         let path = self.get_file_path(name);
         self.replace_with(name, is_durable, write_content).add_context("write", &path)

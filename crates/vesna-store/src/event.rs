@@ -8,6 +8,9 @@ use parking_lot::Mutex;
 
 use crate::{DownloadChange, DownloadEvent};
 
+/// The capacity that an empty [`EventQueue`] keeps.
+const RETAINED_EVENT_CAPACITY: usize = 128;
+
 /// The result of work that ran off the event loop.
 #[derive(Debug)]
 pub enum Event {
@@ -59,7 +62,13 @@ impl<T> EventQueue<T> {
 
     /// Removes the oldest event.
     pub fn pop(&self) -> Option<T> {
-        self.events.lock().pop_front()
+        let mut events = self.events.lock();
+        // A burst of thousands of events must not keep its memory.
+        let capacity = RETAINED_EVENT_CAPACITY.max(2 * events.len());
+        if events.capacity() >= 2 * capacity {
+            events.shrink_to(capacity);
+        }
+        events.pop_front()
     }
 
     /// Makes the loop run another iteration without waiting.

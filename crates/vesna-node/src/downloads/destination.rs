@@ -16,6 +16,9 @@ use crate::error::check_path;
 use crate::error::downloads::DownloadCommandError;
 use crate::{Download, Error};
 
+/// The requests whose actions are queued together. Those of one take about 1 kB.
+const START_BATCH_LEN: usize = 256;
+
 impl DownloadDriver {
     /// Replies when the destinations of `requests` are checked, and the requests are stored.
     pub(crate) fn start_downloads(
@@ -24,12 +27,11 @@ impl DownloadDriver {
         requests: Vec<NewRequest>,
         responder: Responder<Vec<Download>>,
     ) {
-        let requests = Vec::from_iter(
-            requests.into_iter().map(|request| (self.machine.is_requested(&request), request)),
-        );
+        let repetition_flags =
+            Vec::from_iter(requests.iter().map(|request| self.machine.is_requested(request)));
         let store = context.protocol.storage();
         let (library, check_output) = (store.library().clone(), store.create_output_check());
-        let check = move || check_outputs(requests, &library, check_output);
+        let check = move || check_outputs(requests, repetition_flags, &library, check_output);
         self.jobs.submit(JobKind::Destinations, check, |downloads, context, result| {
             let CheckedRequests { requests, files } = match result {
                 Ok(checked) => checked,
@@ -53,7 +55,7 @@ impl DownloadDriver {
     fn add_requests(
         &mut self,
         context: &mut Context,
-        requests: Vec<NewRequest>,
+        mut requests: Vec<NewRequest>,
         files: Vec<(ContentHash, PathBuf)>,
     ) -> Result<Vec<Download>, Error> {
         let mut paths = HashSet::new();
@@ -62,8 +64,16 @@ impl DownloadDriver {
                 return Err(DownloadCommandError::OutputPathRequested { path }.into());
             }
         }
-        let ids = self.machine.start_requests(context.time, requests)?;
-        self.run_actions(context);
+        self.machine.check_requests(&requests)?;
+        let mut ids = Vec::with_capacity(requests.len());
+        requests.reverse();
+        while !requests.is_empty() {
+            let start = requests.len().saturating_sub(START_BATCH_LEN);
+            let batch = requests.drain(start..).rev().collect();
+            requests.shrink_to_fit();
+            ids.extend(self.machine.start_checked_requests(context.time, batch));
+            self.run_actions(context);
+        }
         self.get_downloads(context, &ids)
     }
 }
@@ -77,13 +87,14 @@ struct CheckedRequests {
 /// Checks each of `requests` whose flag does not say that it is repeated. Records in the request
 /// what its destination is now: a directory or a file, and on which disk.
 fn check_outputs(
-    requests: Vec<(bool, NewRequest)>,
+    mut requests: Vec<NewRequest>,
+    repetition_flags: Vec<bool>,
     library: &Library,
     check_output: impl Fn(Option<&Path>) -> Result<Output, vesna_store::Error>,
 ) -> Result<CheckedRequests, Error> {
-    let mut checked = CheckedRequests { requests: Vec::new(), files: Vec::new() };
+    let mut files = Vec::new();
     let mut directories: HashMap<Option<PathBuf>, Output> = HashMap::new();
-    for (is_repeated, mut request) in requests {
+    for (request, is_repeated) in requests.iter_mut().zip(repetition_flags) {
         if !is_repeated {
             let path = request.output_path.clone();
             path.as_deref().map_or(Ok(()), |path| check_path(path, "output path"))?;
@@ -98,7 +109,7 @@ fn check_outputs(
                     {
                         return Err(DownloadCommandError::OutputPathExists { path }.into());
                     }
-                    checked.files.push((request.hash, path));
+                    files.push((request.hash, path));
                 }
                 (_, path) => {
                     // The trailing separator marks an output path as a directory.
@@ -107,9 +118,8 @@ fn check_outputs(
                 }
             }
         }
-        checked.requests.push(request);
     }
-    Ok(checked)
+    Ok(CheckedRequests { requests, files })
 }
 
 fn is_held_at(library: &Library, hash: &ContentHash, path: &Path) -> bool {

@@ -147,6 +147,15 @@ impl Results {
         Some(result)
     }
 
+    /// Like [`Self::add_hit`], but leaves out a file that is not listed yet.
+    pub(super) fn add_hit_if_listed(&mut self, hit: Hit) {
+        if self.results.contains_key(&hit.file.hash) {
+            self.add_hit(hit);
+        } else {
+            self.has_omissions |= self.query.rank_file(&hit.file).is_ok();
+        }
+    }
+
     pub(super) fn len(&self) -> usize {
         self.results.len()
     }

@@ -16,7 +16,7 @@ use crate::Error;
 use crate::error::IoResultExt;
 
 /// The length of a checksum or an authentication tag, in bytes.
-const TAG_LEN: usize = 16;
+pub(super) const TAG_LEN: usize = 16;
 
 const SALT_LEN: usize = 16;
 
@@ -142,8 +142,12 @@ impl Cipher {
         Some(blake3::Hasher::new_keyed(&key).update(nonce).finalize_xof())
     }
 
+    pub(super) fn derive_record_secret(&self) -> Option<Key> {
+        self.derive_key("vesna 1 stored record")
+    }
+
     fn derive_record_key(&self) -> Option<LessSafeKey> {
-        let key = self.derive_key("vesna 1 stored record")?;
+        let key = self.derive_record_secret()?;
         let key = UnboundKey::new(&CHACHA20_POLY1305, &*key).expect("the key has 32 bytes");
         Some(LessSafeKey::new(key))
     }
@@ -162,7 +166,11 @@ pub(crate) fn generate_bytes<const LEN: usize>() -> io::Result<[u8; LEN]> {
     Ok(bytes)
 }
 
+pub(super) fn create_checksum_hasher(label: &str) -> blake3::Hasher {
+    blake3::Hasher::new_keyed(blake3::hash(label.as_bytes()).as_bytes())
+}
+
 fn compute_checksum(label: &str, plaintext: &[u8]) -> [u8; TAG_LEN] {
-    let digest = blake3::keyed_hash(blake3::hash(label.as_bytes()).as_bytes(), plaintext);
+    let digest = create_checksum_hasher(label).update(plaintext).finalize();
     std::array::from_fn(|index| digest.as_bytes()[index])
 }

@@ -4,7 +4,6 @@
 //! One of an earlier version is migrated in memory, and keeps its version until it is next saved.
 
 use std::fs::{self, File};
-use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
@@ -13,6 +12,7 @@ use serde_json::Value;
 use zeroize::Zeroizing;
 
 use super::passphrase::decode_master_key;
+use super::sealing_writer::SealingWriter;
 use super::wipe::overwrite_file;
 use super::{Cipher, DataDirectory, Format, PASSPHRASE, build_file_path, read_file};
 use crate::Error;
@@ -157,11 +157,12 @@ impl DataDirectory {
     ) -> Result<(), Error> {
         let file_format = format.get_file_format();
         let label = build_label(format.name, file_format.version);
-        let sealed = serde_json::to_vec(document)
-            .map_err(io::Error::from)
-            .and_then(|json| self.cipher().seal(&label, &Zeroizing::new(json)))
-            .add_context("encode", &self.get_file_path(format.name))?;
-        self.replace_file(format.name, file_format, &Zeroizing::new(sealed), is_durable)
+        let write_body = |file: &mut File| {
+            let mut writer = SealingWriter::new(self.cipher(), &label, file)?;
+            serde_json::to_writer(&mut writer, document)?;
+            writer.finish()
+        };
+        self.replace_file(format.name, file_format, write_body, is_durable)
     }
 }
 

@@ -4,6 +4,7 @@
 use std::path::PathBuf;
 
 use axum::extract::{DefaultBodyLimit, Path};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use vesna_node::{
 use super::error::ApiError;
 use super::follows::resolve_stable_links;
 use super::replacement::add_fallbacks;
-use super::routes::{App, AppRouter, Input, JsonResult, resolve_path};
+use super::routes::{App, AppRouter, Input, JsonResult, resolve_path, stream_list};
 
 /// The longest body of a route for many downloads, in bytes: 20,000 items of 800 bytes.
 const MAX_BATCH_BODY_LEN: usize = 16 << 20;
@@ -54,6 +55,12 @@ pub struct DownloadIds {
 #[derive(Serialize, Deserialize)]
 pub struct DownloadList {
     pub downloads: Vec<Download>,
+}
+
+impl IntoResponse for DownloadList {
+    fn into_response(self) -> Response {
+        stream_list("downloads", self.downloads).into_response()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,16 +123,19 @@ fn resolve_output(output: Option<PathBuf>) -> Result<Option<PathBuf>, ApiError> 
     output.map(|path| resolve_path("output", &path)).transpose()
 }
 
-async fn list_downloads(app: App) -> JsonResult<DownloadList> {
-    Ok(Json(DownloadList { downloads: app.node.list_downloads().await? }))
+async fn list_downloads(app: App) -> Result<DownloadList, ApiError> {
+    Ok(DownloadList { downloads: app.node.list_downloads().await? })
 }
 
-async fn find_downloads(app: App, Input(body): Input<DownloadFilter>) -> JsonResult<DownloadList> {
+async fn find_downloads(
+    app: App,
+    Input(body): Input<DownloadFilter>,
+) -> Result<DownloadList, ApiError> {
     if body.filter.len() > MAX_LABEL_LEN {
         let message = format!("filter must have at most {MAX_LABEL_LEN} bytes");
         return Err(ApiError::invalid_input(message));
     }
-    Ok(Json(DownloadList { downloads: app.node.find_downloads(body.filter).await? }))
+    Ok(DownloadList { downloads: app.node.find_downloads(body.filter).await? })
 }
 
 async fn start_download(
@@ -143,7 +153,7 @@ async fn start_download(
 async fn start_downloads(
     app: App,
     Input(mut batch): Input<DownloadBatch>,
-) -> JsonResult<DownloadList> {
+) -> Result<DownloadList, ApiError> {
     let links = resolve_stable_links(&app, &mut batch.items).await?;
     let has_several_items = batch.items.len() > 1;
     let output_path = resolve_output(batch.output)?
@@ -151,7 +161,7 @@ async fn start_downloads(
     let requests = batch.items.into_iter().map(|item| item.into_request(output_path.clone()));
     let downloads = app.node.start_downloads(requests.collect::<Result<_, _>>()?).await?;
     add_fallbacks(&app, &downloads, links).await?;
-    Ok(Json(DownloadList { downloads }))
+    Ok(DownloadList { downloads })
 }
 
 async fn get_download(app: App, Path(id): Path<u64>) -> JsonResult<Download> {
@@ -162,16 +172,22 @@ async fn pause_download(app: App, Path(id): Path<u64>) -> JsonResult<Download> {
     Ok(Json(app.node.pause_downloads(vec![id]).await?.remove(0)))
 }
 
-async fn pause_downloads(app: App, Input(body): Input<DownloadIds>) -> JsonResult<DownloadList> {
-    Ok(Json(DownloadList { downloads: app.node.pause_downloads(body.ids).await? }))
+async fn pause_downloads(
+    app: App,
+    Input(body): Input<DownloadIds>,
+) -> Result<DownloadList, ApiError> {
+    Ok(DownloadList { downloads: app.node.pause_downloads(body.ids).await? })
 }
 
 async fn resume_download(app: App, Path(id): Path<u64>) -> JsonResult<Download> {
     Ok(Json(app.node.resume_downloads(vec![id]).await?.remove(0)))
 }
 
-async fn resume_downloads(app: App, Input(body): Input<DownloadIds>) -> JsonResult<DownloadList> {
-    Ok(Json(DownloadList { downloads: app.node.resume_downloads(body.ids).await? }))
+async fn resume_downloads(
+    app: App,
+    Input(body): Input<DownloadIds>,
+) -> Result<DownloadList, ApiError> {
+    Ok(DownloadList { downloads: app.node.resume_downloads(body.ids).await? })
 }
 
 async fn cancel_download(app: App, Path(id): Path<u64>) -> JsonResult<()> {

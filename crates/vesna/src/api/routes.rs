@@ -89,3 +89,26 @@ pub(super) fn stream_lines(items: impl Stream<Item: Serialize> + Send + 'static)
     let lines = items.map(|item| serde_json::to_string(&item).map(|line| line + "\n"));
     ([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
 }
+
+/// Sends a JSON object whose one field `name` has `items`, without encoding it in memory as a whole.
+pub(super) fn stream_list<T: Serialize + Send + 'static>(
+    name: &str,
+    items: Vec<T>,
+) -> Result<Response, ApiError> {
+    let encode_item = |index: usize, item: &T| {
+        let mut part = if index == 0 { Vec::new() } else { vec![b','] };
+        serde_json::to_writer(&mut part, item).map(|()| part)
+    };
+    let (prefix, suffix) = (format!("{{\"{name}\":[").into_bytes(), b"]}".to_vec());
+    let mut body_len = prefix.len() + suffix.len();
+    for (index, item) in items.iter().enumerate() {
+        body_len += encode_item(index, item).map_err(ApiError::io)?.len();
+    }
+    let parts = items.into_iter().enumerate().map(move |(index, item)| encode_item(index, &item));
+    let parts = [Ok(prefix)].into_iter().chain(parts).chain([Ok(suffix)]);
+    let headers = [
+        (header::CONTENT_TYPE, "application/json".to_owned()),
+        (header::CONTENT_LENGTH, body_len.to_string()),
+    ];
+    Ok((headers, Body::from_stream(futures_util::stream::iter(parts))).into_response())
+}

@@ -44,22 +44,17 @@ fn ten_thousand_waiting_downloads_stay_within_the_memory_bound() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the largest list of downloads")]
-fn known_issue_twenty_thousand_waiting_downloads_exceed_the_memory_bound() {
+fn twenty_thousand_waiting_downloads_stay_within_the_memory_bound() {
     let peak_bytes = measure_waiting_downloads(20_000, 500);
     assert!(
         peak_bytes <= MAX_ANONYMOUS_BYTES,
-        "known issue: the largest list of downloads takes {peak_bytes} bytes"
+        "the largest list of downloads takes {peak_bytes} bytes"
     );
 }
 
 /// `vesna get` sends all of its downloads in one request, whose reply lists them.
 #[test]
-#[should_panic(expected = "known issue: one large request")]
-fn known_issue_one_request_for_thousands_of_downloads_exceeds_the_memory_bound() {
+fn one_request_for_thousands_of_downloads_stays_within_the_memory_bound() {
     let peak_bytes = measure_waiting_downloads(12_000, 12_000);
-    assert!(
-        peak_bytes <= MAX_ANONYMOUS_BYTES,
-        "known issue: one large request takes {peak_bytes} bytes"
-    );
+    assert!(peak_bytes <= MAX_ANONYMOUS_BYTES, "one large request takes {peak_bytes} bytes");
 }
