@@ -38,7 +38,7 @@ pub use download::{
 };
 pub use list::{Environment, StoredRequests};
 pub use machine::{Downloads, MAX_UNFINISHED_COUNT, RequestError};
-pub use moves::RETRACTED_SUFFIX;
+pub use moves::{RETRACTED_SUFFIX, get_retracted_directory};
 pub use presence::{FileChange, Presence};
 pub use recovery::FileRecord;
 pub use removal::{DeletedFile, Removal};

@@ -4,7 +4,7 @@
 //! retracted file under a signed name.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use vesna_proto::Time;
 
@@ -17,6 +17,12 @@ use crate::{
 
 /// Makes the name of the directory for retracted files, which lies beside the collection's own.
 pub const RETRACTED_SUFFIX: &str = " (retracted)";
+
+/// Returns the directory for the retracted files of the collection in `directory`.
+pub fn get_retracted_directory(directory: &Path) -> PathBuf {
+    let name = directory.file_name().unwrap_or_default().to_string_lossy();
+    directory.with_file_name(format!("{name}{RETRACTED_SUFFIX}"))
+}
 
 impl Downloads {
     /// Handles the answer to [`Action::MoveFiles`]: each move with the path where its file now is.
@@ -100,8 +106,7 @@ impl Downloads {
     /// Returns the directory of the collection of `member`, and that of its retracted files.
     pub(crate) fn find_directories(&self, member: &Request) -> Option<[PathBuf; 2]> {
         let directory = self.find_collection(member)?.directory.clone();
-        let name = directory.file_name()?.to_string_lossy();
-        Some([directory.with_file_name(format!("{name}{RETRACTED_SUFFIX}")), directory])
+        Some([get_retracted_directory(&directory), directory])
     }
 
     fn build_move(&self, member: &Request) -> Option<FileMove> {

@@ -107,14 +107,19 @@ impl Library {
             .collect()
     }
 
-    /// Stops offering the collection of the directory `path`, and erases it. Its files stay shared.
+    /// Stops offering the collection of the directory `path`, and erases it unless the list of
+    /// downloads has it. Its files stay shared.
     pub fn remove_collection(&self, path: &Path) -> Result<(), Error> {
         let root = self.resolve_known_path(path);
         self.update_offerings(|offerings| {
-            match offerings.extract_if(.., |offering| offering.path() == Some(&root)).count() {
-                0 => Err(Error::NoCollection { path: path.to_owned() }),
-                _ => Ok(()),
+            let is_target =
+                |old: &mut Arc<Offering>| old.path() == Some(&root) && !old.record.is_removed;
+            let old = (offerings.extract_if(.., is_target).last())
+                .ok_or_else(|| Error::NoCollection { path: path.to_owned() })?;
+            if old.record.is_in_downloads {
+                offerings.push(Arc::new(Record { is_removed: true, ..old.record.clone() }.into()));
             }
+            Ok(())
         })?;
         self.record_removal(Removal { path: root, hashes: Vec::new(), has_files: false });
         Ok(())
@@ -140,6 +145,7 @@ impl Library {
                     offering.path().is_none_or(|path| policy.find_share(path).is_some());
                 match offering.record {
                     Record { is_in_downloads: true, .. } => true,
+                    Record { is_removed: true, .. } => false,
                     Record { is_fetched: true, .. } => {
                         is_shared && offering.has_indexed_member(self)
                     }
@@ -147,6 +153,12 @@ impl Library {
                 }
             });
             for offering in offerings {
+                if offering.record.is_removed
+                    && offering.path().is_some_and(|path| policy.find_share(path).is_none())
+                {
+                    *offering =
+                        Arc::new(Record { is_removed: false, ..offering.record.clone() }.into());
+                }
                 if let Some(record) = self.update_seal(offering)? {
                     *offering = Arc::new(record.into());
                 }

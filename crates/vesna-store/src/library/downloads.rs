@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vesna_downloads::{CompletionId, FileRecord, SavedFile};
+use vesna_downloads::{CompletionId, FileRecord, SavedFile, get_retracted_directory};
 use vesna_proto::ContentHash;
 
 use super::entry::{Entry, Record, Stamp, find_absent_mount_point, is_exact_id};
@@ -212,24 +212,23 @@ impl Library {
         origin
     }
 
-    /// Returns whether `directory` is a share, and still has a download that the user has added to
-    /// the library. The share alone may be that of a deleted directory with the same name.
+    /// Returns whether `directory` is a share from which nothing was withdrawn, and whose collection
+    /// still has a download that the user has added to the library, even a retracted one. The share
+    /// alone may be that of a deleted directory with the same name.
     fn is_shared_collection(&self, directory: &Path) -> bool {
-        if self.get_policy().shares().iter().all(|share| share.path != directory) {
+        let policy = self.get_policy();
+        if policy.shares().iter().all(|share| share.path != directory || share.has_withdrawal) {
             return false;
         }
         let key = self.index.restrictions.read().key();
-        let records = self.index.restrictions.read().list_downloads();
-        records.iter().any(|(path, record)| {
-            record.is_shared
-                && Path::new(path).starts_with(directory)
-                && !record.is_displaced(path, key)
-                && self.get_policy().find_share(Path::new(path)).is_some()
-                && self
-                    .index
-                    .get_entry(path)
-                    .is_none_or(|entry| !self.has_content_withdrawal(&entry.hash()))
-        })
+        let directories = [directory, &get_retracted_directory(directory)];
+        let mut records = self.index.restrictions.read().list_downloads();
+        records.retain(|(path, record)| {
+            record.is_shared && directories.iter().any(|own| Path::new(path).starts_with(own))
+        });
+        let mut entries = records.iter().filter_map(|(path, _)| self.index.get_entry(path));
+        records.iter().any(|(path, record)| !record.is_displaced(path, key))
+            && !entries.any(|entry| self.has_content_withdrawal(&entry.hash()))
     }
 
     /// Durably confirms and indexes the download `file`, which has just been verified and flushed.

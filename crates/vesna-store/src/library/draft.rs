@@ -119,6 +119,7 @@ impl Draft {
         let mut share = ShareRule {
             path: root.to_owned(),
             file_id: replaced.as_ref().and_then(|share| share.file_id),
+            has_withdrawal: replaced.as_ref().is_some_and(|share| share.has_withdrawal),
             former_ids: replaced.map(|share| share.former_ids).unwrap_or_default(),
             is_file,
             // Naming a file asks for it, whatever its extension.
@@ -169,6 +170,7 @@ impl Draft {
             is_file: false,
             file_id: None,
             former_ids: BTreeSet::new(),
+            has_withdrawal: false,
         })
     }
 
@@ -284,6 +286,9 @@ impl Draft {
                 let id = restrictions.create_decision(verdict);
                 share.iter_subjects().for_each(|subject| restrictions.add_mark(id, subject));
             }
+        }
+        for share in &mut rules.shares {
+            share.has_withdrawal |= path.starts_with(&share.path);
         }
         let outer_shares = rules.shares.iter().filter(|share| path.starts_with(&share.path));
         if !is_shared_file && outer_shares.clone().next().is_none() {

@@ -84,6 +84,10 @@ pub(super) struct ShareRule {
     /// The exact identifiers of the directories that had `path` before, and that no walk has found.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(super) former_ids: BTreeSet<u64>,
+    /// Whether the user has withdrawn something in it. A later edition of its collection may have
+    /// that recording under another name and hash, so none joins the library.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) has_withdrawal: bool,
 }
 
 impl ShareRule {
@@ -307,6 +311,7 @@ pub fn provision_shares(directory: &DataDirectory, paths: Vec<PathBuf>) -> Resul
         is_file: false,
         file_id: None,
         former_ids: BTreeSet::new(),
+        has_withdrawal: false,
     };
     let rules = Rules { shares: paths.into_iter().map(build_rule).collect(), ..Rules::default() };
     directory.save_unsynced(FORMAT, &rules)

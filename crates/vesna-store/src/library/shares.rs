@@ -62,6 +62,8 @@ impl Library {
     ///
     /// Returns the canonical path of the share that covers `path`, for [`Self::observe_share`].
     pub fn add_share(&self, path: &Path, options: ShareOptions) -> Result<PathBuf, Error> {
+        // The indexer may not have seen the last removal yet. It repeats this after a failure.
+        let _ = self.prune_collections();
         let mut transaction = self.begin_transaction();
         let shown_files = options.previewed.then(|| self.previewed_files.lock().clone());
         let (draft, root, share) = self.draft_share(path, options, shown_files.as_deref())?;

@@ -47,6 +47,7 @@ mod secrets;
 mod series;
 mod settings;
 #[cfg(unix)]
+mod shared_editions;
 mod sharing;
 mod signed_directory;
 #[cfg(target_os = "linux")]

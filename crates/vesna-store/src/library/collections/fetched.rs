@@ -45,12 +45,14 @@ impl Library {
                         let listed = old.collection.as_ref();
                         listed.is_some_and(|old| old.publisher_key == collection.publisher_key)
                     };
+                    let is_removed = old.as_ref().is_some_and(|old| old.record.is_removed);
                     let statements =
                         old.filter(has_same_key).map(|old| old.record.statements.clone());
                     let file = signed.unwrap_or(unsigned);
                     let record = Record::new(Some(&root), &collection.title, file, content);
                     Record {
                         is_fetched: true,
+                        is_removed,
                         statements: statements.unwrap_or_default(),
                         ..record
                     }

@@ -35,6 +35,10 @@ pub(super) struct Record {
     /// Whether the list of downloads has the collection, so that the user may still share it.
     #[serde(default)]
     pub(super) is_in_downloads: bool,
+    /// Whether the user has removed the fetched collection. That covers its later editions, until
+    /// `path` leaves the shares.
+    #[serde(default)]
+    pub(super) is_removed: bool,
     /// The redirects and the revocation of a fetched collection's key, which are offered with it.
     #[serde(default)]
     pub(super) statements: Vec<Announcement>,
@@ -71,6 +75,7 @@ impl Record {
             was_unshared: false,
             is_fetched: false,
             is_in_downloads: false,
+            is_removed: false,
             statements: Vec::new(),
         }
     }
@@ -98,6 +103,7 @@ impl Offering {
             self.cached_state.lock().filter(|&(_, cached_revision)| cached_revision == revision);
         let state = match cached {
             Some((state, _)) => state,
+            None if self.record.is_removed => CollectionState::Suspended,
             // Sharing one file of a fetched collection does not publish its title and its list.
             None if library.index.table.read().policy().find_share(root).is_none() => {
                 CollectionState::Suspended

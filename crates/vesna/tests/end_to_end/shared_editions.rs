@@ -1,0 +1,64 @@
+//! A later edition of a shared collection is offered, but undoes no choice of the user's.
+
+use crate::edition_files::{
+    DIRECTORY, FIRST_EDITION, fetch_first_edition, find_id, publish_edition,
+};
+use crate::harness::TestNode;
+
+/// Returns a listener that shares the first edition, and its publisher.
+fn share_first_edition() -> [TestNode; 2] {
+    let [listener, publisher] = fetch_first_edition(FIRST_EDITION);
+    assert_eq!(scan_share(&listener), ["01.mp3", "02.mp3", "03.mp3"]);
+    [listener, publisher]
+}
+
+/// Shares or scans the collection's directory, and returns the names that are then offered.
+fn scan_share(node: &TestNode) -> Vec<String> {
+    node.expect_success(&["share", "add", DIRECTORY]);
+    let files = node.query_json(&["share", "files"]);
+    let mut names =
+        Vec::from_iter(files.iter().map(|file| file["name"].as_str().unwrap().to_owned()));
+    names.sort();
+    names
+}
+
+#[test]
+fn withdrawn_episode_does_not_return_under_another_name_and_hash() {
+    let [mut listener, publisher] = share_first_edition();
+    listener.expect_success(&["share", "remove", &format!("{DIRECTORY}/03.mp3")]);
+    listener.kill();
+    listener.run(&[]);
+    let files = [FIRST_EDITION[0], FIRST_EDITION[1], ("witness.mp3", "take 3 with a tag")];
+    listener.expect_success(&["get", "--wait", &publish_edition(&publisher, &files)]);
+    assert_eq!(scan_share(&listener), ["01.mp3", "02.mp3"]);
+}
+
+#[test]
+fn withdrawn_episode_does_not_return_after_it_was_deleted_and_fetched_again() {
+    let [listener, publisher] = &share_first_edition();
+    listener.expect_success(&["share", "remove", &format!("{DIRECTORY}/03.mp3")]);
+    listener.expect_success(&["download", "delete", &find_id(listener, "03.mp3")]);
+    listener.expect_success(&["get", "--all", &publish_edition(publisher, FIRST_EDITION)]);
+    assert_eq!(scan_share(listener), ["01.mp3", "02.mp3"]);
+    listener.expect_success(&["share", "add", "--downloads", DIRECTORY]);
+    assert_eq!(scan_share(listener).len(), 3);
+}
+
+#[test]
+fn edition_that_replaces_every_file_is_offered() {
+    let [listener, publisher] = &share_first_edition();
+    listener.expect_success(&["get", &publish_edition(publisher, &[("04.mp3", "take 4")])]);
+    assert_eq!(scan_share(listener), ["04.mp3"]);
+}
+
+#[test]
+fn removed_collection_returns_only_with_a_new_share() {
+    let [listener, publisher] = &share_first_edition();
+    listener.expect_success(&["collection", "remove", DIRECTORY]);
+    listener.expect_success(&["get", &publish_edition(publisher, &FIRST_EDITION[..2])]);
+    assert_eq!(scan_share(listener).len(), 2);
+    assert_eq!(listener.query_json(&["collection", "list"]).len(), 0);
+    listener.expect_success(&["share", "remove", DIRECTORY]);
+    scan_share(listener);
+    assert_eq!(listener.query_json(&["collection", "list"]).len(), 1);
+}

@@ -1,0 +1,13 @@
+# An edition that replaced every file ended the sharing of its collection
+
+**Found by** an independent test of everyday use.
+
+**Symptom.** After the publisher had corrected a tag in every episode, a listener who shared the collection offered none of it.
+
+**Cause.** The sign of consent was a shared download in the directory, and the node had moved all of those to `Title (retracted)`.
+
+**Fix.** Those count too.
+
+**Cost.** None.
+
+**Test.** `edition_that_replaces_every_file_is_offered`.
