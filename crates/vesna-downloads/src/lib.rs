@@ -16,7 +16,7 @@ mod list;
 mod machine;
 mod members;
 mod moves;
-mod path_format;
+pub mod path_format;
 mod presence;
 mod progress;
 mod recovery;

@@ -29,12 +29,31 @@ impl From<StoredPath> for PathBuf {
     }
 }
 
-pub(crate) fn serialize<S: Serializer>(path: &Path, serializer: S) -> Result<S::Ok, S::Error> {
+/// Serializes `path` exactly.
+pub fn serialize<S: Serializer>(path: &Path, serializer: S) -> Result<S::Ok, S::Error> {
     StoredPath::from(path).serialize(serializer)
 }
 
-pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PathBuf, D::Error> {
+/// Reads what [`serialize`] has written.
+pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PathBuf, D::Error> {
     StoredPath::deserialize(deserializer).map(Into::into)
+}
+
+/// The same for a `Vec<PathBuf>`.
+pub mod list {
+    use super::{Deserialize, Deserializer, PathBuf, Serializer, StoredPath};
+
+    /// Serializes `paths` exactly.
+    pub fn serialize<S: Serializer>(paths: &[PathBuf], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(paths.iter().map(|path| StoredPath::from(path.as_path())))
+    }
+
+    /// Reads what [`serialize`] has written.
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Vec<PathBuf>, D::Error> {
+        Ok(Vec::<StoredPath>::deserialize(deserializer)?.into_iter().map(Into::into).collect())
+    }
 }
 
 /// The same for an `Option<PathBuf>`.

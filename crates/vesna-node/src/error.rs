@@ -108,11 +108,20 @@ impl From<vesna_store::Error> for Error {
 
 /// Refuses a `path` that cannot be stored, or that depends on the node's working directory.
 pub(crate) fn check_path(path: &Path, parameter_name: &'static str) -> Result<(), Error> {
+    check_absolute_path(path, parameter_name)?;
     let text = path.display().to_string();
-    match (path.is_absolute(), path.to_str()) {
-        (true, Some(_)) => Ok(()),
-        (false, _) => Err(SystemError::PathNotAbsolute { parameter_name, path: text }.into()),
-        (_, None) => Err(SystemError::PathNotUnicode { parameter_name, path: text }.into()),
+    match path.to_str() {
+        Some(_) => Ok(()),
+        None => Err(SystemError::PathNotUnicode { parameter_name, path: text }.into()),
+    }
+}
+
+/// Like [`check_path`], for a `path` that is not stored as text.
+pub(crate) fn check_absolute_path(path: &Path, parameter_name: &'static str) -> Result<(), Error> {
+    let text = path.display().to_string();
+    match path.is_absolute() {
+        true => Ok(()),
+        false => Err(SystemError::PathNotAbsolute { parameter_name, path: text }.into()),
     }
 }
 

@@ -55,3 +55,4 @@ pub use library::{
 pub use mirror::{MIRROR_PURGES, has_mirror, read_mirror_purges};
 pub use panic::install_panic_hook;
 pub use store::Store;
+pub use vesna_downloads::path_format;

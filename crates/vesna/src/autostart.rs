@@ -47,9 +47,11 @@ fn disable_entry(entry: &Entry) -> Result<()> {
 /// calls it, and no failure here prevents one.
 pub(crate) fn refresh_entry(data_directory: &Path) {
     let Ok(entries) = list_stored_entries(data_directory) else { return };
-    if entries.iter().any(|entry| entry.is_enabled().unwrap_or(false))
-        && add_entry(data_directory).is_ok()
-    {
+    let update_entry = cfg_select! {
+        target_os = "linux" => |source| entries[0].update_command(source).is_ok(),
+        _ => |_| entries[0].enable().is_ok(),
+    };
+    if entries.iter().find(|entry| entry.is_enabled().unwrap_or(false)).is_some_and(update_entry) {
         let _ = entries[1..].iter().try_for_each(disable_entry);
     }
 }

@@ -26,7 +26,7 @@ const COPY_SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The options of [`crate::Handle::delete_downloads`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 pub struct DeleteOptions {
     /// Whether to remove every [`OtherCopy`] too.
     pub all_copies: bool,

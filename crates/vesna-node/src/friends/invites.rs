@@ -26,6 +26,7 @@ const MAX_FRIEND_COUNT: usize = 200;
 
 /// The name under which a new friend will be listed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct FriendName {
     /// The local name. It never leaves the node.
     pub name: String,

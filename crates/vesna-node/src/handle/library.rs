@@ -7,7 +7,7 @@ use vesna_proto::ContentHash;
 use vesna_store::Library;
 
 use crate::command::Command;
-use crate::error::check_path;
+use crate::error::check_absolute_path;
 use crate::error::downloads::DownloadCommandError;
 use crate::library::subscribe_to_share;
 use crate::{
@@ -28,7 +28,7 @@ impl Handle {
         options: ShareOptions,
     ) -> Reply<Subscription<ShareProgress>> {
         self.change_library(move |library| {
-            check_path(&path, "share")?;
+            check_absolute_path(&path, "share")?;
             Ok(subscribe_to_share(library, library.add_share(&path, options)?))
         })
     }
@@ -36,7 +36,7 @@ impl Handle {
     /// Prepares to show what [`Self::add_share`] would offer. Reading the result blocks.
     pub fn preview_share(&self, path: PathBuf, options: ShareOptions) -> Reply<Preview> {
         self.query_library(move |library| {
-            check_path(&path, "share")?;
+            check_absolute_path(&path, "share")?;
             Ok(library.preview_share(&path, options)?)
         })
     }
@@ -58,7 +58,7 @@ impl Handle {
     /// Offers the changed and the unreviewed files at and below the absolute `path`.
     pub fn accept_changes(&self, path: PathBuf) -> Reply<Subscription<ShareProgress>> {
         self.change_library(move |library| {
-            check_path(&path, "share")?;
+            check_absolute_path(&path, "share")?;
             Ok(subscribe_to_share(library, library.accept_changes(&path)?))
         })
     }
@@ -66,8 +66,8 @@ impl Handle {
     /// Stops offering everything at and below the absolute `path`. The files stay on disk.
     pub fn remove_share(&self, path: PathBuf) -> Reply<ShareRemoval> {
         self.change_library(move |library| {
-            check_path(&path, "share")?;
-            Ok(library.remove_share(&path)?)
+            check_absolute_path(&path, "share")?;
+            Ok(library.remove_displayed_path(&path)?)
         })
     }
 

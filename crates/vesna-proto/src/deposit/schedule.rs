@@ -9,6 +9,7 @@ const WEEKLY_OFFSET_S: u64 = 4 * DAY_S;
 
 /// A fixed time and a constant number. Neither follows the hours in which the publisher is online.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Schedule {
     /// The minute of each day, in UTC. Without one, files are released on Mondays at 00:00 UTC.
     pub daily_minute_utc: Option<u16>,

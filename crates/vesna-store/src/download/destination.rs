@@ -210,6 +210,14 @@ pub fn check_download_directory(
             .allow_missing()
             .add_context("save in", directory)?;
     }
+    // Once the absent directories are created, `..` leads back into existing ones.
+    if absent_part.iter().any(|name| name == "..") {
+        let mut resolved = canonical_path;
+        for name in absent_part {
+            if name == ".." { _ = resolved.pop() } else { resolved.push(name) }
+        }
+        return check_download_directory(data_directory, &resolved);
+    }
     if data_directory.is_managed_directory(&canonical_path.join(absent_part)) {
         return Err(Error::SavingAmongKeys { path: directory.to_owned() });
     }

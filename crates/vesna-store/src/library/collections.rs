@@ -226,9 +226,12 @@ impl Library {
         claim.stable_link = claim.stable_link.map(|link| self.find_root_link(link));
         let (state, is_fetched) = (offering.get_state(self), offering.record.is_fetched);
         let mut omissions = self.list_omissions(Some(&path), 0, usize::MAX).omissions;
+        let root = &path;
         omissions.retain(|Omission { reason, path }| match reason {
             OmissionReason::Download => !is_fetched,
-            OmissionReason::SymbolicLink => !is_fetched && rules::is_recording(path),
+            OmissionReason::SymbolicLink => {
+                !is_fetched && rules::is_recording(path) && !self.is_internal_link(root, path)
+            }
             _ => *reason < OmissionReason::Withdrawn,
         });
         omissions.truncate(MAX_OMISSION_COUNT);

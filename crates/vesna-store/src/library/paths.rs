@@ -10,7 +10,7 @@ use walkdir::WalkDir;
 use super::tags;
 
 /// Returns `path` as the API shows it, with names in legacy encodings decoded.
-fn decode_path(path: &Path) -> PathBuf {
+pub(super) fn decode_path(path: &Path) -> PathBuf {
     match path.to_str() {
         Some(_) => path.to_owned(),
         None => tags::decode_names(path).collect(),

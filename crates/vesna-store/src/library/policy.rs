@@ -60,9 +60,11 @@ pub struct ShareOptions {
     /// Whether the names of the directories below the share are sent. The default is `true`.
     pub directory_names: Option<bool>,
     /// Files and directories in the share that are withdrawn before anything is offered.
+    #[serde(with = "crate::path_format::list")]
     pub exclude: Vec<PathBuf>,
     /// Files and directories in the share that are offered although they were left out, withdrawn,
     /// downloaded or not yet accepted.
+    #[serde(with = "crate::path_format::list")]
     pub include: Vec<PathBuf>,
     /// Whether the downloads that are now in the share join the library.
     pub downloads: bool,

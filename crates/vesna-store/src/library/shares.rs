@@ -10,7 +10,7 @@ use vesna_proto::ContentHash;
 use super::draft::Draft;
 use super::entry::{Entry, Stamp};
 use super::fingerprint::Subject;
-use super::paths::{resolve_path, respell_below, restore_case};
+use super::paths::{decode_path, resolve_path, respell_below, restore_case};
 use super::policy::{Policy, ShareRule};
 use super::preview::PreviewedFiles;
 use super::restrictions::{Grant, Verdict};
@@ -209,6 +209,34 @@ impl Library {
         removal.copy_count = removal.copies.len() as u64;
         removal.withdrawn_copy_count = old_copy_count.saturating_sub(removal.copies.len()) as u64;
         removal.copies.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+        Ok(removal)
+    }
+
+    /// Like [`Self::remove_share`], but also for each offered path in a legacy encoding that is
+    /// displayed as `path`, since the user cannot tell those apart.
+    pub fn remove_displayed_path(&self, path: &Path) -> Result<ShareRemoval, Error> {
+        let (target, mut encoded_paths) = (self.resolve_known_path(path), Vec::new());
+        let mut removal = self.remove_share(path)?;
+        self.index.visit_slots(&[], |slot, _| {
+            if slot.entry.path().to_str().is_none() && slot.current_offer() != Offer::None {
+                encoded_paths.push(slot.entry.path.clone());
+            }
+        });
+        let namesakes: HashSet<PathBuf> = (encoded_paths.iter().map(Path::new))
+            .filter(|encoded| decode_path(encoded).starts_with(&target))
+            .map(|encoded| encoded.iter().take(target.iter().count()).collect())
+            .collect();
+        for namesake in namesakes {
+            let other = self.remove_share(&namesake)?;
+            removal.file_count += other.file_count;
+            removal.withdrawn_copy_count += other.withdrawn_copy_count;
+            removal.is_saved &= other.is_saved;
+            removal
+                .copies
+                .retain(|copy| !(copy.path.starts_with(&namesake) || other.copies.contains(copy)));
+            removal.copies.extend(other.copies);
+            removal.copy_count = removal.copies.len() as u64;
+        }
         Ok(removal)
     }
 

@@ -21,6 +21,7 @@ pub struct CatalogList {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct CatalogRequest {
     pub title: String,
     #[serde(rename = "planned_gb", with = "gigabytes")]
@@ -38,12 +39,14 @@ pub struct CatalogAddition {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct CatalogRemoval {
     pub catalog: Option<String>,
     pub hashes: Vec<ContentHash>,
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct CatalogRestoration {
     pub link: String,
     #[serde(default)]

@@ -35,6 +35,7 @@ pub struct CollectionList {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct PublisherRequest {
     pub name: String,
     pub key: String,
@@ -75,6 +76,7 @@ pub struct KeyExport {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct KeyResponse {
     pub key: PublisherKey,
 }

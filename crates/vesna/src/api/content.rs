@@ -19,7 +19,6 @@ use vesna_node::ContentHash;
 
 use super::error::ApiError;
 use super::routes::{App, AppRouter, resolve_path};
-use super::types::PathRequest;
 
 /// How much of a range is verified before its status is sent. A player asks for the whole rest of
 /// the file at each seek, and must not wait for gigabytes. Damage beyond this aborts the response.
@@ -43,10 +42,16 @@ async fn get_content(
     send_content(reader, size, media_type, &headers).await
 }
 
+/// The query may also have the `token`, which the guard reads.
+#[derive(serde::Deserialize)]
+struct PreviewQuery {
+    path: std::path::PathBuf,
+}
+
 /// The file has no hash yet, so it is sent as it is.
 async fn get_previewed_file(
     app: App,
-    Query(PathRequest { path }): Query<PathRequest>,
+    Query(PreviewQuery { path }): Query<PreviewQuery>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let file = app.node.open_previewed_file(resolve_path("path", &path)?).await?;

@@ -1,13 +1,14 @@
 //! The routes of downloads.
 #![expect(missing_docs, reason = "docs/api.md describes the fields")]
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use axum::extract::{DefaultBodyLimit, Path};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use vesna_node::{
     ContentLink, CopyKind, DeleteOptions, DeletionPlan, Download, Label, NewRequest, OtherCopy,
     Removal, Selection,
@@ -24,6 +25,23 @@ const MAX_BATCH_BODY_LEN: usize = 16 << 20;
 /// The longest `name` and `directory`, in bytes. Both are stored with the request.
 const MAX_LABEL_LEN: usize = 4096;
 
+/// The fields of a search result that a download does not use.
+const SEARCH_RESULT_FIELDS: &[&str] = &[
+    "album",
+    "artist",
+    "collection",
+    "date",
+    "duration_s",
+    "gap",
+    "is_complete",
+    "is_held",
+    "other_names",
+    "publisher",
+    "rank",
+    "source_count",
+    "title",
+];
+
 /// One file or collection to fetch. A search result has these fields.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct DownloadItem {
@@ -32,6 +50,15 @@ pub struct DownloadItem {
     pub directory: Option<String>,
     pub size: Option<u64>,
     pub members: Option<Selection>,
+    #[serde(flatten, skip_serializing, deserialize_with = "check_other_fields")]
+    pub other_fields: (),
+}
+
+/// Refuses each field that neither a [`DownloadItem`] nor a search result has.
+fn check_other_fields<'de, D: Deserializer<'de>>(deserializer: D) -> Result<(), D::Error> {
+    let mut names = BTreeMap::<String, de::IgnoredAny>::deserialize(deserializer)?.into_keys();
+    let unknown_name = names.find(|name| !SEARCH_RESULT_FIELDS.contains(&name.as_str()));
+    unknown_name.map_or(Ok(()), |name| Err(de::Error::custom(format!("unknown field `{name}`"))))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,12 +69,14 @@ pub struct DownloadRequest {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct DownloadBatch {
     pub items: Vec<DownloadItem>,
     pub output: Option<PathBuf>,
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct DownloadIds {
     pub ids: Vec<u64>,
 }
@@ -64,11 +93,13 @@ impl IntoResponse for DownloadList {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct DownloadFilter {
     pub filter: String,
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct DeleteRequest {
     pub ids: Vec<u64>,
     #[serde(flatten)]

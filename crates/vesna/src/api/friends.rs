@@ -11,11 +11,13 @@ use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult};
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct NameRequest {
     pub name: String,
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct AcceptRequest {
     #[serde(flatten)]
     pub name: FriendName,
@@ -23,6 +25,7 @@ pub struct AcceptRequest {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct VerifyRequest {
     pub name: String,
     pub safety_number: String,

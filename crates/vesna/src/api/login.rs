@@ -18,11 +18,13 @@ use super::routes::{Input, JsonResult};
 use crate::login_file;
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct LoginCode {
     pub code: String,
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct LoginCodeRequest {
     pub link: Option<String>,
 }

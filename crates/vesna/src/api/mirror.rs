@@ -9,11 +9,13 @@ use vesna_node::{ContentHash, Link, MirrorStatus};
 use super::routes::{App, AppRouter, Input, JsonResult};
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct CatalogLinkRequest {
     pub link: String,
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct PurgeRequest {
     pub hashes: Vec<ContentHash>,
 }

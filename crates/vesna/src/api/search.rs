@@ -32,6 +32,7 @@ pub struct SearchRequest {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct PastedText {
     pub text: String,
 }

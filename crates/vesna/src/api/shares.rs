@@ -23,12 +23,16 @@ const PREVIEW_BUFFER_LEN: usize = 256;
 pub const MAX_PAGE_LEN: usize = 10_000;
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct PathRequest {
+    #[serde(with = "vesna_store::path_format")]
     pub path: PathBuf,
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ShareRequest {
+    #[serde(with = "vesna_store::path_format")]
     pub path: PathBuf,
     #[serde(flatten)]
     pub options: ShareOptions,

@@ -46,6 +46,7 @@ pub struct StartupRequest {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct BackupUpload {
     pub name: PathBuf,
     #[serde(with = "hex")]

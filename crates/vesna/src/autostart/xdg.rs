@@ -2,10 +2,7 @@
 //! it writes it.
 
 use std::path::PathBuf;
-use std::{fs, io, iter};
-
-/// The lines by which a desktop's own settings turn an entry off.
-const DISABLING_LINES: [&str; 2] = ["Hidden=true", "X-GNOME-Autostart-enabled=false"];
+use std::{env, fs, io, iter};
 
 pub(super) struct Entry {
     name: String,
@@ -23,8 +20,11 @@ impl Entry {
     }
 
     pub(super) fn is_enabled(&self) -> io::Result<bool> {
-        let Some(path) = self.list_paths().find(|path| path.exists()) else { return Ok(false) };
-        Ok(!fs::read_to_string(path)?.lines().any(|line| DISABLING_LINES.contains(&line)))
+        Ok(self.read_text()?.is_some_and(|text| !text.lines().any(is_disabling_line)))
+    }
+
+    fn read_text(&self) -> io::Result<Option<String>> {
+        self.list_paths().find(|path| path.exists()).map(fs::read_to_string).transpose()
     }
 
     pub(super) fn enable(&self) -> io::Result<()> {
@@ -32,12 +32,32 @@ impl Entry {
         let text = format!(
             "[Desktop Entry]\nType=Application\nName={name}\nExec={command}\nTerminal=false\n"
         );
+        self.write_files(|_| text.clone())
+    }
+
+    /// Changes only `Exec`, since the other keys belong to the desktop. A new file gets those of `source`.
+    pub(super) fn update_command(&self, source: &Self) -> io::Result<()> {
+        let source_text = source.read_text()?.ok_or(io::ErrorKind::NotFound)?;
+        let convert_line = |line: &str| match parse_line(line) {
+            Some(("Exec", _)) => format!("Exec={}\n", self.command),
+            _ => format!("{line}\n"),
+        };
+        self.write_files(|text| text.unwrap_or(&source_text).lines().map(convert_line).collect())
+    }
+
+    /// Replaces each file of the entry by what `build_text` makes of its text.
+    fn write_files(&self, build_text: impl Fn(Option<&str>) -> String) -> io::Result<()> {
         let mut paths = self.list_paths();
         let first_path = paths.next().ok_or(io::ErrorKind::NotFound)?;
         first_path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        (iter::once(first_path).chain(paths.filter(|path| path.exists())))
-            .filter(|path| !fs::read(path).is_ok_and(|content| content == text.as_bytes()))
-            .try_for_each(|path| vesna_store::replace_file(&path, text.as_bytes()))
+        for path in iter::once(first_path).chain(paths.filter(|path| path.exists())) {
+            let old_text = fs::read_to_string(&path).ok();
+            let text = build_text(old_text.as_deref());
+            if old_text.as_ref() != Some(&text) {
+                vesna_store::replace_file(&path, text.as_bytes())?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn disable(&self) -> io::Result<()> {
@@ -48,6 +68,24 @@ impl Entry {
     fn list_paths(&self) -> impl Iterator<Item = PathBuf> {
         (dirs::config_dir().into_iter().chain(dirs::home_dir().map(|home| home.join(".config"))))
             .map(|directory| directory.join(format!("autostart/{}.desktop", self.name)))
+    }
+}
+
+fn parse_line(line: &str) -> Option<(&str, &str)> {
+    line.split_once('=').map(|(key, value)| (key.trim(), value.trim()))
+}
+
+/// Returns whether `line` is one by which a desktop's own settings turn an entry off.
+fn is_disabling_line(line: &str) -> bool {
+    let desktops = env::var("XDG_CURRENT_DESKTOP").unwrap_or_default();
+    let has_desktop =
+        |list: &str| desktops.split(':').any(|name| list.split(';').any(|item| item == name));
+    match parse_line(line) {
+        Some(("Hidden", "true")) => true,
+        Some(("NotShowIn", list)) if !desktops.is_empty() => has_desktop(list),
+        Some(("OnlyShowIn", list)) if !desktops.is_empty() => !has_desktop(list),
+        Some((key, "false")) => key.ends_with("-Autostart-enabled"),
+        _ => false,
     }
 }
 

@@ -14,7 +14,8 @@ use vesna_node::{ConnectionProblem, Friend, FriendName, Transport};
 
 use super::entry::{ENTRY_NOTICE, describe_online_share, report_missing_entry};
 use super::output::{
-    Format, can_prompt, confirm_action, format_rate, print_notice, prompt_answer, prompt_paragraph,
+    Format, can_prompt, confirm_action, format_rate, is_typed_command, print_notice, prompt_answer,
+    prompt_paragraph,
 };
 use crate::api::Client;
 use crate::api::types::{
@@ -200,7 +201,7 @@ fn verify_friend(client: &Client, mut request: VerifyRequest, format: Format) ->
 fn restore_friend(client: &Client, name: String, format: Format) -> Result<()> {
     let request = NameRequest { name };
     // The user may have removed this entry after the backup was made.
-    if can_prompt()
+    if is_typed_command()
         && format == Format::Text
         && let Some(Friend { name, is_entry: true, problem: Some(ConnectionProblem::Held), .. }) =
             find_friend(client, &request.name)?

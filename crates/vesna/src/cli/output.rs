@@ -77,6 +77,16 @@ pub(crate) fn is_interactive() -> bool {
     can_prompt() && io::stdout().is_terminal()
 }
 
+/// Like [`is_interactive`], but false in a script that runs in a terminal. Only an interactive shell
+/// gives each command its own process group.
+pub(crate) fn is_typed_command() -> bool {
+    let is_group_leader = cfg_select! {
+        unix => rustix::process::getpgrp() == rustix::process::getpid(),
+        _ => true,
+    };
+    is_interactive() && is_group_leader
+}
+
 /// Asks a question on stderr, and returns the line that is typed.
 pub(crate) fn prompt_line(question: &str) -> io::Result<String> {
     write!(io::stderr(), "{}", sanitize_text(question))?;

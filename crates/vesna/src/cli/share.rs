@@ -117,7 +117,11 @@ pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format
             let is_asked = !yes && format == Format::Text && is_interactive();
             if is_asked {
                 super::deposit::print_serving_notice(client)?;
-                request.path = preview::confirm_share(client, &request)?;
+                let shown_path = preview::confirm_share(client, &request)?;
+                // The decoded form of a path in a legacy encoding may name another file.
+                if request.path.to_str().is_some() {
+                    request.path = shown_path;
+                }
                 request.options.previewed = true;
             }
             let progress = add_share(client, &request)?;
@@ -126,7 +130,7 @@ pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format
                 print_metadata_notice(client, &progress.path)?;
                 super::deposit::print_serving_notice(client)?;
             }
-            Ok(())
+            check_excluded_links(&request)
         }
         ShareCommand::Preview { share } => {
             preview::print_preview(client, &share.build_request()?, format)
@@ -148,6 +152,27 @@ pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format
         }
         ShareCommand::Remove { path } => remove_share(client, &make_absolute(&path)?, format),
     }
+}
+
+/// Fails if an exclusion has named a symbolic link in the share. The user may have meant only the
+/// link or its content, so the target is left out, and that is not reported as a success.
+fn check_excluded_links(request: &ShareRequest) -> Result<()> {
+    let root = request.path.canonicalize().unwrap_or(request.path.clone());
+    let is_in_share = |path: &&PathBuf| {
+        let parent = path.parent().and_then(|parent| parent.canonicalize().ok());
+        parent.is_some_and(|parent| parent.starts_with(&root))
+    };
+    let mut paths = request.options.exclude.iter().filter(is_in_share);
+    paths.find_map(|path| describe_withdrawn_link(path)).map_or(Ok(()), |text| bail!(text))
+}
+
+/// Says what the withdrawal of `path` has applied to, if `path` is a symbolic link.
+fn describe_withdrawn_link(path: &Path) -> Option<String> {
+    let target = path.canonicalize().ok().filter(|_| path.is_symlink())?;
+    Some(format!(
+        "{path:?} is a symbolic link, so its target {target:?} is left out; `vesna share add` \
+         with that path offers it again"
+    ))
 }
 
 /// Prints what others get from the innermost share that contains `path`.
@@ -228,9 +253,19 @@ fn report_share(
 }
 
 fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
+    // A share that a link has replaced is removed itself.
+    let link_notice = match describe_withdrawn_link(path) {
+        Some(_)
+            if client.get::<ShareList>("shares")?.shares.iter().any(|share| share.path == path) =>
+        {
+            None
+        }
+        notice => notice,
+    };
     let removal: ShareRemoval = client.post("shares/remove", &PathRequest { path: path.into() })?;
     let files = format_count(removal.file_count, "file");
     format.print_outcome(&removal, format_args!("Stopped offering {files}."))?;
+    link_notice.into_iter().for_each(print_notice);
     if removal.withdrawn_copy_count > 0 {
         let files = format_count(removal.withdrawn_copy_count, "file");
         print_notice(format_args!(

@@ -32,6 +32,8 @@ mod fetch;
 #[cfg(target_os = "linux")]
 mod friendships;
 mod harness;
+#[cfg(target_os = "linux")]
+mod input;
 mod mirror;
 mod mirror_faults;
 #[cfg(target_os = "linux")]

@@ -81,9 +81,13 @@ fn login_entry_follows_the_program_unless_the_desktop_has_disabled_it() {
     let entry = run_once().unwrap();
     assert!(entry.contains(&format!("Exec={} ", link_path.display())), "{entry}");
 
-    let disabled_entry = format!("{old_entry}Hidden=true\n");
-    node.write_file(&entry_path, disabled_entry.as_bytes());
-    assert_eq!(run_once(), Some(disabled_entry));
+    for line in ["Hidden=true", "Hidden = true", "X-MATE-Autostart-enabled=false"] {
+        let disabled_entry = format!("{old_entry}{line}\n");
+        node.write_file(&entry_path, disabled_entry.as_bytes());
+        assert_eq!(run_once(), Some(disabled_entry));
+    }
+    node.write_file(&entry_path, format!("{old_entry}NotShowIn=Old;\n").as_bytes());
+    assert_eq!(run_once(), Some(format!("{entry}NotShowIn=Old;\n")));
 }
 
 #[test]

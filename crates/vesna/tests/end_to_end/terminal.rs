@@ -7,8 +7,13 @@ use crate::harness::{TestNode, get_binary_path, start_line, wait_until};
 
 /// Runs `vesna ARGUMENTS` with `input` as pasted text. Returns what the shell would then read.
 fn run_in_terminal(node: &TestNode, arguments: &str, input: &str) -> String {
+    // An interactive shell has job control.
+    run_in_shell(node, "set -m", arguments, input)
+}
+
+fn run_in_shell(node: &TestNode, prologue: &str, arguments: &str, input: &str) -> String {
     let script = format!(
-        r#""$VESNA" --data-dir data {arguments}; stty -icanon min 0 time 2; cat >unread-input"#
+        r#"{prologue}; "$VESNA" --data-dir data {arguments}; stty -icanon min 0 time 2; cat >unread-input"#
     );
     // `script` of util-linux runs the command on a pseudoterminal.
     let mut process = Command::new("script")
@@ -64,4 +69,14 @@ fn restored_friend_is_an_entry_again_only_if_the_user_agrees() {
         assert_ne!(friend["problem"], "held");
         assert_eq!(friend["is_entry"], answer == "y\n", "{name}");
     }
+}
+
+#[test]
+fn script_in_a_terminal_restores_a_friend_without_a_question() {
+    let [mut node, _next] = start_line();
+    let mut copy = crate::backup::export_to_new_home(&node);
+    node.kill();
+    crate::backup::import_and_run(&mut copy);
+    assert_eq!(run_in_shell(&copy, "set +m", "friend restore next", "n\n"), "n\n");
+    assert_ne!(copy.query_json(&["friend", "list"])[0]["problem"], "held");
 }

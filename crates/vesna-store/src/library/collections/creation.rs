@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use super::OwnCollection;
 use super::offering::{Offering, Record, decode_name, name_member};
 use crate::collection::{MAX_TITLE_LEN, Signer, describe_unsigned, normalize_title};
+use crate::library::policy::Rule;
 use crate::library::{Library, Offer};
 use crate::{Collection, CollectionMember, Edition, EditionStatus, Error, StableLink};
 
@@ -131,6 +132,16 @@ impl Library {
             shares.for_each(|share| share.request_scan(root));
         });
         wait_until_indexed()
+    }
+
+    /// Returns whether the symbolic link `path` leads to an indexed or withdrawn file below `root`.
+    /// That file is a member or has its own omission, so the link adds no recording.
+    pub(super) fn is_internal_link(&self, root: &Path, path: &Path) -> bool {
+        let (Ok(target), policy) = (path.canonicalize(), self.get_policy()) else { return false };
+        let is_withdrawn = |path: &Path| policy.get_rule(path.as_os_str()) == Some(Rule::Withdrawn);
+        target.starts_with(root)
+            && (self.index.get_entry(target.as_os_str()).is_some()
+                || target.ancestors().take_while(|&path| path != root).any(is_withdrawn))
     }
 
     /// Returns the offered files below `root`, with the numbers in their names in order.
