@@ -104,6 +104,11 @@ impl OpenedBackup {
         self.0.mirror_catalog = None;
     }
 
+    /// Takes the downloads of `current`, which describes the node that the restore replaces.
+    pub fn merge_downloads(&mut self, current: LibraryBackup) {
+        self.0.library.merge_downloads(current);
+    }
+
     /// Saves all but the settings in the newly created `directory`, with the identity last.
     /// Returns the number of friends.
     pub fn restore(self, directory: &DataDirectory) -> Result<usize, Error> {

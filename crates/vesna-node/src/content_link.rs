@@ -13,6 +13,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use vesna_link::{Invite, InviteError};
 use vesna_proto::ContentHash;
+use vesna_store::{COLLECTION_SUFFIX, RECORDING_EXTENSIONS};
 
 use crate::{Cause, ErrorKind, PublisherKey, StableLink};
 
@@ -32,9 +33,6 @@ const CLOSING_MARKS: &[char] = &['.', ',', ';', ':', '!', '?', '\'', '*', '_', '
 /// What is never part of a link.
 const DELIMITERS: &[char] =
     &['<', '>', '"', '«', '»', '“', '”', '„', '‘', '’', '‹', '›', '`', '|', '#'];
-
-/// A line break can leave a start of these that looks like a whole extension.
-const LONG_EXTENSIONS: &[&str] = &["aiff", "flac", "opus", "webm", "vesna-collection"];
 
 /// A link of either kind.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -224,6 +222,9 @@ fn read_name(text: &str) -> Option<String> {
     loop {
         let (piece, after) = rest.split_at(rest.find(is_end).unwrap_or(rest.len()));
         if piece.is_empty() || !(query.is_empty() || is_continuation(&query, piece)) {
+            if may_continue_name(&query, piece) {
+                return None;
+            }
             break;
         }
         query += piece;
@@ -238,8 +239,7 @@ fn read_name(text: &str) -> Option<String> {
 fn is_continuation(query: &str, piece: &str) -> bool {
     let joined = format!("{query}{}", trim_name(piece));
     let completes_extension = joined.rfind('.').is_some_and(|index| {
-        let extension = trim_name(&joined[index..]).trim_start_matches('.').to_ascii_lowercase();
-        index < query.len() && LONG_EXTENSIONS.contains(&extension.as_str())
+        index < query.len() && find_known_extension(trim_name(&joined[index..])).is_some()
     });
     let is_encoded = trim_name(piece).is_ascii() && !piece.contains(':');
     match has_extension(trim_name(query)) {
@@ -249,6 +249,28 @@ fn is_continuation(query: &str, piece: &str) -> bool {
                 || (is_encoded && (piece.contains('%') || has_extension(trim_name(piece))))
         }
     }
+}
+
+/// Returns whether what looks like the extension in `query` may be a part of a name such as
+/// `Dr.Zhivago.mp3`, which goes on in `piece`.
+fn may_continue_name(query: &str, piece: &str) -> bool {
+    let is_in_name = has_escape(piece)
+        || piece.contains('+')
+        || find_known_extension(trim_name(piece)).is_some();
+    is_in_name
+        && has_extension(query)
+        && find_known_extension(query).is_none_or(|extension| extension.len() < 3)
+}
+
+/// Returns the extension of `name`, if that is a recording's or a collection's.
+fn find_known_extension(name: &str) -> Option<&str> {
+    let (_, extension) = name.rsplit_once('.')?;
+    let mut known = RECORDING_EXTENSIONS.iter().copied().chain(COLLECTION_SUFFIX.strip_prefix('.'));
+    known.find(|known| known.eq_ignore_ascii_case(extension))
+}
+
+fn has_escape(text: &str) -> bool {
+    text.as_bytes().windows(2).any(|pair| pair[0] == b'%' && pair[1].is_ascii_hexdigit())
 }
 
 /// Removes what a sentence has added to a percent-encoded name: all that follows its extension.
@@ -277,11 +299,12 @@ fn trim_closing_marks(mut text: &str) -> &str {
 }
 
 fn has_extension(name: &str) -> bool {
-    name.rsplit_once('.').is_some_and(|(_, extension)| {
-        (3..=16).contains(&extension.len())
-            && extension.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
-            && extension.contains(|character: char| character.is_ascii_alphabetic())
-    })
+    find_known_extension(name).is_some()
+        || name.rsplit_once('.').is_some_and(|(_, extension)| {
+            (3..=16).contains(&extension.len())
+                && extension.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+                && extension.contains(|character: char| character.is_ascii_alphabetic())
+        })
 }
 
 /// Refuses a `text` that has an invite, or what is left of an invite or a hash.
@@ -312,14 +335,21 @@ fn check_no_damaged_hash(text: &str, links: &[Link]) -> Result<(), LinkError> {
     let found_text = found_text.join(" ").to_lowercase();
     let found_words =
         HashSet::<_>::from_iter(found_text.split(|last: char| !last.is_alphanumeric()));
-    let mut before = "";
+    check_no_damaged_scheme(&text.to_ascii_lowercase(), &found_text)?;
+    let (mut before, mut rest) = ("", text);
     for piece in text.split_inclusive(|last: char| !last.is_alphanumeric()) {
         let word = piece.trim_end_matches(|last: char| !last.is_alphanumeric()).to_lowercase();
         let code = word.trim_matches(|character: char| !character.is_ascii());
         // A part of an address, a file's name or a key is another program's, or is checked elsewhere.
         let is_attached = before.ends_with(['/', '=', '-', '+', '%']);
         let is_bare_hash = code.parse::<ContentHash>().is_ok() && !before.ends_with(':');
-        if resembles_hash(code)
+        // A hash without a scheme may be broken into lines, or shortened.
+        let digit_count = count_digits(rest);
+        let is_fragment = digit_count >= MIN_FRAGMENT_LEN
+            && code.contains(|digit: char| digit.is_ascii_alphabetic())
+            && (resembles_hash(rest)
+                || ["…", "..."].iter().any(|end| rest[digit_count..].starts_with(end)));
+        if (resembles_hash(code) || is_fragment)
             && !(is_attached
                 || is_bare_hash
                 || found_words.contains(code)
@@ -327,7 +357,23 @@ fn check_no_damaged_hash(text: &str, links: &[Link]) -> Result<(), LinkError> {
         {
             return Err(LinkError::DamagedLink);
         }
-        before = piece;
+        (before, rest) = (piece, &rest[piece.len()..]);
+    }
+    Ok(())
+}
+
+/// Refuses a lowercase `text` with a link that `found_text` lacks, and whose colon is encoded,
+/// fullwidth or after a space.
+fn check_no_damaged_scheme(text: &str, found_text: &str) -> Result<(), LinkError> {
+    for (offset, name) in text.match_indices(SCHEME.trim_end_matches(':')) {
+        let rest = &text[offset + name.len()..];
+        let body =
+            [":", "：", "%3a"].iter().find_map(|colon| rest.trim_start().strip_prefix(colon));
+        let Some(body) = body.filter(|_| !rest.starts_with(':')) else { continue };
+        let body = body.trim_start().trim_start_matches(PublisherKey::PREFIX);
+        if resembles_hash(body) && !found_text.contains(&body[..count_digits(body)]) {
+            return Err(LinkError::DamagedLink);
+        }
     }
     Ok(())
 }
@@ -533,6 +579,39 @@ mod tests {
         assert_eq!(Link::find_all(&text), Err(LinkError::DamagedLink));
         let text = format!("vesna:{valid}?name={DIGITS}0.mp3 https://example.org/{DIGITS}0");
         assert_eq!(Link::find_all(&text).unwrap().len(), 1);
+    }
+
+    #[test]
+    fn encoded_wrapped_or_shortened_link_beside_a_valid_one_is_refused() {
+        let valid = "ab".repeat(32);
+        for text in [
+            format!("vesna%3A{DIGITS}\nvesna:{valid}"),
+            format!("vesna：{DIGITS}\nvesna:{valid}"),
+            format!("Vesna : {DIGITS}\nvesna:{valid}"),
+            format!("{}\n{}\n{valid}", &DIGITS[..32], &DIGITS[33..]),
+            format!("{}…\n{valid}", &DIGITS[..40]),
+        ] {
+            assert_eq!(Link::find_all(&text), Err(LinkError::DamagedLink), "{text:?}");
+        }
+        let text = format!("[{}…](vesna:{DIGITS}) ?url=vesna%3A{DIGITS}", &DIGITS[..20]);
+        assert_eq!(text.parse(), Ok(create_link(None)));
+    }
+
+    #[test]
+    fn name_is_neither_cut_nor_extended() {
+        for (pasted, name) in [
+            ("Dr.Zhiv\nago.mp3", None),
+            ("radio.svoboda\n.1991.mp3", None),
+            ("news.au\ndio.mp3", None),
+            ("news.m\np3", Some("news.mp3")),
+            ("news.ra\nexample.org", Some("news.ra")),
+            ("news.wv 100%", Some("news.wv")),
+            ("news.mp3\nother.mp3", Some("news.mp3")),
+            ("notes.txt\nexample.org", Some("notes.txt")),
+        ] {
+            let text = format!("vesna:{DIGITS}?name={pasted}");
+            assert_eq!(text.parse(), Ok(create_link(name)), "{text:?}");
+        }
     }
 
     #[test]

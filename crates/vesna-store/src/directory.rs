@@ -37,7 +37,7 @@ pub use self::passphrase::{
     unseal_archive,
 };
 pub(crate) use self::shared_document::SharedDocument;
-pub use self::wipe::{destroy_keys, discard_volatile_state, wipe};
+pub use self::wipe::{destroy_keys, discard_volatile_state, list_unreachable_paths, wipe};
 use crate::atomic_file::{WriteMode, write_file};
 use crate::error::IoResultExt;
 use crate::{Error, platform};

@@ -37,7 +37,7 @@ pub use directory::{
     ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat,
     FRIENDS, IDENTITY, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS, SHARES,
     add_passphrase, change_passphrase, check_passphrase, destroy_keys, discard_volatile_state,
-    has_passphrase, is_initialized, seal_archive, unseal_archive, wipe,
+    has_passphrase, is_initialized, list_unreachable_paths, seal_archive, unseal_archive, wipe,
 };
 pub use download::{
     DownloadEvent, Output, OutputKind, RecordedFile, RecordedFileList, Relocation,
@@ -50,7 +50,8 @@ pub use library::{
     CollectionState, ContentReader, DetachedDownloads, Disclosure, DisclosureKind, DownloadChange,
     ExpectedContent, Follow, Library, LibraryBackup, LocalFile, Offer, Omission, OmissionPage,
     OmissionReason, OwnCollection, Page, Presence, Preview, PreviewFile, PreviewItem,
-    SavedDownload, Share, ShareOptions, ShareRemoval, Totals, provision_shares,
+    RECORDING_EXTENSIONS, SavedDownload, Share, ShareOptions, ShareRemoval, Totals,
+    provision_shares,
 };
 pub use mirror::{MIRROR_PURGES, has_mirror, read_mirror_purges};
 pub use panic::install_panic_hook;

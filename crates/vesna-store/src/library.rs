@@ -86,6 +86,7 @@ pub use self::preview::{Preview, PreviewFile, PreviewItem};
 use self::reader::OpenFile;
 pub use self::recorded_files::DetachedDownloads;
 pub(crate) use self::recorded_files::predates_all_downloads;
+pub use self::rules::RECORDING_EXTENSIONS;
 use self::schedule::Schedule;
 pub use self::shares::{Share, ShareRemoval};
 use self::stamp_checker::StampChecker;

@@ -1,6 +1,7 @@
 //! The steps of a wipe that the command and the API share. Both destroy the keys first.
 
 mod downloads;
+mod earlier_release;
 
 use std::fs;
 use std::io::ErrorKind;
@@ -10,11 +11,18 @@ use anyhow::{Context, Result};
 
 pub(crate) use self::downloads::DownloadRecords;
 pub use self::downloads::{RemainingFile, WipeReport};
+pub(crate) use self::earlier_release::fetch_earlier_list;
 use crate::api::{ENDPOINT_FILE_NAMES, LOCK_FILE_NAME};
 use crate::{autostart, config, login_file, process};
 
 /// Deletes all that a stopped node has stored, and `data_directory` unless it has other files.
-pub(crate) fn delete_directory(data_directory: &Path) -> Result<()> {
+/// Returns what remains on absent disks.
+pub(crate) fn delete_directory(data_directory: &Path) -> Result<Vec<RemainingFile>> {
+    let paths = vesna_store::list_unreachable_paths(data_directory).into_iter();
+    let remaining_files = paths.map(|path| RemainingFile {
+        path: path.display().to_string(),
+        reason: "download_disk_absent".to_owned(),
+    });
     let store_result = vesna_node::wipe(data_directory)
         .context("the wipe is incomplete, and the keys may be intact");
     let [config_copy, marker_copy] = [config::FILE_NAME, config::PROXY_MARKER_NAME]
@@ -36,7 +44,7 @@ pub(crate) fn delete_directory(data_directory: &Path) -> Result<()> {
     let entry_result = autostart::remove_entry(data_directory);
     remove_empty_directories(data_directory);
     login_file::delete_visible_file(data_directory);
-    result.and(entry_result)
+    result.and(entry_result).map(|()| remaining_files.collect())
 }
 
 /// Removes `data_directory`, unless it has downloads or other files of the user's.

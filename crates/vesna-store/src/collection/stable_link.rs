@@ -62,7 +62,19 @@ fn derive_search_text(context: &str, subject: &[u8]) -> String {
 
 impl fmt::Display for StableLink {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let title = utf8_percent_encode(&self.title, ENCODED_CHARACTERS);
+        let mut title = utf8_percent_encode(&self.title, ENCODED_CHARACTERS).to_string();
+        // After a line break, the `Free` of `RadioFree` would look like the start of a sentence.
+        let start = self.title.trim_end_matches(|last: char| {
+            last.is_ascii_lowercase() || last.is_ascii_digit() || last == '-'
+        });
+        let suffix = &self.title[start.len()..];
+        if let [.., previous, capital @ b'A'..=b'Z'] = *start.as_bytes()
+            && (previous.is_ascii_alphanumeric() || previous == b'-')
+            && suffix.contains(|letter: char| letter.is_ascii_lowercase())
+        {
+            let index = title.len() - suffix.len() - 1;
+            title.replace_range(index..=index, &format!("%{capital:02X}"));
+        }
         write!(formatter, "vesna:{}/{title}", self.key)
     }
 }

@@ -54,9 +54,8 @@ pub(super) fn delete_recorded_files(data_directory: &Path) {
     let is_wipe = super::lock::has_wipe_mark(data_directory);
     for record_path in list_content_files(&record_directory) {
         let name = record_path.file_name().unwrap_or_default().to_string_lossy();
-        let record = fs::read(&record_path).unwrap_or_default();
         // A record that is incomplete has no file yet.
-        let is_resolved = serde_json::from_slice::<PathBuf>(&record).ok().is_none_or(|directory| {
+        let is_resolved = read_record(&record_path).is_none_or(|directory| {
             let result = fs::remove_file(build_temporary_path(&directory, &name));
             result.allow_missing().is_ok() && directory.is_dir()
         });
@@ -65,6 +64,19 @@ pub(super) fn delete_recorded_files(data_directory: &Path) {
         }
     }
     let _ = fs::remove_dir(record_directory);
+}
+
+/// Returns the recorded files whose directory is absent.
+pub(super) fn list_unreachable_files(data_directory: &Path) -> impl Iterator<Item = PathBuf> {
+    list_content_files(&data_directory.join(RECORD_DIRECTORY)).filter_map(|record_path| {
+        let directory = read_record(&record_path).filter(|directory| !directory.is_dir())?;
+        Some(build_temporary_path(&directory, record_path.file_name()?.to_str()?))
+    })
+}
+
+/// Returns the directory that the record at `path` names.
+fn read_record(path: &Path) -> Option<PathBuf> {
+    serde_json::from_slice(&fs::read(path).ok()?).ok()
 }
 
 fn build_temporary_path(directory: &Path, name: &str) -> PathBuf {

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use super::lock::{self, LOCK_FILE, LockFile};
 use super::{
@@ -54,6 +54,16 @@ pub fn wipe(path: &Path) -> Result<(), Error> {
     fs::remove_file(&lock_path).add_context("delete", &lock_path)?;
     platform::sync_parent(&lock_path).add_context("flush", path)?;
     overwrite_result
+}
+
+/// Returns the directories and files on absent disks that [`wipe`] cannot delete for `path`.
+pub fn list_unreachable_paths(path: &Path) -> Vec<PathBuf> {
+    let deposits = fs::read_dir(path.join(DEPOSIT_DIRECTORY)).into_iter().flatten().flatten();
+    (SUBDIRECTORIES.iter().map(|name| path.join(name)).chain(deposits.map(|entry| entry.path())))
+        .filter(|directory| fs::read_dir(directory).is_err())
+        .filter_map(|link| Some(link.parent()?.join(fs::read_link(&link).ok()?)))
+        .chain(temporary::list_unreachable_files(path))
+        .collect()
 }
 
 /// Deletes all of a stopped node's state except its identity, its friends and its shares.

@@ -69,7 +69,7 @@ impl RecordedFile {
                 remove_empty_directories(&self.file)
             }
             Err(cause) => Err(cause).add_context("delete", &path),
-            Ok(_) if !self.content.map_or(Ok(false), matches_file)? => {
+            Ok(_) if !self.content.map_or(Ok(self.is_origin_unknown), matches_file)? => {
                 Err(Error::DownloadChanged { path })
             }
             Ok(_) if self.is_origin_unknown => Err(Error::DownloadOriginUnknown { path }),

@@ -1,6 +1,7 @@
 //! The part of a backup that keeps a restored node from offering or trusting more than before.
 
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
@@ -42,14 +43,32 @@ impl LibraryBackup {
         })
     }
 
+    /// Takes the downloads of `current`, which describes the node that the restore replaces.
+    pub fn merge_downloads(&mut self, current: Self) {
+        match (&mut self.restrictions, current.restrictions) {
+            (Some(restrictions), Some(current)) => restrictions.merge_downloads(current),
+            (None, current) => self.restrictions = current,
+            (_, None) => {}
+        }
+    }
+
     /// Stores it durably in `directory`, which has no library yet.
     pub fn restore(&self, directory: &DataDirectory) -> Result<(), Error> {
         if let Some(backup) = &self.restrictions {
-            let restrictions = RwLock::new(Restrictions::from_backup(backup));
+            let now_unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            let restrictions = RwLock::new(Restrictions::from_backup(backup, now_unix_s));
             (RestrictionLog::new(directory.clone(), None).flush_changes(&restrictions, &[]))
                 .add_context("write in", directory.path())?;
         }
         self.statements.restore(directory)
+    }
+}
+
+impl super::Library {
+    /// Returns the argument for [`LibraryBackup::merge_downloads`]. It does not read the disk.
+    pub fn export_downloads(&self) -> LibraryBackup {
+        let restrictions = Some(self.index.restrictions.read().to_download_backup());
+        LibraryBackup { restrictions, ..LibraryBackup::default() }
     }
 }
 

@@ -11,7 +11,7 @@ use crate::{DOWNLOAD_DIRECTORY, Error};
 
 /// The extensions of audio files, and of the containers in which broadcasts are often saved.
 /// Formats that are nearly always a camera's, such as MOV, are absent on purpose.
-const RECORDING_EXTENSIONS: &[&str] = &[
+pub const RECORDING_EXTENSIONS: &[&str] = &[
     "aac", "ac3", "aif", "aifc", "aiff", "amr", "ape", "au", "caf", "flac", "m4a", "m4b", "mka",
     "mp1", "mp2", "mp3", "mp4", "mpa", "mpc", "oga", "ogg", "opus", "ra", "rm", "spx", "tta",
     "w64", "wav", "weba", "webm", "wma", "wv",

@@ -39,6 +39,17 @@ pub enum ClientError {
     /// A body is not the expected JSON.
     #[error(transparent)]
     Json(#[from] serde_json::Error),
+    /// A response has other fields than this version's.
+    #[error(
+        "the node's response is unexpected; after an upgrade, run `vesna stop` and start it again"
+    )]
+    Incompatible(#[source] serde_json::Error),
+}
+
+impl ClientError {
+    fn from_response(error: serde_json::Error) -> Self {
+        if error.is_data() { Self::Incompatible(error) } else { Self::Json(error) }
+    }
 }
 
 /// A connection to a running node. Paths are relative to `/api/`.
@@ -104,7 +115,8 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, ClientError> {
-        Ok(serde_json::from_reader(self.send_request(method, path, body)?)?)
+        serde_json::from_reader(self.send_request(method, path, body)?)
+            .map_err(ClientError::from_response)
     }
 
     /// Sends a request whose response is a stream.
@@ -159,6 +171,6 @@ impl<T: DeserializeOwned> Iterator for Lines<T> {
 
     fn next(&mut self) -> Option<Self::Item> {
         let line = self.lines.next()?.map_err(|error| ClientError::Transport(error.into()));
-        Some(line.and_then(|line| Ok(serde_json::from_str(&line)?)))
+        Some(line.and_then(|line| serde_json::from_str(&line).map_err(ClientError::from_response)))
     }
 }

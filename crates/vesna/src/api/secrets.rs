@@ -103,8 +103,11 @@ async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<W
         app.node.shut_down().wait()?;
         let report =
             files.transpose().map(|files| records.delete_files(&files.unwrap_or_default()));
-        wipe::delete_directory(&directory).map_err(|error| ApiError::io(format!("{error:#}")))?;
-        Ok(report?)
+        let unreachable_files = wipe::delete_directory(&directory)
+            .map_err(|error| ApiError::io(format!("{error:#}")))?;
+        let mut report = report?;
+        report.remaining_files.extend(unreachable_files);
+        Ok(report)
     })
     .await
 }

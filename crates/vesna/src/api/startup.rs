@@ -174,7 +174,9 @@ async fn unlock_pages(app: App, Input(request): Input<StartupRequest>) -> JsonRe
         if let Some(backup) = &request.backup {
             let (passphrase, listen) =
                 (request.get_passphrase(), app.node.get_status().wait()?.listen);
-            let plan = setup::plan_restore(&directory, backup, passphrase, Some(listen.port()))?;
+            let mut plan =
+                setup::plan_restore(&directory, backup, passphrase, Some(listen.port()))?;
+            plan.merge_downloads(app.node.export_downloads().wait()?);
             app.node.shut_down().wait()?;
             let node = setup::start_restored_node(&directory, plan, backup, passphrase)
                 .map_err(convert_error)?;
@@ -205,7 +207,9 @@ async fn wipe_waiting_node(State(startup): State<Arc<Startup>>) -> JsonResult<Wi
         let report = DownloadRecords::read(&startup.data_directory).clean_up_directory();
         let result = wipe::delete_directory(&startup.data_directory);
         startup.end.notify_one();
-        result.map(|()| report).map_err(convert_error)
+        result
+            .map(|remaining_files| WipeReport { remaining_files, ..report })
+            .map_err(convert_error)
     })
     .await
 }

@@ -12,7 +12,7 @@ use vesna_store::RecordedFileList;
 use super::lifecycle::{STOP_TIMEOUT, wait_until_released};
 use super::output::{can_prompt, confirm_action, format_count, print_notice};
 use super::passphrase::PassphraseSource;
-use crate::api::{Client, Endpoint};
+use crate::api::{Client, ClientError, Endpoint};
 use crate::process::{NodeSignal, signal_node};
 use crate::wipe::{self, DownloadRecords, RemainingFile, WipeReport};
 
@@ -39,6 +39,7 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
         ensure!(confirm_action(&question)?, "nothing was wiped");
     }
     let records = DownloadRecords::read(data_directory);
+    let _ = defer_interruption();
     // The rest of the wipe tries again, and reports any other failure.
     if let Err(error @ vesna_store::Error::NotInitialized { .. }) =
         vesna_store::destroy_keys(data_directory)
@@ -49,24 +50,54 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
     let wipe_result =
         end_process(data_directory).and_then(|()| wipe::delete_directory(data_directory));
     // A running node's list is newer than the stored one, and needs no passphrase.
-    let files = file_list.try_recv().ok().or_else(|| records.decode_files(None).ok());
+    let (files, fallback_files) = match file_list.try_recv() {
+        Ok(NodeFileList::Exact(files)) => (Some(files), None),
+        Ok(NodeFileList::Inferred(files)) => (None, Some(files)),
+        Err(_) => (None, None),
+    };
+    let files = files.or_else(|| records.decode_files(None).ok());
     let may_have_files = files.as_ref().is_none_or(|list| !list.files.is_empty());
     let question = "The keys are destroyed. Delete the completed downloads too?";
     if !(arguments.downloads || (may_have_files && !arguments.yes && confirm_action(question)?)) {
-        wipe_result?;
+        let remaining_files = wipe_result?;
         print_notice("Wiped. Shared files and completed downloads are still on disk.");
-        return print_remainder(&records.clean_up_directory());
+        return print_remainder(&WipeReport { remaining_files, ..records.clean_up_directory() });
     }
     let decode_files =
         || arguments.passphrase.unlock(|passphrase| records.decode_files(passphrase));
-    let files = files.map_or_else(decode_files, Ok);
-    let report = records.delete_files(files.as_ref().unwrap_or(&RecordedFileList::default()));
+    let files = files.map_or_else(decode_files, Ok).or_else(|error| fallback_files.ok_or(error));
+    let mut report = records.delete_files(files.as_ref().unwrap_or(&RecordedFileList::default()));
+    let wipe_result = wipe_result.map(|files| report.remaining_files.extend(files));
     wipe::remove_empty_directories(data_directory);
     let remainder_result = print_remainder(&report);
     wipe_result.and(files.context("wiped, but no download is deleted")).and(remainder_result)?;
     let downloads = format_count(report.deleted_count, "download");
     print_notice(format_args!("Wiped, and deleted {downloads}. Your own files are still on disk."));
     Ok(())
+}
+
+/// Makes the process outlast its terminal and one Ctrl-C. Once the keys are destroyed, it has the
+/// only list of the downloads, so a second wipe could not delete them.
+fn defer_interruption() -> std::io::Result<()> {
+    let runtime = crate::daemon::build_runtime()?;
+    let mut interrupts = runtime.block_on(async {
+        cfg_select! {
+            unix => {
+                use tokio::signal::unix::{SignalKind, signal};
+                signal(SignalKind::hangup()).and_then(|_| signal(SignalKind::interrupt()))
+            }
+            _ => tokio::signal::windows::ctrl_c(),
+        }
+    })?;
+    let handle_interrupts = move || {
+        runtime.block_on(interrupts.recv());
+        print_notice(
+            "The wipe goes on, since it cannot be repeated. Press Ctrl-C again to leave the rest on disk.",
+        );
+        runtime.block_on(interrupts.recv());
+        std::process::exit(1)
+    };
+    thread::Builder::new().spawn(handle_interrupts).map(drop)
 }
 
 /// Names what is left, and fails unless every download is known to be deleted.
@@ -99,12 +130,27 @@ fn print_remainder(report: &WipeReport) -> Result<()> {
     Ok(())
 }
 
+enum NodeFileList {
+    Exact(RecordedFileList),
+    /// From a node of release 0.2.0, whose stored list is better if the passphrase is available.
+    Inferred(RecordedFileList),
+}
+
+fn fetch_file_list(client: &Client) -> Result<NodeFileList> {
+    match client.get("wipe") {
+        Err(ClientError::Incompatible(_)) => {
+            wipe::fetch_earlier_list(client).map(NodeFileList::Inferred)
+        }
+        result => Ok(NodeFileList::Exact(result?)),
+    }
+}
+
 /// Asks the node, if there is one, for its downloads and then to stop, without waiting for it.
-fn request_shutdown(data_directory: &Path) -> mpsc::Receiver<RecordedFileList> {
+fn request_shutdown(data_directory: &Path) -> mpsc::Receiver<NodeFileList> {
     let (sender, receiver) = mpsc::channel();
     if let Ok(client) = Endpoint::read(data_directory).map(Client::new) {
         thread::spawn(move || {
-            let _ = client.get("wipe").map(|list| sender.send(list));
+            let _ = fetch_file_list(&client).map(|list| sender.send(list));
             let _ = client.post::<()>("shutdown", &());
         });
     }

@@ -98,6 +98,11 @@ impl RestorePlan {
         }
     }
 
+    /// Keeps the downloads of the replaced node known to a later wipe.
+    pub(crate) fn merge_downloads(&mut self, current: vesna_store::LibraryBackup) {
+        self.backup.merge_downloads(current);
+    }
+
     /// Returns whether the backup has `share_downloads` on, and the restored node has it off.
     pub(crate) fn omits_share_downloads(&self) -> bool {
         self.base.share_downloads && !self.new.share_downloads

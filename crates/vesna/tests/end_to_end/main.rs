@@ -58,4 +58,6 @@ mod upgrade;
 mod upgrade_12702c6;
 mod upgrade_fb2d487;
 #[cfg(unix)]
+mod wipe;
+#[cfg(unix)]
 mod withdrawals;

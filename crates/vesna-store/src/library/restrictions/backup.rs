@@ -2,15 +2,28 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::tombstones::StoredDownload;
 use super::{Decision, Restrictions, Verdict};
 use crate::library::fingerprint::{Fingerprint, FingerprintKey};
 use crate::library::policy::ShareRule;
 
-/// It has no name or path, and nothing that offers a file.
+/// It has no file's name, and nothing that offers a file.
 #[derive(Serialize, Deserialize)]
 pub(in crate::library) struct RestrictionBackup {
     key: FingerprintKey,
     decisions: Vec<StoredDecision>,
+    #[serde(default)]
+    downloads: Vec<StoredDownload>,
+}
+
+impl RestrictionBackup {
+    /// Takes the downloads of `current`. Under another key, a wipe can only count them as missing.
+    pub(in crate::library) fn merge_downloads(&mut self, current: Self) {
+        if self.key == current.key {
+            self.downloads.clear();
+        }
+        self.downloads.extend(current.downloads);
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,10 +65,22 @@ impl Restrictions {
                 decisions.entry(id).or_insert(empty).marks.extend(fingerprint.0);
             }
         }
-        RestrictionBackup { key: self.key, decisions: decisions.into_values().collect() }
+        RestrictionBackup {
+            decisions: decisions.into_values().collect(),
+            ..self.to_download_backup()
+        }
     }
 
-    pub(in crate::library) fn from_backup(backup: &RestrictionBackup) -> Self {
+    /// Returns a backup of the downloads alone.
+    pub(in crate::library) fn to_download_backup(&self) -> RestrictionBackup {
+        RestrictionBackup {
+            key: self.key,
+            decisions: Vec::new(),
+            downloads: self.export_downloads(),
+        }
+    }
+
+    pub(in crate::library) fn from_backup(backup: &RestrictionBackup, now_unix_s: u64) -> Self {
         let mut restrictions = Self::new(backup.key);
         for StoredDecision { verdict, marks } in &backup.decisions {
             let id = restrictions.create_decision(*verdict);
@@ -63,6 +88,7 @@ impl Restrictions {
                 .marks
                 .extend(marks.as_chunks().0.iter().map(|&mark| (Fingerprint(mark), id)));
         }
+        restrictions.restore_downloads(&backup.downloads, now_unix_s);
         restrictions
     }
 }

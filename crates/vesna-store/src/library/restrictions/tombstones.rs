@@ -1,5 +1,7 @@
 //! Finds a download that is not at its recorded path, or whose path is no longer recorded.
 
+mod backup;
+
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
@@ -9,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use vesna_downloads::SavedFile;
 use walkdir::WalkDir;
 
+pub(super) use self::backup::StoredDownload;
 use super::{Change, DownloadRecord, RETENTION_S, Restrictions, Verdict};
 use crate::RecordedFile;
 use crate::library::downloads::Origin;

@@ -1,0 +1,137 @@
+//! The wipe after a restore, an upgrade or an interruption, and with an absent disk.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::process::Command;
+use std::thread;
+
+use serde_json::json;
+
+use crate::backup::{PASSPHRASE, export_to_new_home, import_and_run};
+use crate::harness::{TestNode, send_signal, start_line, wait_until};
+use crate::operator::restore_from_page;
+
+const WIPE: [&str; 3] = ["wipe", "--yes", "--downloads"];
+
+fn download_file(node: &TestNode, holder: &TestNode, name: &str) {
+    let hash = holder.share_file(name, name.as_bytes());
+    node.expect_success(&["get", &format!("vesna:{hash}?name={name}"), "--output", "saved/"]);
+}
+
+fn list_saved_names(node: &TestNode) -> Vec<String> {
+    let entries = fs::read_dir(node.resolve_path("saved")).unwrap();
+    entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect()
+}
+
+#[track_caller]
+fn expect_incomplete_wipe(node: &TestNode, expected: &str) {
+    let output = node.build_command(&WIPE).output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains(expected), "{output:?}");
+}
+
+#[test]
+fn wipe_after_an_import_deletes_or_counts_the_downloads_of_the_backup() {
+    let [mut node, holder] = start_line();
+    node.write_file("saved/own.mp3", b"own.mp3");
+    for name in ["kept.mp3", "moved.mp3", "own.mp3", "shared.mp3"] {
+        download_file(&node, &holder, name);
+    }
+    node.expect_success(&["share", "add", "saved/shared.mp3"]);
+    export_to_new_home(&node);
+    node.kill();
+    fs::remove_dir_all(node.resolve_path("data")).unwrap();
+    fs::rename(node.resolve_path("saved/moved.mp3"), node.resolve_path("moved.mp3")).unwrap();
+    import_and_run(&mut node);
+    node.expect_success(&["share", "add", "saved"]);
+    assert_eq!(node.query_json(&["share", "files"]).len(), 2);
+    expect_incomplete_wipe(&node, "Not found: 1 download");
+    assert_eq!(list_saved_names(&node), ["own.mp3"]);
+}
+
+#[test]
+fn restore_of_a_running_node_keeps_its_later_downloads_for_the_wipe() {
+    let [node, holder] = start_line();
+    download_file(&node, &holder, "earlier.mp3");
+    let copy = export_to_new_home(&node);
+    download_file(&node, &holder, "later.mp3");
+    restore_from_page(&node, &copy, json!({})).unwrap();
+    node.expect_success(&WIPE);
+    assert_eq!(list_saved_names(&node), [""; 0]);
+}
+
+#[test]
+fn wipe_names_a_subdirectory_on_an_absent_disk() {
+    for name in ["partial", "trees", "mirror", "deposits"] {
+        let node = TestNode::new();
+        node.init(&[]);
+        let path = node.resolve_path("data").join(name);
+        let _ = fs::remove_dir(&path);
+        symlink(node.resolve_path("disk").join(name), path).unwrap();
+        expect_incomplete_wipe(&node, &format!("disk/{name} (its disk"));
+    }
+}
+
+#[test]
+fn wipe_outlasts_one_interruption_and_its_terminal() {
+    let [mut node, holder] = start_line();
+    download_file(&node, &holder, "a.mp3");
+    node.stop_process();
+    node.write_file("new.txt", b"five words of a passphrase\n");
+    node.expect_success(&["passphrase", "--new-passphrase-file", "new.txt"]);
+    // The wipe waits at this pipe, after it has destroyed the keys.
+    let pipe_path = node.resolve_path(PASSPHRASE[1]);
+    assert!(Command::new("mkfifo").arg(&pipe_path).status().unwrap().success());
+    let mut process = node.build_command(&WIPE).args(PASSPHRASE).spawn().unwrap();
+    wait_until(|| !node.resolve_path("data/identity.vesna").exists());
+    for name in ["INT", "HUP"] {
+        send_signal(name, process.id());
+    }
+    let passphrase = node.read_file("new.txt");
+    thread::spawn(move || fs::write(pipe_path, passphrase));
+    assert!(process.wait().unwrap().success());
+    assert_eq!(list_saved_names(&node), [""; 0]);
+}
+
+/// A server gives the responses of release 0.2.0.
+#[test]
+fn wipe_takes_the_downloads_from_a_running_node_of_the_previous_release() {
+    let mut node = export_to_new_home(&TestNode::start());
+    import_and_run(&mut node);
+    node.share_file("private.mp3", b"private");
+    node.expect_success(&["share", "remove", "radio/private.mp3"]);
+    node.stop_process();
+    let (mut files, mut downloads) = (Vec::new(), Vec::new());
+    for (name, age_s) in [("saved/created.mp3", 0), ("saved/found.mp3", 2)] {
+        node.write_file(name, b"talk");
+        let (path, hash) = (node.resolve_path(name), blake3::hash(b"talk").to_string());
+        let time = path.metadata().unwrap().ctime() + age_s;
+        files.push(
+            json!({ "path": path, "size": 4, "directory_count": 0, "is_disk_absent": false }),
+        );
+        downloads.push(json!({ "path": path, "hash": hash, "saved_at_unix_s": time }));
+    }
+    let body = json!({ "files": files, "downloads": downloads });
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = json!({ "version": 1, "address": listener.local_addr().unwrap(), "token": "0" });
+    node.write_file("data/api.json", endpoint.to_string().as_bytes());
+    let lock_files =
+        ["data/api.json", "data/run.lock"].map(|path| File::open(node.resolve_path(path)).unwrap());
+    lock_files.iter().for_each(|file| file.lock_shared().unwrap());
+    let server = thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+            let head: String = lines.take_while(|line| !line.is_empty()).collect();
+            let response = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{body}");
+            stream.write_all(response.as_bytes()).unwrap();
+            if head.starts_with("POST /api/shutdown") {
+                return lock_files.iter().for_each(|file| file.unlock().unwrap());
+            }
+        }
+    });
+    expect_incomplete_wipe(&node, "found.mp3 (it may be your own file)");
+    assert_eq!(list_saved_names(&node), ["found.mp3"]);
+    server.join().unwrap();
+}

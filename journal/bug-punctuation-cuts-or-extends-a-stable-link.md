@@ -1,0 +1,14 @@
+# Punctuation cut or extended a stable link's title
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** `Evening%20news%20(1991)` downloaded "Evening news" with status 0. `[url]…/News[/url]` gave the title `News[-url`.
+
+**Cause.** A word with `%` ended at its first mark, and a word without one never ended early.
+
+**Fix.** One function, `read_piece`, reads both. The marks that URL encoders leave belong to the title, brackets and symbols end it, and a
+link whose end is uncertain is refused.
+
+**Cost.** `Evening%20news,listen`, without a space, is refused.
+
+**Test.** `decoded_punctuation_does_not_cut_a_title` and `markup_does_not_extend_a_title` in `content_link::stable`.

@@ -1,0 +1,17 @@
+# The wipe after a restore left the downloads, with status 0
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** After a restore on the same computer, `wipe --downloads` printed "deleted 0 downloads".
+
+**Cause.** A backup had no record of where the downloads were.
+
+**Fix.** A backup has a tombstone for each download: its output directory and keyed hashes, without its name. The restore makes a record of
+each whose file it finds, and the wipe searches for the others or counts them, for 90 days. A download in the library stays a tombstone. A
+running node hands its current records to the restore. A stopped node's downloads since the backup stay unknown.
+
+**Cost.** A backup names output directories. For 90 days after a restore on another computer, the wipe exits with status 1 for the downloads
+on the old one.
+
+**Test.** `wipe::wipe_after_an_import_deletes_or_counts_the_downloads_of_the_backup` and
+`wipe::restore_of_a_running_node_keeps_its_later_downloads_for_the_wipe`.
