@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::task::Waker;
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
 
 use flume::RecvTimeoutError;
 use vesna_proto::deposit::{CustodianLink, DepositKey, Deposits, Output, SessionState};
@@ -17,6 +16,7 @@ use vesna_store::DepositStore;
 pub use self::status::{DepositPage, DepositStatus, OwnDeposit, StoredDeposit};
 use crate::Error;
 use crate::channel::Responder;
+use crate::clock::ProtocolClock;
 use crate::context::{Context, get_unix_time};
 use crate::error::system::SystemError;
 
@@ -60,7 +60,7 @@ pub(crate) struct Summary {
 pub(crate) struct DepositWorker {
     deposits: Deposits,
     store: DepositStore,
-    started_at: Instant,
+    clock: ProtocolClock,
     is_stopping: bool,
     /// The commands that wait for chunks from the custodian, the oldest first.
     recovery_responders: VecDeque<Responder<Vec<u8>>>,
@@ -72,7 +72,7 @@ impl DepositThread {
         let worker = DepositWorker {
             deposits,
             store,
-            started_at: Instant::now(),
+            clock: ProtocolClock::new(Time::ZERO),
             is_stopping: false,
             recovery_responders: VecDeque::new(),
         };
@@ -176,7 +176,7 @@ impl DepositWorker {
     }
 
     fn get_time(&self) -> Time {
-        Time::ZERO + self.started_at.elapsed()
+        self.clock.get_time()
     }
 
     fn summarize_state(&self) -> Summary {

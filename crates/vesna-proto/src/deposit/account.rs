@@ -24,6 +24,9 @@ pub struct Account {
     /// The greatest earlier value of `next_release_unix_s`. The releases before it are done.
     #[serde(default)]
     max_release_unix_s: u64,
+    /// The `max_release_unix_s` that a clock which was far behind it has replaced by its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    discarded_release_unix_s: Option<u64>,
     /// The last serial of a batch that is decided, and whose files may not all be offered yet.
     #[serde(default)]
     pub(super) due_serial: Option<u64>,
@@ -50,6 +53,7 @@ impl Account {
             schedule: Schedule::WEEKLY,
             next_release_unix_s: u64::MAX,
             max_release_unix_s: 0,
+            discarded_release_unix_s: None,
             due_serial: None,
             next_batch: None,
             deferred_batch: None,
@@ -76,7 +80,11 @@ impl Account {
     /// done. The correction of a clock that was behind passes only times that are.
     pub(super) fn is_release_due(&self, unix_s: u64) -> bool {
         let max_unix_s = self.get_max_release_time();
+        let is_correction = self.next_release_unix_s.saturating_add(self.schedule.get_period_s())
+            <= unix_s
+            && self.discarded_release_unix_s == Some(self.schedule.get_next_time(unix_s));
         self.next_release_unix_s <= unix_s
+            && !is_correction
             && (max_unix_s <= unix_s || unix_s + MAX_CLOCK_LAG_S < max_unix_s)
     }
 
@@ -85,6 +93,10 @@ impl Account {
         let next_unix_s = self.schedule.get_next_time(unix_s);
         if next_unix_s != self.next_release_unix_s {
             self.max_release_unix_s = self.get_max_release_time();
+            // Otherwise releases would stop for the `MAX_CLOCK_LAG_S` before that time.
+            if self.is_release_due(unix_s) && unix_s < self.max_release_unix_s {
+                self.discarded_release_unix_s = Some(std::mem::take(&mut self.max_release_unix_s));
+            }
             self.next_release_unix_s = next_unix_s;
         }
     }

@@ -18,6 +18,9 @@ use crate::{LinkId, Time};
 /// How often the wall clock is compared with the release times, and the files are counted.
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
+/// A check that is later than this counts as the end of a time offline.
+const MAX_CHECK_DELAY: Duration = Duration::from_secs(5);
+
 /// The time for which a custodian that comes online delays an overdue batch, so that a publisher
 /// that is online can withdraw from it. It is constant, and so does not show whether one is.
 const WITHDRAWAL_WINDOW: Duration = Duration::from_secs(30);
@@ -51,7 +54,9 @@ pub struct Custodian {
     presented_ids: BTreeMap<LinkId, DepositId>,
     outbox: VecDeque<(LinkId, Message)>,
     check_at: Time,
-    /// Whether the first link has come up since the last check.
+    checked_at: Option<Time>,
+    was_check_late: bool,
+    /// Whether the first link has come up, or the node has resumed, since the last check.
     has_come_online: bool,
     /// The end of the [`WITHDRAWAL_WINDOW`].
     release_at: Time,
@@ -71,6 +76,8 @@ impl Custodian {
             presented_ids: BTreeMap::new(),
             outbox: VecDeque::new(),
             check_at: Time::ZERO,
+            checked_at: None,
+            was_check_late: false,
             has_come_online: false,
             release_at: Time::ZERO,
         }
@@ -213,6 +220,11 @@ impl Custodian {
             return;
         }
         self.check_at = now + CHECK_INTERVAL;
+        // After a suspension, `online_links` has links that are dead. A slow disk delays every check,
+        // so only the first of consecutive late checks counts.
+        let is_late = (self.checked_at.replace(now))
+            .is_some_and(|time| now - time > CHECK_INTERVAL + MAX_CHECK_DELAY);
+        self.has_come_online |= !std::mem::replace(&mut self.was_check_late, is_late) && is_late;
         let is_online = !self.online_links.is_empty();
         if is_online && std::mem::take(&mut self.has_come_online) {
             let is_overdue = self

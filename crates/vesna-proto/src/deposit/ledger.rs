@@ -528,11 +528,19 @@ impl Ledger {
     }
 
     /// Returns the files to withhold and to rename, and then those below `size_limit` to send: the
-    /// one that was started, those that were stored before, the backlog, and the others.
+    /// one that was started, those that were stored before, the backlog, and the others. A new
+    /// edition waits for its members, since it would otherwise be released before them.
     pub(super) fn build_queue(&self, size_limit: u64) -> VecDeque<ContentHash> {
+        let is_refused = |record: &Record| {
+            record.digest.is_none() && record.can_be_sent() && record.file.size >= size_limit
+        };
+        let has_refused_member = |record: &Record| {
+            record.serial.is_none()
+                && record.iter_members().filter_map(|hash| self.records.get(hash)).any(is_refused)
+        };
         let is_queued = |record: &&Record| match record.digest {
             Some(digest) => digest != self.to_stored(record).compute_digest(),
-            None => record.can_be_sent() && record.file.size < size_limit,
+            None => record.can_be_sent() && !is_refused(record) && !has_refused_member(record),
         };
         let mut records: Vec<_> = self.records.values().filter(is_queued).collect();
         records.sort_by_key(|record| {

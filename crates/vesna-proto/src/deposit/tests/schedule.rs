@@ -61,6 +61,50 @@ fn clock_that_is_behind_repeats_no_release_time() {
 }
 
 #[test]
+fn clock_that_was_months_ahead_stops_no_later_release() {
+    let mut testbed = deposit_embargoed(&["a", "b", "c", "d", "e", "f"]);
+    let day_s = DAY_S as i64;
+    assert_eq!([run_at(&mut testbed, 61 * day_s), run_at(&mut testbed, 0)], ["a", "a"]);
+    for (day, expected_last) in [(1, 'b'), (33, 'c'), (60, 'd'), (61, 'e'), (62, 'f')] {
+        assert!(run_at(&mut testbed, day * day_s).ends_with(expected_last), "day {day}");
+    }
+}
+
+#[test]
+fn correction_of_a_clock_that_released_years_behind_releases_no_further_batch() {
+    let mut testbed = deposit_embargoed(&["a", "b"]);
+    for (day, expected) in [(-1000, ""), (-999, "a"), (0, "a"), (1, "a b")] {
+        assert_eq!(run_at(&mut testbed, day * DAY_S as i64), expected, "day {day}");
+    }
+}
+
+#[test]
+fn resumed_custodian_learns_of_a_withdrawal_before_its_overdue_release() {
+    let mut testbed = deposit_embargoed(&["a", "b"]);
+    testbed.publisher.queues.handle_link_down(LINK);
+    testbed.change_library().withdraw_file("a");
+    testbed.unix_s += 13 * HOUR_S;
+    testbed.run_step(std::time::Duration::from_hours(13));
+    assert_eq!(testbed.list_offered(), "");
+    testbed.connect();
+    testbed.run_until_idle();
+    assert_eq!(testbed.list_offered(), "b");
+}
+
+#[test]
+fn edition_waits_for_a_member_that_does_not_fit() {
+    let mut testbed = deposit_embargoed(&["a"]);
+    testbed.accept_deposit(10 * crate::CHUNK_LEN as u64);
+    testbed.add_file("large", 30);
+    testbed.add_edition(&["a", "large"], 1);
+    testbed.run_until_idle();
+    assert_eq!(run_at(&mut testbed, 12 * HOUR_S as i64), "a");
+    testbed.accept_deposit(AMPLE_QUOTA);
+    testbed.run_until_idle();
+    assert_eq!(run_at(&mut testbed, 36 * HOUR_S as i64), format!("a large {EDITION}"));
+}
+
+#[test]
 fn unsaved_release_time_causes_no_second_batch() {
     let mut testbed = deposit_embargoed(&["a", "b", "c"]);
     testbed.custodian.disk.rejects_accounts = true;
