@@ -4,6 +4,7 @@
 //! offered by hash. A change stores its shards, then publishes the edition, and then deletes the
 //! shards that it replaced, so a crash leaves the old catalog or the new one.
 
+mod retention;
 mod session;
 
 use std::collections::HashSet;
@@ -98,6 +99,8 @@ pub struct Catalogs {
     library: Arc<Library>,
     document: SharedDocument<Document>,
     shards: OnceLock<Arc<CopyStore>>,
+    /// The shards in the ledger of the deposit: see [`retention`].
+    deposited_shards: Mutex<HashSet<ContentHash>>,
     /// Held for each change. It caches the catalog that was last changed.
     session: Mutex<Option<EditingSession>>,
     is_stopping: AtomicBool,
@@ -132,6 +135,7 @@ impl Catalogs {
             directory,
             library,
             shards: OnceLock::new(),
+            deposited_shards: Mutex::default(),
             session: Mutex::new(None),
             is_stopping: AtomicBool::new(false),
             last_change: Mutex::default(),
@@ -348,10 +352,10 @@ impl Catalogs {
         for edition in self.list_editions() {
             referenced.extend(decode_catalog(edition.body())?.iter_shard_hashes());
         }
-        for CopyDescription { file, .. } in shards.list_copies() {
-            if !referenced.contains(&file.hash) {
+        for copy in shards.list_copies() {
+            if !referenced.contains(&copy.file.hash) {
                 // The next edition tries again.
-                let _ = shards.delete_copy(&file.hash);
+                let _ = self.retire_shard(shards, copy);
             }
         }
         self.record_change(title);

@@ -61,7 +61,8 @@ impl DepositStore {
     pub fn load_deposits(&self, seed: [u8; 32]) -> Result<Deposits, Error> {
         let accounts = self.directory.load(ACCOUNTS)?.unwrap_or_default();
         let choice = load_choice(&self.directory)?;
-        let ledger = self.directory.load_replaceable(LEDGER)?.unwrap_or_default();
+        let ledger: Ledger = self.directory.load_replaceable(LEDGER)?.unwrap_or_default();
+        self.sources.catalogs.set_deposited_shards(ledger.iter_shard_hashes().collect());
         Ok(Deposits::new(Custodian::new(accounts), Publisher::new(choice, ledger, seed)))
     }
 
@@ -259,7 +260,9 @@ impl PublisherStorage for DepositStore {
     }
 
     fn save_ledger(&mut self, ledger: &Ledger) -> io::Result<()> {
-        self.save_document(LEDGER, ledger)
+        self.save_document(LEDGER, ledger)?;
+        self.sources.catalogs.set_deposited_shards(ledger.iter_shard_hashes().collect());
+        Ok(())
     }
 
     fn is_indexing(&self) -> bool {
@@ -322,10 +325,18 @@ impl PublisherStorage for DepositStore {
         self.sources.library.find_file(hash).is_some() || self.sources.catalogs.has_part(hash)
     }
 
+    fn has_shard(&self, hash: &ContentHash) -> bool {
+        self.sources.catalogs.has_shard(hash)
+    }
+
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {
         let mut encoded_chunk = Vec::new();
         if self.sources.library.read_chunk(hash, index, &mut encoded_chunk).is_err() {
-            self.sources.catalogs.shards()?.read_chunk(hash, index, &mut encoded_chunk).ok()?;
+            let shards = self.sources.catalogs.shards()?;
+            if shards.read_chunk(hash, index, &mut encoded_chunk).is_err() {
+                // The shard of a superseded edition is hidden.
+                shards.open_copy(hash).ok()?.read_chunk(index, &mut encoded_chunk).ok()?;
+            }
         }
         Some(encoded_chunk)
     }

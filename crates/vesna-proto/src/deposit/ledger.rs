@@ -148,7 +148,7 @@ struct Record {
     /// directory name, which withholds this edition.
     #[serde(default, skip_serializing_if = "is_default")]
     names_withdrawn_file: bool,
-    /// The content of a collection or a statement, which the library erases once it has a successor.
+    /// The content of an edition or a statement, which the library erases once it has a successor.
     #[serde(default, skip_serializing_if = "is_default", with = "hex")]
     content: Vec<u8>,
     /// The `removal_count` with which the library first listed a catalog.
@@ -157,6 +157,9 @@ struct Record {
     /// Whether it waits under a serial that another deposit has released.
     #[serde(default, skip_serializing_if = "is_default")]
     needs_new_serial: bool,
+    /// Whether it is a shard that the library has kept for a superseded catalog.
+    #[serde(skip)]
+    is_retained: bool,
     /// The content of an adopted collection, as read from the custodian since the start.
     #[serde(skip)]
     adopted_content: Option<Vec<u8>>,
@@ -193,6 +196,7 @@ impl Record {
             content: Vec::new(),
             removal_count: 0,
             needs_new_serial: false,
+            is_retained: false,
             adopted_content: None,
             member_states: None,
         }
@@ -209,13 +213,13 @@ impl Record {
         path.is_some_and(|path| path.starts_with(directory))
     }
 
-    /// Returns whether the library has the content, or the ledger that of an edition which a
-    /// custodian has stored before and which is still needed.
+    /// Returns whether the library has the content, or it is that of a superseded edition or
+    /// shard which a custodian has stored before and which is still needed.
     fn can_be_sent(&self) -> bool {
         self.rank.is_some()
             || (self.is_superseded
                 && self.get_release_serial().is_some()
-                && !self.content.is_empty())
+                && (self.is_retained || !self.content.is_empty()))
     }
 
     fn must_be_withheld(&self) -> bool {

@@ -175,7 +175,7 @@ pub struct LibraryFile {
     pub file_id: Option<u64>,
     /// The files of a collection, or the shards of a catalog.
     pub members: Vec<Member>,
-    /// The content of a collection or a statement.
+    /// The content of an edition or a statement.
     pub content: Option<Arc<[u8]>>,
     /// For a catalog, the number of files that the user has ever removed from catalogs.
     pub removal_count: u64,
@@ -308,6 +308,11 @@ pub trait PublisherStorage {
 
     /// Returns whether the disk has the content `hash` now, whatever the last scan found.
     fn has_file(&self, hash: &ContentHash) -> bool;
+
+    /// Returns whether the shard `hash` can be read, even if no current edition lists it.
+    fn has_shard(&self, _hash: &ContentHash) -> bool {
+        false
+    }
 
     /// Returns the verified, encoded chunk `index` of a file, unless the library has lost the file.
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>>;

@@ -16,6 +16,11 @@ fn count_stored_files(custodian: &TestNode) -> u64 {
     get_status(custodian)["stored"][0]["file_count"].as_u64().unwrap_or(0)
 }
 
+fn count_files_below(path: &Path) -> usize {
+    fs::read_dir(path)
+        .map_or(1, |entries| entries.flatten().map(|entry| count_files_below(&entry.path())).sum())
+}
+
 /// Waits until the custodian has confirmed every change that the library has seen.
 fn wait_until_complete(publisher: &TestNode) {
     publisher.wait_for_indexing();
@@ -584,9 +589,8 @@ fn known_issue_disk_from_before_the_request_serves_the_library() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the offered catalog")]
-fn known_issue_new_custodian_lacks_a_catalog_whose_successor_waits() {
-    let [successor, maintainer, custodian] = &start_line();
+fn new_custodian_offers_a_catalog_whose_successor_waits() {
+    let [successor, maintainer, custodian] = &mut start_line();
     maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
     start_deposit(maintainer, custodian);
     wait_for_deposit(maintainer, "complete", [0, 0, 1, 0]);
@@ -595,11 +599,22 @@ fn known_issue_new_custodian_lacks_a_catalog_whose_successor_waits() {
     wait_for_deposit(maintainer, "complete", [0, 0, 3, 0]);
     maintainer.expect_success(&["catalog", "add", &maintainer.share_file("Эфир 2.mp3", b"second")]);
     wait_for_deposit(maintainer, "complete", [0, 3, 3, 0]);
+    maintainer.stop_process();
+    maintainer.run(&[]);
+    maintainer.wait_for_friends();
+    wait_for_deposit(maintainer, "complete", [0, 3, 3, 0]);
     successor.expect_success(&["mirror", "quota", "1"]);
     maintainer.expect_success(&["deposit", "request", "previous"]);
     wait_until(|| get_status(successor)["requests"] == json!(["next"]));
     successor.expect_success(&["deposit", "accept", "next", "--quota-gb", "1"]);
     wait_until_complete(maintainer);
     let released_count = get_status(maintainer)["own"]["released"]["file_count"].take();
-    assert_eq!(released_count, 3, "known issue: the offered catalog");
+    assert_eq!(released_count, 3);
+
+    // The release of the successor deletes the old shard at the maintainer too.
+    let count_shards = || count_files_below(&maintainer.resolve_path("data/catalogs"));
+    let old_count = count_shards();
+    maintainer.expect_success(&["deposit", "release"]);
+    wait_for_deposit(maintainer, "complete", [0, 0, 4, 0]);
+    wait_until(|| count_shards() == old_count - 1);
 }

@@ -33,6 +33,18 @@ impl Ledger {
         }
     }
 
+    /// Returns the shards of the deposit, which the library keeps for an empty or a new custodian.
+    pub fn iter_shard_hashes(&self) -> impl Iterator<Item = ContentHash> {
+        let shards = self.records.values().filter(|record| record.get_kind() == FileKind::Shard);
+        shards.map(|record| record.file.hash)
+    }
+
+    pub(super) fn find_retained_shards(&mut self, storage: &impl PublisherStorage) {
+        for (hash, record) in self.records.iter_mut().filter(|(_, record)| record.rank.is_none()) {
+            record.is_retained = record.get_kind() == FileKind::Shard && storage.has_shard(hash);
+        }
+    }
+
     /// Withdraws the superseded editions that are no longer needed.
     pub(super) fn retire_editions(&mut self, is_report_current: bool) {
         loop {

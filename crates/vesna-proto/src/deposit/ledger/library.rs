@@ -32,6 +32,7 @@ impl Ledger {
         removals.into_iter().for_each(|removal| self.apply_removal(removal));
         self.apply_absences(storage, unix_s);
         self.find_successors(storage);
+        self.find_retained_shards(storage);
         self.examine_members(storage);
         if has_report {
             self.apply_report();

@@ -35,8 +35,7 @@ impl Library {
                         directory: offering.path().map(|path| path.to_string_lossy().into()),
                     };
                 }
-                // Without its shards, the content of a superseded catalog would be of no use.
-                listed.content = shards.is_empty().then(|| served.content.clone());
+                listed.content = Some(served.content.clone());
                 editions.push((listed, shards));
             }
         }
