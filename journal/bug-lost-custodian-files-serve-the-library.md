@@ -7,7 +7,8 @@
 **Cause.** The choice was stored only in those two files.
 
 **Fix.** The ledger has a third copy. **A disk or a backup from before `deposit request` stays open:** nothing on it records the request, and
-asking each friend before serving would make every node depend on its friends being online.
+no fix is possible while the custodian is offline. Such a node then has the same disk and inputs as one whose user never made a request,
+which must serve. Asking an online custodian was rejected: a friend that lies could stop any node from serving.
 
 **Cost.** None.
 

@@ -406,6 +406,18 @@ fn hidden_or_renamed_path_withholds_a_collection_despite_an_8_bit_name_or_a_copy
 }
 
 #[test]
+fn copy_in_another_share_drops_no_earlier_waiting_edition() {
+    let [publisher, custodian] = &start_line();
+    deposit_waiting_collection(publisher, custodian, Path::new("2027/Эфир 1.mp3"));
+    publisher.write_file("archive/2027/Эфир 1.mp3", b"first");
+    publisher.expect_success(&["share", "add", "archive/2027"]);
+    publisher.share_file("2027/Эфир 2.mp3", b"second");
+    publisher.expect_success(&CREATE_EDITION);
+    wait_until_complete(publisher);
+    wait_for_deposit(publisher, "complete", [0, 4, 0, 0]);
+}
+
+#[test]
 fn move_to_a_share_without_directory_names_withholds_a_waiting_collection() {
     let [publisher, custodian] = &start_line();
     deposit_waiting_collection(publisher, custodian, Path::new("Иванов/Эфир 1.mp3"));

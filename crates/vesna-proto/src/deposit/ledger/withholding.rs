@@ -64,8 +64,11 @@ impl Ledger {
     pub(super) fn withhold_editions(&mut self, max_released_serial: u64) {
         let released_serial = self.peak_released_serial.max(self.released_serial);
         let is_withheld = |hash: &ContentHash| {
-            let record = self.records.get(hash)?;
-            Some(record.must_be_withheld() && !record.was_released(released_serial))
+            // A file that leaves the library before it is stored loses its record.
+            let record = self.records.get(hash).filter(|record| record.is_listed());
+            record.is_none_or(|record| {
+                record.must_be_withheld() && !record.was_released(released_serial)
+            })
         };
         let has_published_paths = |edition: &Record| {
             !edition.is_unreleased_collection(released_serial)
@@ -75,14 +78,11 @@ impl Ledger {
         };
         let retracted_hashes = self.select_hashes(|edition| {
             edition.is_unreleased_collection(max_released_serial)
-                && (edition.iter_members().any(|hash| is_withheld(hash) == Some(true))
+                && (edition.iter_members().any(is_withheld)
                     || self.has_retracted_path(edition, released_serial))
         });
         let changed_hashes = self.select_hashes(|edition| match edition.names_withdrawn_file {
-            true => {
-                edition.iter_members().all(|hash| is_withheld(hash) == Some(false))
-                    && has_published_paths(edition)
-            }
+            true => !edition.iter_members().any(is_withheld) && has_published_paths(edition),
             false => edition.members.is_some() && retracted_hashes.contains(&edition.file.hash),
         });
         let mut adopted_hashes =

@@ -184,3 +184,20 @@ fn deleted_deposit_is_no_request_and_can_be_accepted_again() {
     testbed.run_until_idle();
     assert_eq!(testbed.custodian.disk.copies.len(), 1);
 }
+
+#[test]
+fn edition_is_withheld_while_a_member_that_was_never_stored_is_absent() {
+    let mut testbed = deposit_embargoed(&["a"]);
+    testbed.disconnect();
+    testbed.add_file("secret", 1);
+    testbed.add_edition(&["a", "secret"], 1);
+    testbed.run_until_idle();
+    testbed.change_library().library.remove("secret");
+    testbed.run_until_idle();
+    testbed.connect();
+    testbed.run_until_idle();
+    assert_eq!(run_at(&mut testbed, 12 * HOUR_S as i64), "a");
+    testbed.add_file("secret", 1);
+    testbed.run_until_idle();
+    assert_eq!(run_at(&mut testbed, 36 * HOUR_S as i64), format!("a secret {EDITION}"));
+}
