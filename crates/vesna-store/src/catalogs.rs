@@ -230,15 +230,17 @@ impl Catalogs {
     /// `fetch_shards` gets the hashes of the shards that are missing here, and returns the results
     /// for the first ones. What has arrived is kept after an error, so that another call goes on.
     /// With `drops_missing`, the catalog loses the shards that do not arrive, and mirrors keep their files.
+    /// With `is_rollback`, mirrors remove the files that only this node's current edition lists.
     pub fn restore_catalog(
         &self,
         title: &str,
         body: &[u8],
         drops_missing: bool,
+        is_rollback: bool,
         mut fetch_shards: impl FnMut(&[ContentHash]) -> Vec<Option<Vec<u8>>>,
     ) -> Result<OwnCatalog, Error> {
         let _guard = self.session.lock();
-        self.check_title(title)?;
+        let replaced = self.check_title(title)?.filter(|_| is_rollback);
         let (mut catalog, shards) = (decode_catalog(body)?, self.open_shards()?);
         let missing: Vec<_> =
             catalog.iter_shard_hashes().filter(|hash| !self.has_part(hash)).collect();
@@ -258,8 +260,10 @@ impl Catalogs {
         let mut session = EditingSession::open(catalog, shards)?;
         if session.editor.catalog().has_dropped_slot() {
             session.editor.recover_dropped_entries(shards).add_context("read", shards.path())?;
-            self.store_shards(shards, &session.editor.finish())?;
+        } else if let Some(Ok(replaced)) = replaced.map(|edition| decode_catalog(edition.body())) {
+            session.confirm_omissions(shards, &replaced)?;
         }
+        self.store_shards(shards, &session.editor.finish())?;
         self.publish_session(title, &session)
     }
 

@@ -87,6 +87,8 @@ pub struct CopyStore {
     foreign_ids: Mutex<HashSet<CopyId>>,
     external_change_count: AtomicU64,
     verification: Mutex<Verification>,
+    /// Whether a copy takes the `owner_data` of a duplicate file, if that is lower.
+    pub(crate) keeps_min_owner_data: bool,
 }
 
 impl CopyStore {
@@ -101,6 +103,7 @@ impl CopyStore {
             foreign_ids: Mutex::default(),
             external_change_count: AtomicU64::new(0),
             verification: Mutex::default(),
+            keeps_min_owner_data: false,
         }
     }
 
@@ -145,12 +148,19 @@ impl CopyStore {
                     true
                 }
                 Ok(Some(CopyDescription {
-                    file, state: CopyState::Partial, is_damaged, ..
+                    file,
+                    state: CopyState::Partial,
+                    is_damaged,
+                    owner_data,
+                    ..
                 })) => {
-                    partials.push((id, file, is_damaged));
+                    partials.push((id, file, is_damaged, owner_data));
                     true
                 }
-                Ok(Some(CopyDescription { file, .. })) if self.has_whole_file(&file.hash) => {
+                Ok(Some(CopyDescription { file, owner_data, .. }))
+                    if self.has_whole_file(&file.hash) =>
+                {
+                    self.merge_owner_data(&file.hash, owner_data);
                     self.pending_deletions.lock().insert(id, file.hash);
                     true
                 }
@@ -172,19 +182,29 @@ impl CopyStore {
             }
         }
         // These are read in full, so the complete copies do not wait for them.
-        for (id, FileInfo { hash, size, .. }, is_damaged) in partials {
+        for (id, FileInfo { hash, size, .. }, is_damaged, owner_data) in partials {
             if self.has_whole_file(&hash) || (!is_damaged && self.get_description(&hash).is_some())
             {
                 self.pending_deletions.lock().insert(id, hash);
             } else if let Ok(file) = CopyFile::open(&self.directory, id, size) {
                 let resume = Resume { size, verified: file.find_chunks(is_stopping) };
                 self.remove_from_index(&hash);
-                let partial = PartialCopy { id: Some(id), resume, is_damaged };
+                let partial = PartialCopy { id: Some(id), resume, is_damaged, owner_data };
                 self.index.lock().insert_partial(hash, partial);
             }
         }
         let _ = self.unlink_pending(|_, _| true);
         result
+    }
+
+    /// Applies `keeps_min_owner_data` to the copy of `hash`, whose duplicate has `owner_data`.
+    fn merge_owner_data(&self, hash: &ContentHash, owner_data: u64) {
+        if let Some(copy) = self.get_description(hash).filter(|_| self.keeps_min_owner_data)
+            && owner_data < copy.owner_data
+            && self.commit_copies(&[CopyDescription { owner_data, ..copy }]).is_ok()
+        {
+            self.external_change_count.fetch_add(1, Ordering::Relaxed);
+        }
     }
 
     /// Returns the path of the directory.
@@ -234,7 +254,10 @@ impl CopyStore {
             partial => partial.and_then(|partial| partial.id),
         };
         let resume = Resume { size, verified: ChunkSet::new(tree::count_chunks(size)) };
-        index.insert_partial(hash, PartialCopy { id, resume: resume.clone(), is_damaged: false });
+        index.insert_partial(
+            hash,
+            PartialCopy { id, resume: resume.clone(), is_damaged: false, owner_data: 0 },
+        );
         Some(resume)
     }
 
@@ -436,8 +459,11 @@ impl CopyStore {
         let is_damaged = description.state != CopyState::Partial || description.is_damaged;
         index.remove(hash);
         if let Some(verified) = verified {
-            let resume = Resume { size, verified };
-            index.insert_partial(*hash, PartialCopy { id: Some(id), resume, is_damaged });
+            let (resume, owner_data) = (Resume { size, verified }, description.owner_data);
+            index.insert_partial(
+                *hash,
+                PartialCopy { id: Some(id), resume, is_damaged, owner_data },
+            );
         }
         drop(index);
         // Every load detects a truncation. After a failed write, the next start verifies the copy.

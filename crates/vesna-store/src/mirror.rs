@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -88,6 +88,7 @@ pub(crate) struct SharedMirror {
     directory: DataDirectory,
     /// The jobs that have not ended, apart from those that write chunks.
     job_count: AtomicUsize,
+    failed_write_count: AtomicU64,
     is_stopping: AtomicBool,
     cache: Mutex<Cache>,
     /// When a deposit was last refused for lack of space, and the free bytes that it needs.
@@ -120,6 +121,7 @@ impl Mirror {
         let shared = Arc::new(SharedMirror {
             directory,
             job_count: AtomicUsize::new(0),
+            failed_write_count: AtomicU64::new(0),
             is_stopping: AtomicBool::new(false),
             cache: Mutex::default(),
             space_request: Mutex::default(),
@@ -213,7 +215,9 @@ impl Mirror {
     ) {
         self.submit_job(|shared| {
             let Some(copies) = shared.get_copies() else { return Ok(()) };
-            update(&copies).add_context("write in", copies.path())
+            let result = update(&copies).add_context("write in", copies.path());
+            shared.failed_write_count.fetch_add(result.is_err().into(), Ordering::Relaxed);
+            result
         });
     }
 
@@ -259,7 +263,10 @@ impl SharedMirror {
     fn load_copies(&self) -> Result<(), Error> {
         let path = self.directory.path().join(MIRROR_DIRECTORY);
         if self.cache.lock().disk_bytes.is_none() {
-            let copies = Arc::new(CopyStore::new(path.clone(), &*self.load_key(&path)?));
+            let mut copies = CopyStore::new(path.clone(), &*self.load_key(&path)?);
+            // A file that was fetched again while its disk was absent keeps its generation.
+            copies.keeps_min_owner_data = true;
+            let copies = Arc::new(copies);
             let saved_purges: Option<MirrorState> =
                 self.directory.load_replaceable(MIRROR_PURGES)?;
             let state = match self.directory.load_redundant(STATE_DOCUMENTS) {
@@ -381,6 +388,10 @@ impl MirrorStorage for Mirror {
         self.shared.get_copies().map_or(0, |copies| copies.get_external_change_count())
     }
 
+    fn get_failed_write_count(&self) -> u64 {
+        self.shared.failed_write_count.load(Ordering::Relaxed)
+    }
+
     fn set_generation(&mut self, generation: u64) {
         self.generation = generation;
     }
@@ -453,8 +464,8 @@ impl MirrorStorage for Mirror {
         let state = if is_offered { CopyState::Offered } else { CopyState::Hidden };
         let generation = self.generation;
         self.update_copies(move |copies| {
-            let complete =
-                copies.get_description(&file.hash).filter(|copy| copy.state != CopyState::Partial);
+            let complete = (copies.get_description(&file.hash))
+                .filter(|copy| copy.state != CopyState::Partial || copy.is_damaged);
             let owner_data = complete.map_or(generation, |copy| copy.owner_data);
             copies.commit_copies(&[CopyDescription {
                 owner_data,

@@ -90,7 +90,7 @@ impl Handle {
             {
                 handle.resolve_link(own_link).wait()?;
             }
-            Ok(catalogs.restore_catalog(&title, body, drops_missing, |hashes| {
+            Ok(catalogs.restore_catalog(&title, body, drops_missing, !is_resolved, |hashes| {
                 let replies = hashes.iter().copied().take(MAX_PARALLEL_COUNT).map(fetch_part);
                 Vec::from_iter(replies).into_iter().map(|reply| reply.wait().ok()).collect()
             })?)

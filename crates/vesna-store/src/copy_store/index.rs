@@ -26,12 +26,14 @@ pub(super) struct PartialCopy {
     pub(super) resume: Resume,
     /// See [`CopyDescription::is_damaged`].
     pub(super) is_damaged: bool,
+    /// That of the complete copy if `is_damaged`, and otherwise 0.
+    pub(super) owner_data: u64,
 }
 
 impl PartialCopy {
     fn to_description(&self, hash: ContentHash) -> CopyDescription {
         let description = CopyDescription::new_partial(hash, self.resume.size);
-        CopyDescription { is_damaged: self.is_damaged, ..description }
+        CopyDescription { is_damaged: self.is_damaged, owner_data: self.owner_data, ..description }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
 
@@ -187,6 +187,45 @@ fn mirror_and_custodian_replace_a_truncated_copy_without_a_fetch() {
 }
 
 #[test]
+fn copy_that_is_fetched_again_still_counts_toward_the_limit_of_its_generation() {
+    let [maintainer, mut mirror] = start_line();
+    let names = ["Эфир 1.mp3", "Эфир 2.mp3"];
+    let hashes = names.map(|name| maintainer.share_file(name, name.as_bytes()));
+    let large_hash = maintainer.share_file("large.mp3", &generate_content(2_000_000));
+    let link = create_catalog(&maintainer);
+    maintainer.expect_success(&["catalog", "add", &hashes[0], &hashes[1], &large_hash]);
+    start_mirror(&mirror, &link);
+    wait_for_mirror(&mirror, "copy_count", 3);
+    for is_absent in [false, true] {
+        mirror.stop_process();
+        let path = find_largest_file(mirror.resolve_path("data/mirror"));
+        let content = fs::read(&path).unwrap();
+        match is_absent {
+            true => fs::remove_file(&path).unwrap(),
+            false => fs::write(&path, &content[..1_000_000]).unwrap(),
+        }
+        mirror.run(&[]);
+        wait_for_mirror(&mirror, "copy_count", 3);
+        if is_absent {
+            mirror.stop_process();
+            fs::write(path, content).unwrap();
+            mirror.run(&[]);
+        }
+    }
+
+    maintainer.wait_for_friends();
+    maintainer.expect_success(&["share", "remove", "radio"]);
+    maintainer.expect_success(&["catalog", "remove", &hashes[0], &hashes[1]]);
+    let lines = hashes.map(|hash| {
+        json!({ "hash": hash, "name": "Эфир renamed.mp3", "size": names[0].len() }).to_string()
+    });
+    maintainer.write_file("files.jsonl", lines.join("\n").as_bytes());
+    maintainer.expect_success(&["catalog", "add", "--withdrawn", "--files", "files.jsonl"]);
+    mirror.expect_success(&["mirror", "follow", &link]);
+    wait_until(|| search_names(&maintainer) == ["Эфир renamed.mp3"; 2]);
+}
+
+#[test]
 fn mirror_of_a_depositor_offers_neither_her_recording_nor_a_gap_that_names_it() {
     let [mut maintainer, publisher, custodian] = start_line();
     publisher.share_file("Эфир 1.mp3", "Эфир 1.mp3".as_bytes());
@@ -250,6 +289,42 @@ fn known_issue_outdated_maintainer_signs_while_the_newer_edition_is_offline() {
     let hash = outdated.share_file("2.mp3", b"second");
     let output = outdated.build_command(&["catalog", "add", &hash]).output().unwrap();
     assert!(!output.status.success(), "known issue: an outdated maintainer signs an old catalog");
+}
+
+#[test]
+fn mirror_keeps_a_file_that_an_outdated_maintainer_omits_but_not_one_that_is_rolled_back() {
+    let [mut maintainer, listener, mut mirror] = start_line();
+    let link = mirror_files(&maintainer, &mirror, &["0.mp3"]);
+    let first_edition = maintainer.query_json(&["catalog", "list"]).remove(0);
+    let [path, image_path] = ["data", "image"].map(|name| maintainer.resolve_path(name));
+    maintainer.stop_process();
+    assert!(Command::new("cp").arg("-a").args([&path, &image_path]).status().unwrap().success());
+    maintainer.run(&[]);
+    maintainer.wait_for_friends();
+    maintainer.expect_success(&["catalog", "add", &maintainer.share_file("Эфир 1.mp3", b"1")]);
+    mirror.expect_success(&["mirror", "follow", &link]);
+    wait_for_mirror(&mirror, "copy_count", 2);
+
+    mirror.stop_process();
+    maintainer.kill();
+    fs::remove_file(maintainer.resolve_path("radio/Эфир 1.mp3")).unwrap();
+    fs::remove_dir_all(&path).unwrap();
+    fs::rename(image_path, path).unwrap();
+    maintainer.run(&[]);
+    maintainer.wait_for_friends();
+    let hashes = ["2.mp3", "3.mp3"].map(|name| maintainer.share_file(name, name.as_bytes()));
+    maintainer.expect_success(&["catalog", "add", &hashes[0], &hashes[1]]);
+    mirror.run(&[]);
+    mirror.wait_for_friends();
+    mirror.expect_success(&["mirror", "follow", &link]);
+    wait_for_mirror(&mirror, "copy_count", 4);
+    wait_for_settled_mirror(&mirror);
+    assert_eq!(search_names(&listener), ["Эфир 1.mp3"]);
+
+    maintainer.expect_success(&["catalog", "restore", first_edition["hash"].as_str().unwrap()]);
+    mirror.expect_success(&["mirror", "follow", &link]);
+    wait_for_mirror(&mirror, "hidden_count", 1);
+    assert_eq!(search_names(&listener), ["Эфир 1.mp3"]);
 }
 
 #[test]

@@ -41,7 +41,7 @@ const DROPPED_SHARD_HASH: ContentHash = ContentHash([0; 32]);
 pub(super) type ShardIndex = u32;
 
 /// Identifies a file to those who know its hash. It is too short to search for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Fingerprint([u8; 12]);
 
 impl From<&ContentHash> for Fingerprint {

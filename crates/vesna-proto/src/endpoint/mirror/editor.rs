@@ -130,15 +130,13 @@ impl CatalogEditor {
             let fingerprint = Fingerprint::from(&file.hash);
             let index = match self.locations.get(&fingerprint) {
                 Some((_, true)) => continue,
-                Some(&(index, false)) => {
-                    // Otherwise the withdrawal would count again if the file's slot is dropped.
-                    if let Some(list_index) = self.withdrawal_index {
-                        self.edit_shard(source, list_index)?.withdrawals.remove(&fingerprint);
-                    }
-                    index
-                }
+                Some(&(index, false)) => index,
                 None => self.find_open_shard(source, false)?,
             };
+            // Otherwise a withdrawal would count again if the file's slot is dropped.
+            if let Some(list_index) = self.withdrawal_index {
+                self.edit_shard(source, list_index)?.withdrawals.remove(&fingerprint);
+            }
             self.record_listed(&file, index);
             added.push(file.hash);
             let shard = self.edit_shard(source, index)?;
@@ -200,8 +198,18 @@ impl CatalogEditor {
         source: &dyn ShardSource,
         hash: &ContentHash,
     ) -> io::Result<()> {
-        self.open_withdrawal_list(source)?.withdrawals.insert(hash.into());
+        self.confirm_omission(source, hash)?;
         self.insert_withdrawal(source, hash.into())
+    }
+
+    /// Tells mirrors that the file `hash` is unlisted on purpose. Any later addition lists it again.
+    pub fn confirm_omission(
+        &mut self,
+        source: &dyn ShardSource,
+        hash: &ContentHash,
+    ) -> io::Result<()> {
+        self.open_withdrawal_list(source)?.withdrawals.insert(hash.into());
+        Ok(())
     }
 
     /// Returns to ordinary shards the files and withdrawals of dropped slots that priority shards repeat.

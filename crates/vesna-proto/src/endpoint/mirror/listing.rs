@@ -7,11 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Poll, ready};
 
 use super::catalog::{Fingerprint, ShardEntry};
+use super::omission::has_same_signer;
 use super::placement::Placement;
 use super::queue::CopyClass;
 use super::{
     Catalog, CopyState, MirrorState, MirrorStorage, Publication, Shard, Space, StoredCopy,
 };
+use crate::deposit::FileKind;
 use crate::{ContentHash, FileInfo};
 
 /// A mirror's copies at one time.
@@ -41,11 +43,15 @@ pub(super) struct Listing {
     /// The files of the last shards of dropped slots, and whether one of those shards is unreadable.
     dropped_files: BTreeSet<ContentHash>,
     has_unreadable_dropped_shard: bool,
+    /// The files that an outdated maintainer may have omitted.
+    omitted_files: BTreeSet<Fingerprint>,
     /// Whether a file that is not in `files` is known to be unlisted. It is not without a catalog,
     /// nor while a shard that was read before is lost.
     pub(super) is_complete: bool,
     /// Whether the newest version of a selected shard has yet to arrive.
     pub(super) has_pending_shard: bool,
+    /// Whether a stored shard is malformed, or its read has failed.
+    pub(super) has_unreadable_shard: bool,
     /// Whether the newest edition has arrived, and holds no catalog that this version can read.
     pub(super) has_unreadable_edition: bool,
 }
@@ -70,6 +76,25 @@ impl Listing {
     /// Returns whether the file `hash` may be unlisted only because its maintainer lost the shard.
     pub(super) fn is_dropped(&self, hash: &ContentHash) -> bool {
         self.has_unreadable_dropped_shard || self.dropped_files.contains(hash)
+    }
+
+    /// Returns whether an outdated maintainer may have unlisted the file `hash`.
+    pub(super) fn is_omitted(&self, hash: &ContentHash) -> bool {
+        self.omitted_files.contains(&hash.into())
+    }
+
+    /// Returns the title tags of the links that have listed editions, and no complete copy of those.
+    pub(super) fn collect_unserved_links(&self, copies: &Copies) -> BTreeSet<&str> {
+        let mut links = BTreeMap::<_, bool>::new();
+        for ListedFile { file, .. } in self.files.values() {
+            if FileKind::from_name(&file.name) == FileKind::Collection
+                && !file.tags.title.is_empty()
+            {
+                *links.entry(file.tags.title.as_str()).or_default() |=
+                    has_complete_copy(copies, file);
+            }
+        }
+        links.into_iter().filter(|(_, has_copy)| !has_copy).map(|(link, _)| link).collect()
     }
 
     /// Returns the missing files that only a priority shard lists, and that would take reserved
@@ -131,12 +156,23 @@ impl ListingReader {
             listing.placement.retain_shards(catalog, held.map(|(index, _)| index));
             let mut dropped = state.shards.clone();
             dropped.retain(|&index, _| catalog.is_dropped(index));
-            let entries = (listing.placement.shards.iter())
-                .flat_map(|(index, newest)| [newest].into_iter().chain(state.shards.get(index)));
-            ready!(self.poll_shards(storage, copies, entries.chain(dropped.values())));
+            let previous = state.shards.clone();
+            let entries = listing.placement.shards.iter().chain(&state.omissions.replaced_shards);
+            let entries = entries.map(|(_, entry)| entry).chain(previous.values());
+            ready!(poll_shards(&mut self.shards, storage, copies, entries));
             self.add_shards(&mut listing, copies, state);
             dropped.values().for_each(|entry| self.add_dropped_shard(&mut listing, entry));
             state.shards.extend(dropped);
+            let get_shard = |entry: &ShardEntry| self.shards.get(&entry.hash)?.as_ref();
+            state.omissions.compare_shards(
+                catalog,
+                previous,
+                &state.shards,
+                copies,
+                &listing.withdrawals,
+                get_shard,
+            );
+            listing.omitted_files = state.omissions.files.clone();
         }
         for edition in publication.edition.iter().chain(&state.edition) {
             listing.add_metadata(edition, CopyClass::Catalog);
@@ -150,6 +186,7 @@ impl ListingReader {
             }
         }
         // The failure may have been the disk's, so the next listing reads these again.
+        listing.has_unreadable_shard = self.shards.values().any(Option::is_none);
         self.shards.retain(|hash, shard| shard.is_some() && listing.metadata.contains_key(hash));
         listing.has_unreadable_edition = !std::mem::take(&mut self.unreadable_editions).is_empty();
         Poll::Ready(listing)
@@ -163,7 +200,8 @@ impl ListingReader {
         state: &mut MirrorState,
     ) -> Poll<()> {
         if publication.edition.is_none() {
-            (self.catalog, state.edition) = (None, None);
+            self.catalog = None;
+            replace_edition(state, None);
         }
         for edition in publication.edition.iter().cloned().chain(state.edition.clone()) {
             if self.catalog.as_ref().is_some_and(|(hash, _)| *hash == edition.hash) {
@@ -173,34 +211,14 @@ impl ListingReader {
                 && !self.unreadable_editions.contains(&edition.hash)
             {
                 if let Some(catalog) = ready!(storage.poll_catalog(&edition.hash)) {
-                    (self.catalog, state.edition) = (Some((edition.hash, catalog)), Some(edition));
+                    self.catalog = Some((edition.hash, catalog));
+                    replace_edition(state, Some(edition));
                     break;
                 }
                 self.unreadable_editions.push(edition.hash);
             }
         }
         Poll::Ready(())
-    }
-
-    /// Reads those of the shards `entries` that are stored.
-    fn poll_shards<'a>(
-        &mut self,
-        storage: &mut dyn MirrorStorage,
-        copies: &Copies,
-        entries: impl Iterator<Item = &'a ShardEntry>,
-    ) -> Poll<()> {
-        let mut result = Poll::Ready(());
-        for entry in entries {
-            if !self.shards.contains_key(&entry.hash)
-                && has_complete_copy(copies, &entry.to_file_info())
-            {
-                match storage.poll_shard(&entry.hash) {
-                    Poll::Ready(shard) => _ = self.shards.insert(entry.hash, shard),
-                    Poll::Pending => result = Poll::Pending,
-                }
-            }
-        }
-        result
     }
 
     /// Keeps `entry`, the last shard of a dropped slot, and its files. They may have no other copy.
@@ -249,6 +267,33 @@ impl ListingReader {
             state.former_shards.entry(index).or_default();
         }
         state.former_shards.retain(|index, _| !state.shards.contains_key(index));
+    }
+}
+
+/// Reads those of the shards `entries` that are stored into `shards`.
+fn poll_shards<'a>(
+    shards: &mut BTreeMap<ContentHash, Option<Shard>>,
+    storage: &mut dyn MirrorStorage,
+    copies: &Copies,
+    entries: impl Iterator<Item = &'a ShardEntry>,
+) -> Poll<()> {
+    let mut result = Poll::Ready(());
+    for entry in entries {
+        if !shards.contains_key(&entry.hash) && has_complete_copy(copies, &entry.to_file_info()) {
+            match storage.poll_shard(&entry.hash) {
+                Poll::Ready(shard) => _ = shards.insert(entry.hash, shard),
+                Poll::Pending => result = Poll::Pending,
+            }
+        }
+    }
+    result
+}
+
+fn replace_edition(state: &mut MirrorState, edition: Option<FileInfo>) {
+    if let Some(previous) = std::mem::replace(&mut state.edition, edition)
+        && !state.edition.as_ref().is_some_and(|edition| has_same_signer(edition, &previous))
+    {
+        state.omissions.reset_signer(&state.shards);
     }
 }
 

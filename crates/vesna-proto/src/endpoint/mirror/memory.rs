@@ -63,9 +63,12 @@ pub struct MemoryMirror {
     copies: BTreeMap<ContentHash, StoredCopy>,
     partials: BTreeMap<ContentHash, ChunkSet>,
     used_bytes: u64,
-    generation: u64,
+    pub(super) generation: u64,
     /// The result of [`MirrorStorage::get_external_change_count`].
     pub(super) external_change_count: u64,
+    /// Whether commits fail, and how many have.
+    pub(super) is_read_only: bool,
+    failed_write_count: u64,
     state: Option<MirrorState>,
 }
 
@@ -123,6 +126,10 @@ impl MirrorStorage for MemoryMirror {
         self.external_change_count
     }
 
+    fn get_failed_write_count(&self) -> u64 {
+        self.failed_write_count
+    }
+
     fn set_generation(&mut self, generation: u64) {
         self.generation = generation;
     }
@@ -170,7 +177,9 @@ impl MirrorStorage for MemoryMirror {
     fn commit_copy(&mut self, file: FileInfo, is_offered: bool) {
         let missing_count = self.partials.get(&file.hash).map_or(0, ChunkSet::count_absent);
         assert_eq!(missing_count, 0, "missing chunks of the copy of {}", file.hash);
-        if self.copies.contains_key(&file.hash) {
+        if self.is_read_only {
+            self.failed_write_count += 1;
+        } else if self.copies.contains_key(&file.hash) {
             self.insert_copy(file, if is_offered { CopyState::Offered } else { CopyState::Hidden });
         }
     }

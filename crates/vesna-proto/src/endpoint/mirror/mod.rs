@@ -15,6 +15,7 @@ mod catalog;
 mod editor;
 mod listing;
 mod memory;
+mod omission;
 mod pace;
 mod placement;
 mod policy;

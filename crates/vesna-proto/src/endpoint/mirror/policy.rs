@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::catalog::{ShardEntry, ShardIndex};
 use super::listing::{Copies, Listing, ListingReader};
+use super::omission::Omissions;
 use super::queue::CopyQueue;
 use super::removal::{RemovalState, select_evicted};
 use super::repair::Repair;
@@ -25,6 +26,10 @@ const MAX_ELAPSED: Duration = Duration::from_mins(10);
 
 /// The longest time between two comparisons of the copies with the catalog.
 const REVIEW_INTERVAL: Duration = Duration::from_hours(4);
+
+/// The bounds of the delay of a review after a read or a write has failed. It doubles each time.
+const MIN_REVIEW_RETRY_DELAY: Duration = Duration::from_secs(4);
+const MAX_REVIEW_RETRY_DELAY: Duration = Duration::from_mins(5);
 
 /// The most uptime, with its probes, that a restart loses.
 const SAVE_INTERVAL: Duration = Duration::from_mins(10);
@@ -54,6 +59,11 @@ pub struct MirrorState {
     /// list no stored file. Another version may list the copies again, as after `catalog restore`.
     #[serde(default)]
     pub(super) former_shards: BTreeMap<ShardIndex, Option<ContentHash>>,
+    #[serde(default)]
+    pub(super) omissions: Omissions,
+    /// The last generation that has begun. The copies cannot tell it while their disk is absent.
+    #[serde(default)]
+    generation: u64,
     /// The edition that is offered under its announcement.
     announced_edition: Option<ContentHash>,
     /// The stored editions and shards, the oldest first.
@@ -78,6 +88,11 @@ impl MirrorState {
         }
         self.purged.extend(purges.purged);
         self
+    }
+
+    /// Makes the next review read `former_shards` again. Their files may have been on an absent disk.
+    fn invalidate_former_shards(&mut self) {
+        self.former_shards.values_mut().for_each(|hash| *hash = None);
     }
 
     fn is_purged(&self, hash: &ContentHash) -> bool {
@@ -148,6 +163,11 @@ pub struct Policy {
     space: Space,
     /// The storage's count of lost and found copies at the last review.
     external_change_count: u64,
+    /// The storage's count of failed writes before those of the last review.
+    failed_write_count: u64,
+    /// When a review is due if a read or a write has failed, and the delay of that.
+    retry_at: Time,
+    retry_delay: Duration,
     /// The edition that was announced before the last review. It keeps its name until the storage
     /// has written the change.
     replaced_edition: Option<ContentHash>,
@@ -164,14 +184,25 @@ impl Policy {
     /// Creates the policy of a mirror whose `storage` has been loaded.
     pub fn new(now: Time, storage: &mut dyn MirrorStorage, rng: &mut StdRng) -> Self {
         let create_state = || MirrorState { secret: rng.random(), ..MirrorState::default() };
+        let mut state = storage.load_state().unwrap_or_else(create_state);
+        state.invalidate_former_shards();
+        if state.uptime.is_zero() && state.edition.is_none() {
+            // The state was lost, so nothing tells which shards have listed these copies.
+            let mut copies = storage.list_copies();
+            copies.retain(|copy| copy.state == CopyState::Offered);
+            state.omissions.add_files(copies.iter().map(|copy| &copy.file));
+        }
         Self {
-            state: storage.load_state().unwrap_or_else(create_state),
+            state,
             publication: Publication::default(),
             reader: ListingReader::default(),
             listing: Listing::default(),
             queue: CopyQueue::default(),
             space: Space::default(),
             external_change_count: 0,
+            failed_write_count: storage.get_failed_write_count(),
+            retry_at: now,
+            retry_delay: MIN_REVIEW_RETRY_DELAY,
             replaced_edition: None,
             generation_edition: None,
             saved_uptime: Duration::ZERO,
@@ -215,6 +246,7 @@ impl Policy {
         // The catalog may list the others later, or may not have been read yet.
         for hash in hashes {
             self.state.purged.insert(self.state.compute_purge_key(hash));
+            self.state.omissions.files.remove(&hash.into());
         }
         storage.save_state(&self.state);
         known.iter().for_each(|hash| storage.delete_copy(hash));
@@ -233,7 +265,10 @@ impl Policy {
         let mut copies = list_files(storage);
         copies.extend(storage.list_copies().into_iter().filter(|copy| copy.is_damaged));
         copies.retain(|copy| !self.listing.contains(copy));
-        copies.iter().for_each(|copy| storage.delete_copy(&copy.file.hash));
+        for StoredCopy { file, .. } in &copies {
+            self.state.omissions.files.remove(&(&file.hash).into());
+            storage.delete_copy(&file.hash);
+        }
         self.queue.retry_all();
         self.request_review();
         Some(copies.len())
@@ -252,6 +287,7 @@ impl Policy {
         let has_shrunk = space.capacity_bytes < self.space.capacity_bytes.min(space.used_bytes);
         let has_changed = std::mem::take(&mut self.queue.has_new_listing)
             || has_shrunk
+            || (self.retry_at <= now && self.has_failed_io(environment.storage))
             || environment.storage.get_external_change_count() != self.external_change_count
             || space.quota_bytes != self.space.quota_bytes;
         self.review_at.take_if(|review_at| has_changed || *review_at <= now);
@@ -291,6 +327,7 @@ impl Policy {
         let (missing_count, unavailable_count) = self.queue.count_missing();
         let is_current = self.review_at.is_some()
             && !self.queue.has_new_listing
+            && storage.get_failed_write_count() == self.failed_write_count
             && storage.get_external_change_count() == self.external_change_count
             && storage.get_space().is_some_and(|space| space.quota_bytes == self.space.quota_bytes);
         MirrorProgress {
@@ -305,22 +342,40 @@ impl Policy {
         }
     }
 
+    /// Returns whether a read of the last review, or a write since then, has failed.
+    fn has_failed_io(&self, storage: &dyn MirrorStorage) -> bool {
+        self.listing.has_unreadable_shard
+            || self.listing.has_unreadable_edition
+            || storage.get_failed_write_count() != self.failed_write_count
+    }
+
     fn request_review(&mut self) {
         (self.review_at, self.check_at) = (None, Time::ZERO);
     }
 
     /// Compares the copies with the catalog, removes what it may, and queues what is missing.
     fn poll_review(&mut self, environment: &mut Environment<'_>, space: Space) -> Poll<()> {
+        let is_retry = self.has_failed_io(environment.storage);
         let Self { state, publication, reader, listing, queue, .. } = self;
         let storage = &mut *environment.storage;
-        self.external_change_count = storage.get_external_change_count();
+        let change_count = storage.get_external_change_count();
+        if std::mem::replace(&mut self.external_change_count, change_count) != change_count {
+            state.invalidate_former_shards();
+        }
         let mut copies: Copies =
             storage.list_copies().into_iter().map(|copy| (copy.file.hash, copy)).collect();
         *listing = ready!(reader.poll_listing(storage, &copies, publication, state));
+        self.failed_write_count = storage.get_failed_write_count();
+        self.retry_delay = match is_retry {
+            true => MAX_REVIEW_RETRY_DELAY.min(2 * self.retry_delay),
+            false => MIN_REVIEW_RETRY_DELAY,
+        };
+        self.retry_at = environment.now + self.retry_delay;
         let edition = state.edition.as_ref().map(|edition| edition.hash);
         if std::mem::replace(&mut self.generation_edition, edition) != edition {
             let last_generation = copies.values().map(|copy| copy.generation).max();
-            storage.set_generation(last_generation.unwrap_or(0) + 1);
+            state.generation = state.generation.max(last_generation.unwrap_or(0)) + 1;
+            storage.set_generation(state.generation);
         }
 
         let listed = (listing.files.values().map(|listed| (&listed.file, listed.kind)))
@@ -339,6 +394,7 @@ impl Policy {
         let evicted = select_evicted(&copies, listing, space, &mut state.arrivals);
         // The next review drops the retained shards that have lost their last file.
         queue.has_new_listing |= evicted.iter().any(|hash| listing.files.contains_key(hash));
+        evicted.iter().for_each(|hash| _ = state.omissions.files.remove(&hash.into()));
         delete_copies(storage, &mut copies, evicted);
         self.replaced_edition = state.announced_edition;
         announce_edition(storage, &mut copies, listing, state);

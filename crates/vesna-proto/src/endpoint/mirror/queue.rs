@@ -10,6 +10,7 @@ use rand::{Rng, RngExt};
 
 use super::pace::Pace;
 use super::{Action, CopyState, Environment};
+use crate::deposit::FileKind;
 use crate::{ContentHash, FileInfo, Time};
 
 /// An attempt ends after this time without its first chunk, and without a further one.
@@ -68,7 +69,7 @@ pub(super) struct CopyQueue {
     delayed: BTreeSet<(Time, ContentHash)>,
     running: BTreeMap<ContentHash, Attempt>,
     pace: Pace,
-    /// Whether a catalog or a shard has arrived since this was last reset.
+    /// Whether a catalog, a shard or a collection has arrived since this was last reset.
     pub(super) has_new_listing: bool,
     pub(super) failed_count: u64,
 }
@@ -222,7 +223,9 @@ impl CopyQueue {
         let (now, attempt) = (environment.now, self.running.get_mut(&hash)?);
         if environment.storage.get_state(&hash).is_some_and(|state| state != CopyState::Partial) {
             self.running.remove(&hash);
-            self.has_new_listing |= self.jobs.remove(&hash)?.kind <= CopyClass::Shard;
+            let Job { file, kind, .. } = self.jobs.remove(&hash)?;
+            self.has_new_listing |=
+                kind <= CopyClass::Shard || FileKind::from_name(&file.name) == FileKind::Collection;
             return None;
         }
         let chunk_count = environment.storage.count_partial_chunks(&hash);

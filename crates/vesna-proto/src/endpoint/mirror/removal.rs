@@ -6,7 +6,7 @@
 //! hidden or recently renamed at one time, and the rest stays as it is.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -29,9 +29,10 @@ pub(super) struct RemovalState {
     renames: Vec<Rename>,
 }
 
-/// A rename within the last [`GRACE_PERIOD`]: its uptime, and the copy's footprint and generation.
+/// A rename within the last [`GRACE_PERIOD`]: its uptime, the copy's footprint and generation, and
+/// its hash while it is stored. Repeating a rename whose write has failed is not charged again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Rename(Duration, u64, #[serde(default)] u64);
+struct Rename(Duration, u64, #[serde(default)] u64, #[serde(default)] Option<ContentHash>);
 
 /// What may still be hidden or renamed.
 ///
@@ -54,7 +55,7 @@ impl Budget {
             generations.entry(copy.generation).or_default().stored_bytes +=
                 copy.compute_footprint();
         }
-        for &Rename(_, footprint, generation) in renames {
+        for &Rename(_, footprint, generation, _) in renames {
             generations.entry(generation).or_default().charged_bytes += footprint;
         }
         let mut sum = GenerationBudget::default();
@@ -100,6 +101,10 @@ impl RemovalState {
         listing: &Listing,
     ) {
         self.renames.retain(|&Rename(renamed_at, ..)| uptime < renamed_at + GRACE_PERIOD);
+        for Rename(.., hash) in &mut self.renames {
+            hash.take_if(|hash| !copies.contains_key(hash));
+        }
+        let charged_hashes = BTreeSet::from_iter(self.renames.iter().filter_map(|rename| rename.3));
         let mut budget = Budget::new(copies, &self.renames);
         if listing.is_complete {
             self.expire_unlisted(storage, uptime, copies, listing, &mut budget);
@@ -110,11 +115,11 @@ impl RemovalState {
                 continue;
             };
             let mut is_renamed = copy.file != listed.file && copy.file.size == listed.file.size;
-            if is_renamed && copy.is_signed_file() {
+            if is_renamed && copy.is_signed_file() && !charged_hashes.contains(hash) {
                 // A shard that is still missing may have a withdrawal, which goes first.
                 is_renamed =
                     listing.is_complete && !listing.has_pending_shard && budget.try_charge(copy);
-                let rename = Rename(uptime, copy.compute_footprint(), copy.generation);
+                let rename = Rename(uptime, copy.compute_footprint(), copy.generation, Some(*hash));
                 self.renames.extend(is_renamed.then_some(rename));
             }
             if is_renamed || copy.state != CopyState::Offered {
@@ -128,6 +133,7 @@ impl RemovalState {
     /// Offers every hidden file again.
     pub(super) fn restore_hidden(&mut self, storage: &mut dyn MirrorStorage, copies: &Copies) {
         self.expiring.clear();
+        self.renames.iter_mut().for_each(|Rename(.., hash)| *hash = None);
         for copy in copies.values().filter(|copy| copy.state == CopyState::Hidden) {
             storage.commit_copy(copy.file.clone(), true);
         }
@@ -149,9 +155,18 @@ impl RemovalState {
             let is_withdrawn = listing.withdrawals.contains(&hash.into());
             (!is_withdrawn, !previous.contains_key(hash), copy.state.is_offered())
         });
+        let unserved_links = listing.collect_unserved_links(copies);
         for (hash, copy) in unlisted {
             let since = previous.get(hash).copied().unwrap_or(uptime);
             let is_withdrawn = listing.withdrawals.contains(&hash.into());
+            let is_needed =
+                listing.is_omitted(hash) || unserved_links.contains(&*copy.file.tags.title);
+            if is_needed && !is_withdrawn && copy.is_signed_file() {
+                if !copy.state.is_offered() {
+                    storage.commit_copy(copy.file.clone(), true);
+                }
+                continue;
+            }
             let is_dropped =
                 copy.is_signed_file() && copy.state.is_offered() && listing.is_dropped(hash);
             if (copy.is_damaged || is_dropped) && !is_withdrawn {

@@ -20,6 +20,11 @@ pub trait MirrorStorage {
     /// Returns the number of times that the storage has lost or found copies by itself.
     fn get_external_change_count(&self) -> u64;
 
+    /// Returns the number of commits and deletions that have failed.
+    fn get_failed_write_count(&self) -> u64 {
+        0
+    }
+
     /// Sets the [generation](StoredCopy::generation) of the copies that are completed from now on.
     fn set_generation(&mut self, generation: u64);
 

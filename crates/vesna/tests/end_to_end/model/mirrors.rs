@@ -7,6 +7,8 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::process::Command;
+use std::thread;
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -29,6 +31,8 @@ const MAX_REMOVAL_COUNT: usize = 8;
 /// The first is the mirror's quota. With the second, it offers the catalog but selects few shards.
 const PLANNED_GB: [&str; 2] = ["0.1", "0.9"];
 
+const READ_ONLY_DURATION: Duration = Duration::from_secs(4);
+
 struct Recording {
     content: Vec<u8>,
     name: String,
@@ -45,8 +49,6 @@ pub(super) struct MirrorSequence {
     recordings: Vec<Recording>,
     link: String,
     has_grown: bool,
-    /// Whether the large file is among the oldest copies, which alone limit their renames.
-    can_rename: bool,
     removal_count: usize,
     maintainer: TestNode,
     _relay: TestNode,
@@ -80,7 +82,7 @@ const MAINTAINER_FAULTS: [fn(&mut MirrorSequence); 8] = [
 ];
 
 /// Each calls [`MirrorSequence::change_catalog`].
-const MIRROR_FAULTS: [fn(&mut MirrorSequence); 8] = [
+const MIRROR_FAULTS: [fn(&mut MirrorSequence); 10] = [
     MirrorSequence::purge_on_a_full_disk,
     MirrorSequence::lose_state,
     MirrorSequence::step_mirror_clock,
@@ -89,6 +91,8 @@ const MIRROR_FAULTS: [fn(&mut MirrorSequence); 8] = [
     MirrorSequence::lose_key_or_purges,
     MirrorSequence::restart_without_the_disk,
     MirrorSequence::purge_unlisted_copies,
+    MirrorSequence::follow_on_a_read_only_disk,
+    MirrorSequence::lose_both_states,
 ];
 
 impl Recording {
@@ -116,7 +120,6 @@ impl MirrorSequence {
             recordings: Vec::new(),
             link: String::new(),
             has_grown: false,
-            can_rename: true,
             removal_count: 0,
             maintainer,
             _relay,
@@ -132,7 +135,7 @@ impl MirrorSequence {
         self.check_round();
         for round in 0..round_count {
             // A round takes many seconds, so the first seeds cover every fault in order.
-            for faults in [&MAINTAINER_FAULTS, &MIRROR_FAULTS] {
+            for faults in [&MAINTAINER_FAULTS[..], &MIRROR_FAULTS] {
                 let ordered_fault = faults.get(self.seed * round_count + round);
                 ordered_fault.or(faults.choose(&mut self.rng)).unwrap()(self);
             }
@@ -336,6 +339,32 @@ impl MirrorSequence {
         self.lose_document("mirror-state");
     }
 
+    fn lose_both_states(&mut self) {
+        self.mirror.kill();
+        self.change_catalog();
+        // Otherwise the new secret weights decide which copies are listed.
+        if self.has_grown {
+            self.change_planned_size();
+        }
+        self.mirror.write_file("data/mirror-state-copy.vesna", b"damaged");
+        self.lose_document("mirror-state");
+    }
+
+    /// Writes fail from a random time while an edition is applied, and work again without a restart.
+    fn follow_on_a_read_only_disk(&mut self) {
+        self.mirror.kill();
+        self.change_catalog();
+        self.mirror.run_with_faulty_disk_and_options(self.mirror_options);
+        self.mirror.wait_for_friends();
+        self.mirror.expect_success(&["mirror", "follow", &self.link]);
+        let delay = Duration::from_millis(self.rng.random_range(0..2500));
+        self.history.push(format!("mirror: read-only disk after {delay:?}"));
+        thread::sleep(delay);
+        self.mirror.set_writes_failing(true);
+        thread::sleep(READ_ONLY_DURATION);
+        self.mirror.set_writes_failing(false);
+    }
+
     fn lose_key_or_purges(&mut self) {
         let name = ["mirror-key", "mirror-key", "mirror-purges"].choose(&mut self.rng).unwrap();
         self.lose_document(name);
@@ -353,7 +382,6 @@ impl MirrorSequence {
     }
 
     fn restore_mirror_backup(&mut self) {
-        self.can_rename = false;
         self.change_catalog();
         if self.has_grown {
             self.change_planned_size();
@@ -365,7 +393,6 @@ impl MirrorSequence {
     }
 
     fn truncate_copy(&mut self) {
-        self.can_rename = false;
         self.restart_mirror("truncate the large file", |node| {
             let path = find_largest_file(node.resolve_path("data/mirror"));
             let file = File::options().write(true).open(path).unwrap();
@@ -455,7 +482,7 @@ impl MirrorSequence {
 
     /// Gives a recording the name of any one, which may be listed too.
     fn rename_file(&mut self) -> Option<()> {
-        let index = self.can_rename.then(|| self.withdraw_recording())??;
+        let index = self.withdraw_recording()?;
         self.recordings[index].name = self.recordings.choose(&mut self.rng)?.name.clone();
         self.list_recording(index);
         Some(())

@@ -2,7 +2,7 @@
 
 use super::*;
 
-fn change_planned_count(testbed: &mut Testbed, planned_count: u64) {
+pub(super) fn change_planned_count(testbed: &mut Testbed, planned_count: u64) {
     let mut catalog = testbed.editor.catalog().clone();
     catalog.planned_bytes = planned_count * FOOTPRINT;
     testbed.editor = CatalogEditor::open(catalog, &testbed.catalog, |_| {}).unwrap();

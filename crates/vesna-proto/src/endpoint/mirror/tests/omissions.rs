@@ -1,0 +1,110 @@
+//! Editions that lack stored files, and do not withdraw them.
+
+use super::disk_faults::{rename_files, run_without_disk};
+use super::preservation::change_planned_count;
+use super::*;
+
+/// Creates a mirror of the files `0..40`, and an editor that knows only of `0..10`.
+fn create_outdated_editor() -> Testbed {
+    let mut testbed = Testbed { signer: "first", ..Testbed::new(1000, 1000) };
+    testbed.add_files(0..10);
+    let old_catalog = testbed.editor.catalog().clone();
+    testbed.add_files(10..40);
+    testbed.run_for(HOUR);
+    testbed.unavailable.extend((0..40).map(|number| describe_file(number).hash));
+    testbed.editor = CatalogEditor::open(old_catalog, &testbed.catalog, |_| {}).unwrap();
+    testbed
+}
+
+#[test]
+fn files_that_an_outdated_maintainer_omits_stay_until_they_are_withdrawn() {
+    for is_disk_absent in [false, true] {
+        let mut testbed = create_outdated_editor();
+        testbed.add_files(40..50);
+        if is_disk_absent {
+            run_without_disk(&mut testbed);
+        }
+        for _ in 0..2 {
+            testbed.run_for(GRACE_PERIOD + DAY);
+            assert_eq!(testbed.count_offered(0..50), 50, "is_disk_absent: {is_disk_absent}");
+            testbed.restart_mirror();
+        }
+        testbed.add_files(10..11);
+        testbed.remove_files(10..11, true);
+        testbed.run_for(GRACE_PERIOD + DAY);
+        assert_eq!((testbed.count_stored(10..11), testbed.count_offered(0..50)), (0, 49));
+        assert_eq!(testbed.policy.purge_unlisted(&mut testbed.storage), Some(29));
+        testbed.run_for(MINUTE);
+        assert!(testbed.storage.load_state().unwrap().omissions.files.is_empty());
+    }
+}
+
+#[test]
+fn another_key_unlists_the_files_that_it_omits() {
+    for was_omitted in [false, true] {
+        let mut testbed = create_outdated_editor();
+        if was_omitted {
+            testbed.publish_edition();
+            testbed.run_for(HOUR);
+        }
+        testbed.signer = "second";
+        testbed.add_files(40..80);
+        testbed.run_for(HOUR);
+        assert_eq!(testbed.get_progress().hidden_count, 2, "was_omitted: {was_omitted}");
+        assert!(testbed.storage.load_state().unwrap().omissions.files.is_empty());
+    }
+}
+
+#[test]
+fn lost_state_erases_no_file_of_a_shard_that_has_changed() {
+    let mut testbed = Testbed::with_copies(20);
+    change_planned_count(&mut testbed, 100_000);
+    rename_files(&mut testbed, 0..1);
+    testbed.storage.save_state(&MirrorState::default());
+    testbed.restart_mirror();
+    testbed.run_for(GRACE_PERIOD + DAY);
+    assert_eq!(testbed.count_stored(0..20), 20);
+}
+
+fn describe_edition(number: u32) -> FileInfo {
+    let mut file = FileInfo { name: "Series.vesna-collection".into(), ..describe_file(number) };
+    file.tags.title = "link".into();
+    file
+}
+
+#[test]
+#[should_panic(expected = "known issue: the only edition is hidden")]
+fn known_issue_mirror_without_the_newer_shards_hides_the_only_edition() {
+    let [old, new] = [0, 1].map(describe_edition);
+    let mut testbed = Testbed { signer: "first", ..Testbed::new(100, 100) };
+    testbed.editor.add_files(&testbed.catalog, vec![old.clone()]).unwrap();
+    testbed.add_files(2..3);
+    testbed.run_for(HOUR);
+    change_planned_count(&mut testbed, 100_000);
+    testbed.add_files(3..500);
+    testbed.editor.add_files(&testbed.catalog, vec![new]).unwrap();
+    testbed.editor.remove_file(&testbed.catalog, &old.hash, false).unwrap();
+    testbed.publish_edition();
+    testbed.run_for(HOUR);
+    assert!(
+        testbed.storage.find_offered(&old.hash).is_some(),
+        "known issue: the only edition is hidden"
+    );
+}
+
+#[test]
+fn unlisted_edition_stays_until_the_mirror_has_a_listed_one_of_its_link() {
+    let [old, new] = [0, 1].map(describe_edition);
+    let mut testbed = Testbed { signer: "first", ..Testbed::new(100, 100) };
+    testbed.unavailable.insert(new.hash);
+    for file in [&old, &new] {
+        testbed.editor.remove_file(&testbed.catalog, &old.hash, false).unwrap();
+        testbed.editor.add_files(&testbed.catalog, vec![file.clone()]).unwrap();
+        testbed.publish_edition();
+        testbed.run_for(GRACE_PERIOD + DAY);
+        assert_eq!(testbed.storage.find_offered(&old.hash), Some(&old));
+    }
+    testbed.unavailable.clear();
+    testbed.run_for(GRACE_PERIOD + 2 * DAY);
+    assert_eq!(testbed.storage.get_state(&old.hash), None);
+}
