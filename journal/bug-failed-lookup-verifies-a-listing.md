@@ -10,9 +10,9 @@
 
 **Open.** A search still marks a result by what the node knows (`known_issue_search_does_not_look_for_a_revocation`). A lookup for each
 known publisher's hit would let anyone who replays a hit test which publishers the searcher knows. One for every signed hit would let a
-stranger multiply each search's floods. After a disk image is restored, editions lose until midnight
-(`known_issue_disk_image_is_restored_on_the_day_of_later_editions`): a serial that grows with the time shows that time, and a lookup just
-before signing shows the entry who signs. Neither was built.
+stranger multiply each search's floods. A lookup of all known keys with each search would link a user's searches by that set. Polling
+them in the background would let whoever gave the user a key of their own see when that user is online, and would still be hours late.
+So every lookup leaks. Without one, the only correct result has no mark, and then nothing tells the original from a forgery.
 
 **Cost.** None.
 

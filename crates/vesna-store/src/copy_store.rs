@@ -296,8 +296,10 @@ impl CopyStore {
 
     /// Stores all chunks of the copy of `hash` in `source` as a partial copy, unless it has a complete one.
     pub(crate) fn import_copy(&self, source: &Self, hash: ContentHash) -> io::Result<()> {
-        let file = source.open_copy(&hash)?;
-        self.write_all_chunks(hash, file.size(), |index, output| file.read_chunk(index, output))
+        self.write_all_chunks(hash, source.open_copy(&hash)?.size(), |index, output| {
+            let result = source.read_copy(&hash, |file| file.read_chunk(index, output));
+            result.map_err(|_| io::ErrorKind::InvalidData.into())
+        })
     }
 
     /// Completes partial copies that have all of their chunks, and replaces the descriptions of
@@ -406,7 +408,8 @@ impl CopyStore {
         self.open_file(hash, id, size)
     }
 
-    fn write_all_chunks(
+    /// Stores the chunks from `append_chunk` as a partial copy, unless `hash` has a complete one.
+    pub(crate) fn write_all_chunks(
         &self,
         hash: ContentHash,
         size: u64,
@@ -422,7 +425,8 @@ impl CopyStore {
         Ok(())
     }
 
-    fn read_copy<T>(
+    /// Calls `read` with the complete copy of `hash`. Salvages a damaged copy.
+    pub(crate) fn read_copy<T>(
         &self,
         hash: &ContentHash,
         read: impl FnOnce(&CopyFile) -> io::Result<T>,

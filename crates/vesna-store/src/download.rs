@@ -191,8 +191,8 @@ impl DownloadStore {
     /// Stores the chunks of the copy in `copies` as downloaded. The network provides any that fail.
     pub(crate) fn import_copy(&mut self, hash: ContentHash, copies: Arc<CopyStore>) {
         self.submit_job(hash, move |operations| {
-            let _ = copies.open_copy(&hash).and_then(|copy| {
-                partial::import_copy(&operations.directory, &hash, &copy, &operations.is_stopping)
+            let _ = copies.read_copy(&hash, |copy| {
+                partial::import_copy(&operations.directory, &hash, copy, &operations.is_stopping)
             });
         });
     }

@@ -85,8 +85,16 @@ impl Handle {
     /// Passes the links of the user's key to the key in `target_text`, or else to a new key that
     /// replaces it. Returns the target.
     pub fn redirect_publishing_key(&self, target_text: Option<String>) -> Reply<PublisherKey> {
-        self.query_library(move |library| {
-            Ok(library.redirect_key(target_text.map(|text| text.parse()).transpose()?)?)
+        self.run_procedure(move |handle| {
+            let target = target_text.map(|text| text.parse()).transpose()?;
+            // The lookup would tell a depositor's entry who has the key.
+            if let Some(link) =
+                handle.query_library(|library| Ok(library.find_moved_key_link())).wait()?
+                && handle.get_deposit_status().wait()?.own.is_none()
+            {
+                handle.resolve_link(link).wait()?;
+            }
+            handle.query_library(move |library| Ok(library.redirect_key(target)?)).wait()
         })
     }
 

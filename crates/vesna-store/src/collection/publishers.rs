@@ -25,10 +25,14 @@ pub const PUBLISHERS: DocumentFormat = DocumentFormat::new(directory::PUBLISHERS
 /// In characters.
 const MAX_NAME_LEN: usize = 64;
 
-const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+const MINUTE_MS: u64 = 60 * 1000;
+const DAY_MS: u64 = 24 * 60 * MINUTE_MS;
+
+/// The name of an empty document, whose file is created anew for each serial.
+const SERIAL_MARKER: &str = "serial-marker";
 
 /// Starts the plaintext of a key file, which is sealed like a backup. The seed follows, and then
-/// the redirects to its key as JSON.
+/// the redirects to its key as JSON. The last serial follows as a JSON number if it is in the future.
 const KEY_FILE_HEADER: &[u8] = b"vesna publishing key 1";
 
 /// A publisher whose collections are marked as verified.
@@ -113,6 +117,10 @@ struct Document {
     /// When the identity's file was created in the directory that signed `last_serial`. A restored
     /// or copied directory has another time.
     directory_created_at: Option<SystemTime>,
+    /// When the file of [`SERIAL_MARKER`] was created for `last_serial`. It has another time if older
+    /// files were restored over those of this directory.
+    #[serde(default)]
+    marker_created_at: Option<SystemTime>,
     /// The redirects that lead from the key of the user's links to `own_seed`, in order. They are
     /// here so that a backup has them.
     #[serde(default)]
@@ -134,6 +142,7 @@ pub(crate) struct Signer {
 
 /// The stored keys. Every change is durable before its method returns.
 pub struct Publishers {
+    directory: DataDirectory,
     identity_path: PathBuf,
     document: SharedDocument<Document>,
 }
@@ -159,6 +168,7 @@ pub(crate) fn keep_signing_directory(
     }
     let publishers = Publishers::load(target)?;
     publishers.document.update(|document| {
+        document.marker_created_at = publishers.read_marker_time();
         document.directory_created_at = publishers.read_creation_time();
         Ok(())
     })
@@ -167,7 +177,11 @@ pub(crate) fn keep_signing_directory(
 impl Publishers {
     pub(crate) fn load(directory: &DataDirectory) -> Result<Self, Error> {
         let document = SharedDocument::load(directory, PUBLISHERS)?;
-        Ok(Self { identity_path: directory.get_file_path(IDENTITY), document })
+        Ok(Self {
+            directory: directory.clone(),
+            identity_path: directory.get_file_path(IDENTITY),
+            document,
+        })
     }
 
     /// Returns the known publishers, in the order in which they were added.
@@ -222,8 +236,12 @@ impl Publishers {
     pub fn export_key(&self, passphrase: &str) -> Result<(PublisherKey, Vec<u8>), Error> {
         let document = self.document.get_snapshot();
         let seed = document.own_seed.as_ref().ok_or(PublisherError::NoPublishingKey)?;
-        let redirects = serde_json::to_vec(&document.redirects).unwrap_or_default();
-        let plaintext = Zeroizing::new([KEY_FILE_HEADER, seed, &redirects].concat());
+        let mut json = serde_json::to_vec(&document.redirects).unwrap_or_default();
+        // Earlier releases read no serial, so it is left out if the importer's clock outranks it.
+        if is_future_serial(document.last_serial, SystemTime::now()) {
+            json.extend(document.last_serial.to_string().bytes());
+        }
+        let plaintext = Zeroizing::new([KEY_FILE_HEADER, seed, &json].concat());
         let content = crate::seal_archive(&plaintext, passphrase, &self.identity_path)?;
         Ok((SigningKey::from_seed(seed).public_key(), content))
     }
@@ -251,9 +269,9 @@ impl Publishers {
             Err(Error::Damaged { .. }) => return Err(PublisherError::InvalidKeyFile.into()),
             result => result?,
         };
-        let (seed, redirects) = (plaintext.strip_prefix(KEY_FILE_HEADER))
+        let (seed, (redirects, last_serial)) = (plaintext.strip_prefix(KEY_FILE_HEADER))
             .and_then(|rest| rest.split_first_chunk())
-            .and_then(|(seed, json)| Some((seed, serde_json::from_slice(json).ok()?)))
+            .and_then(|(seed, json)| Some((seed, parse_key_metadata(json)?)))
             .ok_or(PublisherError::InvalidKeyFile)?;
         self.document.update(|document| {
             if document.own_seed.replace(*seed).is_some_and(|old| old != *seed) && !replaces_key {
@@ -261,6 +279,7 @@ impl Publishers {
             }
             (document.is_exported, document.directory_created_at) = (true, None);
             document.redirects = redirects;
+            document.last_serial = document.last_serial.max(last_serial);
             Ok(SigningKey::from_seed(seed).public_key())
         })
     }
@@ -272,7 +291,9 @@ impl Publishers {
 
     /// Returns whether another directory may have signed with the key since this one last did.
     pub(crate) fn has_key_moved(&self) -> bool {
-        self.document.get_snapshot().directory_created_at != self.read_creation_time()
+        let document = self.document.get_snapshot();
+        document.directory_created_at != self.read_creation_time()
+            || document.marker_created_at.is_some_and(|time| Some(time) != self.read_marker_time())
     }
 
     pub(crate) fn list_redirects(&self) -> Vec<Announcement> {
@@ -310,20 +331,51 @@ impl Publishers {
 
     /// Returns the user's key, which it draws if there is none, and a new serial above `min_serial`.
     pub(crate) fn reserve_serial(&self, now: SystemTime, min_serial: u64) -> Result<Signer, Error> {
-        let new_seed = self.generate_seed()?;
-        let now_ms =
-            now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        self.document.update(|document| {
-            let clock_serial = match document.own_seed.is_some() && self.has_key_moved() {
-                true => now_ms,
-                false => now_ms - now_ms % DAY_MS,
-            };
-            document.last_serial = document.last_serial.saturating_add(1).max(clock_serial);
+        let (new_seed, clock_serial) = (self.generate_seed()?, self.compute_clock_serial(now));
+        let signer = self.document.update(|document| {
+            // The clock cannot outrank what another directory has signed after a future serial.
+            let increment =
+                match self.has_key_moved() && is_future_serial(document.last_serial, now) {
+                    true => (to_unix_ms(now) / MINUTE_MS).max(1),
+                    false => 1,
+                };
+            document.last_serial = document.last_serial.saturating_add(increment).max(clock_serial);
             document.directory_created_at = self.read_creation_time();
+            document.marker_created_at = None;
             let seed = document.own_seed.get_or_insert_with(|| SigningKey::derive_seed(new_seed));
             let key = SigningKey::from_seed(seed);
             Ok(Signer { key, serial: document.last_serial.max(min_serial.saturating_add(1)) })
+        })?;
+        // No time is recorded meanwhile, or a crash would make the next serial show the time of day.
+        self.directory.save(SERIAL_MARKER, &())?;
+        self.document.update(|document| {
+            document.marker_created_at = self.read_marker_time();
+            Ok(signer)
         })
+    }
+
+    /// Like [`Self::reserve_serial`], for a redirect after the one with `min_serial`. It ignores the
+    /// future serial of an edition, which would outrank the next redirect from the exported key.
+    pub(crate) fn reserve_redirect_serial(
+        &self,
+        now: SystemTime,
+        min_serial: u64,
+    ) -> Result<Signer, Error> {
+        let clock_serial = self.compute_clock_serial(now);
+        let mut signer = self.reserve_serial(now, min_serial)?;
+        if is_future_serial(signer.serial, now) && !is_future_serial(min_serial, now) {
+            signer.serial = clock_serial.max(min_serial + 1);
+        }
+        Ok(signer)
+    }
+
+    /// Returns the start of the day of `now`, or its time if the key has moved.
+    fn compute_clock_serial(&self, now: SystemTime) -> u64 {
+        let now_ms = to_unix_ms(now);
+        match self.get_own_key().is_some() && self.has_key_moved() {
+            true => now_ms,
+            false => now_ms - now_ms % DAY_MS,
+        }
     }
 
     fn generate_seed(&self) -> Result<[u8; 32], Error> {
@@ -331,7 +383,34 @@ impl Publishers {
     }
 
     fn read_creation_time(&self) -> Option<SystemTime> {
-        let metadata = self.identity_path.metadata().ok()?;
-        metadata.created().or_else(|_| metadata.modified()).ok()
+        read_file_creation_time(&self.identity_path)
+    }
+
+    fn read_marker_time(&self) -> Option<SystemTime> {
+        read_file_creation_time(&self.directory.get_file_path(SERIAL_MARKER))
+    }
+}
+
+fn read_file_creation_time(path: &Path) -> Option<SystemTime> {
+    let metadata = path.metadata().ok()?;
+    metadata.created().or_else(|_| metadata.modified()).ok()
+}
+
+fn to_unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+/// Returns whether `serial` is from a clock that was over a day ahead of the one that shows `now`.
+fn is_future_serial(serial: u64, now: SystemTime) -> bool {
+    serial > to_unix_ms(now) + DAY_MS
+}
+
+/// Returns the redirects and the last serial, or 0, from the end of a key file.
+fn parse_key_metadata(json: &[u8]) -> Option<(Vec<Announcement>, u64)> {
+    let mut values = serde_json::Deserializer::from_slice(json).into_iter();
+    let redirects = values.next()?.ok()?;
+    match &json[values.byte_offset()..] {
+        [] => Some((redirects, 0)),
+        rest => Some((redirects, serde_json::from_slice(rest).ok()?)),
     }
 }

@@ -29,6 +29,7 @@ const FILE_NAMES: &[&str] = &[
     "mirror-state",
     "mirror-state-copy",
     "reserve",
+    "serial-marker",
     "uplink",
     "usage",
 ];

@@ -211,9 +211,8 @@ fn collection_spares_only_the_files_in_its_directory_the_quiet_period() {
     assert!(!is_offered || started_at.elapsed() >= Duration::from_secs(10));
 }
 
-#[test]
-#[should_panic(expected = "known issue: an edition from a restored disk image loses")]
-fn known_issue_disk_image_is_restored_on_the_day_of_later_editions() {
+/// Returns the serial of the last edition before a restore on the same day, and that of the next.
+fn sign_around_restore(keeps_creation_times: bool) -> (u64, u64) {
     let sign_edition = |fixture: &Fixture, name: &str| {
         fixture.library().set_clock(|| UNIX_EPOCH + Duration::from_secs(1_800_000_000));
         fixture.write_recording(&format!("share/Автор/Книга/{name}.ogg"), 10);
@@ -224,10 +223,43 @@ fn known_issue_disk_image_is_restored_on_the_day_of_later_editions() {
     let paths =
         ["data/publishers.vesna", "data/collections.vesna"].map(|path| fixture.get_path(path));
     let image = paths.map(|path| (fs::read(&path).unwrap(), path));
+    let [marker_path, link_path] =
+        ["data/serial-marker.vesna", "marker"].map(|path| fixture.get_path(path));
+    if keeps_creation_times {
+        fs::hard_link(&marker_path, &link_path).unwrap();
+    }
     sign_edition(&fixture, "second");
     let lost_serial = sign_edition(&fixture, "third");
     let fixture = fixture
         .restart(|_| image.iter().for_each(|(content, path)| fs::write(path, content).unwrap()));
-    let serial = sign_edition(&fixture, "fourth");
+    if keeps_creation_times {
+        fs::rename(link_path, marker_path).unwrap();
+    }
+    (lost_serial, sign_edition(&fixture, "fourth"))
+}
+
+#[test]
+fn files_are_restored_in_place_on_the_day_of_later_editions() {
+    let (lost_serial, serial) = sign_around_restore(false);
+    assert!(serial > lost_serial, "an edition from restored files loses");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an edition from a restored disk image loses")]
+fn known_issue_disk_image_is_restored_on_the_day_of_later_editions() {
+    let (lost_serial, serial) = sign_around_restore(true);
     assert!(serial > lost_serial, "known issue: an edition from a restored disk image loses");
+}
+
+#[test]
+fn imported_key_outranks_the_editions_after_a_clock_that_was_ahead() {
+    let [lost, successor] = [share_series(), share_series()];
+    lost.library().set_clock(|| SystemTime::now() + Duration::from_hours(365 * 24));
+    create_collection(&lost, true).unwrap();
+    lost.library().set_clock(SystemTime::now);
+    let (_, content) = lost.library().publishers().export_key("five random words").unwrap();
+    lost.write_recording("share/Автор/Книга/new.ogg", 10);
+    let lost_serial = create_collection(&lost, true).unwrap().claim.serial;
+    successor.library().publishers().import_key(&content, "five random words", false).unwrap();
+    assert!(create_collection(&successor, true).unwrap().claim.serial > lost_serial);
 }

@@ -1,6 +1,7 @@
 //! Mirrors, catalogs and custodians whose settings, disks or maintainers go wrong.
 
 use std::fs;
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
@@ -223,6 +224,31 @@ fn copy_that_is_fetched_again_still_counts_toward_the_limit_of_its_generation() 
     maintainer.expect_success(&["catalog", "add", "--withdrawn", "--files", "files.jsonl"]);
     mirror.expect_success(&["mirror", "follow", &link]);
     wait_until(|| search_names(&maintainer) == ["Эфир renamed.mp3"; 2]);
+}
+
+#[test]
+fn mirror_copies_a_listed_file_that_only_its_own_library_has() {
+    let [node, _entry] = start_line();
+    mirror_files(&node, &node, &["1.mp3"]);
+    assert_eq!(get_mirror_status(&node)["failed_count"], 0);
+}
+
+#[test]
+fn mirror_repairs_a_damaged_chunk_that_its_own_user_has_read() {
+    let [maintainer, mirror] = &start_line();
+    // The next pass that reads every chunk is a week after the one for this file.
+    let link = mirror_files(maintainer, mirror, &["1.mp3"]);
+    let hash = maintainer.share_file("2.mp3", &generate_content(400_000));
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    maintainer.expect_success(&["catalog", "add", &hash]);
+    mirror.expect_success(&["mirror", "follow", &link]);
+    wait_for_mirror(mirror, "copy_count", 2);
+    let path = find_largest_file(mirror.resolve_path("data/mirror"));
+    let (mut content, range) = (fs::read(&path).unwrap(), 200_000..200_064);
+    content[range.clone()].fill(0);
+    fs::File::options().write(true).open(&path).unwrap().write_all(&content).unwrap();
+    mirror.expect_success(&["get", &hash]);
+    wait_until(|| fs::read(&path).unwrap()[range.clone()] != [0; 64]);
 }
 
 #[test]

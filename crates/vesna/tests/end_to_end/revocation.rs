@@ -71,6 +71,37 @@ fn edition_under_a_working_key_that_the_root_key_has_replaced_replaces_no_file()
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn redirect_from_the_root_key_outranks_one_after_a_clock_that_was_ahead() {
+    for is_clock_corrected in [false, true] {
+        let [mut seized, listener, colleague] = start_line();
+        let set_clock_offset = |node: &mut TestNode, offset_days| {
+            node.stop_process();
+            node.set_clock_offset(offset_days);
+            node.run(&[]);
+            node.wait_for_friends();
+        };
+        set_clock_offset(&mut seized, 365);
+        let link = get_stable_link(&publish_episode(&seized, "1.mp3"));
+        let root_path = export_key(&seized);
+        if is_clock_corrected {
+            set_clock_offset(&mut seized, 0);
+        }
+        seized.expect_success(&["publisher", "redirect"]);
+        set_clock_offset(&mut seized, 0);
+        listener.expect_success(&["follow", "add", &link]);
+        // Only a lookup can tell the serial of a redirect that was signed with the wrong clock.
+        if is_clock_corrected {
+            crate::catalogs::remove_node(&mut seized, &listener);
+        }
+        import_key(&colleague, &root_path);
+        colleague.expect_success(&["publisher", "redirect"]);
+        publish_episode(&colleague, "2.mp3");
+        assert_eq!(show_files(&listener, &link), ["+2.mp3", "-1.mp3"]);
+    }
+}
+
+#[test]
 fn edition_is_not_verified_until_a_lookup_has_succeeded() {
     let (mut node, colleague) = (TestNode::start(), TestNode::start());
     let edition = publish_episode(&node, "1.mp3");

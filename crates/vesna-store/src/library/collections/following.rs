@@ -323,7 +323,7 @@ impl Follow {
 }
 
 /// Returns a link that no edition has, so that it resolves to the statements of `key` alone.
-fn to_statement_link(key: PublisherKey) -> StableLink {
+pub(super) fn to_statement_link(key: PublisherKey) -> StableLink {
     StableLink::new(key, "")
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::following::to_statement_link;
 use super::offering::{Offering, Record};
 use crate::collection::Signer;
 use crate::library::Library;
@@ -48,6 +49,13 @@ impl Library {
         link
     }
 
+    /// Returns the link whose lookup finds the statements of the user's key, if that key has moved
+    /// and so may have signed one elsewhere.
+    pub fn find_moved_key_link(&self) -> Option<StableLink> {
+        let publishers = self.publishers();
+        publishers.get_own_key().filter(|_| publishers.has_key_moved()).map(to_statement_link)
+    }
+
     /// Offers a redirect from the user's key to `target`, durably, and returns the target.
     ///
     /// Without a `target`, that is a new key, which replaces the user's and signs the user's
@@ -60,7 +68,7 @@ impl Library {
                 return Err(PublisherError::KeyRevoked { key }.into());
             }
             let (now, min_serial) = (self.clock.read()(), statement.map_or(0, |old| old.serial));
-            let old_signer = publishers.reserve_serial(now, min_serial)?;
+            let old_signer = publishers.reserve_redirect_serial(now, min_serial)?;
             if let Some(target) = target {
                 let Signer { key, serial } = &old_signer;
                 offer_statement(offerings, &Edition::sign_redirect(key, *serial, target));
