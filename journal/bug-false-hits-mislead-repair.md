@@ -9,6 +9,9 @@ takes by weight needs its maintainer online.
 not help. A challenge does not help either: a member that has the shard passes it any number of times. Telling holders apart would
 identify them.
 
+Ranking a count above four times the median as the rarest made the test below pass. It was not kept: a member that sends the median is
+unaffected, and one that sends more would draw every mirror's repair to common shards.
+
 Ignoring the counts was [modelled](catalogs.md#placement): it loses 1.0% of all shards in a year, against 0.002% of the others and 3.6%
 of the attacked ones. No new model was run.
 

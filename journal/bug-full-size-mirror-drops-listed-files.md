@@ -16,6 +16,7 @@ bind an older maintainer. Retaining shards only in the space that the selected o
 (`old-maintainer-displaces-listed-copy`).
 
 Cost: a full mirror frees no space for new or priority shards. Open: a quota of exactly the planned size lacks the last 6% of a full catalog.
+Content of the planned size and its proofs cannot fit into that size, so a fix must exceed the quota or be the first attempt.
 
 **Tests.** `mirror_of_the_planned_size_offers_every_copy_after_the_catalog_has_outgrown_it` in `end_to_end/mirror_faults.rs`.
 `catalog_that_outgrows_the_quota_unlists_no_copy` and `mirror_of_the_planned_size_stores_what_fits_of_a_full_catalog` in

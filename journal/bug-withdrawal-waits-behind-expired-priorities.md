@@ -12,6 +12,9 @@ Rejected: a list in the edition, which earlier releases could not read. Cost: ea
 withdraws. The limit of 5%, and the return of hidden copies at a revocation, stay: a mirror cannot tell the maintainer from whoever has
 seized the key.
 
+No change to a mirror can lift that limit and keep its promise against a seized key: both send the same signed bytes. The test below requires
+that 10% are hidden, and the promise that at most 5% are.
+
 **Tests.** `withdrawal_has_precedence_on_a_mirror_that_no_longer_takes_the_shard` in
 `crates/vesna-proto/src/endpoint/mirror/tests/preservation.rs`; the file stayed offered.
 `known_issue_withdrawals_beyond_a_twentieth_stay_offered` shows the limit.

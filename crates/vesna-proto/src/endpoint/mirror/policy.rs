@@ -399,7 +399,7 @@ impl Policy {
         self.replaced_edition = state.announced_edition;
         announce_edition(storage, &mut copies, listing, state);
         match publication.is_revoked {
-            true => state.removal.restore_hidden(storage, &copies),
+            true => state.removal.restore_hidden(storage, state.uptime, &copies),
             false => state.removal.apply_listing(storage, state.uptime, &copies, listing),
         }
         if let Some(catalog) = reader.catalog() {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::listing::{Copies, Listing};
 use super::queue::{CopyClass, RESERVE_DIVISOR};
 use super::{CopyState, MirrorStorage, Space, StoredCopy};
-use crate::ContentHash;
+use crate::{ContentHash, FileInfo};
 
 /// The uptime for which a removal can be undone.
 pub(super) const GRACE_PERIOD: Duration = Duration::from_hours(30 * 24);
@@ -27,6 +27,10 @@ pub(super) struct RemovalState {
     /// The uptime at which each copy's grace period began.
     expiring: BTreeMap<ContentHash, Duration>,
     renames: Vec<Rename>,
+    /// The legacy copies that got another name within the last [`GRACE_PERIOD`]: the uptime of that,
+    /// and the former description. No budget limits those renames, so none limits their reversal.
+    #[serde(default)]
+    legacy_files: BTreeMap<ContentHash, (Duration, FileInfo)>,
 }
 
 /// A rename within the last [`GRACE_PERIOD`]: its uptime, the copy's footprint and generation, and
@@ -100,10 +104,7 @@ impl RemovalState {
         copies: &Copies,
         listing: &Listing,
     ) {
-        self.renames.retain(|&Rename(renamed_at, ..)| uptime < renamed_at + GRACE_PERIOD);
-        for Rename(.., hash) in &mut self.renames {
-            hash.take_if(|hash| !copies.contains_key(hash));
-        }
+        self.prune_renames(uptime, copies);
         let charged_hashes = BTreeSet::from_iter(self.renames.iter().filter_map(|rename| rename.3));
         let mut budget = Budget::new(copies, &self.renames);
         if listing.is_complete {
@@ -115,7 +116,16 @@ impl RemovalState {
                 continue;
             };
             let mut is_renamed = copy.file != listed.file && copy.file.size == listed.file.size;
-            if is_renamed && copy.is_signed_file() && !charged_hashes.contains(hash) {
+            if is_renamed && copy.state == CopyState::Legacy && copy.file.name != listed.file.name {
+                self.legacy_files.insert(*hash, (uptime, copy.file.clone()));
+            }
+            let is_reverted = copy.file.name != listed.file.name
+                && self
+                    .legacy_files
+                    .get(hash)
+                    .is_some_and(|(_, file)| file.name == listed.file.name);
+            if is_renamed && copy.is_signed_file() && !is_reverted && !charged_hashes.contains(hash)
+            {
                 // A shard that is still missing may have a withdrawal, which goes first.
                 is_renamed =
                     listing.is_complete && !listing.has_pending_shard && budget.try_charge(copy);
@@ -130,13 +140,29 @@ impl RemovalState {
         }
     }
 
-    /// Offers every hidden file again.
-    pub(super) fn restore_hidden(&mut self, storage: &mut dyn MirrorStorage, copies: &Copies) {
+    /// Offers every hidden file again, and reverts the recent renames of legacy copies.
+    pub(super) fn restore_hidden(
+        &mut self,
+        storage: &mut dyn MirrorStorage,
+        uptime: Duration,
+        copies: &Copies,
+    ) {
         self.expiring.clear();
-        self.renames.iter_mut().for_each(|Rename(.., hash)| *hash = None);
-        for copy in copies.values().filter(|copy| copy.state == CopyState::Hidden) {
-            storage.commit_copy(copy.file.clone(), true);
+        self.prune_renames(uptime, copies);
+        for (hash, copy) in copies.iter().filter(|(_, copy)| copy.state != CopyState::Partial) {
+            offer_copy(storage, copy, self.legacy_files.get(hash).map(|(_, file)| file));
         }
+    }
+
+    /// Forgets the renames whose grace period is over, and the hashes and names of deleted copies.
+    fn prune_renames(&mut self, uptime: Duration, copies: &Copies) {
+        self.renames.retain(|&Rename(renamed_at, ..)| uptime < renamed_at + GRACE_PERIOD);
+        for Rename(.., hash) in &mut self.renames {
+            hash.take_if(|hash| !copies.contains_key(hash));
+        }
+        self.legacy_files.retain(|hash, (renamed_at, _)| {
+            copies.contains_key(hash) && uptime < *renamed_at + GRACE_PERIOD
+        });
     }
 
     fn expire_unlisted(
@@ -159,12 +185,12 @@ impl RemovalState {
         for (hash, copy) in unlisted {
             let since = previous.get(hash).copied().unwrap_or(uptime);
             let is_withdrawn = listing.withdrawals.contains(&hash.into());
-            let is_needed =
-                listing.is_omitted(hash) || unserved_links.contains(&*copy.file.tags.title);
+            let legacy_file = self.legacy_files.get(hash).map(|(_, file)| file);
+            let is_needed = legacy_file.is_some()
+                || listing.is_omitted(hash)
+                || unserved_links.contains(&*copy.file.tags.title);
             if is_needed && !is_withdrawn && copy.is_signed_file() {
-                if !copy.state.is_offered() {
-                    storage.commit_copy(copy.file.clone(), true);
-                }
+                offer_copy(storage, copy, legacy_file);
                 continue;
             }
             let is_dropped =
@@ -188,6 +214,14 @@ impl RemovalState {
                 storage.commit_copy(copy.file.clone(), !is_hidden);
             }
         }
+    }
+}
+
+/// Offers the complete `copy`, under `description` if there is one.
+fn offer_copy(storage: &mut dyn MirrorStorage, copy: &StoredCopy, description: Option<&FileInfo>) {
+    let file = description.unwrap_or(&copy.file);
+    if !copy.state.is_offered() || *file != copy.file {
+        storage.commit_copy(file.clone(), true);
     }
 }
 

@@ -257,9 +257,8 @@ fn withdrawal_has_precedence_on_a_mirror_that_no_longer_takes_the_shard() {
     assert_eq!(testbed.storage.get_state(&list_hash), Some(CopyState::Hidden));
 }
 
-#[test]
-#[should_panic(expected = "known issue: a seized key renames")]
-fn known_issue_seized_key_renames_every_legacy_copy() {
+/// Creates a mirror with legacy copies of the files `0..40`, which a seized key lists under a false name.
+fn create_renamed_legacy_copies() -> Testbed {
     let mut testbed = Testbed::new(100, 100);
     for file in (0..40).map(describe_file) {
         testbed.storage.insert_copy(file, CopyState::Legacy);
@@ -269,7 +268,45 @@ fn known_issue_seized_key_renames_every_legacy_copy() {
     testbed.editor.add_files(&testbed.catalog, forged).unwrap();
     testbed.publish_edition();
     testbed.run_for(HOUR);
+    testbed
+}
+
+#[test]
+fn revocation_or_successor_undoes_the_renames_of_legacy_copies() {
+    for is_revoked in [false, true] {
+        let mut testbed = create_renamed_legacy_copies();
+        testbed.restart_mirror();
+        testbed.editor = CatalogEditor::new(100 * FOOTPRINT);
+        testbed.add_files(0..20);
+        if is_revoked {
+            testbed.policy.set_publication(Publication { is_revoked, ..Publication::default() });
+        }
+        testbed.run_for(HOUR);
+        assert_eq!(testbed.count_offered(0..40), 40, "is_revoked: {is_revoked}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a seized key renames")]
+fn known_issue_seized_key_renames_every_legacy_copy() {
+    let testbed = create_renamed_legacy_copies();
     assert!(testbed.count_offered(0..40) >= 38, "known issue: a seized key renames legacy copies");
+}
+
+#[test]
+fn full_mirror_applies_a_withdrawal_after_its_shards_have_changed() {
+    let mut testbed = Testbed::new(100, 100);
+    testbed.add_files(0..104);
+    testbed.run_for(HOUR);
+    let stored =
+        Vec::from_iter((0..104).filter(|&number| testbed.count_stored(number..number + 1) == 1));
+    for &number in &stored[1..60] {
+        disk_faults::rename_files(&mut testbed, number..number + 1);
+    }
+    testbed.run_for(HOUR);
+    testbed.remove_files(stored[0]..stored[0] + 1, true);
+    testbed.run_for(DAY);
+    assert_eq!(testbed.get_progress().unlisted_count, 1);
 }
 
 #[test]
