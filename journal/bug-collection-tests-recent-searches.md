@@ -10,7 +10,8 @@ author could notice.
 **Fix.** The cached hits are discarded when a transfer starts only for members of another's collection.
 
 **Open.** A single link to a held file is still copied locally, and an unsigned update still takes over the earlier files. [The earlier
-decision](collection-directories.md#which-files-the-node-holds) has the reasons, and each has a `known_issue_` test.
+decision](collection-directories.md#which-files-the-node-holds) has the reasons, and each has a `known_issue_` test. The author
+sees which files are requested, so only fetching all of them for every update, the deleted ones too, would hide the earlier collection.
 
 **Cost.** Such a member, and one that is resumed, sends a locator as every other member does.
 
