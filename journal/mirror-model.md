@@ -1,14 +1,16 @@
-# What the model of mirrors leaves out
+# The model of mirrors
 
-An independent reading found that `mirrors_and_catalogs_agree_with_the_model` had become less strict. CI runs its seeds 0 to 3. The first three cases
-below were put back one at a time, and run on seeds 0 to 15.
+CI runs seeds 0 to 3 of `mirrors_and_catalogs_agree_with_the_model`, which cover the first eight faults of a mirror. Seed 4 covers the other two.
+An independent reading found that the model had become less strict, and its seed 15 failed at times.
 
 | Case | Result | Now |
 | --- | --- | --- |
-| A holder offers the withdrawn files that the mirror has no copy of. | Every seed passed. | Restored |
-| A rename after the large file was truncated, or the mirror restored | Seed 7 kept the old name. | Left out. Renames are limited to 5% of the copies up to each generation, and the model does not know the generation of a copy that was fetched again. |
-| Both copies of the mirror's state are lost. | No sequence failed after that step. | Left out. The mirror then draws new secret weights and may unlist copies, so the model cannot predict its status. |
+| A holder offers the withdrawn files that the mirror has no copy of. | Every seed passed. | Covered |
+| A rename after a late mount, as in seed 15 | With that fault in every round, 5 of 24 seeds kept an old name. | [Fixed](bug-copy-changes-its-generation.md): 0 of 24 |
+| A rename after the large file was truncated | 4 of 4 kept an old name. | Fixed likewise: 0 of 4 |
+| A rename after the mirror was restored | 4 of 4 passed. | Covered |
+| Writes fail for 4 s, without a restart. | 1 of 12 kept an old name. | [Fixed](bug-mirror-does-not-repeat-failed-change.md): 0 of 8 |
+| Both copies of the mirror's state are lost. | Every seed passed. | Covered while the quota is the planned size. Otherwise new secret weights decide the status. |
 | The maintainer's clock and the mirror's are both wrong. | Not run | Left out. The two would outvote the one relay between them. |
 
-**A lead.** Seed 15 failed in 2 of those 3 runs, without using a case above. After a late mount of the mirror's disk, a renamed file kept its old name. Its
-withdrawals were applied. The same limit on renames is the likely cause, since the mirror fetches copies again while the disk is absent. That was not confirmed.
+The read-only disk is a limit on the size of files, so deletions still succeed on it.
