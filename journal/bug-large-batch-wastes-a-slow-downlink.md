@@ -5,6 +5,10 @@
 **Symptom.** With 100 downloads on 256 kbit/s, a node received 1.36 times its verified bytes beyond its searches, against a promise of 1.25.
 With three downloads, it received 1.12 times as much.
 
+An independent test of everyday use met the same at a slow relay. If the downloader is the holder's only friend, it is also its entry, so
+every cell crosses the downloader's uplink. With that limited to 1.5 Mbit/s, 75 s gave 12 MB of two large files, but 8 MB of 120 small
+ones, none complete, for 48 MB received. With a relay between them, the batch took 25 s and 1.17 times its size.
+
 **Cause,** estimated from the counts. The limit on circuits follows only the uplink, so all downloads open one, and the relay sheds
 nearly all. Their errors add about 0.1. Each download that is admitted begins with its last chunk, whose padding adds about 0.07.
 

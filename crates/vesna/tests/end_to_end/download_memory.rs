@@ -1,4 +1,4 @@
-//! The memory of a node that has thousands of downloads.
+//! The memory of a node that has thousands of downloads, or a passphrase.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 
 use crate::downloads::connect_client;
 use crate::harness::{TestNode, start_line};
+use crate::secrets::start_encrypted_node;
 
 /// What remains of the bound of 50 MB beside the pages of a release binary.
 const MAX_ANONYMOUS_BYTES: usize = 30_000_000;
@@ -57,4 +58,19 @@ fn twenty_thousand_waiting_downloads_stay_within_the_memory_bound() {
 fn one_request_for_thousands_of_downloads_stays_within_the_memory_bound() {
     let peak_bytes = measure_waiting_downloads(12_000, 12_000);
     assert!(peak_bytes <= MAX_ANONYMOUS_BYTES, "one large request takes {peak_bytes} bytes");
+}
+
+#[test]
+#[should_panic(expected = "known issue: deriving the key takes")]
+fn known_issue_passphrase_exceeds_the_memory_bound() {
+    let node = start_encrypted_node();
+    // At a start, most pages of the binary are not yet loaded, so `read_peak_bytes` is too low.
+    let client = connect_client(&node);
+    client.post::<()>("lock", &()).unwrap();
+    client.post::<()>("startup", &json!({ "passphrase": "five random words" })).unwrap();
+    let peak_bytes = read_peak_bytes(&node);
+    assert!(
+        peak_bytes <= MAX_ANONYMOUS_BYTES,
+        "known issue: deriving the key takes {peak_bytes} bytes"
+    );
 }

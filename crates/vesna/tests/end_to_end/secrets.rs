@@ -101,7 +101,7 @@ fn known_issue_old_passphrase_and_old_copy_open_later_data() {
     assert!(!is_readable, "known issue: the old passphrase opens what was stored after the change");
 }
 
-fn start_encrypted_node() -> TestNode {
+pub(crate) fn start_encrypted_node() -> TestNode {
     let mut node = TestNode::new();
     node.write_file("first.txt", b"five random words");
     node.init(&FIRST_PASSPHRASE);
