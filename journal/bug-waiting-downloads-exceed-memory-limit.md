@@ -23,11 +23,14 @@ That left 20,000 waiting downloads with 42 MB of heap, and one request for 12,00
 | Part, by heaptrack | MB | Change |
 | --- | --- | --- |
 | The actions of one request, and their queue, which never shrank | 14.7 | A checked request starts in batches of 256. The queues of actions and events shrink. |
-| The encoded list and its sealed copy | 12.9 | `SealingWriter` seals a document while it is encoded. The format is the same. |
+| The encoded list and its sealed copy | 12.9 | A document is written while it is encoded, or encrypted in one buffer of its exact size. The format is the same. |
 | The JSON of a reply | 8.4 | Lists of downloads are encoded as they are sent. |
 | The reply's list, grown by doubling | 6.7 | One allocation |
 | Requests, transfers and the protocol's downloads | 23.3 | Rare fields are boxed, and counters are narrower. |
 | The order of due locators | 2.7 | Sorted in place |
+
+Encrypting while encoding saved that buffer too, 6.5 MB with a passphrase. It was removed again: the AEAD crates seal only whole buffers,
+so it composed ChaCha20 and Poly1305 by hand, for every stored document.
 
 A fixed threshold for `mmap` would save up to 5 MB more after one large request, and nothing for the 20,000. It needs `unsafe` code.
 
@@ -40,4 +43,4 @@ the 20,000 downloads, whose margin is about 2 MB.
 
 `ten_thousand_waiting_downloads_stay_within_the_memory_bound`, which measured 33.6 MB on fb2d487 against its limit of 30.
 `twenty_thousand_waiting_downloads_stay_within_the_memory_bound` and `one_request_for_thousands_of_downloads_stays_within_the_memory_bound`
-were known issues, and now measure 28 and 23 MB. `record_opens_for_any_length_and_size_of_writes` checks the writer against `ring`.
+were known issues, and now measure 28 and 23 MB. `record_opens_for_any_length_and_size_of_writes` checks the writer.

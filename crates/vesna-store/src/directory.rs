@@ -11,7 +11,6 @@ mod key_file;
 mod lock;
 mod own_files;
 mod passphrase;
-mod sealing_writer;
 mod shared_document;
 mod temporary;
 mod wipe;

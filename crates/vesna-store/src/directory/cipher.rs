@@ -3,7 +3,7 @@
 //! A random master key protects everything, and the passphrase protects only that key. Destroying
 //! its one small file therefore makes every other file unreadable, and all old copies of them.
 
-use std::io;
+use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
@@ -16,7 +16,7 @@ use crate::Error;
 use crate::error::IoResultExt;
 
 /// The length of a checksum or an authentication tag, in bytes.
-pub(super) const TAG_LEN: usize = 16;
+const TAG_LEN: usize = 16;
 
 const SALT_LEN: usize = 16;
 
@@ -99,14 +99,22 @@ impl Cipher {
         let Some(key) = self.derive_record_key() else {
             return Ok([plaintext, &compute_checksum(label, plaintext)].concat());
         };
-        let nonce = generate_bytes()?;
-        let mut sealed = [&nonce, plaintext, &[0; TAG_LEN]].concat();
-        let (text, tag_space) = sealed[NONCE_LEN..].split_at_mut(plaintext.len());
-        let tag = key
-            .seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::from(label), text)
-            .map_err(|_| io::Error::other("the record is too long to encrypt"))?;
-        tag_space.copy_from_slice(tag.as_ref());
-        Ok(sealed)
+        encrypt_record(&key, label, plaintext.len(), |output| output.write_all(plaintext))
+    }
+
+    /// Like [`Self::seal`] for what `encode` writes. A large record is in memory at most once.
+    pub(super) fn write_sealed(
+        &self,
+        label: &str,
+        mut output: impl Write,
+        encode: impl Fn(&mut dyn Write) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let Some(key) = self.derive_record_key() else {
+            let hasher = hash_record(label, &mut output, encode)?;
+            return output.write_all(&hasher.finalize().as_bytes()[..TAG_LEN]);
+        };
+        let len = hash_record(label, io::sink(), &encode)?.count() as usize;
+        output.write_all(&encrypt_record(&key, label, len, encode)?)
     }
 
     /// Reverses [`Self::seal`], or returns `None` if `sealed` is damaged.
@@ -142,12 +150,8 @@ impl Cipher {
         Some(blake3::Hasher::new_keyed(&key).update(nonce).finalize_xof())
     }
 
-    pub(super) fn derive_record_secret(&self) -> Option<Key> {
-        self.derive_key("vesna 1 stored record")
-    }
-
     fn derive_record_key(&self) -> Option<LessSafeKey> {
-        let key = self.derive_record_secret()?;
+        let key = self.derive_key("vesna 1 stored record")?;
         let key = UnboundKey::new(&CHACHA20_POLY1305, &*key).expect("the key has 32 bytes");
         Some(LessSafeKey::new(key))
     }
@@ -166,11 +170,82 @@ pub(crate) fn generate_bytes<const LEN: usize>() -> io::Result<[u8; LEN]> {
     Ok(bytes)
 }
 
-pub(super) fn create_checksum_hasher(label: &str) -> blake3::Hasher {
+/// Returns the nonce, the ciphertext and the tag of the `len` bytes that `encode` writes.
+fn encrypt_record(
+    key: &LessSafeKey,
+    label: &str,
+    len: usize,
+    encode: impl Fn(&mut dyn Write) -> io::Result<()>,
+) -> io::Result<Vec<u8>> {
+    let nonce: [u8; NONCE_LEN] = generate_bytes()?;
+    let mut sealed = Zeroizing::new(Vec::with_capacity(NONCE_LEN + len + TAG_LEN));
+    sealed.extend(nonce);
+    encode(&mut *sealed)?;
+    let text = &mut sealed[NONCE_LEN..];
+    let tag = key
+        .seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::from(label), text)
+        .map_err(|_| io::Error::other("the record is too long to encrypt"))?;
+    sealed.extend(tag.as_ref());
+    Ok(std::mem::take(&mut sealed))
+}
+
+/// Passes what `encode` writes to `output`, and returns the hasher of its checksum.
+fn hash_record(
+    label: &str,
+    output: impl Write,
+    encode: impl Fn(&mut dyn Write) -> io::Result<()>,
+) -> io::Result<blake3::Hasher> {
+    let mut buffered =
+        BufWriter::new(HashingWriter { output, hasher: create_checksum_hasher(label) });
+    let result = encode(&mut buffered).and_then(|()| buffered.flush());
+    let (writer, buffer) = buffered.into_parts();
+    drop(buffer.map(Zeroizing::new));
+    result.map(|()| writer.hasher)
+}
+
+struct HashingWriter<W> {
+    output: W,
+    hasher: blake3::Hasher,
+}
+
+impl<W: Write> Write for HashingWriter<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let len = self.output.write(bytes)?;
+        self.hasher.update(&bytes[..len]);
+        Ok(len)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.output.flush()
+    }
+}
+
+fn create_checksum_hasher(label: &str) -> blake3::Hasher {
     blake3::Hasher::new_keyed(blake3::hash(label.as_bytes()).as_bytes())
 }
 
 fn compute_checksum(label: &str, plaintext: &[u8]) -> [u8; TAG_LEN] {
     let digest = create_checksum_hasher(label).update(plaintext).finalize();
     std::array::from_fn(|index| digest.as_bytes()[index])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn record_opens_for_any_length_and_size_of_writes() {
+        for cipher in [Cipher::PLAINTEXT, Cipher::generate().unwrap()] {
+            for (len, write_len) in [(0, 1), (70, 1), (100_000, 7), (100_000, usize::MAX)] {
+                let plaintext = Vec::from_iter((0..len).map(|index| (index % 251) as u8));
+                let encode = |output: &mut dyn Write| {
+                    plaintext.chunks(write_len).try_for_each(|bytes| output.write_all(bytes))
+                };
+                let mut sealed = Vec::new();
+                cipher.write_sealed("downloads 3", &mut sealed, encode).unwrap();
+                assert!(*cipher.open("downloads 3", &sealed).unwrap() == plaintext);
+                assert!(cipher.open("downloads 2", &sealed).is_none());
+            }
+        }
+    }
 }

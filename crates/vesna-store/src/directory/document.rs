@@ -12,7 +12,6 @@ use serde_json::Value;
 use zeroize::Zeroizing;
 
 use super::passphrase::decode_master_key;
-use super::sealing_writer::SealingWriter;
 use super::wipe::overwrite_file;
 use super::{Cipher, DataDirectory, Format, PASSPHRASE, build_file_path, read_file};
 use crate::Error;
@@ -158,9 +157,8 @@ impl DataDirectory {
         let file_format = format.get_file_format();
         let label = build_label(format.name, file_format.version);
         let write_body = |file: &mut File| {
-            let mut writer = SealingWriter::new(self.cipher(), &label, file)?;
-            serde_json::to_writer(&mut writer, document)?;
-            writer.finish()
+            self.cipher()
+                .write_sealed(&label, file, |output| Ok(serde_json::to_writer(output, document)?))
         };
         self.replace_file(format.name, file_format, write_body, is_durable)
     }
