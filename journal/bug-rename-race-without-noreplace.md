@@ -1,4 +1,4 @@
-# A file that appears just before a plain rename is overwritten
+# A file that appears just before a plain rename is overwritten (open)
 
 **Found by** the list of the previous release's known issues.
 

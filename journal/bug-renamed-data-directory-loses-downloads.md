@@ -7,8 +7,7 @@
 **Cause.** The list and the records have absolute paths.
 
 **Fix.** The list stores the data directory's path. When that differs, the start and the wipe move every path below it, unless its file
-was left behind. The records are flushed first, so a crash repeats the step. A directory that is renamed before this release has run in
-it is not followed; the wipe names those files.
+was left behind. The records are flushed first, so a crash repeats the step.
 
 **Cost.** One optional field in `requests.vesna`.
 

@@ -1,31 +1,19 @@
-# A swap at a start or a stop dropped a member (partly fixed)
+# A swap at a start or a stop dropped a member
 
-## Found by
+**Found by** the model-based test of editions, on a loaded machine.
 
-The model-based test of editions, on a loaded machine.
+**Symptom.** Two episodes were swapped while the node was stopped, and two more as it started. One of them left the list, and kept another's
+signed name.
 
-## Symptom
+**Cause.** The list got moves that were older than the records from which it had started. A stop cancelled the hash that confirms a move.
+The library removed all moved records before it inserted any, so a start could read a state without them. A move was applied even if a
+further rename had outdated its checks.
 
-Two episodes were swapped while the node was stopped, and two more as it started. One of them left the list, and kept another's signed name.
+**Fix.** A move takes no path from the content that the library has recorded there. A check changes no record once the node is stopping. All
+moves are one update, and none replaces a record if a file or a record has changed since its checks. A loop of swaps around stops and
+starts, which had failed once in about 900 rounds, passed 4,200.
 
-## Cause
+**Cost.** A download that is gone is searched for during 10 more seconds, since every search may miss a file that keeps moving.
 
-The list takes its paths from the library's records at a start, and then gets the moves that the library had reported before. Such an
-outdated move took a path from the download that had it by then.
-
-From reading the code: a stop cancels the hash that confirms a move, so the record then accepted the identity of the other file.
-
-## Fix
-
-A move takes no path from the content that the library has recorded there. A check changes no record once the node is stopping.
-
-What stays open: a loop that swaps files just before each stop, after it, and in the first 25 ms of each start still loses track of a file
-in about 1 of 900 rounds. The cause is not known, and no test shows it reliably.
-
-## Cost
-
-None.
-
-## Test
-
-`editions::outdated_move_takes_no_path_from_its_latest_download` and `saving::check_during_a_stop_marks_no_swapped_download_as_altered`.
+**Test.** `editions::outdated_move_takes_no_path_from_its_latest_download`,
+`saving::check_during_a_stop_marks_no_swapped_download_as_altered` and `downloads_have_their_records_at_every_moment_of_repeated_swaps`.

@@ -2,7 +2,8 @@
 
 **Found by** an independent check of recorded requests in a mesh under faults.
 
-**Symptom.** A custodian's download stayed `not_found` after its deposit had released the file.
+**Symptom.** A custodian's download stayed `not_found` after its deposit had released the file. So did one from the own mirror after a
+restart, which loads the mirror late.
 
 **Cause.** The mirror and the deposits were read only at the start of a transfer, and a node's locators never reach it.
 

@@ -168,6 +168,9 @@ pub struct FileMove {
     pub retracted_target: Target,
     /// The destination in the collection's directory, unless the file is retracted.
     pub target: Option<Target>,
+    /// The collection's directory, unless the file is in the trash. A file that the user has moved
+    /// out of it, and out of that of `retracted_target`, stays where it is.
+    pub source_directory: Option<PathBuf>,
 }
 
 /// What happened to a request.
@@ -192,6 +195,8 @@ pub enum Change {
 pub enum Recovery {
     /// The chunks of a partial download that verify, if there are any.
     Partial(Option<Resume>),
+    /// The mirror or a deposit has a copy, but the disk has no space to import it.
+    DiskFull,
     /// The node has a complete copy.
     Complete {
         /// The copy's file name.

@@ -33,7 +33,7 @@ pub struct DirectoryCheck {
 }
 
 /// Returns whether `path` is below the trash directory of Linux, macOS or Windows.
-fn is_in_trash(path: &Path) -> bool {
+pub(crate) fn is_in_trash(path: &Path) -> bool {
     path.ancestors().skip(1).any(|directory| {
         let name = directory.file_name().unwrap_or_default().to_string_lossy();
         name.starts_with(".Trash")

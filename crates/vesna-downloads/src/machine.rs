@@ -11,8 +11,8 @@ use crate::list::RequestList;
 use crate::request::{Activity, Request};
 use crate::transfer::Transfer;
 use crate::{
-    Action, Change, Download, DownloadFailure, DownloadState, FileRecord, Label, NewRequest,
-    Presence, Selection, StoredRequests, Target, TargetKind,
+    Action, Change, CompletionId, Download, DownloadFailure, DownloadState, FileRecord, Label,
+    NewRequest, Presence, Selection, StoredRequests, Target, TargetKind,
 };
 
 /// The most requests that are not completed. Every change rewrites the whole stored list.
@@ -57,17 +57,19 @@ pub struct Downloads {
 impl Downloads {
     /// Restores the requests, and restarts those that were running.
     pub fn new(now: Time, stored: StoredRequests) -> Self {
-        Self::restore(now, stored, |_| Vec::new())
+        Self::restore(now, stored, |_| Vec::new(), |_, _| false)
     }
 
     /// Like [`Self::new`], but first applies the completions and moves that a crash has kept from
     /// `stored`.
     ///
     /// `find_files` returns the recorded files of a hash, even those that were renamed or changed.
+    /// `is_gone` returns whether a completion was recorded, and its file has vanished since.
     pub fn restore(
         now: Time,
         stored: StoredRequests,
         find_files: impl Fn(ContentHash) -> Vec<FileRecord>,
+        is_gone: impl Fn(ContentHash, CompletionId) -> bool,
     ) -> Self {
         let mut downloads = Self {
             requests: RequestList::restore(stored),
@@ -88,6 +90,7 @@ impl Downloads {
             downloads.add_member_fingerprints(id);
         }
         let recorded_files = downloads.apply_records(find_files);
+        downloads.remove_gone_requests(is_gone);
         let running_ids: Vec<u64> = downloads.iter_running().map(|request| request.id).collect();
         running_ids.into_iter().for_each(|id| downloads.run_request(now, id));
         downloads.release_recorded_paths(now, recorded_files);

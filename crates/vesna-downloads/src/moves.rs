@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use vesna_proto::Time;
 
+use crate::directory::is_in_trash;
 use crate::members::MemberStage;
 use crate::request::Request;
 use crate::{
@@ -61,7 +62,13 @@ impl Downloads {
                 Ok(()) => {
                     // Another edition may have arrived in the meantime.
                     let due_move = self.requests.get(id).and_then(|member| self.build_move(member));
-                    let is_done = due_move.is_none_or(|due_move| due_move == file_move);
+                    let is_done = due_move.is_none_or(|due_move| {
+                        file_move
+                            == FileMove {
+                                source_directory: file_move.source_directory.clone(),
+                                ..due_move
+                            }
+                    });
                     self.requests.update(id, |member| member.needs_move = !is_done);
                     self.report_change(id, Change::State);
                 }
@@ -120,6 +127,8 @@ impl Downloads {
             ..target.clone()
         };
         let target = Some(target).filter(|_| !member.is_retracted);
-        Some(FileMove { file: member.file.as_deref().cloned()?, retracted_target, target })
+        let file = member.file.as_deref().cloned()?;
+        let source_directory = (!is_in_trash(&file.path)).then(|| directory.clone());
+        Some(FileMove { file, retracted_target, target, source_directory })
     }
 }

@@ -87,7 +87,10 @@ impl Downloads {
     fn report_transfer(&mut self, now: Time, hash: ContentHash, status: Option<DownloadStatus>) {
         match (self.transfers.get(&hash).map(|transfer| &transfer.stage), status) {
             (Some(&Stage::AwaitingSpace { size, retry_time }), _) if retry_time <= now => {
-                self.publish_file(now, hash, size);
+                match size {
+                    Some(size) => self.publish_file(now, hash, size),
+                    None => self.recover_chunks(now, hash),
+                }
             }
             (Some(Stage::Receiving { .. }), Some(status)) => {
                 for id in self.apply_status(now, hash, status) {

@@ -4,11 +4,12 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use vesna_proto::{ContentHash, Time};
 
 use crate::request::Request;
-use crate::{CompletionId, Downloads, SavedFile};
+use crate::{CompletionId, DownloadState, Downloads, SavedFile};
 
 /// The storage's record of a download.
 #[derive(Clone)]
@@ -56,6 +57,23 @@ impl Downloads {
             recorded_files.extend(files.into_iter().map(|record| (record.file.path, hash)));
         }
         recorded_files
+    }
+
+    /// Removes each running request whose completion `is_gone`. A current list would omit it.
+    pub(crate) fn remove_gone_requests(
+        &mut self,
+        is_gone: impl Fn(ContentHash, CompletionId) -> bool,
+    ) {
+        let gone = self.requests.iter().filter(|request| {
+            let id = CompletionId { request_id: request.id, index: request.completion_count };
+            request.state == DownloadState::Running && is_gone(request.hash, id)
+        });
+        for id in Vec::from_iter(gone.map(|request| request.id)) {
+            self.set_lost(id, true);
+            self.set_retained(id, true, true);
+            self.requests.remove(id);
+            self.actions.push_back(crate::Action::StoreList { extra_delay: Duration::ZERO });
+        }
     }
 
     /// Returns the one of `files` that is the file of `request`, if the list has its old path.

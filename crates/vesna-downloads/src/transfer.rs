@@ -41,8 +41,9 @@ pub(crate) enum Stage {
     Receiving { meter: RateMeter, size: Option<u64> },
     /// The storage is saving the file for one request.
     Publishing { size: u64 },
-    /// The file is complete, and the destination's disk is full.
-    AwaitingSpace { size: u64, retry_time: Time },
+    /// The file is complete, and the destination's disk is full. Without a `size`, the disk had no
+    /// space to import a copy.
+    AwaitingSpace { size: Option<u64>, retry_time: Time },
 }
 
 impl Downloads {
@@ -58,6 +59,11 @@ impl Downloads {
             Recovery::Complete { name, directory, size } => {
                 self.set_default_label(hash, &name, &directory);
                 self.publish_file(now, hash, size);
+            }
+            Recovery::DiskFull => {
+                let retry_time = now + DISK_FULL_RETRY_DELAY;
+                self.set_stage(now, hash, Stage::AwaitingSpace { size: None, retry_time });
+                self.issue_removals(hash);
             }
             Recovery::Partial(Some(resume)) if resume.verified.count_absent() == 0 => {
                 self.publish_file(now, hash, resume.size);
@@ -132,7 +138,7 @@ impl Downloads {
                 if self.find_next_to_publish(hash).is_some() {
                     return self.publish_file(now, hash, size);
                 }
-                self.set_stage(now, hash, Stage::AwaitingSpace { size, retry_time });
+                self.set_stage(now, hash, Stage::AwaitingSpace { size: Some(size), retry_time });
                 return self.advance_transfer(now, hash);
             }
             Err(SaveError::Failed(failure)) => self.fail_request(id, failure),
@@ -182,7 +188,7 @@ impl Downloads {
         }
     }
 
-    fn recover_chunks(&mut self, now: Time, hash: ContentHash) {
+    pub(crate) fn recover_chunks(&mut self, now: Time, hash: ContentHash) {
         match self.find_active_request(hash) {
             Some(request) => {
                 self.actions.push_back(Action::Recover(self.build_target(request)));
@@ -254,7 +260,8 @@ impl Downloads {
             let activity = Activity { stall: Some(StallReason::DiskFull), ..Activity::default() };
             for id in self.requests.list_ids(hash, Request::is_active) {
                 self.requests.update(id, |request| {
-                    (request.activity, request.verified_bytes) = (activity, size)
+                    request.activity = activity;
+                    request.verified_bytes = size.unwrap_or(request.verified_bytes);
                 });
                 self.report_change(id, Change::Progress);
             }

@@ -66,7 +66,7 @@ impl DownloadDriver {
             has_lost_requests: stored.environment.has_lost_requests || stored.is_unused(),
         };
         let old_directory = stored_environment.data_directory.as_deref();
-        if let Some(relocation) = Relocation::new(old_directory, data_directory) {
+        if let Some(relocation) = Relocation::from_requests(&stored, data_directory) {
             stored.replace_paths(|path| relocation.find_new_path(path));
             if context.protocol.storage().library().relocate_downloads(&relocation).is_err() {
                 // The next start repeats the relocation.
@@ -85,7 +85,9 @@ impl DownloadDriver {
         }
         let is_unused = stored.is_unused();
         let find_files = context.protocol.storage().library().index_completions();
-        let machine = vesna_downloads::Downloads::restore(context.time, stored, find_files);
+        let is_gone = context.protocol.storage().library().index_gone_completions();
+        let machine =
+            vesna_downloads::Downloads::restore(context.time, stored, find_files, is_gone);
         let store = context.protocol.storage_mut();
         environment.has_lost_requests &=
             store.has_downloads_except(machine.iter_unfinished_hashes());

@@ -170,6 +170,15 @@ impl Resolved {
         })
     }
 
+    /// Like [`Self::require_collection`], but refuses what an interrupted lookup has found.
+    pub fn require_checked_collection(&self) -> Result<&Announcement, Error> {
+        let edition = self.require_collection()?;
+        match self.is_offered && !self.is_online {
+            true => Err(EditionError::EditionOffline.into()),
+            false => Ok(edition),
+        }
+    }
+
     /// Like [`Self::require_edition`], but refuses a catalog.
     pub fn require_collection(&self) -> Result<&Announcement, Error> {
         match self.require_edition()? {

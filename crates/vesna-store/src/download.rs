@@ -108,6 +108,7 @@ impl DownloadStore {
         let writer = ChunkWriter::new(OpenPartials::new(directory.clone()));
         let flusher = Flusher::new(directory.clone());
         let operations = Arc::new(Operations {
+            full_imports: Default::default(),
             directories: Directories::new(directory.clone()),
             directory,
             library,
@@ -193,6 +194,11 @@ impl DownloadStore {
         self.submit_job(hash, move |operations| {
             let _ = copies.read_copy(&hash, |copy| {
                 partial::import_copy(&operations.directory, &hash, copy, &operations.is_stopping)
+                    .inspect_err(|error| {
+                        if crate::error::is_disk_full(error) {
+                            operations.full_imports.lock().insert(hash);
+                        }
+                    })
             });
         });
     }
@@ -209,11 +215,11 @@ impl DownloadStore {
             if !jobs.has_job(&hash)
                 && let Some(recovery) = operations.probe_content(&target, uses_library)
             {
-                return operations.report(DownloadEvent::Recovered { hash, recovery });
+                return operations.report_recovery(hash, recovery);
             }
             jobs.submit(hash, move || {
                 let recovery = operations.recover(&target, uses_library);
-                operations.report(DownloadEvent::Recovered { hash, recovery });
+                operations.report_recovery(hash, recovery);
             });
         });
     }

@@ -3,7 +3,8 @@
 # shellcheck disable=SC2154 # tests/disk/run sets the variables.
 
 tests+=(reported_bytes_survive_a_power_loss download_is_not_saved_below_an_unmounted_disk
-    full_destination_blocks_no_other encrypted_downloads_leave_space_for_their_copies)
+    full_destination_blocks_no_other encrypted_downloads_leave_space_for_their_copies
+    import_from_a_deposit_waits_for_space)
 
 test_reported_bytes_survive_a_power_loss() {
     mount_image progress 128M
@@ -79,4 +80,27 @@ test_encrypted_downloads_leave_space_for_their_copies() {
     wait_until has_completed_files sealed 2
     run_quietly source share remove lectures
     kill_node sealed
+}
+
+test_import_from_a_deposit_waits_for_space() {
+    mount_image importer 400M
+    create_mirror importer
+    mkdir exporter-share && head --bytes 4M /dev/urandom >exporter-share/a.mp3
+    create_depositor exporter importer
+    wait_until has_deposit_field exporter '"released":{"file_count":1'
+    local hash
+    hash=$(run_command exporter share files --json | grep -oP '"hash":"\K\w+')
+    head --bytes 2M /dev/zero >importer/reserve
+    fill_disk importer
+    rm importer/reserve && sync --file-system importer
+    until has_download_field importer '"id":1'; do
+        request_download importer "$root/imported.mp3"
+    done
+    wait_until has_download_field importer '"disk_full"'
+    rm importer/filler
+    wait_until has_download_field importer '"state":"completed"'
+    cmp exporter-share/a.mp3 imported.mp3 || fail "the imported file has the wrong content"
+    kill_node exporter
+    kill_node importer
+    umount importer && rm importer.image
 }

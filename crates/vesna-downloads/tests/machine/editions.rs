@@ -36,7 +36,9 @@ fn answer_moves(harness: &mut Harness, result: Result<(), DownloadFailure>) -> V
     let action =
         harness.pending.extract_if(.., |action| matches!(action, Action::MoveFiles(_))).next();
     let Some(Action::MoveFiles(mut moves)) = action else { panic!("expected moves") };
-    for FileMove { file, retracted_target, target } in moves.iter_mut().filter(|_| result.is_ok()) {
+    for FileMove { file, retracted_target, target, .. } in
+        moves.iter_mut().filter(|_| result.is_ok())
+    {
         let target = target.as_ref().unwrap_or(retracted_target);
         file.path = target.output_path.clone().unwrap().join(&target.directory).join(&target.name);
     }

@@ -19,6 +19,10 @@ const MAX_ROUND_COUNT: usize = 4;
 /// How long a result spares the download of its edition another lookup: as long as its routes last.
 const RESULT_LIFETIME: Duration = Duration::from_secs(10 * 60);
 
+/// How long after a result the loss of its entry may still be due to a cut during its round. A dead
+/// link shows after 5 s.
+const ENTRY_LOSS_DELAY: Duration = Duration::from_secs(6);
+
 /// Identifies a resolution until its result is taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ResolutionId(u64);
@@ -42,6 +46,8 @@ pub(crate) struct Resolver {
     /// With their expiry times, oldest first.
     recent: VecDeque<(Time, Resolution)>,
     started_count: u64,
+    /// The active entry at the last poll.
+    entry: Option<LinkId>,
 }
 
 struct Task {
@@ -126,8 +132,16 @@ impl Resolver {
         }
     }
 
+    fn set_entry(&mut self, now: Time, entry: Option<LinkId>) {
+        if std::mem::replace(&mut self.entry, entry) != entry {
+            self.recent
+                .retain(|&(expiry_time, _)| expiry_time + ENTRY_LOSS_DELAY < now + RESULT_LIFETIME);
+        }
+        self.running.values_mut().for_each(|task| task.set_entry(entry));
+    }
+
     pub(crate) fn handle_timeout(&mut self, protocol: &mut Protocol<Store>, now: Time) {
-        self.running.values_mut().for_each(|task| task.set_entry(protocol.get_active_entry()));
+        self.set_entry(now, protocol.get_active_entry());
         let is_finished =
             |_: &_, task: &mut Task| task.round_end <= now && !task.try_start_round(protocol, now);
         for (id, task) in Vec::from_iter(self.running.extract_if(.., is_finished)) {
@@ -181,5 +195,26 @@ impl Task {
         has_come_online
             || self.searches.len() > search_count
             || self.searches.iter().any(|search| search.is_paging)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn result_is_not_reused_if_its_entry_is_lost_just_after_it() {
+        for (age_s, expected_count) in [(4, 0), (60, 1)] {
+            let key = vesna_store::SigningKey::from_seed(&[1; 32]).public_key();
+            let resolution = Resolution::new(StableLink { key, title: "News".into() });
+            let recent = [(Time::ZERO + RESULT_LIFETIME, resolution)].into();
+            let mut resolver = Resolver {
+                recent,
+                entry: Some(LinkId::from_bytes([1; LinkId::LEN])),
+                ..Resolver::default()
+            };
+            resolver.set_entry(Time::ZERO + Duration::from_secs(age_s), None);
+            assert_eq!(resolver.recent.len(), expected_count);
+        }
     }
 }

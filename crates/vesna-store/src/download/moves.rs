@@ -16,7 +16,9 @@ use crate::error::IoResultExt;
 impl Operations {
     /// Returns each of `moves` with the path where its file now is, and why it got no further.
     pub(super) fn move_files(&self, moves: Vec<FileMove>) -> Vec<(FileMove, Result<(), Error>)> {
-        let mut results: Vec<_> = moves.into_iter().map(|file_move| (file_move, Ok(()))).collect();
+        let (skipped, mut results): (Vec<_>, Vec<_>) =
+            (moves.into_iter().map(|file_move| (file_move, Ok(()))))
+                .partition(|(file_move, _)| self.has_left_collection(file_move));
         for (FileMove { file, retracted_target, .. }, result) in &mut results {
             *result = self.move_file(file, retracted_target);
         }
@@ -25,7 +27,19 @@ impl Operations {
                 *result = self.move_file(file, target);
             }
         }
+        results.extend(skipped);
         results
+    }
+
+    fn has_left_collection(&self, file_move: &FileMove) -> bool {
+        let FileMove { file, retracted_target, source_directory, .. } = file_move;
+        let (Some(directory), Ok(path)) = (source_directory, file.path.canonicalize()) else {
+            return false;
+        };
+        let retracted = Destination::resolve(&self.directories, retracted_target);
+        let root = retracted.directory.ancestors().take(retracted.directory_count).last();
+        !(root.into_iter().chain([&**directory]))
+            .any(|directory| directory.canonicalize().is_ok_and(|found| path.starts_with(found)))
     }
 
     /// Moves `file` even if the user has changed it. One that is gone is left to be reported missing.

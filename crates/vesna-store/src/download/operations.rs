@@ -1,5 +1,6 @@
 //! The work on a download that runs off the event loop.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,7 +16,7 @@ use super::publish::SaveAttempt;
 use super::saved::{RecordedFile, delete_saved_file};
 use crate::event::EventQueue;
 use crate::library::{Completion, Library};
-use crate::{DataDirectory, Error, ExpectedContent};
+use crate::{DataDirectory, DownloadEvent, Error, ExpectedContent};
 
 /// What the jobs share.
 pub(super) struct Operations {
@@ -24,9 +25,18 @@ pub(super) struct Operations {
     pub(super) library: Arc<Library>,
     pub(super) events: Arc<EventQueue>,
     pub(super) is_stopping: AtomicBool,
+    /// The hashes whose import has found the disk full, until their recovery is reported.
+    pub(super) full_imports: parking_lot::Mutex<HashSet<ContentHash>>,
 }
 
 impl Operations {
+    pub(super) fn report_recovery(&self, hash: ContentHash, mut recovery: Recovery) {
+        if self.full_imports.lock().remove(&hash) && matches!(recovery, Recovery::Partial(_)) {
+            recovery = Recovery::DiskFull;
+        }
+        self.report(DownloadEvent::Recovered { hash, recovery });
+    }
+
     /// Returns what is stored of `target`, if that is known without hashing.
     pub(super) fn probe_content(&self, target: &Target, uses_library: bool) -> Option<Recovery> {
         let is_new = || {

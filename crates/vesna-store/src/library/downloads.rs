@@ -68,6 +68,15 @@ pub(super) enum Origin {
 }
 
 impl Origin {
+    /// Returns the completion that has durably created the file.
+    pub(super) fn get_creation_id(self) -> Option<CompletionId> {
+        match self {
+            Self::Created(id) | Self::Verified(id, ..) => Some(id),
+            Self::Duplicate(id, _) | Self::Versioned(id, _) => id,
+            Self::Intended(_) | Self::Imported | Self::Found | Self::Unknown => None,
+        }
+    }
+
     pub(super) fn get_version(self) -> Option<SavedVersion> {
         match self {
             Self::Verified(.., version) | Self::Versioned(_, version) => Some(version),
@@ -480,9 +489,7 @@ impl Library {
                 Origin::Intended(_) => continue,
                 // Format version 1 has this for an intent too.
                 Origin::Created(_) if record.identity.is_none() => continue,
-                Origin::Created(id) | Origin::Verified(id, ..) => Some(id),
-                Origin::Duplicate(id, _) | Origin::Versioned(id, _) => id,
-                Origin::Imported | Origin::Found | Origin::Unknown => None,
+                origin => origin.get_creation_id(),
             };
             let (file, verification_id) =
                 (record.to_saved_file(), record.extension.verification_id);
@@ -496,6 +503,13 @@ impl Library {
         move |hash| {
             files.get(&key.compute_fingerprint(Subject::Content(hash))).cloned().unwrap_or_default()
         }
+    }
+
+    /// Returns a predicate for the completions of a hash whose file has since been found gone.
+    pub fn index_gone_completions(&self) -> impl Fn(ContentHash, CompletionId) -> bool + use<> {
+        let restrictions = self.index.restrictions.read();
+        let (key, completions) = (restrictions.key(), restrictions.list_gone_completions());
+        move |hash, id| completions.contains(&(key.compute_fingerprint(Subject::Content(hash)), id))
     }
 
     /// Returns the recorded downloads of each of `hashes`, whatever has become of their files. It

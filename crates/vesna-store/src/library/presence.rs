@@ -10,7 +10,7 @@ pub use vesna_downloads::Presence;
 use super::downloads::{Origin, read_identity};
 use super::entry::{FileState, Stamp, find_absent_mount_point};
 use super::file_table::State;
-use super::fingerprint::{Fingerprint, Subject};
+use super::fingerprint::Subject;
 use super::restrictions::{DownloadRecord, RETENTION_S, Tombstones};
 use super::saved_version::SavedVersion;
 use super::{Library, SavedDownload};
@@ -19,6 +19,9 @@ use crate::Event;
 /// For how long the path of a deleted download stays in memory, in seconds. Its content stays
 /// restricted, and its tombstone stays.
 const GONE_RETENTION_S: u64 = 2 * 60;
+
+/// For how long a download that is gone is still searched for, in seconds. It may have kept moving.
+const GONE_SEARCH_DURATION_S: u64 = 10;
 
 /// The most searches for moved downloads in one check, while their files keep changing.
 const MAX_SEARCH_COUNT: usize = 6;
@@ -53,14 +56,19 @@ impl Library {
         let key = self.index.restrictions.read().key();
         let mut tombstones = Tombstones::new(key);
         let old_paths: HashMap<_, _> = (records.iter())
-            .filter(|(_, record)| record.presence != Presence::Gone)
+            .filter(|(_, record)| {
+                record.presence != Presence::Gone
+                    || self.get_unix_time() < record.presence_since_unix_s + GONE_SEARCH_DURATION_S
+            })
             .filter(|(path, record)| record.identity.is_some() && record.is_displaced(path, key))
             .map(|(path, record)| (tombstones.insert(path, record), (path, record)))
             .collect();
         let moves: HashMap<_, _> = (tombstones.find_files().into_iter())
             .filter_map(|(path, (tombstone_key, _))| {
                 let &(old_path, record) = old_paths.get(&tombstone_key)?;
-                (read_identity(path.as_os_str(), key) == record.identity)
+                let may_take_path =
+                    record.presence != Presence::Gone || self.find_record(&path).is_none();
+                (may_take_path && read_identity(path.as_os_str(), key) == record.identity)
                     .then(|| (old_path.clone(), path.into_os_string().into()))
             })
             .collect();
@@ -75,17 +83,20 @@ impl Library {
         }
     }
 
-    /// Follows the moved downloads, and returns the identity at the path of each one that two
-    /// searches have not found, while that identity stayed. One search may miss a moving file.
-    fn search_displaced_downloads(&self) -> HashMap<Arc<OsStr>, Option<Fingerprint>> {
+    /// Follows the moved downloads, and returns the state at the path of each one that two
+    /// searches have not found, while that state stayed. One search may miss a moving file.
+    fn search_displaced_downloads(&self) -> HashMap<Arc<OsStr>, Option<FileState>> {
         let key = self.index.restrictions.read().key();
         let mut search_counts = HashMap::new();
         for _ in 0..MAX_SEARCH_COUNT {
             let records = self.index.restrictions.read().list_downloads();
             search_counts = (records.into_iter())
-                .map(|(path, record)| (read_identity(&path, key), path, record))
-                .filter(|(identity, _, record)| *identity != record.identity)
-                .map(|(identity, path, _)| (path, identity))
+                .map(|(path, record)| (Stamp::read(Path::new(&path)), path, record))
+                .filter(|(stamp, _, record)| {
+                    stamp.map(|stamp| key.compute_fingerprint(Subject::Identity(stamp)))
+                        != record.identity
+                })
+                .map(|(stamp, path, _)| (path, stamp.map(|stamp| stamp.state())))
                 .map(|file| (file.clone(), search_counts.get(&file).map_or(0, |count| count + 1)))
                 .collect();
             if search_counts.values().all(|&count| count >= 2) {
@@ -99,15 +110,16 @@ impl Library {
     /// Updates each record, and returns whether the index agrees with all of their files.
     pub(super) fn update_presences(&self) -> bool {
         let key = self.index.restrictions.read().key();
-        let searched_identities = self.search_displaced_downloads();
+        let searched_states = self.search_displaced_downloads();
         let records = self.index.restrictions.read().list_downloads();
         let mut is_index_current = true;
         for (path, record) in records {
             let stamp = Stamp::read(Path::new(&path));
             is_index_current &= self.check_entry(&path, stamp);
             let identity = stamp.map(|stamp| key.compute_fingerprint(Subject::Identity(stamp)));
+            let state = stamp.map(|stamp| stamp.state());
             // The file may have moved after the search, and only its old identity finds it.
-            if identity != record.identity && searched_identities.get(&path) != Some(&identity) {
+            if identity != record.identity && searched_states.get(&path) != Some(&state) {
                 is_index_current = false;
                 continue;
             }

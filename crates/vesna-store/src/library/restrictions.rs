@@ -26,8 +26,8 @@ pub(super) use self::backup::RestrictionBackup;
 pub(super) use self::expiry::RETENTION_S;
 pub(super) use self::log::{RestrictionLog, decode_restrictions};
 pub(super) use self::record_extension::RecordExtension;
-use self::tombstones::Tombstone;
 pub(super) use self::tombstones::Tombstones;
+use self::tombstones::{Tombstone, TombstoneExtension};
 use super::downloads::Origin;
 use super::entry::Entry;
 use super::fingerprint::{Fingerprint, FingerprintKey, Subject};
@@ -133,8 +133,7 @@ pub(super) enum Change {
     Download(Arc<OsStr>, Option<Box<DownloadRecord>>),
     Tombstone(Fingerprint, Option<Box<Tombstone>>),
     ExtendedDownload(Arc<OsStr>, Box<RecordExtension>, Box<DownloadRecord>),
-    /// A tombstone with its [`RecordExtension::extra_depth`].
-    NestedTombstone(Fingerprint, Box<Tombstone>, u32),
+    ExtendedTombstone(Fingerprint, Box<(Tombstone, TombstoneExtension)>),
 }
 
 impl Change {
@@ -195,9 +194,10 @@ impl Restrictions {
                 record.extension = *extension;
                 self.apply_change(Change::Download(path, Some(record)));
             }
-            Change::NestedTombstone(path, mut tombstone, extra_depth) => {
-                tombstone.extra_depth = extra_depth as usize;
-                self.tombstones.insert(path, *tombstone);
+            Change::ExtendedTombstone(path, fields) => {
+                let (mut tombstone, extension) = *fields;
+                tombstone.extension = extension;
+                self.tombstones.insert(path, tombstone);
             }
             Change::Tombstone(path, None) => _ = self.tombstones.remove(&path),
         }

@@ -231,7 +231,7 @@ impl Fixture {
     pub(crate) fn recover(&mut self, recording: &Recording) -> Option<(u64, ChunkSet)> {
         match self.recover_target(recording.to_target(self.get_path("downloads/"))) {
             Recovery::Partial(resume) => resume.map(|resume| (resume.size, resume.verified)),
-            Recovery::Complete { .. } => panic!("the download is complete"),
+            other => panic!("expected a partial download: {other:?}"),
         }
     }
 

@@ -54,7 +54,7 @@ pub(super) async fn resolve_stable_links(
         }
     }
     for (item, resolution) in resolutions {
-        let file = resolution.await?.require_collection()?.to_file_info();
+        let file = resolution.await?.require_checked_collection()?.to_file_info();
         (item.hash, item.name) = (file.hash.to_string(), Some(file.name));
         // Repeating the link must restore no file that the user has deleted.
         item.members.get_or_insert(vesna_node::Selection::Added);

@@ -105,7 +105,8 @@ async fn run_replacement(
         }
     }
     let FallbackSelection::Hashes(hashes) = selection else {
-        let newest = app.node.resolve_link(link).await?.require_collection()?.to_file_info();
+        let newest =
+            app.node.resolve_link(link).await?.require_checked_collection()?.to_file_info();
         app.node.replace_requested_edition(id, newest.hash).await?;
         return Ok(None);
     };

@@ -69,8 +69,7 @@ impl DownloadRecords {
         let mut file_list = file_list.unwrap_or_default();
         if let Some(mut requests) = requests {
             let files = &mut file_list.files;
-            let old_directory = requests.environment.data_directory.as_deref();
-            if let Some(relocation) = Relocation::new(old_directory, &self.data_directory) {
+            if let Some(relocation) = Relocation::from_requests(&requests, &self.data_directory) {
                 requests.replace_paths(|path| relocation.find_new_path(path));
                 for recorded in files.iter_mut() {
                     if let Some(path) = relocation.find_new_path(&recorded.file.path) {

@@ -280,3 +280,23 @@ fn deleting_a_renamed_collection_erases_the_share_of_its_former_directory() {
     listener.expect_success(&["download", "delete", &find_id(listener, "News")]);
     assert!(listener.query_json(&["share", "list"]).is_empty());
 }
+
+#[test]
+fn edition_moves_no_episode_that_the_user_has_taken_out_of_the_directory() {
+    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
+    move_path(listener, "News/01.mp3", "Library/renamed.mp3");
+    move_path(listener, "News/02.mp3", "Library/dropped.mp3");
+    let link = publish_edition(publisher, &[("1.mp3", "take 1"), FIRST_EDITION[2]]);
+    listener.expect_success(&["get", &link]);
+    let expected = to_map(&[("renamed.mp3", "take 1"), ("dropped.mp3", "take 2")]);
+    assert_eq!(read_directory(listener.resolve_path("data/downloads/Library")), expected);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a moved collection is listed with its old path")]
+fn known_issue_collection_that_has_a_new_parent_is_listed_with_its_old_path() {
+    let [listener, _publisher] = &fetch_first_edition(FIRST_EDITION);
+    move_path(listener, "News", "Podcasts/News");
+    let is_present = fs::exists(list_downloads(listener)[0]["path"].as_str().unwrap()).unwrap();
+    assert!(is_present, "known issue: a moved collection is listed with its old path");
+}

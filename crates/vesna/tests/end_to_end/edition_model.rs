@@ -263,3 +263,18 @@ fn crash_after_a_request_fetches_no_deleted_file_again() {
         assert!(!path.exists(), "the deleted file has returned");
     }
 }
+
+#[test]
+fn outdated_list_fetches_no_file_that_the_library_has_found_deleted() {
+    let [mut node, source] = start_line();
+    let link = format!("vesna:{}?name=talk.mp3", blake3::hash(b"talk"));
+    connect_client(&node).post::<Value>("downloads", &json!({ "hash": link })).unwrap();
+    let outdated_list = node.read_file("data/requests.vesna");
+    source.share_file("talk.mp3", b"talk");
+    fs::remove_file(node.expect_success(&["get", &link, "--wait"]).trim_end()).unwrap();
+    wait_until(|| list_downloads(&node)[0]["presence"] == "gone");
+    node.stop_process();
+    node.write_file("data/requests.vesna", &outdated_list);
+    node.run(&[]);
+    assert_eq!(list_downloads(&node), [] as [Value; 0]);
+}

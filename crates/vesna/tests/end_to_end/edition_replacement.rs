@@ -3,7 +3,9 @@
 use std::process::Stdio;
 use std::time::Duration;
 
-use crate::downloads::list_downloads;
+use serde_json::{Value, json};
+
+use crate::downloads::{connect_client, list_downloads};
 use crate::edition_files::{FIRST_EDITION, assert_directory, get_stable_link, publish_edition};
 use crate::harness::{start_line, wait_until};
 
@@ -33,4 +35,18 @@ fn get_follows_the_edition_that_takes_over_its_files() {
     wait_until(|| list_downloads(listener).len() == 3);
     listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
     assert!(process.wait().unwrap().success());
+}
+
+#[test]
+fn interrupted_lookup_starts_no_download() {
+    let [listener, mut publisher] = start_line();
+    publish_edition(&publisher, FIRST_EDITION);
+    let (client, item) =
+        (connect_client(&listener), json!({ "hash": get_stable_link(&publisher) }));
+    std::thread::scope(|scope| {
+        scope.spawn(|| client.post::<Value>("downloads", &item));
+        std::thread::sleep(Duration::from_secs(1));
+        publisher.stop_process();
+    });
+    assert!(list_downloads(&listener).is_empty());
 }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vesna_downloads::SavedFile;
+use vesna_downloads::{CompletionId, SavedFile};
 use walkdir::WalkDir;
 
 pub(super) use self::backup::StoredDownload;
@@ -34,19 +34,25 @@ pub(in crate::library) struct Tombstone {
     evidence: Evidence,
     size: u64,
     created_at_unix_s: u64,
-    /// How far `output_directory` is below the chosen one. [`Change::NestedTombstone`] stores it.
+    /// [`Change::ExtendedTombstone`] stores it.
     #[serde(skip)]
-    pub(super) extra_depth: usize,
+    pub(super) extension: TombstoneExtension,
+}
+
+/// The fields that format version 3 has added.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::library) struct TombstoneExtension {
+    /// How far `output_directory` is below the chosen one.
+    extra_depth: usize,
+    /// The completions that have created and last verified the file. The list may not have them yet.
+    completion_ids: [Option<CompletionId>; 2],
 }
 
 impl Change {
     pub(super) fn from_tombstone(key: Fingerprint, tombstone: Option<Tombstone>) -> Self {
-        match tombstone {
-            Some(tombstone @ Tombstone { extra_depth: depth @ 1.., .. }) => {
-                Self::NestedTombstone(key, tombstone.into(), depth as u32)
-            }
-            tombstone => Self::Tombstone(key, tombstone.map(Box::new)),
-        }
+        let Some(tombstone) = tombstone else { return Self::Tombstone(key, None) };
+        let extension = tombstone.extension;
+        Self::ExtendedTombstone(key, (tombstone, extension).into())
     }
 }
 
@@ -117,7 +123,7 @@ impl Tombstone {
     /// Returns the directories at which a search for the download starts.
     fn iter_roots(&self) -> impl Iterator<Item = &Path> {
         let directory = Path::new(&self.output_directory);
-        directory.ancestors().nth(self.extra_depth).into_iter().chain([directory])
+        directory.ancestors().nth(self.extension.extra_depth).into_iter().chain([directory])
     }
 
     fn new(path: &OsStr, record: &DownloadRecord) -> Self {
@@ -130,7 +136,10 @@ impl Tombstone {
         };
         Self {
             output_directory: record.get_parent_directory(path.as_ref()).as_os_str().into(),
-            extra_depth: record.extension.extra_depth,
+            extension: TombstoneExtension {
+                extra_depth: record.extension.extra_depth,
+                completion_ids: [record.origin.get_creation_id(), record.extension.verification_id],
+            },
             directory_count: record.directory_count,
             evidence,
             size: record.size,
@@ -200,6 +209,15 @@ impl Restrictions {
         self.update_download(path, |record| {
             (record.identity, record.presence) = (Some(identity), Presence::Altered);
         });
+    }
+
+    /// Returns the content and each completion of the downloads that are gone.
+    pub(in crate::library) fn list_gone_completions(&self) -> HashSet<(Fingerprint, CompletionId)> {
+        let completions =
+            self.tombstones.values().flat_map(|Tombstone { evidence, extension, .. }| {
+                extension.completion_ids.map(|id| evidence.get_content().zip(id))
+            });
+        completions.flatten().collect()
     }
 
     pub(super) fn expire_tombstones(&mut self, now_unix_s: u64) {
@@ -331,7 +349,7 @@ mod tests {
                 evidence: Evidence::Identity(identity),
                 size: 4,
                 created_at_unix_s: 0,
-                extra_depth: 0,
+                extension: TombstoneExtension::default(),
             };
             restrictions.tombstones.insert(identity, tombstone);
             let (_, recorded) = &restrictions.copy_tombstones().find_files()[&path];

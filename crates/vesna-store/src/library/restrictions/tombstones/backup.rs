@@ -34,7 +34,7 @@ impl Restrictions {
             key,
             output_directory: tombstone.output_directory.to_string_lossy().into(),
             directory_count: tombstone.directory_count,
-            extra_depth: tombstone.extra_depth,
+            extra_depth: tombstone.extension.extra_depth,
             evidence: tombstone.evidence,
             size: tombstone.size,
             missing_since_unix_s: (!records.contains_key(&key))
@@ -59,7 +59,11 @@ impl Restrictions {
                 evidence: stored.evidence,
                 size: stored.size,
                 created_at_unix_s: stored.missing_since_unix_s.unwrap_or(now_unix_s),
-                extra_depth: stored.extra_depth,
+                // A restored node numbers its requests anew.
+                extension: super::TombstoneExtension {
+                    extra_depth: stored.extra_depth,
+                    completion_ids: [None; 2],
+                },
             };
             self.make_change(Change::from_tombstone(stored.key, Some(tombstone)));
             shared_keys.extend(stored.is_shared.then_some(stored.key));
