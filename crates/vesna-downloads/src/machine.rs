@@ -119,7 +119,9 @@ impl Downloads {
     /// Returns all requests, oldest first.
     pub fn list_downloads(&self) -> Vec<Download> {
         let requests = self.requests.iter().filter(|request| !request.is_hidden);
-        requests.map(|request| self.describe_request(request)).collect()
+        let mut downloads = Vec::with_capacity(self.requests.len());
+        downloads.extend(requests.map(|request| self.describe_request(request)));
+        downloads
     }
 
     /// Returns the listed requests for the file `hash`, oldest first.

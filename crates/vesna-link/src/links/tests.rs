@@ -98,6 +98,24 @@ fn malformed_streams_cost_only_their_link() {
 }
 
 #[test]
+fn bulk_messages_whose_packets_are_all_missing_take_no_buffer() {
+    let now = Instant::now();
+    let mut nodes = create_star::<2>(now);
+    wait_for_reasons(now, &mut nodes, &[None]);
+    let Node { socket, links: Links { peers, context, .. }, .. } = &mut nodes[1];
+    let session = &mut peers[0].connection.as_mut().unwrap().session;
+    let quic = session.quic.connection.as_mut().unwrap();
+    let ids = Vec::from_iter((0..100).map(|_| quic.streams().open(Dir::Uni).unwrap()));
+    quic.send_stream(ids[99]).write(&[0]).unwrap();
+    session.send_packets(now, usize::MAX, Class::Priority, socket, context);
+    let measure_inbox = |node: &Node| {
+        node.links.peers[0].connection.as_ref().unwrap().session.streams.measure_bulk_inbox()
+    };
+    run_until(now, &mut nodes, |nodes| measure_inbox(&nodes[0]).0 > 0);
+    assert_eq!(measure_inbox(&nodes[0]), (100, MAX_MESSAGE_LEN));
+}
+
+#[test]
 fn a_link_without_stream_credit_takes_no_uplink_budget() {
     let now = Instant::now();
     let mut nodes = create_star::<2>(now);

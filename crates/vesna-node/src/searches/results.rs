@@ -303,6 +303,18 @@ mod tests {
     }
 
     #[test]
+    fn only_a_new_match_beyond_the_common_budget_makes_the_list_incomplete() {
+        let mut results = Results::new(Query::parse("lecture"));
+        results.add_hit(create_hit(0, "lecture 1", 1));
+        results.add_hit_if_listed(create_hit(0, "lecture 1", 2));
+        assert!(!results.has_omissions());
+        results.add_hit_if_listed(create_hit(1, "lecture 2", 1));
+        assert!(results.has_omissions());
+        let [result] = &list_changes(&mut results)[..] else { panic!("expected one result") };
+        assert_eq!(result.source_count, 2);
+    }
+
+    #[test]
     fn every_name_of_a_hash_is_kept_and_the_best_is_first() {
         let mut results = Results::new(Query::parse("Сахаров"));
         for (name, count) in

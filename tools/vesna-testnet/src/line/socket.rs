@@ -110,9 +110,11 @@ impl<S: Socket> EmulatedSocket<S> {
         self.control.is_cut(self.friends.iter().position(|&friend| friend == address))
     }
 
-    /// Reads the real socket, and returns whether it may hold more.
-    fn read_frames(&mut self) -> io::Result<bool> {
+    /// Reads the real socket once. Returns the last arrival time, and whether it may hold more.
+    fn read_frames(&mut self) -> io::Result<(Option<Instant>, bool)> {
+        let mut arrival_time = None;
         let mut handle_batch = |batch: ReceivedBatch<'_>| {
+            arrival_time = Some(batch.arrival_time);
             let friend_index = self.friends.iter().position(|&friend| friend == batch.source);
             let arrival_us = self.clock.to_timestamp(batch.arrival_time);
             // No frame spans two datagrams, so the packets of a batch share one allocation.
@@ -135,12 +137,8 @@ impl<S: Socket> EmulatedSocket<S> {
                 }));
             }
         };
-        for _ in 0..MAX_READ_COUNT {
-            if !self.inner.receive(&mut handle_batch)? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        let has_more = self.inner.receive(&mut handle_batch)?;
+        Ok((arrival_time, has_more))
     }
 
     /// Passes the packets that reach the downlink by `horizon` to its queue.
@@ -165,12 +163,24 @@ impl<S: Socket> EmulatedSocket<S> {
 
     /// Reads the real socket and fills the downlink. Returns the time at which it started, and
     /// whether the real socket may hold more.
+    ///
+    /// A node that falls behind leaves its packets in the kernel's buffer, as on a real line.
     fn advance(&mut self) -> io::Result<(Instant, bool)> {
         let now = Instant::now();
-        let has_more = self.read_frames()?;
-        // Whatever is sent after `now` takes at least this line's delay.
-        self.fill_downlink(now + self.delay);
-        Ok((now, has_more))
+        for _ in 0..MAX_READ_COUNT {
+            if self.queued.get(MAX_DELIVERY_COUNT).is_some_and(|packet| packet.due <= now) {
+                break;
+            }
+            let (arrival_time, has_more) = self.read_frames()?;
+            // Whatever is unread arrives after `read_until`, and takes at least this line's delay.
+            if let Some(read_until) = if has_more { arrival_time } else { Some(now) } {
+                self.fill_downlink(read_until + self.delay);
+            }
+            if !has_more {
+                return Ok((now, false));
+            }
+        }
+        Ok((now, true))
     }
 }
 
@@ -355,6 +365,18 @@ mod tests {
             send_packets(&mut pair, 3..6);
             assert_eq!(receive_packets(&mut pair[1]).len(), 3);
         }
+    }
+
+    #[test]
+    fn packets_that_a_slow_node_has_not_taken_stay_in_the_kernel() {
+        let line = Line { up_kbit: 1e8, down_kbit: 1e8, delay_ms: 0.0, ..LINE };
+        let mut pair = create_pair([line; 2], 1500);
+        for _ in 0..500 {
+            send_packets(&mut pair, 0..20);
+            pair[1].advance().unwrap();
+        }
+        let held_count = pair[1].queued.len() + pair[1].in_flight.len();
+        assert!((MAX_DELIVERY_COUNT..2000).contains(&held_count), "{held_count} packets");
     }
 
     #[test]

@@ -135,6 +135,12 @@ impl Streams {
         self.bulk_outbox.push_back(message.into());
     }
 
+    /// Returns the number of incomplete bulk messages, and the capacity of their buffers.
+    #[cfg(test)]
+    pub(crate) fn measure_bulk_inbox(&self) -> (usize, usize) {
+        (self.bulk_inbox.len(), self.bulk_inbox.iter().map(|(_, message)| message.capacity()).sum())
+    }
+
     pub(crate) fn get_bulk_outbox_len(&self) -> usize {
         self.bulk_outbox_len
     }
@@ -172,7 +178,8 @@ impl Streams {
     ) -> Result<usize, Malformed> {
         while let Some(id) = connection.streams().accept(Dir::Uni) {
             if self.accepted_count >= ORDERED_STREAM_COUNT {
-                self.bulk_inbox.push((id, Vec::with_capacity(MAX_MESSAGE_LEN)));
+                // After a loss, one packet opens all earlier streams, which have no data yet.
+                self.bulk_inbox.push((id, Vec::new()));
             }
             self.accepted_count += 1;
         }
@@ -184,6 +191,7 @@ impl Streams {
                 match chunks.next(usize::MAX) {
                     Ok(Some(chunk)) if message.len() + chunk.bytes.len() <= MAX_MESSAGE_LEN => {
                         read_len += chunk.bytes.len();
+                        message.reserve_exact(MAX_MESSAGE_LEN - message.len());
                         message.extend_from_slice(&chunk.bytes);
                     }
                     Ok(None) => {
