@@ -15,6 +15,9 @@
 **Fix.** The line stops reading while the node has not taken 512 packets that are due. The kernel then drops what exceeds its buffer, as it
 does for `vesna run`, so the scenario is harder than before. A message gets its buffer with its first byte.
 
+One run of a `dist` build then had no violation and 42.5 MB, on a machine that was 98% busy. Its anonymous memory was 26 MB, against 30 to
+45 before. A `release` build has about 5 MB more of code, and was not run again.
+
 **Failed attempt.** The first change alone left 51.5 MB.
 
 **Cost.** None for the node. On a busy machine, a run now reports kernel drops.

@@ -27,6 +27,10 @@ to received cells, 3.7 to sealed ones, 2.1 to the duplicate filter, 1.4 to the e
 So a relay now queues at most 3 MiB of data, or 0.25 s of its uplink up to 6 MiB. One run then had no violation, with 50.6 MB of the
 permitted 51.0. That margin is smaller than the differences between runs. The next run, at a104ca3, had 54.1 MB, so the bug is not closed.
 
+0.2.1 had 52.0 MB: 21.7 of the `release` binary, and 30.3 anonymous. By heaptrack no part dominates any more: 4.0 MB of received cells, 3.1
+of sealed ones, 3.1 of search results, 2.1 for the filter, 1.9 for the reader, and 1.5 for the emulated line. The `dist` build, which users
+install, has 4 MB less of code, and used 47.3 MB with the same anonymous memory. That run fell 20 s behind on a full machine.
+
 ## Cost
 
 Those runs delivered 81.5 and 80.2 Mbit/s. A source begins to drop cells from about 190 circuits with data in its queue, and not from 380.

@@ -4,7 +4,7 @@
 
 **Symptom.** 8,000 breaks as `congested`, also before the scenario's faults.
 
-**Attempt.** It repeats, and follows the machine's load. No run failed a download or fetched a chunk again.
+**Attempt.** It repeats, but only on a busy machine. No run failed a download or fetched a chunk again.
 
 | Mean CPU | Breaks as `congested` at downloaders | Verified GB | Advancing within 10 s of the restart |
 | --- | --- | --- | --- |
@@ -12,6 +12,7 @@
 | 65% | 72 | 6.6 | 99.8% |
 | 80% | 1,757 | 5.9 | 93.3% |
 | 86%, and the hub under heaptrack | 3,872 | 4.3 | 72.1% |
+| 98% | 1,584 | 5.2 | 99.8% |
 
 The builds differed slightly.
 

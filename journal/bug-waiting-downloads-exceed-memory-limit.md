@@ -1,4 +1,4 @@
-# Thousands of downloads exceeded the bound on memory
+# Thousands of downloads exceeded the bound on memory (partly fixed)
 
 ## Found by
 
@@ -33,6 +33,9 @@ Encrypting while encoding saved that buffer too, 6.5 MB with a passphrase. It wa
 so it composed ChaCha20 and Poly1305 by hand, for every stored document.
 
 A fixed threshold for `mmap` would save up to 5 MB more after one large request, and nothing for the 20,000. It needs `unsafe` code.
+
+The `get --search` of 4,900 files now takes 47.4 MB in a `dist` build, which users install. In a `release` build it still takes 53.0: its heap
+peaks at 19 MB, and the process keeps 31. One codegen unit did not help (53.8 MB). Link-time optimization would, but took 9 minutes to build.
 
 ## Cost
 
