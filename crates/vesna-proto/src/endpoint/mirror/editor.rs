@@ -1,7 +1,7 @@
 //! How a maintainer's files are divided into shards.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use serde::{Deserialize, Serialize};
@@ -46,7 +46,7 @@ pub struct CatalogEditor {
     priority_locations: BTreeMap<Fingerprint, ShardIndex>,
     /// The newest ordinary shard and the newest priority shard.
     last_indexes: [Option<ShardIndex>; 2],
-    /// The newest [list of withdrawals](ShardEntry::is_withdrawal_list), which does not expire.
+    /// The newest [list of withdrawals](ShardEntry::is_withdrawal_list). No list expires.
     withdrawal_index: Option<ShardIndex>,
     /// The shards that have changed since the last [`Self::finish`], and whether each has priority.
     changed: BTreeMap<ShardIndex, (Shard, bool)>,
@@ -125,6 +125,9 @@ impl CatalogEditor {
         }
         // This spreads a series over shards, so that it is not lost at once.
         files.sort_by_key(|file| file.hash);
+        let lists = self.catalog.iter_entries().filter(|(_, entry)| entry.is_withdrawal_list());
+        let list_indexes =
+            BTreeSet::from_iter(lists.map(|(index, _)| index).chain(self.withdrawal_index));
         let mut added = Vec::new();
         for file in files {
             let fingerprint = Fingerprint::from(&file.hash);
@@ -134,7 +137,7 @@ impl CatalogEditor {
                 None => self.find_open_shard(source, false)?,
             };
             // Otherwise a withdrawal would count again if the file's slot is dropped.
-            if let Some(list_index) = self.withdrawal_index {
+            for &list_index in &list_indexes {
                 self.edit_shard(source, list_index)?.withdrawals.remove(&fingerprint);
             }
             self.record_listed(&file, index);
@@ -256,20 +259,19 @@ impl CatalogEditor {
                 contents.extend(slot.map(|_| content));
             }
         }
-        let withdrawal_index = self.withdrawal_index;
-        self.expire_priority_shards(|index| {
-            changed.contains_key(&index) || Some(index) == withdrawal_index
-        });
+        self.expire_priority_shards(|index| changed.contains_key(&index));
         contents
     }
 
-    /// Empties the oldest priority shards, apart from those that `is_kept`, until the rest fit.
+    /// Empties the oldest priority shards with files, apart from those that `is_kept`, until the rest fit.
     fn expire_priority_shards(&mut self, is_kept: impl Fn(ShardIndex) -> bool) {
         let limit_bytes = self.catalog.compute_nominal_bytes() / PRIORITY_DIVISOR;
         let mut priority_bytes = self.catalog.sum_footprints(true);
         for (index, slot) in (0..).zip(&mut self.catalog.slots) {
             let is_expired = priority_bytes > limit_bytes && !is_kept(index);
-            if let Some(entry) = slot.take_if(|entry| entry.is_priority && is_expired) {
+            if let Some(entry) =
+                slot.take_if(|entry| entry.is_priority && !entry.is_withdrawal_list() && is_expired)
+            {
                 priority_bytes -= entry.footprint;
             }
         }

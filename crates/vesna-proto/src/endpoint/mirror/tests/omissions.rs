@@ -108,3 +108,26 @@ fn unlisted_edition_stays_until_the_mirror_has_a_listed_one_of_its_link() {
     testbed.run_for(GRACE_PERIOD + 2 * DAY);
     assert_eq!(testbed.storage.get_state(&old.hash), None);
 }
+
+#[test]
+fn list_of_withdrawals_outlasts_a_priority_shard_whose_only_file_is_withdrawn() {
+    let mut testbed = Testbed::new(0, 500);
+    testbed.add_files(0..30);
+    testbed.remove_files(0..1, true);
+    testbed.editor.prioritize_file(&testbed.catalog, &describe_file(1).hash).unwrap();
+    testbed.remove_files(1..2, true);
+    change_planned_count(&mut testbed, 500);
+    for file in (2..30).map(describe_file) {
+        testbed.editor.prioritize_file(&testbed.catalog, &file.hash).unwrap();
+        testbed.publish_edition();
+    }
+    let is_first_file_in_a_list = |testbed: &Testbed| {
+        testbed.editor.catalog().iter_entries().any(|(_, entry)| {
+            let withdrawals = testbed.catalog.read_shard(&entry.hash).unwrap().withdrawals;
+            entry.is_withdrawal_list() && withdrawals.contains(&(&describe_file(0).hash).into())
+        })
+    };
+    assert!(is_first_file_in_a_list(&testbed));
+    testbed.add_files(0..1);
+    assert!(!is_first_file_in_a_list(&testbed));
+}
