@@ -280,7 +280,9 @@ impl CopyStore {
             self.open_files.lock().remove(hash);
             CopyFile::create(&self.directory, id, &CopyDescription::new_partial(*hash, size))?;
         }
-        self.open_file(hash, id, size)?.write_chunk(index, encoded_chunk)?;
+        let result = self.open_file(hash, id, size)?.write_chunk(index, encoded_chunk);
+        // The file may have been opened while its disk was read-only.
+        result.inspect_err(|_| self.open_files.lock().remove(hash))?;
         self.update_partial(hash, size, |partial| _ = partial.resume.verified.insert(index))
     }
 

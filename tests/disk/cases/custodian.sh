@@ -2,6 +2,7 @@
 # A custodian's and a mirror's copies on a disk that is read-only, full or absent.
 
 tests+=(read_only_custodian_confirms_no_deletion deposit_outlasts_its_absent_disk
+    mirror_that_starts_on_a_read_only_disk_has_its_copies
     mirror_gives_way_to_a_large_deposited_file purge_survives_a_power_loss
     mirror_on_a_nearly_full_disk_that_is_mounted_late_keeps_its_copies)
 
@@ -38,6 +39,21 @@ mirror_library() {
     run_quietly "$1" catalog add --files "$3.jsonl"
     run_quietly "$1" mirror follow "$link"
     wait_until has_mirror_field "$1" "\"copy_count\":$2,"
+}
+
+test_mirror_that_starts_on_a_read_only_disk_has_its_copies() {
+    mkdir lender-share && echo lecture >lender-share/lecture.ogg
+    create_mirror unwritable
+    create_sharer lender unwritable
+    mirror_library unwritable 1 lender
+    kill_node lender
+    kill_node unwritable
+    mount --bind unwritable/data/mirror unwritable/data/mirror
+    mount -o remount,bind,ro unwritable/data/mirror
+    start_node unwritable
+    wait_until has_mirror_field unwritable '"is_loading":false'
+    has_mirror_field unwritable '"copy_count":1,' || fail "the copy is not loaded"
+    kill_node unwritable
 }
 
 test_read_only_custodian_confirms_no_deletion() {

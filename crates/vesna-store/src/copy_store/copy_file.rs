@@ -80,8 +80,18 @@ impl CopyFile {
         copy.write_bytes(0, &[&header[..], &copy.seal_description(description)?].concat())
     }
 
+    /// Opens the file `id`, only for reading if its disk refuses writes.
     pub(super) fn open(directory: &Arc<CopyDirectory>, id: CopyId, size: u64) -> io::Result<Self> {
-        let file = File::options().read(true).write(true).open(directory.get_path(id))?;
+        let path = directory.get_path(id);
+        let file =
+            File::options().read(true).write(true).open(&path).or_else(|error| {
+                match error.kind() {
+                    io::ErrorKind::ReadOnlyFilesystem | io::ErrorKind::PermissionDenied => {
+                        File::open(&path)
+                    }
+                    _ => Err(error),
+                }
+            })?;
         Ok(Self { directory: directory.clone(), id, file, size })
     }
 
