@@ -45,7 +45,7 @@ fn interrupted_lookup_starts_no_download() {
         (connect_client(&listener), json!({ "hash": get_stable_link(&publisher) }));
     std::thread::scope(|scope| {
         scope.spawn(|| client.post::<Value>("downloads", &item));
-        std::thread::sleep(Duration::from_secs(1));
+        std::thread::sleep(Duration::from_secs(4));
         publisher.stop_process();
     });
     assert!(list_downloads(&listener).is_empty());
