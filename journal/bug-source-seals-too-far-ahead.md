@@ -29,7 +29,8 @@ permitted 51.0. That margin is smaller than the differences between runs. The ne
 
 0.2.1 had 52.0 MB: 21.7 of the `release` binary, and 30.3 anonymous. By heaptrack no part dominates any more: 4.0 MB of received cells, 3.1
 of sealed ones, 3.1 of search results, 2.1 for the filter, 1.9 for the reader, and 1.5 for the emulated line. The `dist` build, which users
-install, has 4 MB less of code, and used 47.3 MB with the same anonymous memory. That run fell 20 s behind on a full machine.
+install, has 4 MB less of code, and used 47.7 MB with the same anonymous memory, in a run without any violation. Two runs of that build
+before it fell 20 and 38 s behind on a full machine. They kept the bound, and violated five and four other rules.
 
 ## Cost
 
