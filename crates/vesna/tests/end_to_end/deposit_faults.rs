@@ -489,7 +489,7 @@ fn publisher_that_is_restored_while_the_disk_is_absent_deletes_hides_and_release
 
 /// Exchanges `deposits/` of `custodian` with a second directory, as a mount or an
 /// unmount does. That directory is empty at first.
-fn swap_deposit_directory(custodian: &TestNode) {
+pub(crate) fn swap_deposit_directory(custodian: &TestNode) {
     let [path, absent_path, temporary_path] =
         ["data/deposits", "absent", "temporary"].map(|name| custodian.resolve_path(name));
     fs::create_dir_all(&absent_path).unwrap();

@@ -39,6 +39,10 @@ fn read_seeds() -> Option<Range<u64>> {
     Some(start.parse().unwrap()..end.parse().unwrap())
 }
 
+fn read_round_count() -> usize {
+    env::var("MODEL_ROUNDS").map_or(12, |count| count.parse().unwrap())
+}
+
 /// Calls `run` with what `create` returns for each seed. `get_history` describes a failed sequence.
 fn run_sequences<T>(
     create: fn(u64) -> T,
@@ -101,8 +105,14 @@ fn library_and_downloads_agree_with_the_model() {
 
 #[test]
 fn deposits_agree_with_the_model() {
-    let round_count = env::var("MODEL_ROUNDS").map_or(12, |count| count.parse().unwrap());
-    let run = |sequence: &mut DepositSequence| sequence.run_rounds(round_count);
+    let run = |sequence: &mut DepositSequence| sequence.run_rounds(read_round_count());
+    run_sequences(DepositSequence::new, run, |sequence| &sequence.history);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn deposits_agree_with_the_model_under_shifted_clocks() {
+    let run = |sequence: &mut DepositSequence| sequence.run_rounds_with_clocks(read_round_count());
     run_sequences(DepositSequence::new, run, |sequence| &sequence.history);
 }
 

@@ -3,6 +3,9 @@
 //! Each round makes several changes between two scans, under one fault. Afterwards the custodian
 //! has every file that no command withdrew, and serves exactly what was released and not taken back.
 
+#[cfg(target_os = "linux")]
+mod clocks;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
@@ -54,6 +57,8 @@ pub(super) struct DepositSequence {
     stranger: TestNode,
     publisher_options: &'static [&'static str],
     name_count: usize,
+    #[cfg(target_os = "linux")]
+    clocks: clocks::Clocks,
 }
 
 /// A step, which returns `None` if it has nothing to act on.
@@ -123,23 +128,35 @@ impl DepositSequence {
             stranger,
             publisher_options: &[],
             name_count: 0,
+            #[cfg(target_os = "linux")]
+            clocks: clocks::Clocks::new(seed),
         }
     }
 
     pub(super) fn run_rounds(&mut self, round_count: usize) {
+        self.deposit_backlog();
+        (0..round_count).for_each(|_| self.run_round());
+        self.fetch_served_files();
+    }
+
+    fn deposit_backlog(&mut self) {
         (0..INITIAL_FILE_COUNT).for_each(|_| _ = self.create_file());
         self.publisher.expect_success(&["share", "add", "radio"]);
         start_deposit(&self.publisher, &self.custodian);
         wait_for_deposit(&self.publisher, "complete", [0, 0, INITIAL_FILE_COUNT, 0]);
         self.recordings.iter_mut().for_each(|recording| recording.is_released = true);
-        for _ in 0..round_count {
-            self.recordings.iter_mut().for_each(|recording| recording.is_touched = false);
-            ROUNDS.choose(&mut self.rng).unwrap()(self);
-            self.publisher.expect_success(&["share", "add", "radio"]);
-            self.wait_for_agreement();
-            self.history.push("checked".into());
-        }
-        self.fetch_served_files();
+    }
+
+    fn run_round(&mut self) {
+        self.recordings.iter_mut().for_each(|recording| recording.is_touched = false);
+        ROUNDS.choose(&mut self.rng).unwrap()(self);
+        self.check_round();
+    }
+
+    fn check_round(&mut self) {
+        self.publisher.expect_success(&["share", "add", "radio"]);
+        self.wait_for_agreement();
+        self.history.push("checked".into());
     }
 
     fn wait_for_agreement(&self) {
@@ -290,6 +307,10 @@ impl DepositSequence {
     fn release_files(&mut self) {
         self.history.push("release".into());
         self.publisher.expect_success(&["deposit", "release"]);
+        self.record_release();
+    }
+
+    fn record_release(&mut self) {
         for recording in &mut self.recordings {
             recording.is_released |= recording.status == Status::Present;
         }
