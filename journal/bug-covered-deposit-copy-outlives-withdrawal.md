@@ -11,6 +11,9 @@ disk, strangers found it. If that start came after 30 days, the directory also c
 hash, which do not identify it. A withheld or renamed one is withheld there. So is one whose serial is unknown, by two bytes. Rejected:
 whole hashes are a lasting record of what was deleted, and deleting all such copies may destroy the only ones.
 
+The deposit model, with seed 61, found that the publisher then kept a renamed and missing file withheld on both disks. It now sends the
+new name instead.
+
 **Cost.** A new document, `deposit-substitutes`, which grows by a few bytes for each withdrawal. Copies that 51b5636 left below a mount are
 unknown until a file is sent there again.
 

@@ -99,6 +99,9 @@ pub struct Ledger {
     /// Like `is_list_partial`, until the user gives up the files on that disk.
     #[serde(default, skip_serializing_if = "is_default")]
     has_unknown_files: bool,
+    /// [`Report::may_lack_disk`] at the start of the session.
+    #[serde(skip)]
+    may_lack_disk: bool,
     /// Whether a decision was made that the next start could not make again.
     #[serde(skip)]
     pub(super) needs_save: bool,
@@ -157,13 +160,17 @@ struct Record {
     /// Whether it waits under a serial that another deposit has released.
     #[serde(default, skip_serializing_if = "is_default")]
     needs_new_serial: bool,
+    /// The members up to this serial were released before this collection was withheld, and have no
+    /// hidden name. Their paths do not prolong the withholding.
+    #[serde(default, skip_serializing_if = "is_default")]
+    exempt_serial: u64,
     /// Whether it is a shard that the library has kept for a superseded catalog.
     #[serde(skip)]
     is_retained: bool,
     /// The content of an adopted collection, as read from the custodian since the start.
     #[serde(skip)]
     adopted_content: Option<Vec<u8>>,
-    /// The last result of [`PublisherStorage::examine_members`] for an unreleased collection.
+    /// The last result of [`PublisherStorage::examine_members`] for a collection.
     #[serde(skip)]
     member_states: Option<Vec<(ContentHash, MemberPathState)>>,
 }
@@ -196,6 +203,7 @@ impl Record {
             content: Vec::new(),
             removal_count: 0,
             needs_new_serial: false,
+            exempt_serial: 0,
             is_retained: false,
             adopted_content: None,
             member_states: None,
@@ -291,6 +299,7 @@ impl Ledger {
 
     /// Records whether the custodian has its disk, from the first `report` of a session.
     pub(super) fn record_disk_state(&mut self, report: &Report) {
+        self.may_lack_disk = report.may_lack_disk;
         if report.may_lack_disk {
             self.is_list_partial |= self.is_list_lost || self.is_list_abandoned;
             self.has_unknown_files |= self.is_list_lost;
@@ -483,6 +492,16 @@ impl Ledger {
                     is_hidden: !is_foreign(&stored),
                     ..Record::new(stored.file.clone(), false)
                 });
+                // The custodian itself withholds a copy below its mount point that has a former name.
+                if self.may_lack_disk
+                    && stored.serial == StoredFile::WITHHELD_SERIAL
+                    && stored.file != record.file
+                    && record.get_release_serial().is_some()
+                    && !record.must_be_withheld()
+                {
+                    record.digest = Some(stored.compute_digest());
+                    continue;
+                }
                 record.needs_new_serial |= has_foreign_serials
                     && self.released_serial < stored.serial
                     && stored.serial <= self.due_serial

@@ -211,6 +211,8 @@ pub enum MemberPathState {
     Published,
     /// The file's share does not send one of the directory names.
     Hidden,
+    /// The file has moved, with those names, to a share that does not send them.
+    MovedAndHidden,
     /// The file has left the path, and is offered under another.
     Renamed,
     /// The file is not scanned, or is missing.

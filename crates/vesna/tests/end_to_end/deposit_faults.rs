@@ -386,6 +386,8 @@ fn copies_below_the_mount_point_get_edits_and_renames_and_the_others_stay() {
     fs::remove_file(publisher.resolve_path("radio/Эфир deleted.mp3")).unwrap();
     publisher.expect_success(&["share", "add", "radio"]);
     wait_for_deposit(&publisher, "complete", [0, 2, 3, 3]);
+    fs::remove_file(publisher.resolve_path("radio/Эфир public.mp3")).unwrap();
+    wait_for_deposit(&publisher, "complete", [0, 2, 3, 4]);
     publisher.expect_success(&["deposit", "withdraw", &withdrawn_hash]);
     wait_until(|| get_status(&publisher)["own"]["withdrawal_count"] == 0);
     publisher.kill();

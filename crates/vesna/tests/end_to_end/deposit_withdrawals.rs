@@ -418,6 +418,18 @@ fn copy_in_another_share_drops_no_earlier_waiting_edition() {
 }
 
 #[test]
+fn released_collection_is_withheld_while_its_directory_names_are_hidden() {
+    let [publisher, custodian] = &start_line();
+    deposit_waiting_collection(publisher, custodian, Path::new("Иванов/Эфир 1.mp3"));
+    publisher.expect_success(&["deposit", "release"]);
+    wait_for_collection_state(publisher, "released");
+    publisher.expect_success(&["share", "add", "radio", "--no-directory-names"]);
+    wait_for_collection_state(publisher, "withheld");
+    publisher.expect_success(&["share", "add", "radio", "--directory-names"]);
+    wait_for_collection_state(publisher, "released");
+}
+
+#[test]
 fn move_to_a_share_without_directory_names_withholds_a_waiting_collection() {
     let [publisher, custodian] = &start_line();
     deposit_waiting_collection(publisher, custodian, Path::new("Иванов/Эфир 1.mp3"));

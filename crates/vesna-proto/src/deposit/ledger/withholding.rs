@@ -10,14 +10,17 @@ use crate::{ContentHash, FileInfo, MAX_FETCHED_SIZE};
 const MAX_ADOPTED_CONTENT_LEN: u64 = 2 * MAX_FETCHED_SIZE;
 
 impl Ledger {
-    /// Asks the library about the paths in each collection that may not be released yet.
+    /// Asks the library about the paths in each collection that is unreleased or unlisted.
     pub(super) fn examine_members(&mut self, storage: &impl PublisherStorage) {
         let released_serial = self.peak_released_serial.max(self.released_serial);
-        for hash in self.select_hashes(|record| record.is_unreleased_collection(released_serial)) {
+        for hash in self.select_hashes(Record::is_collection) {
             let edition = &self.records[&hash];
             let states = match &edition.members {
                 // The list of a fetched collection is public already.
                 Some(members) if members.is_empty() => Some(Vec::new()),
+                _ if edition.rank.is_some() && edition.was_released(released_serial) => {
+                    Some(Vec::new())
+                }
                 _ => storage.examine_members(
                     edition.origin.as_ref().and_then(FileOrigin::get_directory),
                     edition.adopted_content.as_ref().unwrap_or(&edition.content),
@@ -60,9 +63,16 @@ impl Ledger {
     }
 
     /// Withholds each collection with a serial above `max_released_serial` that has a retracted
-    /// member, and ends the withholding of those whose members have all returned.
+    /// member, and any that has a hidden name. Ends the withholding if all members have returned.
     pub(super) fn withhold_editions(&mut self, max_released_serial: u64) {
         let released_serial = self.peak_released_serial.max(self.released_serial);
+        for edition in self.records.values_mut().filter(|record| record.member_states.is_some()) {
+            if edition.has_hidden_name(released_serial) {
+                edition.exempt_serial = 0;
+            } else if !edition.names_withdrawn_file {
+                edition.exempt_serial = released_serial;
+            }
+        }
         let is_withheld = |hash: &ContentHash| {
             // A file that leaves the library before it is stored loses its record.
             let record = self.records.get(hash).filter(|record| record.is_listed());
@@ -71,15 +81,22 @@ impl Ledger {
             })
         };
         let has_published_paths = |edition: &Record| {
-            !edition.is_unreleased_collection(released_serial)
+            !edition.is_collection()
                 || edition.member_states.as_ref().is_some_and(|states| {
-                    states.iter().all(|&(_, state)| state == MemberPathState::Published)
+                    states.iter().all(|(hash, state)| {
+                        *state == MemberPathState::Published
+                            || self
+                                .records
+                                .get(hash)
+                                .is_some_and(|record| record.was_released(edition.exempt_serial))
+                    })
                 })
         };
         let retracted_hashes = self.select_hashes(|edition| {
-            edition.is_unreleased_collection(max_released_serial)
-                && (edition.iter_members().any(is_withheld)
-                    || self.has_retracted_path(edition, released_serial))
+            edition.has_hidden_name(max_released_serial)
+                || (edition.is_unreleased_collection(max_released_serial)
+                    && (edition.iter_members().any(is_withheld)
+                        || self.has_retracted_path(edition, released_serial)))
         });
         let changed_hashes = self.select_hashes(|edition| match edition.names_withdrawn_file {
             true => !edition.iter_members().any(is_withheld) && has_published_paths(edition),
@@ -96,13 +113,13 @@ impl Ledger {
         }
     }
 
-    /// Returns whether `edition` has a hidden directory name, or a path that a file with a serial
-    /// above `released_serial` has left.
+    /// Returns whether `edition` has a path that a file with a serial above `released_serial` has left.
     fn has_retracted_path(&self, edition: &Record, released_serial: u64) -> bool {
         edition.member_states.iter().flatten().any(|(hash, state)| match state {
             MemberPathState::Published | MemberPathState::Unknown => false,
-            MemberPathState::Hidden if edition.rank.is_none() => true,
-            MemberPathState::Hidden | MemberPathState::Renamed => {
+            MemberPathState::Hidden
+            | MemberPathState::MovedAndHidden
+            | MemberPathState::Renamed => {
                 self.records.get(hash).is_some_and(|record| !record.was_released(released_serial))
             }
         })
@@ -134,6 +151,17 @@ impl Record {
     fn was_released(&self, released_serial: u64) -> bool {
         let serial = self.get_release_serial().or(self.former_serial);
         serial.is_some_and(|serial| serial <= released_serial)
+    }
+
+    /// Returns whether this is an unlisted collection with a directory name that the user has hidden.
+    /// A move does not count up to `released_serial`, since the moved file may be a copy.
+    fn has_hidden_name(&self, released_serial: u64) -> bool {
+        self.rank.is_none()
+            && self.member_states.iter().flatten().any(|&(_, state)| {
+                state == MemberPathState::Hidden
+                    || (state == MemberPathState::MovedAndHidden
+                        && !self.was_released(released_serial))
+            })
     }
 
     fn is_unreleased_collection(&self, released_serial: u64) -> bool {

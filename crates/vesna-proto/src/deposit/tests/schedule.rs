@@ -201,3 +201,37 @@ fn edition_is_withheld_while_a_member_that_was_never_stored_is_absent() {
     testbed.run_until_idle();
     assert_eq!(run_at(&mut testbed, 36 * HOUR_S as i64), format!("a secret {EDITION}"));
 }
+
+#[test]
+fn rename_after_a_release_does_not_prolong_the_withholding_of_an_edition() {
+    let mut testbed = deposit_embargoed(&["a", "b"]);
+    testbed.add_edition(&["a", "b"], 1);
+    testbed.run_until_idle();
+    assert_eq!(run_at(&mut testbed, 12 * HOUR_S as i64), "a");
+    let library = &mut testbed.change_library().library;
+    let content = library.remove("a").unwrap();
+    library.insert("a2".into(), content);
+    testbed.run_until_idle();
+    testbed.change_library().deleted_names.insert("b".into());
+    testbed.run_until_idle();
+    testbed.change_library().deleted_names.clear();
+    testbed.run_until_idle();
+    assert_eq!(run_at(&mut testbed, 36 * HOUR_S as i64), format!("a2 b {EDITION}"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the released file is withheld")]
+fn known_issue_slow_clock_withholds_a_file_that_was_deleted_after_its_release() {
+    let mut testbed = deposit_embargoed(&["a"]);
+    testbed.disconnect();
+    testbed.custodian.queues.handle_link_up(crate::LinkId::from_bytes([4; 6]));
+    assert_eq!(run_at(&mut testbed, 13 * HOUR_S as i64), "a");
+    testbed.change_library().deleted_names.insert("a".into());
+    run_at(&mut testbed, 0);
+    testbed.connect();
+    assert_eq!(
+        run_at(&mut testbed, 14 * HOUR_S as i64),
+        "a",
+        "known issue: the released file is withheld"
+    );
+}

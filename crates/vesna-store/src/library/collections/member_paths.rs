@@ -65,7 +65,7 @@ impl Library {
         {
             MemberPathState::Unknown
         } else if offered_paths.iter().any(|path| has_member_names(path)) {
-            MemberPathState::Hidden
+            MemberPathState::MovedAndHidden
         } else {
             MemberPathState::Renamed
         }
