@@ -10,13 +10,15 @@ saved so and then renamed, or moved into a share; and a withdrawn copy whose edi
 **Fix.** `scan/successors.rs` treats every withheld entry alike, and also the files that are still in their quiet period. A new file needs a
 review if it has the path or the identifier of such a file, or the directory or the name of one that has vanished. A vacated path counts for
 2 minutes. The files in a withdrawn directory have no entries, so their names are marked until they vanish. Suspecting every new file of
-that scan was rejected: one deleted download would withhold a whole share that is being indexed.
+that scan was rejected: one deleted download would withhold a whole share that is being indexed. A withheld file under a new path is
+read without a quiet period, so that its entry outlasts a stop. One below 4 KiB is not: it may be a header that unrelated files have too.
 
-**Cost.** One new kind of mark. An unrelated file that meets those conditions waits for `share accept`. Unread files and vacated paths are
+**Cost.** One new kind of mark. An unrelated file that meets those conditions waits for `share accept`. Those small files and vacated paths are
 kept in memory only, so an editor's second step is missed if the node stops before it and within 10 s of the first. An edit that changes the
 inode, the name and the directory at once is still offered.
 
 **Test.** `resaved_withdrawn_file_needs_a_review_in_another_directory`, `resaved_download_needs_a_review_under_its_name_or_in_its_directory`
 and `withdrawn_copy_stays_withheld_through_edits_in_its_quiet_period` in `withdrawals.rs`. Before, each listed the edit as offered.
+So did `withdrawn_file_stays_withheld_if_the_node_stops_between_two_saves`.
 `known_issue_withdrawn_file_is_resaved_under_another_name_in_another_directory` and
-`known_issue_node_stops_between_two_saves_of_a_withdrawn_file` show what is open.
+`known_issue_node_stops_between_two_saves_of_a_withdrawn_file_below_4_kib` show what is open.

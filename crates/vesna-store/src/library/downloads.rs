@@ -20,7 +20,7 @@ use super::policy::DOWNLOAD_OFFER_DURATION_S;
 use super::policy::ShareRule;
 use super::restrictions::{DownloadRecord, Grant, RecordExtension, Verdict};
 use super::saved_version::{SavedVersion, is_other_file};
-use super::{ExpectedContent, Library, LocalFile, Offer, OmissionReason, Presence};
+use super::{ExpectedContent, Library, LocalFile, Offer, Presence};
 use crate::directory::generate_bytes;
 use crate::{Error, Event, Relocation};
 
@@ -138,7 +138,7 @@ impl Library {
         origin: Origin,
     ) {
         // A download must not withdraw the same content from the user's own share.
-        let own_paths = self.list_own_paths(&hash);
+        let own_paths = self.index.list_own_paths(&hash);
         let is_shared = !matches!(origin, Origin::Intended(_)) && own_paths.contains(&path.into());
         self.index.update_restrictions(path.as_os_str(), Some(hash), |restrictions| {
             let content = restrictions.compute_fingerprint(Subject::Content(hash));
@@ -158,16 +158,6 @@ impl Library {
         self.index.update_restrictions(path.as_os_str(), None, |restrictions| {
             restrictions.erase_download(path);
         });
-    }
-
-    /// Returns the paths at which the shares have `hash` other than as a download.
-    fn list_own_paths(&self, hash: &ContentHash) -> Vec<PathBuf> {
-        let policy = self.get_policy();
-        (self.index.table.read().find_by_hash(hash))
-            .filter(|slot| matches!(slot.reason, None | Some(OmissionReason::Unreviewed)))
-            .filter(|slot| policy.is_shared(slot.entry.path()))
-            .map(|slot| slot.entry.path().to_owned())
-            .collect()
     }
 
     /// Makes sure that each of `files`, which the list of downloads has, has a record.
@@ -240,6 +230,20 @@ impl Library {
             && !entries.any(|entry| self.has_content_withdrawal(&entry.hash()))
     }
 
+    /// Returns whether the new download at `path`, with `content`, may be the original of a file
+    /// that the user has edited. A retracted member of `directory` may have returned with any hash.
+    fn may_replace_edit(&self, directory: &Path, path: &Path, content: Fingerprint) -> bool {
+        let retracted_directory = get_retracted_directory(directory);
+        let records = self.index.restrictions.read().list_downloads();
+        records.iter().any(|(other_path, record)| {
+            **other_path != *path.as_os_str()
+                && (record.content == content
+                    || Path::new(other_path).starts_with(&retracted_directory))
+                && Stamp::read(Path::new(other_path))
+                    .is_some_and(|stamp| self.is_altered(other_path, stamp, record))
+        })
+    }
+
     /// Durably confirms and indexes the download `file`, which has just been verified and flushed.
     pub(crate) fn add_download(
         &self,
@@ -265,7 +269,8 @@ impl Library {
         let is_new = !is_indexed || tree_path.is_some();
         let is_offered = allows_offer && is_new && self.shares_downloads();
         let offer_end_unix_s = is_offered.then(|| self.draw_offer_end()).transpose()?;
-        let has_original = self.list_own_paths(&hash).iter().any(|own_path| *own_path != path);
+        let has_original =
+            self.index.list_own_paths(&hash).iter().any(|own_path| *own_path != path);
         let mut is_created = false;
         self.update_record(path.as_os_str(), |record| {
             if let Origin::Intended(id) = record.origin {
@@ -278,13 +283,18 @@ impl Library {
             }
             record.extension.verification_id = (!is_created).then_some(completion_id);
             (record.presence, record.identity) = (Presence::Present, Some(identity));
+            record.extension.file_id = key.hash_file_id(stamp);
             if !record.is_own() {
                 record.offered_until_unix_s = offer_end_unix_s.or(record.offered_until_unix_s);
             }
         });
         let joins_library = is_created
-            && (signed_directory.and_then(|directory| directory.canonicalize().ok()))
-                .is_some_and(|directory| self.is_shared_collection(&directory));
+            && (signed_directory.and_then(|directory| directory.canonicalize().ok())).is_some_and(
+                |directory| {
+                    self.is_shared_collection(&directory)
+                        && !self.may_replace_edit(&directory, &path, content)
+                },
+            );
         if is_new {
             let entry = Entry::new(path.as_os_str().into(), hash, stamp);
             self.index.commit_download(entry.clone(), tree_path)?;
@@ -599,6 +609,7 @@ impl DownloadRecord {
             is_shared: false,
             presence: Presence::Present,
             presence_since_unix_s: now_unix_s,
+            absent_since: None,
             extension: RecordExtension::default(),
         }
     }

@@ -15,6 +15,7 @@ const FILE_ID_HINT_TAG: u8 = b'h';
 const MEMBER_TAG: u8 = b'm';
 const NAME_HINT_TAG: u8 = b'N';
 const PATH_TAG: u8 = b'p';
+const SHARED_LINK_TAG: u8 = b'l';
 const STATE_TAG: u8 = b's';
 
 /// A property of a file or of a directory.
@@ -60,9 +61,12 @@ pub(super) enum Subject<'a> {
     NameHint(&'a Path, u64),
     /// The [`Stamp::file_id_hint`] of a withdrawn or suspected directory.
     DirectoryIdHint(u64),
-    /// The [`Stamp::file_id`] of a file that was withdrawn, by itself or with its directory. It
-    /// restricts each later content of that file, wherever that is found.
+    /// The [`Stamp::file_id`] of a file that was downloaded, or withdrawn by itself or with its
+    /// directory. It restricts each later content of that file, wherever that is found.
     WithdrawnFileId(u64),
+    /// The path and the [`Stamp::file_id`] of a hard link to a withdrawn file, which the user has
+    /// shared again.
+    SharedLink(&'a Path, u64),
     /// See [`Stamp::identity`].
     Identity(Stamp),
     /// See [`Stamp::state`].
@@ -122,9 +126,9 @@ impl Fingerprint {
         self.0[0] == STATE_TAG
     }
 
-    /// Returns whether the subject is one of [`Subject::iter_identifiers`].
+    /// Returns whether the subject is one of [`Subject::iter_identifiers`], or an exception to one.
     pub(super) fn is_identifier(self) -> bool {
-        matches!(self.0[0], PATH_TAG | FILE_ID_TAG)
+        matches!(self.0[0], PATH_TAG | FILE_ID_TAG | SHARED_LINK_TAG)
     }
 }
 
@@ -133,6 +137,11 @@ impl Fingerprint {
 pub(super) struct FingerprintKey(pub(super) [u8; 32]);
 
 impl FingerprintKey {
+    /// Returns the fingerprint that the file with `stamp` keeps through edits in place and moves.
+    pub(super) fn hash_file_id(&self, stamp: Stamp) -> Option<Fingerprint> {
+        Some(self.compute_fingerprint(Subject::WithdrawnFileId(stamp.file_id()?)))
+    }
+
     pub(super) fn compute_fingerprint(&self, subject: Subject<'_>) -> Fingerprint {
         let compute = |tag: u8, bytes: &[u8]| {
             let digest = blake3::keyed_hash(&self.0, bytes);
@@ -168,6 +177,10 @@ impl FingerprintKey {
             Subject::FileId(file_id) => compute(FILE_ID_TAG, &file_id.to_le_bytes()),
             Subject::FileIdHint(hint) => compute(FILE_ID_HINT_TAG, &hint.to_le_bytes()),
             Subject::WithdrawnFileId(file_id) => compute(b'w', &file_id.to_le_bytes()),
+            Subject::SharedLink(path, file_id) => {
+                let path = path.as_os_str().as_encoded_bytes();
+                compute(SHARED_LINK_TAG, &[&file_id.to_le_bytes(), path].concat())
+            }
             Subject::Identity(stamp) => compute(
                 b'd',
                 <[u64; 3]>::from(stamp.identity()).map(u64::to_le_bytes).as_flattened(),

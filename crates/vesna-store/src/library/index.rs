@@ -153,6 +153,21 @@ impl Index {
         Ok(())
     }
 
+    /// Returns the paths at which the shares have `hash` other than as a download.
+    pub(super) fn list_own_paths(&self, hash: &ContentHash) -> Vec<PathBuf> {
+        let table = self.table.read();
+        (table.find_by_hash(hash))
+            .filter(|slot| matches!(slot.reason, None | Some(OmissionReason::Unreviewed)))
+            .filter(|slot| table.policy().is_shared(slot.entry.path()))
+            .map(|slot| slot.entry.path().to_owned())
+            .collect()
+    }
+
+    /// Returns whether [`Self::list_own_paths`] has the content of `entry` at another path.
+    pub(super) fn has_own_copy(&self, entry: &Entry) -> bool {
+        self.list_own_paths(&entry.hash()).iter().any(|path| path != entry.path())
+    }
+
     /// Commits the entries of at most [`MAX_BATCH_LEN`] files that have just been read.
     pub(super) fn commit_results(&self, batch: Vec<Record>) {
         if batch.is_empty() {
@@ -163,7 +178,8 @@ impl Index {
             let Record::Insert(entry, _) = record else { continue };
             let previous = self.get_entry(&entry.path);
             let mut restrictions = self.restrictions.write();
-            needs_flush |= restrictions.restrict_edit(entry, previous.as_ref());
+            let has_own_copy = || self.has_own_copy(entry);
+            needs_flush |= restrictions.restrict_edit(entry, previous.as_ref(), has_own_copy);
             restrictions.apply_grants(entry);
             restrictions.remember_unreviewed(entry);
             let changes = restrictions.take_changes();

@@ -1,6 +1,7 @@
 //! The thread that keeps the index equal to the disk.
 
 use std::collections::HashSet;
+use std::ffi::OsStr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -106,8 +107,8 @@ impl Indexer<'_> {
         let mut scan = Scan::run(self.library, policy, &mut self.predecessors)?;
         self.watcher.set_mount_points(std::mem::take(&mut scan.mount_points));
         self.library.update_restrictions(policy, &mut scan)?;
-        self.predecessors.set_unread_files(&scan.jobs, index);
-        let unfinished_jobs = self.take_unfinished_jobs(&mut scan)?;
+        let withheld_paths = self.predecessors.set_unread_files(&scan.jobs, index);
+        let unfinished_jobs = self.take_unfinished_jobs(&mut scan, &withheld_paths)?;
         let walk_duration = started_at.elapsed();
         self.postpone_jobs(unfinished_jobs, &mut scan);
 
@@ -135,12 +136,17 @@ impl Indexer<'_> {
         Some(())
     }
 
-    fn take_unfinished_jobs(&mut self, scan: &mut Scan<'_>) -> Option<Vec<Job>> {
+    fn take_unfinished_jobs(
+        &mut self,
+        scan: &mut Scan<'_>,
+        withheld_paths: &HashSet<Arc<OsStr>>,
+    ) -> Option<Vec<Job>> {
         let requested_paths: HashSet<PathBuf> = self.library.schedule.update_shares(|control| {
             control.shares.iter().flat_map(|share| share.requested_paths.clone()).collect()
         })?;
         let is_requested = |job: &Job| {
             job.share_index.is_none()
+                || withheld_paths.contains(&job.path)
                 || job.path().ancestors().any(|path| requested_paths.contains(path))
         };
         Some(self.writers.take_unfinished(&mut scan.jobs, is_requested, Instant::now()))

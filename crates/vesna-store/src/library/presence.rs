@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 pub use vesna_downloads::Presence;
 
@@ -22,6 +23,13 @@ const GONE_RETENTION_S: u64 = 2 * 60;
 
 /// For how long a download that is gone is still searched for, in seconds. It may have kept moving.
 const GONE_SEARCH_DURATION_S: u64 = 10;
+
+/// For how long after a disk went missing a step of the clock counts as a correction, in seconds.
+/// Later steps count as time that has passed, since the monotonic clock stops during a suspend.
+const CLOCK_CORRECTION_WINDOW_S: u64 = 24 * 3600;
+
+/// The smallest step of the clock for which a record is rewritten, in seconds.
+const MIN_CLOCK_CORRECTION_S: u64 = 3600;
 
 /// The most searches for moved downloads in one check, while their files keep changing.
 const MAX_SEARCH_COUNT: usize = 6;
@@ -68,7 +76,12 @@ impl Library {
                 let &(old_path, record) = old_paths.get(&tombstone_key)?;
                 let may_take_path =
                     record.presence != Presence::Gone || self.find_record(&path).is_none();
-                (may_take_path && read_identity(path.as_os_str(), key) == record.identity)
+                let stamp = Stamp::read(&path)?;
+                let identity = key.compute_fingerprint(Subject::Identity(stamp));
+                let is_moved_edit = path.as_os_str() != &**old_path
+                    && record.extension.file_id.is_some()
+                    && record.extension.file_id == key.hash_file_id(stamp);
+                (may_take_path && (Some(identity) == record.identity || is_moved_edit))
                     .then(|| (old_path.clone(), path.into_os_string().into()))
             })
             .collect();
@@ -165,7 +178,7 @@ impl Library {
     }
 
     /// Returns whether the file at `path`, which has `stamp`, has other content than `record`.
-    fn is_altered(&self, path: &OsStr, stamp: Stamp, record: &DownloadRecord) -> bool {
+    pub(super) fn is_altered(&self, path: &OsStr, stamp: Stamp, record: &DownloadRecord) -> bool {
         let key = self.index.restrictions.read().key();
         let expected = record.to_expected_content(key);
         let indexed_hash = (self.index.table.read().find_by_path(path))
@@ -216,8 +229,8 @@ impl Library {
             None => Presence::Gone,
         };
         let now_unix_s = self.get_unix_time();
-        let presence_since_unix_s =
-            if presence == record.presence { record.presence_since_unix_s } else { now_unix_s };
+        let (presence_since_unix_s, absent_since) =
+            record.compute_start_times(presence, now_unix_s);
         let is_expired = match presence {
             Presence::Present | Presence::Altered => false,
             Presence::DiskAbsent => presence_since_unix_s + RETENTION_S <= now_unix_s,
@@ -239,8 +252,14 @@ impl Library {
             }
             _ => record.resolve_origin(),
         };
+        let mut extension = record.extension.clone();
+        if let Some(stamp) = stamp {
+            extension.file_id = self.index.restrictions.read().key().hash_file_id(stamp);
+        }
         (!is_expired).then(|| DownloadRecord {
             origin,
+            extension,
+            absent_since,
             identity: identity.or(record.identity),
             presence,
             presence_since_unix_s,
@@ -407,6 +426,23 @@ impl Library {
 }
 
 impl DownloadRecord {
+    /// Returns `presence_since_unix_s` and `absent_since` for a download that has `presence` now.
+    /// A clock that was behind when its disk went missing does not shorten the retention.
+    fn compute_start_times(&self, presence: Presence, now_unix_s: u64) -> (u64, Option<Instant>) {
+        let since_unix_s = self.presence_since_unix_s;
+        if presence != self.presence {
+            return match presence {
+                Presence::DiskAbsent => (now_unix_s.max(since_unix_s), Some(Instant::now())),
+                _ => (now_unix_s, None),
+            };
+        }
+        let corrected_unix_s = (self.absent_since.map(|instant| instant.elapsed().as_secs()))
+            .filter(|&elapsed_s| elapsed_s < CLOCK_CORRECTION_WINDOW_S)
+            .map(|elapsed_s| now_unix_s.saturating_sub(elapsed_s))
+            .filter(|&start_unix_s| start_unix_s > since_unix_s + MIN_CLOCK_CORRECTION_S);
+        (corrected_unix_s.unwrap_or(since_unix_s), self.absent_since)
+    }
+
     /// Returns whether the absence of the download at `path` may be that of its disk.
     pub(super) fn is_disk_absent(&self, path: &Path) -> bool {
         path.try_exists().is_err()

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
@@ -113,6 +114,9 @@ pub(super) struct DownloadRecord {
     pub(super) is_shared: bool,
     pub(super) presence: Presence,
     pub(super) presence_since_unix_s: u64,
+    /// When the disk went missing, if that was in this run.
+    #[serde(skip)]
+    pub(super) absent_since: Option<Instant>,
     /// [`Change::ExtendedDownload`] stores it.
     #[serde(skip)]
     pub(super) extension: RecordExtension,
@@ -379,6 +383,7 @@ impl Restrictions {
     pub(super) fn set_download(&mut self, path: &OsStr, record: Option<DownloadRecord>) {
         if self.get_download(path) != record.as_ref() {
             self.update_tombstone(path.as_ref(), record.as_ref());
+            record.iter().for_each(|record| self.mark_downloaded_file(record));
             self.make_change(Change::from_download(path.into(), record));
         }
     }

@@ -221,6 +221,23 @@ fn record_of_a_download_follows_a_rename_and_outlasts_an_absent_disk_and_an_edit
 }
 
 #[test]
+fn clock_correction_does_not_expire_a_download_on_an_absent_disk() {
+    let mut fixture = Fixture::new();
+    fixture.library().set_clock(|| SystemTime::now() - 400 * DAY);
+    let path = fixture.download_into("downloads/", "a.ogg");
+    fixture.rename("downloads", "disk");
+    assert_eq!(fixture.wait_for_download_change(), (path.clone(), Presence::DiskAbsent));
+    fixture.library().set_clock(SystemTime::now);
+    fixture.library().check_downloads();
+    fixture = fixture.restart(|_| {});
+    fixture.library().check_downloads();
+    assert!(fixture.library().get_download(&path).is_some());
+    fixture.library().set_clock(|| SystemTime::now() + 91 * DAY);
+    fixture.library().check_downloads();
+    assert!(fixture.library().get_download(&path).is_none());
+}
+
+#[test]
 fn damaged_restrictions_stop_the_start_and_lost_ones_end_the_shares() {
     let open_store = |root: &Path| {
         Store::open(DataDirectory::open(&root.join("data"), None).unwrap(), false, || {}).map(drop)

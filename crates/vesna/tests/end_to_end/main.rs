@@ -21,6 +21,7 @@ mod download_imports;
 mod download_memory;
 mod download_origin;
 mod downloads;
+mod edited_downloads;
 mod edition_directory;
 mod edition_files;
 mod edition_integrity;

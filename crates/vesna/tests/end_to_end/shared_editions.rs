@@ -62,3 +62,19 @@ fn removed_collection_returns_only_with_a_new_share() {
     scan_share(listener);
     assert_eq!(listener.query_json(&["collection", "list"]).len(), 1);
 }
+
+#[test]
+fn original_of_an_edited_episode_is_not_offered() {
+    for replacement in [FIRST_EDITION[0], ("first.mp3", "take 1 with a tag")] {
+        let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
+        listener.write_file(&format!("{DIRECTORY}/01.mp3"), b"take");
+        assert_eq!(scan_share(listener).len(), 3);
+        let files = [replacement, FIRST_EDITION[1], FIRST_EDITION[2], ("04.mp3", "take 4")];
+        listener.expect_success(&["get", &publish_edition(publisher, &files)]);
+        let (name, content) = replacement;
+        assert_eq!(listener.read_file(&format!("{DIRECTORY}/{name}")), content.as_bytes());
+        assert!(!scan_share(listener).contains(&name.to_owned()), "{name} is offered");
+        listener.expect_success(&["share", "add", "--downloads", DIRECTORY]);
+        assert_eq!(scan_share(listener).len(), 4);
+    }
+}

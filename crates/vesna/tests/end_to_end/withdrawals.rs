@@ -64,6 +64,20 @@ fn withdrawn_file_stays_left_out_after_an_edit_and_a_move() {
 }
 
 #[test]
+fn hard_link_to_a_withdrawn_file_can_be_shared_again() {
+    let mut node = start_with_withdrawal("radio/private/witness.mp3");
+    let link = "radio/public/talk.mp3";
+    fs::hard_link(node.resolve_path("radio/private/witness.mp3"), node.resolve_path(link)).unwrap();
+    assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"]);
+    node.expect_success(&["share", "add", link]);
+    node.stop_process();
+    node.run(&[]);
+    assert_eq!(share_and_list(&node, &[]), ["public/song.mp3", "public/talk.mp3"]);
+    node.expect_success(&["share", "remove", link]);
+    assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"]);
+}
+
+#[test]
 fn file_that_is_shared_again_can_be_edited() {
     let node = start_with_withdrawal("radio/private");
     node.expect_success(&["share", "add", "radio/private"]);
@@ -417,9 +431,20 @@ fn deleted_withdrawn_file_withholds_no_later_file_although_another_has_its_name(
 }
 
 #[test]
-#[should_panic(expected = "known issue: the second save of an unread edit is offered")]
-fn known_issue_node_stops_between_two_saves_of_a_withdrawn_file() {
-    let mut node = start_with_withdrawal("radio/private");
+fn withdrawn_file_stays_withheld_if_the_node_stops_between_two_saves() {
+    check_stop_between_two_saves(start_with_withdrawal("radio/private"));
+}
+
+#[test]
+#[should_panic(expected = "the second save of an unread edit is offered")]
+fn known_issue_node_stops_between_two_saves_of_a_withdrawn_file_below_4_kib() {
+    let node = start_with_withdrawal("radio/private");
+    node.write_file("radio/private/witness.mp3", b"names");
+    node.expect_success(&["share", "add", "radio"]);
+    check_stop_between_two_saves(node);
+}
+
+fn check_stop_between_two_saves(mut node: TestNode) {
     node.write_file("radio/public/1.mp3", &node.read_file("radio/private/witness.mp3"));
     node.expect_success(&["share", "add", "radio"]);
     replace_file(&node, "radio/public/1.mp3");
@@ -429,7 +454,7 @@ fn known_issue_node_stops_between_two_saves_of_a_withdrawn_file() {
     assert_eq!(
         share_and_list(&node, &[]),
         ["public/song.mp3"],
-        "known issue: the second save of an unread edit is offered"
+        "the second save of an unread edit is offered"
     );
 }
 

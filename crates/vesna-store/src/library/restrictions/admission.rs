@@ -2,7 +2,7 @@
 
 use vesna_proto::ContentHash;
 
-use super::{DecisionId, Grant, Restrictions, Verdict};
+use super::{DecisionId, DownloadRecord, Grant, Restrictions, Verdict};
 use crate::library::OmissionReason;
 use crate::library::entry::{Entry, Stamp};
 use crate::library::fingerprint::Subject;
@@ -52,6 +52,16 @@ impl Restrictions {
         Subject::from_withdrawn_file(stamp).into_iter().for_each(|file| self.add_mark(id, file));
     }
 
+    /// Lets the restriction on the content of `record` follow its file through edits and moves.
+    pub(super) fn mark_downloaded_file(&mut self, record: &DownloadRecord) {
+        let Some(file_id) = record.extension.file_id.filter(|_| !record.is_shared) else { return };
+        for (id, verdict) in self.find_by_fingerprint(record.content) {
+            if verdict == Verdict::Downloaded {
+                self.set_mark(id, file_id, true);
+            }
+        }
+    }
+
     /// Records that `entry` is withheld for a review, if it is.
     pub(in crate::library) fn remember_unreviewed(&mut self, entry: &Entry) {
         let content = Subject::UnreviewedContent(entry.hash());
@@ -83,10 +93,13 @@ impl Restrictions {
 
     /// Restricts the content of `entry` if it is an edit of restricted content, or seems damaged.
     /// `previous` is the entry that it replaces. Returns whether a restriction applies.
+    ///
+    /// With `has_own_copy`, the user shares that content elsewhere, so it is no edit of a download.
     pub(in crate::library) fn restrict_edit(
         &mut self,
         entry: &Entry,
         previous: Option<&Entry>,
+        has_own_copy: impl Fn() -> bool,
     ) -> bool {
         let (hash, size) = (entry.hash(), entry.stamp.size);
         self.mark_edited_content(hash, entry.stamp);
@@ -101,6 +114,11 @@ impl Restrictions {
             self.add_mark(ids[0], Subject::OriginalContent(previous.hash()));
         }
         ids.retain(|&id| !self.has_mark(id, Subject::OriginalContent(hash)));
+        ids.retain(|&id| {
+            self.decisions[&id].verdict != Verdict::Downloaded
+                || self.has_mark(id, Subject::Content(hash))
+                || !has_own_copy()
+        });
         ids.iter().for_each(|&id| self.mark_content(id, hash, size));
         !ids.is_empty()
     }
@@ -145,7 +163,7 @@ impl Restrictions {
                 if grant.overrides_decision(id, verdict) {
                     subjects.clone().for_each(|subject| self.remove_mark(id, subject));
                     // A copy that keeps its mark must not withdraw the content again.
-                    if verdict == Verdict::Withdrawn {
+                    if matches!(verdict, Verdict::Withdrawn | Verdict::Downloaded) {
                         self.add_mark(id, Subject::OriginalContent(hash));
                     }
                 }

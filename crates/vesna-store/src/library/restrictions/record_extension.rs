@@ -19,6 +19,8 @@ pub(in crate::library) struct RecordExtension {
     pub(in crate::library) verification_id: Option<CompletionId>,
     /// Of the shares that named the file or one of its directories before it moved.
     pub(in crate::library) former_shares: BTreeSet<Fingerprint>,
+    /// The fingerprint of the exact identifier with which the file was last found.
+    pub(in crate::library) file_id: Option<Fingerprint>,
 }
 
 impl Change {

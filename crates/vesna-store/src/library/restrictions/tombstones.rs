@@ -233,7 +233,7 @@ impl Restrictions {
             |id| self.decisions.get(id).is_some_and(|found| found.verdict == Verdict::Downloaded);
         let download_marks =
             self.marks.iter().filter(|(_, id)| is_download(id)).map(|mark| mark.0).collect();
-        Tombstones { key: self.key, by_path: self.tombstones.clone(), download_marks }
+        Tombstones { by_path: self.tombstones.clone(), download_marks, ..Tombstones::new(self.key) }
     }
 }
 
@@ -243,11 +243,18 @@ pub(in crate::library) struct Tombstones {
     by_path: HashMap<Fingerprint, Tombstone>,
     /// They identify the content of a tombstone of format version 1, which has none.
     download_marks: HashSet<Fingerprint>,
+    /// The key for the exact identifier of each inserted download.
+    by_file_id: HashMap<Fingerprint, Fingerprint>,
 }
 
 impl Tombstones {
     pub(in crate::library) fn new(key: FingerprintKey) -> Self {
-        Self { key, by_path: HashMap::new(), download_marks: HashSet::new() }
+        Self {
+            key,
+            by_path: HashMap::new(),
+            download_marks: HashSet::new(),
+            by_file_id: HashMap::new(),
+        }
     }
 
     /// Adds the download that is missing from the canonical `path`, and returns its key.
@@ -258,6 +265,11 @@ impl Tombstones {
     ) -> Fingerprint {
         let fingerprint = self.key.compute_fingerprint(Subject::from_path(path));
         self.by_path.insert(fingerprint, Tombstone::new(path, record));
+        let current_id =
+            Stamp::read(Path::new(path)).and_then(|stamp| self.key.hash_file_id(stamp));
+        if let Some(file_id) = record.extension.file_id.filter(|&id| Some(id) != current_id) {
+            self.by_file_id.insert(file_id, fingerprint);
+        }
         fingerprint
     }
 
@@ -276,7 +288,7 @@ impl Tombstones {
         self.download_marks.contains(&content).then_some(content)
     }
 
-    /// Returns each file that has the identity or the path of a tombstone, with that one's key.
+    /// Returns each file that has the identity, identifier or path of a tombstone, with its key.
     pub(in crate::library) fn find_files(&self) -> HashMap<PathBuf, (Fingerprint, RecordedFile)> {
         let (mut depths, mut by_identity) = (HashMap::new(), HashMap::new());
         for (&path, tombstone) in &self.by_path {
@@ -290,7 +302,9 @@ impl Tombstones {
             let stamp = Stamp::read(&path)?;
             let identity = self.key.compute_fingerprint(Subject::Identity(stamp));
             let hash_path = || self.key.compute_fingerprint(Subject::from_path(&path));
-            let key = by_identity.get(&identity).copied().unwrap_or_else(hash_path);
+            let find_edited = || self.by_file_id.get(&self.key.hash_file_id(stamp)?);
+            let key =
+                by_identity.get(&identity).or_else(find_edited).copied().unwrap_or_else(hash_path);
             let tombstone @ &Tombstone { directory_count, size, evidence, .. } =
                 self.by_path.get(&key)?;
             let parent = path.ancestors().nth(1 + directory_count);

@@ -18,6 +18,9 @@ use crate::library::job::Job;
 /// For how long an editor that has renamed a file to a backup may take to create its edit.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// A shorter unfinished file may be only a header, with which unrelated files begin too.
+const MIN_DISTINCT_SIZE: u64 = 4096;
+
 /// The withheld files that earlier scans have seen, and that have no entry.
 #[derive(Default)]
 pub(in crate::library) struct Predecessors {
@@ -28,13 +31,24 @@ pub(in crate::library) struct Predecessors {
 }
 
 impl Predecessors {
-    pub(in crate::library) fn set_unread_files(&mut self, jobs: &[Job], index: &Index) {
+    /// Returns the paths of the withheld files of `jobs` that `index` does not have. Only an entry
+    /// records such a file across a restart, so it is read without a quiet period.
+    pub(in crate::library) fn set_unread_files(
+        &mut self,
+        jobs: &[Job],
+        index: &Index,
+    ) -> HashSet<Arc<OsStr>> {
         let is_withheld = |job: &&Job| {
             job.is_new_content
                 && (job.related_withdrawal.is_some() || job.is_restricted_edit(index))
         };
-        self.unread_files =
-            jobs.iter().filter(is_withheld).map(|job| (job.path.clone(), job.stamp)).collect();
+        let files = jobs.iter().filter(is_withheld).map(|job| (job.path.clone(), job.stamp));
+        self.unread_files = files.collect();
+        (self.unread_files.iter())
+            .filter(|(_, stamp)| stamp.size >= MIN_DISTINCT_SIZE)
+            .map(|(path, _)| path.clone())
+            .filter(|path| index.get_entry(path).is_none())
+            .collect()
     }
 
     /// Removes the files that `index` has by now, and the paths whose timeout has passed.

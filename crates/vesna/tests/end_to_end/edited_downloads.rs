@@ -1,0 +1,67 @@
+//! A download stays one through an edit and a rename, and restricts no file of the user's.
+
+use std::fs;
+
+use crate::downloads::list_downloads;
+use crate::edition_files::{DIRECTORY, FIRST_EDITION, fetch_first_edition};
+use crate::harness::{TestNode, wait_until};
+use crate::privacy::list_public_names;
+use crate::withdrawals::{append_tag, rename_path};
+
+/// Returns a node that has downloaded a collection and shares `radio/own.mp3`, and an episode's path.
+fn start_listener() -> (TestNode, String) {
+    let [listener, _] = fetch_first_edition(FIRST_EDITION);
+    listener.write_file("radio/own.mp3", b"own recording");
+    assert_eq!(scan_share(&listener), ["/own.mp3"]);
+    (listener, format!("{DIRECTORY}/01.mp3"))
+}
+
+fn scan_share(node: &TestNode) -> Vec<String> {
+    node.expect_success(&["share", "add", "radio"]);
+    list_public_names(node)
+}
+
+#[test]
+fn download_that_is_edited_elsewhere_is_left_out_of_a_share() {
+    let (mut node, path) = start_listener();
+    rename_path(&node, &path, "desk.mp3");
+    scan_share(&node);
+    node.stop_process();
+    append_tag(&node, "desk.mp3");
+    rename_path(&node, "desk.mp3", "radio/edited.mp3");
+    node.write_file("radio/new.mp3", b"new recording");
+    node.run(&[]);
+    assert_eq!(scan_share(&node), ["/new.mp3", "/own.mp3"]);
+    node.expect_success(&["share", "add", "--downloads", "radio"]);
+    append_tag(&node, "radio/edited.mp3");
+    assert_eq!(scan_share(&node), ["/edited.mp3", "/new.mp3", "/own.mp3"]);
+}
+
+#[test]
+fn retagged_and_renamed_download_is_listed_as_altered() {
+    let (mut node, path) = start_listener();
+    node.stop_process();
+    append_tag(&node, &path);
+    rename_path(&node, &path, &format!("{DIRECTORY}/talk.mp3"));
+    node.run(&[]);
+    let find_changed = || {
+        list_downloads(&node).into_iter().find(|row| {
+            row["collection"].is_null()
+                && (row["presence"] == "altered" || row["presence"] == "gone")
+        })
+    };
+    wait_until(|| find_changed().is_some());
+    let download = find_changed().unwrap();
+    assert_eq!(download["presence"], "altered");
+    assert!(download["path"].as_str().unwrap().ends_with("talk.mp3"), "{download}");
+}
+
+#[test]
+fn own_file_stays_offered_after_it_is_copied_over_a_download() {
+    let (node, path) = start_listener();
+    fs::copy(node.resolve_path("radio/own.mp3"), node.resolve_path(&path)).unwrap();
+    // The first scan may report the share as indexed before it has hashed the download.
+    for _ in 0..3 {
+        assert_eq!(scan_share(&node), ["/own.mp3"]);
+    }
+}
