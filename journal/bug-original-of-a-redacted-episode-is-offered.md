@@ -9,8 +9,9 @@ again, and offered it.
 joined the library.
 
 **Fix.** A file does not join if another download of its content is altered. None joins while the collection's retracted directory holds an
-edit, since the publisher may have renamed and retagged that episode.
+edit of an unlisted file, since the publisher may have renamed and retagged that episode.
 
 **Cost.** Such files need `share add --downloads`. If the edit has been deleted, a new fetch of the episode is offered like any other.
 
 **Test.** `shared_editions::original_of_an_edited_episode_is_not_offered`.
+`known_issue_next_edition_unshares_an_edited_episode` shows that the edit still leaves the share. A retag and a cut look alike.

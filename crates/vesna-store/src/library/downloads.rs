@@ -234,14 +234,22 @@ impl Library {
     /// that the user has edited. A retracted member of `directory` may have returned with any hash.
     fn may_replace_edit(&self, directory: &Path, path: &Path, content: Fingerprint) -> bool {
         let retracted_directory = get_retracted_directory(directory);
-        let records = self.index.restrictions.read().list_downloads();
-        records.iter().any(|(other_path, record)| {
+        let mut edits = self.index.restrictions.read().list_downloads();
+        edits.retain(|(other_path, record)| {
             **other_path != *path.as_os_str()
                 && (record.content == content
                     || Path::new(other_path).starts_with(&retracted_directory))
                 && Stamp::read(Path::new(other_path))
                     .is_some_and(|stamp| self.is_altered(other_path, stamp, record))
-        })
+        });
+        if edits.is_empty() {
+            return false;
+        }
+        let key = self.index.restrictions.read().key();
+        let members: HashSet<_> = (self.list_edition_hashes(directory).into_iter())
+            .map(|hash| key.compute_fingerprint(Subject::Content(hash)))
+            .collect();
+        edits.iter().any(|(_, edit)| edit.content == content || !members.contains(&edit.content))
     }
 
     /// Durably confirms and indexes the download `file`, which has just been verified and flushed.

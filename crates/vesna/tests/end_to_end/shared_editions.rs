@@ -74,7 +74,20 @@ fn original_of_an_edited_episode_is_not_offered() {
         let (name, content) = replacement;
         assert_eq!(listener.read_file(&format!("{DIRECTORY}/{name}")), content.as_bytes());
         assert!(!scan_share(listener).contains(&name.to_owned()), "{name} is offered");
+        assert_eq!(scan_share(listener).contains(&"04.mp3".into()), name == "01.mp3");
         listener.expect_success(&["share", "add", "--downloads", DIRECTORY]);
         assert_eq!(scan_share(listener).len(), 4);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the edited episode is no longer offered")]
+fn known_issue_next_edition_unshares_an_edited_episode() {
+    let [listener, publisher] = &share_first_edition();
+    listener.write_file(&format!("{DIRECTORY}/01.mp3"), b"take 1 with a tag");
+    assert_eq!(scan_share(listener).len(), 3);
+    let link = publish_edition(publisher, &[FIRST_EDITION, &[("04.mp3", "take 4")]].concat());
+    listener.expect_success(&["get", &link, "--only", "04.mp3"]);
+    let names = scan_share(listener);
+    assert_eq!(names.len(), 4, "known issue: the edited episode is no longer offered");
 }

@@ -100,6 +100,13 @@ impl Library {
         Some(record.content.clone()).filter(|content| !content.is_empty())
     }
 
+    /// Returns the hashes that the collection of the canonical `directory` lists.
+    pub(in crate::library) fn list_edition_hashes(&self, directory: &Path) -> Vec<ContentHash> {
+        let offerings = self.collections.offerings.get_snapshot();
+        let editions = offerings.iter().filter(|offering| offering.path() == Some(directory));
+        editions.flat_map(|offering| offering.members()).map(|member| member.hash).collect()
+    }
+
     /// Returns whether the user has made the collection with `hash`.
     pub fn is_own_collection(&self, hash: &ContentHash) -> bool {
         let offerings = self.collections.offerings.get_snapshot();
