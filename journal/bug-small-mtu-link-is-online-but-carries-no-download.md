@@ -30,3 +30,9 @@ Cost: about 10% more bytes while splitting, and a stall of up to 2 s at each new
 
 In `vesna-link/tests/virtual_time`, `a_path_below_the_minimum_mtu_of_quic_carries_every_lane`, down to 900 bytes. Before, no message arrived.
 `a_path_below_the_minimum_mtu_keeps_its_link_and_its_rate` got 1,592 of 5,514 messages without the second change.
+
+An independent test of that change found that it flooded a path that also had a policer of 100 kB/s: 147 to 246 MB in a minute, of which
+almost nothing arrived. Counting the losses of split packets was right, but changed nothing. Each split had restarted the probes, the
+policer's burst then gave an estimate of 100 MB/s, and a link that uses less than half of its estimate ignores losses. A measured link is
+now probed again only if losses have lowered its rate: 9 MB were sent for 2.5 to 3.8 MB, in five runs. Virtual time did not show the flood,
+so `a_measured_path_below_the_minimum_mtu_is_not_probed_again` tests its cause.

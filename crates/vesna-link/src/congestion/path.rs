@@ -184,6 +184,10 @@ impl Path {
         }
     }
 
+    pub(crate) fn is_measured(&self) -> bool {
+        self.measured_capacity.is_some()
+    }
+
     pub(crate) fn restart_probes(&mut self) {
         self.remaining_probe_count = MAX_PROBE_COUNT;
     }

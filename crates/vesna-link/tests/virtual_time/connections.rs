@@ -322,6 +322,20 @@ fn a_path_below_the_minimum_mtu_keeps_its_link_and_its_rate() {
 }
 
 #[test]
+fn a_measured_path_below_the_minimum_mtu_is_not_probed_again() {
+    let mut network = Network::new(0, &[Line::FAST_FIBER; 2]);
+    network.max_datagram_len = 1200;
+    let ends = network.add_friendship(0, 1);
+    network.run_for(8.0);
+    let start_bytes = network.nodes[0].links.get_stats().sent_bytes;
+    network.get_friend(ends[0]).outbox.push_back((Lane::Bulk, vec![7; 17_000]));
+    network.run_for(5.0);
+    assert_eq!(network.get_friend(ends[1]).inbox.len(), 1);
+    let sent_bytes = network.nodes[0].links.get_stats().sent_bytes - start_bytes;
+    assert!(sent_bytes < 4 * 17_000, "{sent_bytes} bytes");
+}
+
+#[test]
 fn a_restored_record_is_answered_whatever_the_clocks_have_said() {
     for (earlier_hours, restored_hours) in [(0, -24 * 365), (24 * 365, 0)] {
         let (mut network, ends) = connect_pair(15, CLEAN_LINE);

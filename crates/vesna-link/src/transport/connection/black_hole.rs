@@ -55,7 +55,10 @@ impl BlackHoleDetector {
 
     /// Returns whether the loss of a long packet may be due to its length instead of congestion.
     pub(super) fn is_length_suspect(&self, counters: &AckCounters) -> bool {
-        counters.full_send_time < Some(self.mode_change_time)
+        let change_time = Some(self.mode_change_time);
+        let is_splitting = self.mode_change_time < self.split_end_time;
+        counters.full_send_time < change_time
+            && !(is_splitting && counters.lost_send_time >= change_time)
     }
 
     /// Returns whether long datagrams are to be split at `now`.

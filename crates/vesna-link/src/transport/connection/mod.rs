@@ -246,8 +246,12 @@ impl Connection {
         }
         self.throttling.advance(now, &self.counters, self.path.get_line_rate(&context.uplink));
         if let Some(detector) = &mut self.black_hole {
+            let has_counted_losses = !detector.is_length_suspect(&self.counters);
             let is_splitting = detector.advance(now, self.counters);
-            if is_splitting && !self.session.is_splitting {
+            if is_splitting
+                && !self.session.is_splitting
+                && (has_counted_losses || !self.path.is_measured())
+            {
                 // The losses have said nothing of the line's rate.
                 self.path.restart_probes();
             }

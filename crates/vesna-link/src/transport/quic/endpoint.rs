@@ -161,6 +161,8 @@ pub(crate) struct AckCounters {
     pub(crate) lost_bytes: u64,
     /// The part of `lost_bytes` that was declared lost in amounts above [`MAX_UNSPLIT_LEN`].
     pub(crate) long_lost_bytes: u64,
+    /// When the latest lost packet left.
+    pub(crate) lost_send_time: Option<Instant>,
     /// When the latest acknowledged packet of at least `base_mtu` bytes left.
     pub(crate) full_send_time: Option<Instant>,
     base_mtu: u16,
@@ -190,7 +192,8 @@ impl Controller for AckCounters {
         self.in_flight_bytes = in_flight;
     }
 
-    fn on_congestion_event(&mut self, _now: Instant, _sent: Instant, _: bool, lost_bytes: u64) {
+    fn on_congestion_event(&mut self, _now: Instant, sent: Instant, _: bool, lost_bytes: u64) {
+        self.lost_send_time = Some(sent);
         self.lost_bytes += lost_bytes;
         if lost_bytes > MAX_UNSPLIT_LEN as u64 {
             self.long_lost_bytes += lost_bytes;
