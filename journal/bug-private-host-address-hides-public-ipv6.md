@@ -24,3 +24,6 @@ would leak it. Their routing interfaces were not tried.
 
 An independent test of this fix showed that on Linux, a /32 whose default route has no gateway, as with PPPoE, then hid the IPv6 address
 too. A point-to-point interface now needs no gateway: `test_point_to_point_host_address_keeps_public_ipv6`.
+
+That alone published the IPv6 address if IPsec had put its route into the main table of such a line, as another test found. The interface
+must therefore also have a route to its peer.

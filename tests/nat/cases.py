@@ -597,6 +597,13 @@ def test_point_to_point_host_address_keeps_public_ipv6(network: Network) -> None
     )
     anna.start()
     assert f"[2001:db8:99::2]:{PORT}" in list_invite_addresses(anna, "boris")
+    # An address without a peer may be that of IPsec.
+    anna.configure(
+        "address del 100.64.0.2 peer 100.64.0.1 dev ppp0",
+        "address add 100.64.0.3/32 dev ppp0",
+        "route replace default dev ppp0 src 100.64.0.3",
+    )
+    assert list_invite_addresses(anna, "vera") == [f"100.64.0.3:{PORT}"]
 
 
 def test_unchanged_public_address_outlasts_a_new_private_one(network: Network) -> None:

@@ -103,8 +103,8 @@ fn retain_default_addresses(interfaces: &mut Vec<Interface>) -> bool {
 /// Returns whether `ip`, the only IPv4 address of `interface_name`, is known not to be a VPN's.
 ///
 /// That holds if `route_table` has a default IPv4 gateway there, which an IPv6-only network lacks,
-/// or if `ip` is in 192.0.0.0/29, which such a network translates to IPv6 (RFC 7335). The default
-/// route of a point-to-point interface, such as that of PPPoE, names no gateway.
+/// or if `ip` is in 192.0.0.0/29, which such a network translates to IPv6 (RFC 7335). On a
+/// point-to-point interface, such as that of PPPoE, a route to the peer stands for the gateway.
 fn is_native_address(
     ip: Ipv4Addr,
     interface_name: &str,
@@ -112,13 +112,16 @@ fn is_native_address(
     route_table: &str,
 ) -> bool {
     const UNSPECIFIED: &str = "00000000";
+    let mut routes =
+        route_table.lines().filter_map(|line| match Vec::from_iter(line.split_whitespace())[..] {
+            [name, _, gateway, _, _, _, _, mask, ..] if name == interface_name => {
+                Some((gateway, mask))
+            }
+            _ => None,
+        });
+    let has_peer = is_point_to_point && routes.clone().any(|(_, mask)| mask == "FFFFFFFF");
     matches!(ip.octets(), [192, 0, 0, 0..8])
-        || route_table.lines().any(|line| {
-            // The second column is the destination, and the eighth is its mask.
-            matches!(Vec::from_iter(line.split_whitespace())[..],
-                [name, UNSPECIFIED, gateway, _, _, _, _, UNSPECIFIED, ..]
-                    if name == interface_name && (is_point_to_point || gateway != UNSPECIFIED))
-        })
+        || routes.any(|(gateway, mask)| mask == UNSPECIFIED && (has_peer || gateway != UNSPECIFIED))
 }
 
 /// Returns the source address of the default route, if there is one.
