@@ -13,3 +13,6 @@ entry.
 **Cost.** A list that was whole is also not called complete, if the entry is lost within 12 s of its query.
 
 **Test.** `list_is_not_complete_while_its_query_waits_for_a_lost_entry` in the simulator, which saw one of two files and `Complete` before.
+
+**Relative.** An independent test of this fix paused the searcher without a network for 14 s, so that the loss was noticed too late. A round
+that ends over 2 s late is now checked by a page: `round_that_ends_during_a_pause_is_checked`.

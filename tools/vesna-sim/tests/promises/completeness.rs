@@ -292,6 +292,17 @@ fn list_is_not_complete_while_its_query_waits_for_a_lost_entry() {
     });
 }
 
+#[test]
+fn round_that_ends_during_a_pause_is_checked() {
+    check_seeds(4, |rng| {
+        let mut scenario = build_holdings(rng, &STAR, &[(2, 0..1), (3, 1..2)]);
+        scenario.entries.insert(1, vec![0]);
+        scenario.actions.push(create_fault(START_S + 2.0, FaultAction::Pause, 0, 14.0));
+        let mut network = start_observed_network(rng, &scenario, |index| index == 1);
+        assert_eq!(finish_search(&mut network), (2, Some(SearchState::Complete)));
+    });
+}
+
 /// Node 4 has the friends 2 and 3.
 const DIAMOND: [(NodeId, NodeId); 6] = [(0, 1), (1, 2), (1, 3), (2, 4), (3, 4), (1, 5)];
 

@@ -27,6 +27,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10 * 60);
 /// which a link counts as down, and a search before that.
 const MAX_RESENT_AGE: Duration = Duration::from_secs(12);
 
+/// A round that ends this late shows that the node was paused, and may have missed hits.
+const MAX_TIMER_DELAY: Duration = Duration::from_secs(2);
+
 /// A search that has waited this long for an entry may reach it before its other friends do.
 const MIN_ENTRY_WAIT: Duration = Duration::from_millis(500);
 
@@ -322,7 +325,7 @@ impl Searcher {
             search.phase = if is_repetition { Phase::Due } else { Phase::Collecting };
         }
         if search.phase == Phase::Collecting && now >= search.paging.get_round_end() {
-            if now >= search.expires_at {
+            if now >= search.expires_at.min(search.paging.get_round_end() + MAX_TIMER_DELAY) {
                 search.paging.mark_unreliable();
             }
             let state = search.paging.end_round();
