@@ -11,3 +11,5 @@
 **Cost.** One more request to the local API.
 
 **Test.** `notice_of_a_share_names_directories_only_if_others_get_them`.
+
+An independent test of this fix found that the notice omitted the names that an inner share sends. Those shares count too now.

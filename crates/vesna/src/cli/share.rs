@@ -175,12 +175,14 @@ fn describe_withdrawn_link(path: &Path) -> Option<String> {
     ))
 }
 
-/// Prints what others get from the innermost share that contains `path`.
+/// Prints what others get from the innermost share that contains `path`, and from those below it.
 fn print_metadata_notice(client: &Client, path: &Path) -> Result<()> {
     let ShareList { shares, .. } = client.get("shares")?;
     let has_directory_names = (shares.iter().filter(|share| path.starts_with(&share.path)))
         .max_by_key(|share| &share.path)
-        .is_some_and(|share| share.directory_names);
+        .into_iter()
+        .chain(shares.iter().filter(|share| share.path.starts_with(path)))
+        .any(|share| share.directory_names);
     let directories =
         if has_directory_names { " the directory names below the share," } else { "" };
     print_notice(format_args!(

@@ -156,9 +156,13 @@ fn collection_is_listed_as_incomplete_after_one_of_its_files_is_renamed() {
 fn notice_of_a_share_names_directories_only_if_others_get_them() {
     let node = TestNode::start();
     node.write_file("radio/Anna/1.mp3", b"first");
-    for (arguments, expected) in
-        [(&["radio"][..], true), (&["radio", "--no-directory-names"], false), (&["radio"], false)]
-    {
+    for (arguments, expected) in [
+        (&["radio"][..], true),
+        (&["radio", "--no-directory-names"], false),
+        (&["radio"], false),
+        (&["radio/Anna", "--directory-names"], true),
+        (&["radio"], true),
+    ] {
         let output = node.build_command(&["share", "add"]).args(arguments).output().unwrap();
         let notice = String::from_utf8(output.stderr).unwrap();
         assert!(notice.contains("Others get the files' names"), "{notice}");
