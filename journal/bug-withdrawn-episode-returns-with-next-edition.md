@@ -15,3 +15,6 @@ a retracted one was not tried: a publisher can drop an episode in one edition, a
 
 **Test.** `withdrawn_episode_does_not_return_under_another_name_and_hash` and
 `withdrawn_episode_does_not_return_after_it_was_deleted_and_fetched_again`.
+
+**Relatives.** An independent test of this fix withdrew the episode through a copy, in an outer share, or before a rename of the directory.
+Each command now marks every share that has a withdrawn download: `episode_that_was_withdrawn_through_a_copy_does_not_return`.

@@ -57,7 +57,11 @@ impl Operations {
         }
         let attempt = self.create_attempt(target, Some(file.size), &destination);
         let path = attempt.move_saved_file(&file.path)?;
-        let old_file = std::mem::replace(file, destination.to_saved_file(path, file.size));
+        let mut old_file = std::mem::replace(file, destination.to_saved_file(path, file.size));
+        // A new directory at the path of a share would not count as the shared collection.
+        if self.library.is_in_shared_directory(&old_file) {
+            old_file.directory_count = old_file.directory_count.saturating_sub(1);
+        }
         remove_empty_directories(&old_file)
     }
 }

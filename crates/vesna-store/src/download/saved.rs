@@ -99,7 +99,7 @@ pub(super) fn remove_empty_directories(file: &SavedFile) -> Result<(), Error> {
 
 /// Returns the directory that was created for a collection whose files are all in
 /// `retracted_directory`. An older one may be the user's.
-fn find_recreated_directory(retracted_directory: &Path) -> Option<PathBuf> {
+pub(crate) fn find_recreated_directory(retracted_directory: &Path) -> Option<PathBuf> {
     let name = retracted_directory.file_name()?.to_str()?.strip_suffix(RETRACTED_SUFFIX)?;
     let directory = retracted_directory.with_file_name(Path::new(name).file_name()?);
     let read_time = |path: &Path| path.metadata().and_then(|metadata| metadata.created()).ok();

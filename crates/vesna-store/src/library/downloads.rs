@@ -22,6 +22,7 @@ use super::restrictions::{DownloadRecord, Grant, RecordExtension, Verdict};
 use super::saved_version::{SavedVersion, is_other_file};
 use super::{ExpectedContent, Library, LocalFile, Offer, Presence};
 use crate::directory::generate_bytes;
+use crate::download::find_recreated_directory;
 use crate::{Error, Event, Relocation};
 
 /// The longest time from the last write of a download to its completion, in seconds.
@@ -211,6 +212,12 @@ impl Library {
         origin
     }
 
+    /// Returns whether the topmost directory that was created for `file` is a share.
+    pub(crate) fn is_in_shared_directory(&self, file: &SavedFile) -> bool {
+        let root = file.path.ancestors().nth(file.directory_count).map(super::paths::resolve_path);
+        self.get_policy().shares().iter().any(|share| Some(&share.path) == root.as_ref())
+    }
+
     /// Returns whether `directory` is a share from which nothing was withdrawn, and whose collection
     /// still has a download that the user has added to the library, even a retracted one. The share
     /// alone may be that of a deleted directory with the same name.
@@ -226,8 +233,11 @@ impl Library {
             record.is_shared && directories.iter().any(|own| Path::new(path).starts_with(own))
         });
         let mut entries = records.iter().filter_map(|(path, _)| self.index.get_entry(path));
-        records.iter().any(|(path, record)| !record.is_displaced(path, key))
-            && !entries.any(|entry| self.has_content_withdrawal(&entry.hash()))
+        let is_recreated = find_recreated_directory(directories[1]).is_some();
+        records.iter().any(|(path, record)| {
+            !record.is_displaced(path, key)
+                && (!is_recreated || Path::new(path).starts_with(directory))
+        }) && !entries.any(|entry| self.has_content_withdrawal(&entry.hash()))
     }
 
     /// Returns whether the new download at `path`, with `content`, may be the original of a file

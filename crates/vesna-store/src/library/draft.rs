@@ -64,7 +64,18 @@ impl Draft {
         let known_files = shown_files.map(PreviewedFiles::list_files).unwrap_or_default();
         self.withdraw_paths(index, &options.exclude, known_files);
         self.record_grants(root, &old_roots, &named_paths, shown_files);
+        self.record_withdrawn_downloads(index);
         share
+    }
+
+    /// Marks the shares that have a download whose content was withdrawn under any path.
+    fn record_withdrawn_downloads(&mut self, index: &Index) {
+        for (path, _) in self.restrictions.list_downloads() {
+            let content = index.get_entry(&path).map(|entry| Subject::Content(entry.hash()));
+            if !self.restrictions.find_ids(Verdict::Withdrawn, content).is_empty() {
+                self.rules.record_withdrawal(Path::new(&path));
+            }
+        }
     }
 
     /// Ends the withdrawal of exactly `path`, and returns the decisions that made it. Their marks
@@ -210,6 +221,9 @@ impl Draft {
     ) {
         let (policy, mut ids) = (self.build_policy(), HashMap::new());
         for item in walk_tree(&policy, root) {
+            if let Item::Withdrawn(path, _) = &item {
+                self.rules.record_withdrawal(path);
+            }
             let Item::File(path, stamp) = item else { continue };
             if shown_files.is_some_and(|files| !files.contains(stamp)) {
                 continue;
@@ -266,6 +280,7 @@ impl Draft {
                 self.restrictions.withdraw_content(id, slot.entry.hash(), slot.entry.stamp);
             }
         });
+        self.record_withdrawn_downloads(index);
     }
 
     /// Removes the shares at and below `path`. Returns the decision that withdraws it, if it is a
@@ -289,9 +304,7 @@ impl Draft {
                 share.iter_subjects().for_each(|subject| restrictions.add_mark(id, subject));
             }
         }
-        for share in &mut rules.shares {
-            share.has_withdrawal |= path.starts_with(&share.path);
-        }
+        rules.record_withdrawal(path);
         let outer_shares = rules.shares.iter().filter(|share| path.starts_with(&share.path));
         if !is_shared_file && outer_shares.clone().next().is_none() {
             return None;

@@ -129,6 +129,13 @@ impl Default for Rules {
 }
 
 impl Rules {
+    /// Sets [`ShareRule::has_withdrawal`] in the shares that contain `path`.
+    pub(super) fn record_withdrawal(&mut self, path: &Path) {
+        for share in &mut self.shares {
+            share.has_withdrawal |= path.starts_with(&share.path);
+        }
+    }
+
     pub(super) fn load(directory: &DataDirectory) -> Result<Self, Error> {
         Ok(directory.load(FORMAT)?.unwrap_or_default())
     }

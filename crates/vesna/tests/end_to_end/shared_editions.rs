@@ -45,6 +45,28 @@ fn withdrawn_episode_does_not_return_after_it_was_deleted_and_fetched_again() {
 }
 
 #[test]
+fn episode_that_was_withdrawn_through_a_copy_does_not_return() {
+    let [listener, publisher] = &share_first_edition();
+    listener.write_file("other/copy.mp3", b"take 3");
+    listener.expect_success(&["share", "add", "--downloads", "other"]);
+    listener.expect_success(&["share", "remove", "other/copy.mp3"]);
+    listener.expect_success(&["download", "delete", &find_id(listener, "03.mp3")]);
+    let files = [FIRST_EDITION[0], FIRST_EDITION[1], ("witness.mp3", "take 3 with a tag")];
+    listener.expect_success(&["get", &publish_edition(publisher, &files)]);
+    assert_eq!(scan_share(listener), ["01.mp3", "02.mp3"]);
+}
+
+#[test]
+fn retracted_file_shares_no_directory_that_was_deleted_and_fetched_again() {
+    let [listener, publisher] = &share_first_edition();
+    let link = publish_edition(publisher, &FIRST_EDITION[..2]);
+    listener.expect_success(&["get", &link]);
+    std::fs::remove_dir_all(listener.resolve_path(DIRECTORY)).unwrap();
+    listener.expect_success(&["get", &link]);
+    assert_eq!(scan_share(listener), [""; 0]);
+}
+
+#[test]
 fn edition_that_replaces_every_file_is_offered() {
     let [listener, publisher] = &share_first_edition();
     listener.expect_success(&["get", &publish_edition(publisher, &[("04.mp3", "take 4")])]);
