@@ -11,6 +11,10 @@ inodes.
 **Fix.** The record keeps a keyed hash of the file's exact identifier, by which a move is followed. The download's restriction marks that
 hash for as long as it lasts, so it also holds after an edit in any other directory.
 
+At first, a check that added this hash could overwrite a concurrent completion, which made
+`saving::downloads_have_their_records_at_every_moment_of_repeated_swaps` fail in 7 of 96 runs. A check now compares and replaces a record
+under one lock.
+
 **Cost.** A field and a mark for each download in restrictions.vesna. exFAT and Windows have no exact identifier, and gain nothing.
 
 **Test.** `edited_downloads::download_that_is_edited_elsewhere_is_left_out_of_a_share` and

@@ -126,7 +126,10 @@ impl Library {
         self.index.flush().and_then(|()| rename()).inspect_err(|_| self.erase_record(&path))?;
         let key = self.index.restrictions.read().key();
         let identity = read_identity(path.as_os_str(), key);
-        self.update_record(path.as_os_str(), |record| record.identity = identity);
+        let file_id = Stamp::read(&path).and_then(|stamp| key.hash_file_id(stamp));
+        self.update_record(path.as_os_str(), |record| {
+            (record.identity, record.extension.file_id) = (identity, file_id);
+        });
         Ok(())
     }
 

@@ -153,6 +153,8 @@ impl Library {
             }
             let presence = updated.as_ref().map(|updated| updated.presence);
             self.index.update_restrictions(&path, None, |restrictions| match updated {
+                // A completion and a grant change the record without a transaction.
+                _ if restrictions.get_download(&path) != Some(&record) => is_index_current = false,
                 Some(_) => restrictions.set_download(&path, updated),
                 None => restrictions.expire_download(&path),
             });
