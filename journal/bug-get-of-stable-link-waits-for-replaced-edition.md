@@ -1,4 +1,4 @@
-# A stable link waited for a replaced edition
+# A stable link waited for a replaced edition (partly fixed)
 
 **Found by** an independent check of recorded requests in a mesh under faults.
 
@@ -11,3 +11,4 @@
 **Cost.** A lookup after 3 s without the list, and then at intervals that double up to 5 minutes.
 
 **Test.** `edition_replacement::stable_link_fetches_the_edition_that_was_signed_during_its_lookup`.
+`known_issue_stable_link_waits_for_a_replaced_edition_beside_a_hash_link` shows what remains.

@@ -84,6 +84,18 @@ impl EarlierEdition {
             && !self.fingerprints.contains(&hash)
     }
 
+    /// Returns whether `member` is a new path for the content of a member that is running.
+    fn is_running_rename(&self, requests: &RequestList, member: &Member) -> bool {
+        let (hash, path) = (member.hash, Fingerprint::from_label(&member.label));
+        if self.fingerprints.contains(&path) && !self.vacated_paths.contains(&path) {
+            return false;
+        }
+        let candidates = self.member_ids.range((hash, String::new())..);
+        (candidates.take_while(|((other_hash, _), _)| *other_hash == hash))
+            .filter_map(|(_, &id)| requests.get(id))
+            .any(|member| member.state == DownloadState::Running)
+    }
+
     fn take_same_member(&mut self, member: &Member) -> Option<u64> {
         self.member_ids.remove(&(member.hash, member.label.to_path()))
     }
@@ -149,7 +161,10 @@ impl Downloads {
         for (index, (member, same_id)) in listing.members.into_iter().zip(same_ids).enumerate() {
             // The corrected file is retracted now, and no later request would replace it.
             let is_correction = is_signed && earlier.is_correction(&member);
-            let is_selected = is_correction
+            // A command may be waiting for a renamed file.
+            let is_required =
+                is_correction || (is_signed && earlier.is_running_rename(&self.requests, &member));
+            let is_selected = is_required
                 || selected_paths.contains(&Fingerprint::from_label(&member.label))
                 || selections.iter().any(|selection| match selection {
                     Selection::Added => earlier.is_addition(&member, is_signed),
@@ -162,7 +177,7 @@ impl Downloads {
             // The trailing separator marks an output path as a directory.
             let add_request = || self.requests.add(hash, Some(directory.join("")), label.clone());
             let member_id = old_id.or_else(|| is_selected.then(add_request));
-            correction_ids.extend(member_id.filter(|_| is_correction));
+            correction_ids.extend(member_id.filter(|_| is_required));
             if let Some(member_id) = member_id {
                 self.assign_member(now, member_id, Membership { id, index }, label, is_signed);
             }

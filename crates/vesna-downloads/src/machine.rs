@@ -199,7 +199,7 @@ impl Downloads {
         let mut ids = Vec::new();
         for new in new_requests {
             let selection = new.selection.clone();
-            let id = self.add_request(new);
+            let id = self.add_request(now, new);
             let resolve_selection = |default| {
                 let selection = selection.clone().unwrap_or(default);
                 match self.get_collection(id) {
@@ -338,14 +338,27 @@ impl Downloads {
     }
 
     /// Returns the ID of the request that `new` repeats, or of a new paused one.
-    fn add_request(&mut self, new: NewRequest) -> u64 {
+    fn add_request(&mut self, now: Time, new: NewRequest) -> u64 {
         let same_id = self.find_same_request(&new);
-        let NewRequest { hash, output_path, mount_point, label, default_label, tags, selection } =
-            new;
+        let NewRequest {
+            hash,
+            output_path,
+            mount_point,
+            label,
+            default_label,
+            tags,
+            selection,
+            stable_link,
+        } = new;
         let id = same_id.unwrap_or_else(|| {
             let label = label.clone().or(default_label).unwrap_or_default();
             self.requests.add(hash, output_path, label)
         });
+        self.set_hash(now, id, hash);
+        // A request that a hash link shares keeps its hash, whichever command was the first.
+        if same_id.is_none() || stable_link.is_none() {
+            self.set_stable_link(id, stable_link);
+        }
         self.requests.update(id, |request| {
             request.mount_point = mount_point.or(request.mount_point.take());
             if request.is_renamable() {
@@ -374,7 +387,8 @@ impl Downloads {
         let same_requests = candidates.filter(|request| {
             has_name(request) || request.is_renamable() || request.collection.is_some()
         });
-        same_requests.min_by_key(|request| !has_name(request)).map(|request| request.id)
+        let same_request = same_requests.min_by_key(|request| !has_name(request));
+        same_request.or_else(|| self.find_replaced_request(new)).map(|request| request.id)
     }
 
     pub(crate) fn get_request(&self, id: u64) -> Result<&Request, RequestError> {

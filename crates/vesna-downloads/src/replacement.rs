@@ -4,7 +4,8 @@
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, Time};
 
-use crate::{DownloadState, Downloads};
+use crate::request::Request;
+use crate::{DownloadState, Downloads, NewRequest};
 
 /// What to request if a newer edition has replaced that of a request.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,24 +45,79 @@ impl Downloads {
             .collect()
     }
 
-    /// Makes `id` a request for `hash`, if it is running and its collection has not arrived.
+    /// Makes `id` a request for `hash`, if it is running, only a stable link has asked for it, and
+    /// its collection has not arrived.
     pub fn replace_hash(&mut self, now: Time, id: u64, hash: ContentHash) {
-        let request = self.requests.get(id).filter(|request| {
-            // The paths that the user has chosen from the replaced edition may now have other content.
-            let keeps_selection = (request.fallbacks.iter())
-                .all(|fallback| fallback.selection == FallbackSelection::Unchanged);
-            keeps_selection
-                && request.is_active()
-                && request.is_renamable()
-                && !self.is_storage_busy(request.hash)
-        });
-        let Some(old_hash) = request.map(|request| request.hash).filter(|&old| old != hash) else {
+        let Some(request) = self.requests.get(id).filter(|request| {
+            request.hash != hash && request.is_active() && self.is_replaceable(request)
+        }) else {
             return;
         };
+        // A second request for `hash` would take the members of the first, as its next edition.
+        if self.requests.iter_by_hash(hash).any(|other| other.output_path == request.output_path) {
+            return self.set_stable_link(id, None);
+        }
+        self.set_hash(now, id, hash);
+    }
+
+    /// Discards the fallbacks to `link` in the destination of the collection `id`, which has just
+    /// been opened. They would undo what the user selects or deletes there from now on.
+    pub fn discard_fallbacks(&mut self, id: u64, link: &str) {
+        let Some(opened) = self.requests.get(id) else { return };
+        let waiting = self.requests.iter_top_level().filter(|request| {
+            request.output_path == opened.output_path && request.has_fallback_link(link)
+        });
+        for waiting_id in Vec::from_iter(waiting.map(|request| request.id)) {
+            self.requests.update(waiting_id, |request| request.fallbacks.clear());
+        }
+    }
+
+    /// Returns the request for the stable link of `new` that waits for another edition.
+    pub(crate) fn find_replaced_request(&self, new: &NewRequest) -> Option<&Request> {
+        let link = new.stable_link.as_ref()?;
+        self.requests.iter_top_level().find(|request| {
+            request.has_fallback_link(link)
+                && request.output_path == new.output_path
+                && self.is_replaceable(request)
+        })
+    }
+
+    /// Sets the link of the [`FallbackSelection::Unchanged`] fallback of `id`, or discards that.
+    pub(crate) fn set_stable_link(&mut self, id: u64, link: Option<String>) {
+        let selection = FallbackSelection::Unchanged;
+        self.requests.update(id, |request| {
+            request.fallbacks.retain(|fallback| fallback.selection != selection);
+            request.fallbacks.extend(link.map(|link| EditionFallback { link, selection }));
+        });
+    }
+
+    /// Changes the hash of `id`, which must be replaceable unless it has `hash` already.
+    pub(crate) fn set_hash(&mut self, now: Time, id: u64, hash: ContentHash) {
+        let Some(request) = self.requests.get(id).filter(|old| old.hash != hash) else { return };
+        let (old_hash, state) = (request.hash, request.state);
         self.requests.update(id, |request| {
             (request.hash, request.label.size, request.verified_bytes) = (hash, None, 0);
         });
         self.advance_transfer(now, old_hash);
-        self.change_state(now, id, DownloadState::Running);
+        if state == DownloadState::Running {
+            self.change_state(now, id, state);
+        }
+    }
+
+    fn is_replaceable(&self, request: &Request) -> bool {
+        // The paths that the user has chosen from the replaced edition may now have other content.
+        let keeps_selection = (request.fallbacks.iter())
+            .all(|fallback| fallback.selection == FallbackSelection::Unchanged);
+        keeps_selection
+            && !request.fallbacks.is_empty()
+            && request.removal.is_none()
+            && request.is_renamable()
+            && !self.is_storage_busy(request.hash)
+    }
+}
+
+impl Request {
+    fn has_fallback_link(&self, link: &str) -> bool {
+        self.fallbacks.iter().any(|fallback| fallback.link == link)
     }
 }

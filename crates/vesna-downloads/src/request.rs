@@ -30,6 +30,8 @@ pub struct NewRequest {
     /// The files to fetch, if the content is a collection. The default is [`Selection::Added`] for
     /// a new edition of a collection that the node has, and otherwise [`Selection::All`].
     pub selection: Option<Selection>,
+    /// The stable link that has resolved to `hash`. Without it, no other edition satisfies the request.
+    pub stable_link: Option<String>,
 }
 
 impl From<ContentHash> for NewRequest {
@@ -42,6 +44,7 @@ impl From<ContentHash> for NewRequest {
             default_label: None,
             tags: Tags::default(),
             selection: None,
+            stable_link: None,
         }
     }
 }

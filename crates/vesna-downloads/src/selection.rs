@@ -31,10 +31,7 @@ impl Selection {
     }
 
     /// Returns a selected path that none of `labels` has or lies below.
-    pub(crate) fn find_unmatched_path<'a>(
-        &self,
-        labels: impl Iterator<Item = &'a Label>,
-    ) -> Option<&str> {
+    pub fn find_unmatched_path<'a>(&self, labels: impl Iterator<Item = &'a Label>) -> Option<&str> {
         let Self::Paths(paths) = self else { return None };
         let mut unmatched: BTreeSet<&str> = paths.iter().map(String::as_str).collect();
         for label in labels {

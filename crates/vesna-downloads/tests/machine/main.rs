@@ -6,4 +6,5 @@ mod editions;
 mod harness;
 mod random;
 mod removal;
+mod replacement;
 mod requests;

@@ -57,8 +57,12 @@ impl DownloadDriver {
     ) {
         let listing = self.build_listing(context, &read, resolution);
         let ReadCollection { id, collection, content, vacant_directory } = read;
+        let is_reloaded = self.machine.find_edition(id).is_some();
         let directory = self.machine.handle_collection(context.time, id, listing, vacant_directory);
         if let Some(directory) = directory {
+            if let Some(link) = collection.to_stable_link().filter(|_| !is_reloaded) {
+                self.machine.discard_fallbacks(id, &link.to_string());
+            }
             let hash = ContentHash::from_content(&content);
             self.machine.set_needs_lookup(hash, collection.publisher_key.is_some());
             self.fetched_collections.keep_collection(context, directory, content);

@@ -16,7 +16,7 @@ use vesna_node::{
 
 use super::error::ApiError;
 use super::follows::resolve_stable_links;
-use super::replacement::add_fallbacks;
+use super::replacement::start_with_fallbacks;
 use super::routes::{App, AppRouter, Input, JsonResult, resolve_path, stream_list};
 
 /// The longest body of a route for many downloads, in bytes: 20,000 items of 800 bytes.
@@ -175,9 +175,7 @@ async fn start_download(
 ) -> JsonResult<Download> {
     let links = resolve_stable_links(&app, std::slice::from_mut(&mut request.item)).await?;
     let request = request.item.into_request(resolve_output(request.output)?)?;
-    let mut downloads = app.node.start_downloads(vec![request]).await?;
-    add_fallbacks(&app, &downloads, links).await?;
-    Ok(Json(downloads.remove(0)))
+    Ok(Json(start_with_fallbacks(&app, vec![request], links).await?.remove(0)))
 }
 
 /// The `output` of several items is a directory, whether it exists or not.
@@ -190,8 +188,7 @@ async fn start_downloads(
     let output_path = resolve_output(batch.output)?
         .map(|path| if has_several_items { path.join("") } else { path });
     let requests = batch.items.into_iter().map(|item| item.into_request(output_path.clone()));
-    let downloads = app.node.start_downloads(requests.collect::<Result<_, _>>()?).await?;
-    add_fallbacks(&app, &downloads, links).await?;
+    let downloads = start_with_fallbacks(&app, requests.collect::<Result<_, _>>()?, links).await?;
     Ok(DownloadList { downloads })
 }
 

@@ -7,7 +7,7 @@ use axum::Json;
 use serde::{Deserialize, Serialize};
 use vesna_node::{
     ContentHash, Download, DownloadState, EditionFallback, EditionListing, FallbackSelection, Link,
-    Removal, Selection, StableLink,
+    NewRequest, Removal, Selection, StableLink,
 };
 
 use super::error::ApiError;
@@ -49,21 +49,27 @@ pub(super) async fn replace_edition(
     Ok(Json(task.await.unwrap_or(Ok(None))?))
 }
 
-/// Makes each of `downloads` that has one of `links` follow that until its collection arrives.
-pub(super) async fn add_fallbacks(
+/// Starts `requests`. Each that has one of `links` follows that until its collection arrives.
+pub(super) async fn start_with_fallbacks(
     app: &App,
-    downloads: &[Download],
+    mut requests: Vec<NewRequest>,
     links: Vec<Option<StableLink>>,
-) -> Result<(), ApiError> {
-    for (download, link) in downloads.iter().zip(links) {
-        let Some(link) = link.filter(|_| download.collection.is_none()) else { continue };
-        let fallback =
-            EditionFallback { link: link.to_string(), selection: FallbackSelection::Unchanged };
-        if app.node.add_edition_fallback(download.id, fallback.clone()).await? {
-            tokio::spawn(repeat_replacement(app.clone(), download.id, fallback));
+) -> Result<Vec<Download>, ApiError> {
+    for (request, link) in requests.iter_mut().zip(links) {
+        request.stable_link = link.map(|link| link.to_string());
+    }
+    if requests.iter().all(|request| request.stable_link.is_none()) {
+        return Ok(app.node.start_downloads(requests).await?);
+    }
+    let earlier_fallbacks = app.node.list_edition_fallbacks().await?;
+    let downloads = app.node.start_downloads(requests).await?;
+    let fallbacks = app.node.list_edition_fallbacks().await?.into_iter();
+    for (id, fallback) in fallbacks.filter(|entry| !earlier_fallbacks.contains(entry)) {
+        if downloads.iter().any(|download| download.id == id) {
+            tokio::spawn(repeat_replacement(app.clone(), id, fallback));
         }
     }
-    Ok(())
+    Ok(downloads)
 }
 
 /// Continues the replacements that were pending when the node stopped.
@@ -78,9 +84,14 @@ async fn awaits_collection(app: &App, id: u64) -> bool {
     download.is_ok_and(|download| download.collection.is_none() && !download.state.is_finished())
 }
 
+async fn has_fallback(app: &App, id: u64, fallback: &EditionFallback) -> bool {
+    let fallbacks = app.node.list_edition_fallbacks().await;
+    fallbacks.is_ok_and(|fallbacks| fallbacks.contains(&(id, fallback.clone())))
+}
+
 async fn repeat_replacement(app: App, id: u64, fallback: EditionFallback) {
     let mut delay = MIN_RETRY_DELAY;
-    while awaits_collection(&app, id).await {
+    while awaits_collection(&app, id).await && has_fallback(&app, id, &fallback).await {
         // A lookup fails while the node or the publisher is offline.
         let _ = run_replacement(&app, id, fallback.clone()).await;
         tokio::time::sleep(delay).await;
@@ -91,8 +102,9 @@ async fn repeat_replacement(app: App, id: u64, fallback: EditionFallback) {
 async fn run_replacement(
     app: &App,
     id: u64,
-    EditionFallback { link, selection }: EditionFallback,
+    fallback: EditionFallback,
 ) -> Result<Option<EditionListing>, ApiError> {
+    let EditionFallback { link, selection } = fallback.clone();
     let link = link.parse::<Link>()?.into_stable()?;
     let is_waiting = |download: &Download| {
         download.collection.is_none() && download.state == DownloadState::Running
@@ -113,7 +125,13 @@ async fn run_replacement(
     let newest = app.node.show_collection(Link::Stable(link)).await?;
     let downloads = app.node.list_downloads().await?;
     let is_due = match downloads.iter().find(|download| download.id == id) {
-        Some(old) => is_waiting(old) && old.hash != newest.hash,
+        Some(old) => {
+            // During the lookup, the user may have opened the newest edition and deleted it.
+            let is_listed = downloads.iter().any(|download| download.hash == newest.hash);
+            is_waiting(old)
+                && old.hash != newest.hash
+                && (is_listed || has_fallback(app, id, &fallback).await)
+        }
         // The task for another selection of the same request has replaced it.
         None => downloads.iter().any(|download| download.hash == newest.hash && download.id > id),
     };

@@ -67,7 +67,8 @@ pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) 
         items.iter_mut().for_each(|item| item.members = Some(selection.clone()));
     }
     let item_count = items.len() as u64;
-    let mut watcher = Watcher::start(client, &DownloadBatch { items, output }, arguments.wait)?;
+    let batch = DownloadBatch { items, output };
+    let mut watcher = Watcher::start(client, &batch, arguments.wait)?;
     let (mut failure_count, mut offered_until_unix_s) = (0, None);
     while let Some((download, result)) = watcher.wait_for_next()? {
         offered_until_unix_s = offered_until_unix_s.max(download.offered_until_unix_s);

@@ -6,8 +6,10 @@ use std::time::Duration;
 use serde_json::{Value, json};
 
 use crate::downloads::{connect_client, list_downloads};
-use crate::edition_files::{FIRST_EDITION, assert_directory, get_stable_link, publish_edition};
-use crate::harness::{start_line, wait_until};
+use crate::edition_files::{
+    FIRST_EDITION, Files, assert_directory, get_stable_link, publish_edition,
+};
+use crate::harness::{TestNode, start_line, wait_until};
 
 #[test]
 fn stable_link_fetches_the_edition_that_was_signed_during_its_lookup() {
@@ -23,18 +25,65 @@ fn stable_link_fetches_the_edition_that_was_signed_during_its_lookup() {
     assert_directory(listener, &FIRST_EDITION[..file_count as usize]);
 }
 
-#[test]
-fn get_follows_the_edition_that_takes_over_its_files() {
-    let [listener, publisher] = &start_line();
-    let link = publish_edition(publisher, &[FIRST_EDITION[0], ("lost.mp3", "lost")]);
+/// Returns the listener and whether its `get` with `options` succeeds, which waits for `lost.mp3`
+/// when a second `get` selects `01.mp3` from `next_edition`.
+fn replace_during_get(is_stable: bool, options: &[&str], next_edition: Files) -> (TestNode, bool) {
+    let [listener, publisher] = start_line();
+    let link = publish_edition(&publisher, &[FIRST_EDITION[0], ("lost.mp3", "lost")]);
     listener.expect_success(&["get", &link, "--only", "01.mp3"]);
+    let link = if is_stable { get_stable_link(&publisher) } else { link };
     let share = &publisher.query_json(&["collection", "list"])[0];
     std::fs::remove_file(format!("{}/lost.mp3", share["path"].as_str().unwrap())).unwrap();
-    let mut command = listener.build_command(&["get", &link, "--all", "--wait"]);
+    let mut command = listener.build_command(&[&["get", &link, "--wait"], options].concat());
     let mut process = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-    wait_until(|| list_downloads(listener).len() == 3);
-    listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
-    assert!(process.wait().unwrap().success());
+    wait_until(|| list_downloads(&listener).len() == 3);
+    listener.expect_success(&[
+        "get",
+        &publish_edition(&publisher, next_edition),
+        "--only",
+        "01.mp3",
+    ]);
+    let is_success = process.wait().unwrap().success();
+    (listener, is_success)
+}
+
+#[test]
+fn get_follows_the_edition_that_takes_over_its_files() {
+    let next_edition = &[FIRST_EDITION[0], ("renamed.mp3", "lost")];
+    let (listener, is_success) = replace_during_get(true, &["--all"], next_edition);
+    assert!(is_success);
+    assert_directory(&listener, next_edition);
+}
+
+#[test]
+fn get_of_a_hash_link_fails_if_a_newer_edition_replaces_it() {
+    assert!(!replace_during_get(false, &["--all"], FIRST_EDITION).1);
+}
+
+#[test]
+fn get_fails_if_a_newer_edition_drops_its_selected_path() {
+    assert!(!replace_during_get(true, &["--only", "lost.mp3"], FIRST_EDITION).1);
+}
+
+#[test]
+fn deleted_collection_does_not_return_through_an_earlier_request() {
+    let [mut listener, publisher] = start_line();
+    let item = json!({ "hash": publish_edition(&publisher, &FIRST_EDITION[..2]) });
+    let link = publish_edition(&publisher, FIRST_EDITION);
+    let client = connect_client(&listener);
+    let id = client.post::<Value>("downloads", &item).unwrap()["id"].clone();
+    listener.expect_success(&["download", "pause", &id.to_string()]);
+    let body = json!({ "id": id, "link": get_stable_link(&publisher), "hashes": null });
+    client.post::<Value>("downloads/replace-edition", &body).unwrap();
+    let completed_id = listener.query_json(&["get", &link])[0]["id"].to_string();
+    listener.expect_success(&["download", "delete", &completed_id, "--all-copies"]);
+    client.post::<Value>("downloads/resume", &json!({ "ids": [id] })).unwrap();
+    listener.stop_process();
+    listener.run(&[]);
+    wait_until(|| {
+        (list_downloads(&listener).iter()).any(|row| row["stall"] == "not_found" || row["id"] != id)
+    });
+    assert!(list_downloads(&listener).iter().all(|row| row["id"] == id));
 }
 
 #[test]

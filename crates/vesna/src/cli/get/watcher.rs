@@ -7,9 +7,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use ureq::http::Method;
-use vesna_node::{Download, DownloadError, DownloadState, Event, StallReason};
+use vesna_node::{
+    Download, DownloadError, DownloadState, Event, Label, Link, Selection, StallReason,
+};
 
-use crate::api::types::{DownloadBatch, DownloadList, FriendList};
+use crate::api::types::{DownloadBatch, DownloadItem, DownloadList, FriendList};
 use crate::api::{Client, ClientError, Lines};
 use crate::cli::download::{
     describe_amount, describe_bytes, describe_rate, describe_signature, describe_state,
@@ -27,6 +29,8 @@ pub(super) struct Watcher<'a> {
     events: Lines<Event>,
     /// The IDs that [`Self::wait_for_next`] has not returned, in the order of the items.
     pending_ids: VecDeque<u64>,
+    /// The item of each of `pending_ids`.
+    pending_items: std::slice::Iter<'a, DownloadItem>,
     downloads: HashMap<u64, Watched>,
     waits_for_holder: bool,
     reported_stalls: Vec<Discriminant<StallReason>>,
@@ -43,7 +47,7 @@ impl<'a> Watcher<'a> {
     /// Requests `batch`. Without `waits_for_holder`, a download that has no holder has ended.
     pub(super) fn start(
         client: &'a Client,
-        batch: &DownloadBatch,
+        batch: &'a DownloadBatch,
         waits_for_holder: bool,
     ) -> Result<Self> {
         let DownloadList { downloads } = request_batch(client, batch, waits_for_holder)?;
@@ -54,6 +58,7 @@ impl<'a> Watcher<'a> {
             client,
             events,
             pending_ids: downloads.iter().map(|download| download.id).collect(),
+            pending_items: batch.items.iter(),
             downloads: downloads.into_iter().map(to_entry).collect(),
             waits_for_holder,
             reported_stalls: Vec::new(),
@@ -66,9 +71,22 @@ impl<'a> Watcher<'a> {
 
     /// Waits until the next download has ended, and returns it with its result.
     pub(super) fn wait_for_next(&mut self) -> Result<Option<(Download, Result<()>)>> {
-        let Some(mut id) = self.pending_ids.pop_front() else { return Ok(None) };
+        let Some((requested_id, item)) =
+            self.pending_ids.pop_front().zip(self.pending_items.next())
+        else {
+            return Ok(None);
+        };
+        let mut id = requested_id;
         loop {
             if let Some(download) = self.find_successor(id)? {
+                let old = &self.downloads[&id].download;
+                if download.hash != old.hash && !matches!(item.hash.parse(), Ok(Link::Stable(_))) {
+                    let error = anyhow!(
+                        "a newer edition has replaced this one before it was complete; see download {}",
+                        download.id
+                    );
+                    return Ok(Some((old.clone(), Err(error))));
+                }
                 id = download.id;
                 self.downloads.insert(id, Watched { download, is_removed: false });
                 // The queued events of the successor are older than `download`.
@@ -76,7 +94,10 @@ impl<'a> Watcher<'a> {
                 continue;
             }
             let watched = &self.downloads[&id];
-            if let Some(result) = self.get_result(watched) {
+            if let Some(mut result) = self.get_result(watched) {
+                if let Some(selection) = item.members.as_ref().filter(|_| id != requested_id) {
+                    result = result.and_then(|()| self.check_selection(id, selection));
+                }
                 return Ok(Some((watched.download.clone(), result)));
             }
             if let Some(stall) = watched.download.stall {
@@ -97,6 +118,24 @@ impl<'a> Watcher<'a> {
         Ok(downloads
             .into_iter()
             .find(|new| new.id != id && new.collection.is_some() && new.path == old.path))
+    }
+
+    /// Fails if the collection `id` has no completed file for one of the paths of `selection`.
+    fn check_selection(&self, id: u64, selection: &Selection) -> Result<()> {
+        let DownloadList { downloads } = self.client.get("downloads")?;
+        let members = downloads.into_iter().filter(|download| {
+            download.member_of.is_some_and(|membership| membership.id == id)
+                && download.state == DownloadState::Completed
+                && !download.is_retracted
+        });
+        let labels = Vec::from_iter(members.map(|Download { name, directory, size, .. }| Label {
+            name: name.unwrap_or_default(),
+            directory,
+            size,
+        }));
+        selection.find_unmatched_path(labels.iter()).map_or(Ok(()), |path| {
+            Err(anyhow!("a newer edition has replaced this one, and {path:?} was not saved"))
+        })
     }
 
     pub(super) fn print_notice(&self, text: impl Display) {
