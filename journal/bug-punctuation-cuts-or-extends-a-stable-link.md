@@ -12,3 +12,6 @@ link whose end is uncertain is refused.
 **Cost.** `Evening%20news,listen`, without a space, is refused.
 
 **Test.** `decoded_punctuation_does_not_cut_a_title` and `markup_does_not_extend_a_title` in `content_link::stable`.
+
+**Regression.** An independent test of this fix found that `#radio` after a title of one word, and `&nbsp;`, `,5` or `:-)` after an encoded
+one, joined the title. They end it again: `rest_of_a_message_does_not_extend_a_title`.

@@ -28,7 +28,10 @@ fn read_typed_title(text: &str) -> Option<&str> {
     let title = trim_closing_marks(text.trim());
     let is_line = title.contains(' ') && !title.contains(char::is_control) && !has_escape(title);
     let is_unencoded = title.starts_with(|first: char| !first.is_ascii())
-        || (title.is_ascii() && title.trim_start_matches(is_encoded).starts_with(' '));
+        || (title.is_ascii()
+            && title.trim_start_matches(is_encoded).strip_prefix(' ').is_some_and(|rest| {
+                rest.starts_with(char::is_alphanumeric) && !rest.contains("://")
+            }));
     (is_line && is_unencoded).then_some(title)
 }
 
@@ -91,6 +94,10 @@ fn read_piece(word: &str, has_percent_sign: bool, has_encoded_letter: bool) -> O
     let mut piece = word;
     for (index, mark) in word.char_indices().filter(|&(_, character)| !is_in_title(character)) {
         let (start, next) = (&word[..index], word[index..].chars().nth(1));
+        if starts_message(start, &word[index..]) {
+            piece = start;
+            break;
+        }
         // A change of script after a mark starts the text of the message.
         let next = next.filter(|&next| is_in_title(next) && (next.is_ascii() || !start.is_ascii()));
         let is_ambiguous = match next {
@@ -117,6 +124,20 @@ fn read_piece(word: &str, has_percent_sign: bool, has_encoded_letter: bool) -> O
         }
     }
     Some(trim_closing_marks(trim_closing_marks(piece).trim_end_matches(['/', '('])))
+}
+
+/// Returns whether `rest`, which follows `title` without a space, is an entity, a parameter, a remark,
+/// an emoticon or the next field of a table.
+fn starts_message(title: &str, rest: &str) -> bool {
+    let last_word = title.rsplit_once('%').map_or(title, |(_, tail)| tail.get(2..).unwrap_or(""));
+    let ends_in_number = last_word.ends_with(|last: char| last.is_ascii_digit());
+    let is_field = (rest.strip_prefix(|mark| SENTENCE_MARKS.contains(mark))).is_some_and(|field| {
+        field.starts_with(|first: char| first == '-' || (first.is_ascii_digit() && !ends_in_number))
+    });
+    (is_field || rest.starts_with(['&', '=', '(']))
+        && title.contains('%')
+        && !title.ends_with("%20")
+        && !has_escape(rest)
 }
 
 /// Returns whether `rest` starts with one line break, and then with what may be the end of the last
@@ -233,6 +254,18 @@ mod tests {
             {
                 let text = template.replace("LINK", &link.to_string());
                 assert_eq!(text.parse(), Ok(Link::Stable(link.clone())), "{text:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn rest_of_a_message_does_not_extend_a_title() {
+        let words = [" (new episodes)", " https://example.org", " #radio", " @anna", " - listen"];
+        let marks = ["&nbsp;", ",5", ":-)", "=)", "(new)"];
+        for (title, tails) in [("News", words), ("Evening news", marks), ("Эфир", marks)] {
+            for tail in tails {
+                let link = create_link(title);
+                assert_eq!(format!("{link}{tail}").parse(), Ok(Link::Stable(link)), "{tail:?}");
             }
         }
     }
