@@ -8,6 +8,10 @@
 
 **Fix.** `replace_file` replaces the link's target.
 
-**Cost.** Saving fails if the target's directory is read-only. The wipe deletes only the link.
+**Regressions,** found by an independent test of that fix. With a read-only target, a restore destroyed the identity and then failed; such
+a link is replaced again. The wipe left the proxy in the target without a word; it now names that file, which is the user's.
 
-**Test.** `input::setting_is_saved_in_the_target_of_a_linked_configuration`.
+**Cost.** With a linked file, the wipe exits with status 1.
+
+**Test.** `input::setting_is_saved_in_the_target_of_a_linked_configuration`, `wipe_names_the_target_of_a_linked_configuration`, and
+`configuration_that_is_linked_to_a_read_only_disk_is_replaced` in `tests/disk`.

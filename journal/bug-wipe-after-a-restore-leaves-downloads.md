@@ -15,3 +15,7 @@ on the old one.
 
 **Test.** `wipe::wipe_after_an_import_deletes_or_counts_the_downloads_of_the_backup` and
 `wipe::restore_of_a_running_node_keeps_its_later_downloads_for_the_wipe`.
+
+**Relative.** An independent test of this fix added the restored download to the library, and the wipe then kept it as the user's own. Its
+record had no completion, as those of earlier releases. It now gets `CompletionId::FOREIGN`:
+`restored_download_that_joins_the_library_is_wiped`.

@@ -1,16 +1,16 @@
-# The wipe deleted no download of a running 0.2.0
+# The wipe deletes no download of a running, encrypted 0.2.0 (open)
 
 **Found by** an independent test of the operator's tools.
 
-**Symptom.** After the binary was replaced, `wipe --yes --downloads` without a terminal destroyed an encrypted node's records and deleted no
-download. Other commands failed with the text of the JSON decoder.
+**Symptom.** After the binary was replaced beside a running node, `wipe --yes --downloads` without the passphrase destroys the records,
+deletes no download, and exits with status 1. Other commands failed with the text of the JSON decoder; they now ask for a restart.
 
-**Cause.** The response of `GET /api/wipe` has new required fields, and the list that failed to decode was dropped.
+**Cause.** The earlier `GET /api/wipe` does not tell a download from the user's own file that a request has found, and the stored list needs
+the passphrase.
 
-**Fix.** If the stored list cannot be decrypted, the wipe takes the hashes from the node's list of downloads. It deletes a file that has its
-hash and whose timestamps are within 60 s of its record, the change time not before it, and names the others. An unexpected response tells
-the user to restart the node.
+**Fix.** None. Deleting the files whose timestamps were within 60 s of their record was built, and removed again: an independent test copied
+an own file just before its request, and the wipe deleted it.
 
-**Cost.** A download that has left the list, or was touched since, is named and not deleted.
+**Cost.** None.
 
-**Test.** `wipe::wipe_takes_the_downloads_from_a_running_node_of_the_previous_release`.
+**Test.** `known_issue_wipe_beside_a_running_0_2_0_deletes_no_download`.

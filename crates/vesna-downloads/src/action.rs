@@ -107,6 +107,11 @@ pub struct CompletionId {
     pub(crate) index: u32,
 }
 
+impl CompletionId {
+    /// Stands for a completion in the list of the node from which this one was restored.
+    pub const FOREIGN: Self = Self { request_id: u64::MAX, index: 0 };
+}
+
 /// Whether the content of a [`Target`] is a collection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TargetKind {

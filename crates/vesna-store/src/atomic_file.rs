@@ -21,9 +21,16 @@ pub(crate) enum WriteMode {
 }
 
 /// Replaces or creates the owner-only file `path`, and returns when it would survive a power loss.
-/// Only one caller at a time may write a `path`. A symbolic link stays, and its target is replaced.
+/// Only one caller at a time may write a `path`. Of a symbolic link, the target is replaced, unless
+/// that is read-only.
 pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
-    let path = &if path.is_symlink() { path.canonicalize()? } else { path.to_owned() };
+    use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
+    if path.is_symlink() {
+        match replace_file(&path.canonicalize()?, content) {
+            Err(error) if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem) => {}
+            result => return result,
+        }
+    }
     let mut temporary_path = path.as_os_str().to_owned();
     temporary_path.push(REPLACEMENT_SUFFIX);
     write_file(path, temporary_path.as_ref(), WriteMode::Replace, |file| file.write_all(content))

@@ -1,7 +1,6 @@
 //! The steps of a wipe that the command and the API share. Both destroy the keys first.
 
 mod downloads;
-mod earlier_release;
 
 use std::fs;
 use std::io::ErrorKind;
@@ -11,18 +10,22 @@ use anyhow::{Context, Result};
 
 pub(crate) use self::downloads::DownloadRecords;
 pub use self::downloads::{RemainingFile, WipeReport};
-pub(crate) use self::earlier_release::fetch_earlier_list;
 use crate::api::{ENDPOINT_FILE_NAMES, LOCK_FILE_NAME};
 use crate::{autostart, config, login_file, process};
 
 /// Deletes all that a stopped node has stored, and `data_directory` unless it has other files.
-/// Returns what remains on absent disks.
+/// Returns what remains on absent disks or behind a link.
 pub(crate) fn delete_directory(data_directory: &Path) -> Result<Vec<RemainingFile>> {
     let paths = vesna_store::list_unreachable_paths(data_directory).into_iter();
     let remaining_files = paths.map(|path| RemainingFile {
         path: path.display().to_string(),
         reason: "download_disk_absent".to_owned(),
     });
+    let config_target = fs::read_link(data_directory.join(config::FILE_NAME)).ok();
+    let remaining_files = remaining_files.chain(config_target.map(|target| RemainingFile {
+        path: data_directory.join(target).display().to_string(),
+        reason: "linked_settings".to_owned(),
+    }));
     let store_result = vesna_node::wipe(data_directory)
         .context("the wipe is incomplete, and the keys may be intact");
     let [config_copy, marker_copy] = [config::FILE_NAME, config::PROXY_MARKER_NAME]

@@ -64,3 +64,15 @@ test_wipe_ends_a_node_on_a_read_only_disk() {
     flock --nonblock 0 <aborted/data/run.lock || fail "the node still runs"
     kill_node aborted
 }
+
+tests+=(configuration_that_is_linked_to_a_read_only_disk_is_replaced)
+
+test_configuration_that_is_linked_to_a_read_only_disk_is_replaced() {
+    mkdir -p linked/data read-only-store
+    echo 'version = 2' >read-only-store/config.toml
+    mount --bind read-only-store read-only-store
+    mount -o remount,bind,ro read-only-store
+    ln -s ../../read-only-store/config.toml linked/data/config.toml
+    run_quietly linked init --listen 127.0.0.1:0 || fail "the setting is not saved"
+    grep -q 127.0.0.1 linked/data/config.toml || fail "the setting is lost"
+}

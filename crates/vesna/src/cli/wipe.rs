@@ -12,7 +12,7 @@ use vesna_store::RecordedFileList;
 use super::lifecycle::{STOP_TIMEOUT, wait_until_released};
 use super::output::{can_prompt, confirm_action, format_count, print_notice};
 use super::passphrase::PassphraseSource;
-use crate::api::{Client, ClientError, Endpoint};
+use crate::api::{Client, Endpoint};
 use crate::process::{NodeSignal, signal_node};
 use crate::wipe::{self, DownloadRecords, RemainingFile, WipeReport};
 
@@ -50,12 +50,7 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
     let wipe_result =
         end_process(data_directory).and_then(|()| wipe::delete_directory(data_directory));
     // A running node's list is newer than the stored one, and needs no passphrase.
-    let (files, fallback_files) = match file_list.try_recv() {
-        Ok(NodeFileList::Exact(files)) => (Some(files), None),
-        Ok(NodeFileList::Inferred(files)) => (None, Some(files)),
-        Err(_) => (None, None),
-    };
-    let files = files.or_else(|| records.decode_files(None).ok());
+    let files = file_list.try_recv().ok().or_else(|| records.decode_files(None).ok());
     let may_have_files = files.as_ref().is_none_or(|list| !list.files.is_empty());
     let question = "The keys are destroyed. Delete the completed downloads too?";
     if !(arguments.downloads || (may_have_files && !arguments.yes && confirm_action(question)?)) {
@@ -65,7 +60,7 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
     }
     let decode_files =
         || arguments.passphrase.unlock(|passphrase| records.decode_files(passphrase));
-    let files = files.map_or_else(decode_files, Ok).or_else(|error| fallback_files.ok_or(error));
+    let files = files.map_or_else(decode_files, Ok);
     let mut report = records.delete_files(files.as_ref().unwrap_or(&RecordedFileList::default()));
     let wipe_result = wipe_result.map(|files| report.remaining_files.extend(files));
     wipe::remove_empty_directories(data_directory);
@@ -107,6 +102,7 @@ fn print_remainder(report: &WipeReport) -> Result<()> {
             "download_changed" => "it has changed since it was downloaded".to_owned(),
             "download_origin_unknown" => "it may be your own file".to_owned(),
             "download_disk_absent" => "its disk or directory is absent".to_owned(),
+            "linked_settings" => "it has the settings".to_owned(),
             reason => reason.replace('_', " "),
         };
         print_notice(format_args!("Not deleted: {path} ({cause})"));
@@ -123,34 +119,19 @@ fn print_remainder(report: &WipeReport) -> Result<()> {
     if let Some(directory) = &report.remaining_directory {
         print_notice(format_args!("Files remain in the download directory {directory}"));
     }
-    let count = format_count(report.remaining_files.len() as u64, "download");
+    let count = format_count(report.remaining_files.len() as u64, "file");
     ensure!(report.remaining_files.is_empty(), "wiped, but {count} must be deleted by hand");
     let count = format_count(report.missing_count, "download");
     ensure!(report.missing_count == 0, "wiped, but {count} may remain in another directory");
     Ok(())
 }
 
-enum NodeFileList {
-    Exact(RecordedFileList),
-    /// From a node of release 0.2.0, whose stored list is better if the passphrase is available.
-    Inferred(RecordedFileList),
-}
-
-fn fetch_file_list(client: &Client) -> Result<NodeFileList> {
-    match client.get("wipe") {
-        Err(ClientError::Incompatible(_)) => {
-            wipe::fetch_earlier_list(client).map(NodeFileList::Inferred)
-        }
-        result => Ok(NodeFileList::Exact(result?)),
-    }
-}
-
 /// Asks the node, if there is one, for its downloads and then to stop, without waiting for it.
-fn request_shutdown(data_directory: &Path) -> mpsc::Receiver<NodeFileList> {
+fn request_shutdown(data_directory: &Path) -> mpsc::Receiver<RecordedFileList> {
     let (sender, receiver) = mpsc::channel();
     if let Ok(client) = Endpoint::read(data_directory).map(Client::new) {
         thread::spawn(move || {
-            let _ = fetch_file_list(&client).map(|list| sender.send(list));
+            let _ = client.get("wipe").map(|list| sender.send(list));
             let _ = client.post::<()>("shutdown", &());
         });
     }

@@ -3,8 +3,10 @@
 use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
+use vesna_downloads::CompletionId;
 
 use super::{Change, DownloadRecord, Evidence, Restrictions, Tombstone};
+use crate::library::downloads::Origin;
 use crate::library::entry::Stamp;
 use crate::library::fingerprint::{Fingerprint, Subject};
 
@@ -75,8 +77,14 @@ impl Restrictions {
                     == Some(self.compute_fingerprint(Subject::Identity(stamp)))
                 && let Ok(path) = path.canonicalize()
             {
+                let origin = match evidence.to_origin() {
+                    Origin::Versioned(None, version) => {
+                        Origin::Versioned(Some(CompletionId::FOREIGN), version)
+                    }
+                    origin => origin,
+                };
                 let record = DownloadRecord {
-                    origin: evidence.to_origin(),
+                    origin,
                     identity: evidence.get_identity(),
                     is_shared: shared_keys.contains(&key),
                     ..DownloadRecord::new(&found.file, content, stamp.device, now_unix_s)
