@@ -411,7 +411,7 @@ impl CopyStore {
     }
 
     /// Stores the chunks from `append_chunk` as a partial copy, unless `hash` has a complete one.
-    pub(crate) fn write_all_chunks(
+    fn write_all_chunks(
         &self,
         hash: ContentHash,
         size: u64,

@@ -24,7 +24,7 @@ use crate::directory::{MIRROR_DIRECTORY, MIRROR_KEY, build_file_path, generate_b
 use crate::error::IoResultExt;
 use crate::{
     CatalogError, Catalogs, CopyDescription, CopyStore, DataDirectory, DetachedDocument, Edition,
-    Error, Library, platform,
+    Error, platform,
 };
 
 /// The name of the document with the [`MirrorState`].
@@ -77,7 +77,6 @@ pub(crate) struct Mirror {
     pub(crate) has_custodian: bool,
     /// The `owner_data` of the copies that are completed from now on.
     generation: u64,
-    library: Arc<Library>,
     own_catalogs: Arc<Catalogs>,
     deposits: Arc<OpenDeposits>,
     shared: Arc<SharedMirror>,
@@ -116,7 +115,6 @@ struct Cache {
 impl Mirror {
     pub(crate) fn new(
         directory: DataDirectory,
-        library: Arc<Library>,
         own_catalogs: Arc<Catalogs>,
         deposits: Arc<OpenDeposits>,
     ) -> Self {
@@ -136,7 +134,6 @@ impl Mirror {
             reserved_bytes: 0,
             has_custodian: false,
             generation: 0,
-            library,
             own_catalogs,
             deposits,
             shared,
@@ -444,28 +441,12 @@ impl MirrorStorage for Mirror {
     }
 
     fn start_copy(&mut self, hash: ContentHash, size: u64) -> Option<Resume> {
-        // A node's own queries never reach it, and no other may have its files or its catalog yet.
+        // A node's own queries never reach it, and no other may have its deposits or its catalog yet.
+        // The library is no source, since a copy of its file would stay offered after `share remove`.
         if let Some(deposit) = self.deposits.find_released(&hash)
             && deposit.get_description(&hash).is_some_and(|copy| copy.file.size == size)
         {
             return self.start_import(hash, size, move |copies| copies.import_copy(&deposit, hash));
-        }
-        // A depositor must fetch its own files like any others.
-        if !self.has_custodian
-            && (self.library.find_by_locator(&hash.to_locator()))
-                .is_some_and(|file| file.size == size && !file.name.is_empty())
-        {
-            let (library, shared) = (self.library.clone(), self.shared.clone());
-            return self.start_import(hash, size, move |copies| {
-                copies.write_all_chunks(hash, size, |index, output| {
-                    if shared.is_stopping.load(Ordering::Relaxed) {
-                        return Err(io::ErrorKind::Interrupted.into());
-                    }
-                    library
-                        .read_chunk(&hash, index, output)
-                        .map_err(|_| io::ErrorKind::NotFound.into())
-                })
-            });
         }
         if self.has_custodian || !self.own_catalogs.has_part(&hash) {
             return self.shared.get_copies()?.start_copy(hash, size);

@@ -56,8 +56,7 @@ impl Store {
         let (library, indexer) = Library::open(directory.clone(), share_downloads, events.clone())?;
         let catalogs = Arc::new(Catalogs::open(directory.clone(), library.clone())?);
         let deposits = Arc::new(OpenDeposits::default());
-        let mirror =
-            Mirror::new(directory.clone(), library.clone(), catalogs.clone(), deposits.clone());
+        let mirror = Mirror::new(directory.clone(), catalogs.clone(), deposits.clone());
         let sources = Arc::new(Sources::new(
             library.clone(),
             catalogs,

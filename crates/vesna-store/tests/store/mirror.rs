@@ -28,13 +28,9 @@ impl Fixture {
     fn add_copy(&mut self, name: &str, size: usize) -> Recording {
         let (recording, mirror) = (Recording::new(name, size), self.store.mirror());
         let FileInfo { hash, size, .. } = recording.info;
-        // A file of the library needs no chunk.
-        if mirror.start_copy(hash, size).is_some() {
-            for index in 0..recording.count_chunks() {
-                mirror
-                    .write_copy_chunk(&hash, size, index, &recording.encode_chunk(index))
-                    .unwrap();
-            }
+        mirror.start_copy(hash, size).unwrap();
+        for index in 0..recording.count_chunks() {
+            mirror.write_copy_chunk(&hash, size, index, &recording.encode_chunk(index)).unwrap();
         }
         mirror.commit_copy(recording.info.clone(), true);
         self.wait_for_mirror();
