@@ -230,7 +230,8 @@ impl Catalogs {
     /// `fetch_shards` gets the hashes of the shards that are missing here, and returns the results
     /// for the first ones. What has arrived is kept after an error, so that another call goes on.
     /// With `drops_missing`, the catalog loses the shards that do not arrive, and mirrors keep their files.
-    /// With `is_rollback`, mirrors remove the files that only this node's current edition lists.
+    /// With `is_rollback`, mirrors remove the files that only this node's current edition lists,
+    /// unless a shard does not arrive. That edition's withdrawals stay, unless `body` lists their files.
     pub fn restore_catalog(
         &self,
         title: &str,
@@ -240,7 +241,8 @@ impl Catalogs {
         mut fetch_shards: impl FnMut(&[ContentHash]) -> Vec<Option<Vec<u8>>>,
     ) -> Result<OwnCatalog, Error> {
         let _guard = self.session.lock();
-        let replaced = self.check_title(title)?.filter(|_| is_rollback);
+        let replaced =
+            self.check_title(title)?.and_then(|edition| decode_catalog(edition.body()).ok());
         let (mut catalog, shards) = (decode_catalog(body)?, self.open_shards()?);
         let missing: Vec<_> =
             catalog.iter_shard_hashes().filter(|hash| !self.has_part(hash)).collect();
@@ -250,6 +252,7 @@ impl Catalogs {
             remaining = &remaining[results.len()..];
             self.store_shards(shards, &Vec::from_iter(results.into_iter().flatten()))?;
         }
+        let has_all_shards = catalog.iter_shard_hashes().all(|hash| self.has_part(&hash));
         if drops_missing {
             catalog.retain_shards(|hash| self.has_part(hash));
         }
@@ -258,10 +261,14 @@ impl Catalogs {
             return Err(CatalogError::CatalogShardsNotFound { count }.into());
         }
         let mut session = EditingSession::open(catalog, shards)?;
-        if session.editor.catalog().has_dropped_slot() {
+        let has_dropped_slot = session.editor.catalog().has_dropped_slot();
+        if has_dropped_slot {
             session.editor.recover_dropped_entries(shards).add_context("read", shards.path())?;
-        } else if let Some(Ok(replaced)) = replaced.map(|edition| decode_catalog(edition.body())) {
-            session.confirm_omissions(shards, &replaced)?;
+        }
+        // A dropped slot of a newer edition may have listed a withdrawn file again.
+        if let Some(replaced) = replaced.filter(|_| is_rollback || !has_dropped_slot) {
+            (session.editor.inherit_withdrawals(shards, &replaced, is_rollback && has_all_shards))
+                .add_context("read", shards.path())?;
         }
         self.store_shards(shards, &session.editor.finish())?;
         self.publish_session(title, &session)

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::io;
 
 use serde::{Deserialize, Serialize};
-use vesna_proto::mirror::{Catalog, CatalogEditor, Shard, ShardSource};
+use vesna_proto::mirror::{Catalog, CatalogEditor, Shard};
 use vesna_proto::{ContentHash, FileInfo};
 
 use super::{CatalogError, OwnCatalog};
@@ -94,22 +94,6 @@ impl EditingSession {
             return Err(CatalogError::CatalogOverPlannedSize { total_size, planned_bytes }.into());
         }
         Ok(result)
-    }
-
-    /// Lets mirrors remove the files that are not listed, and that readable shards of `replaced` list.
-    pub(super) fn confirm_omissions(
-        &mut self,
-        shards: &CopyStore,
-        replaced: &Catalog,
-    ) -> Result<(), Error> {
-        for shard in replaced.iter_shard_hashes().filter_map(|hash| shards.read_shard(&hash).ok()) {
-            for FileInfo { hash, .. } in shard.files() {
-                if !self.editor.is_listed(hash) {
-                    convert_result(self.editor.confirm_omission(shards, hash), shards)?;
-                }
-            }
-        }
-        Ok(())
     }
 
     fn edit_shards(

@@ -4,6 +4,7 @@
 mod api;
 mod backup;
 mod catalog_integrity;
+mod catalog_rollback;
 mod catalogs;
 mod clients;
 mod collection_lifecycle;

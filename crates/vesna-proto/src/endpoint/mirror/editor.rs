@@ -201,17 +201,44 @@ impl CatalogEditor {
         source: &dyn ShardSource,
         hash: &ContentHash,
     ) -> io::Result<()> {
-        self.confirm_omission(source, hash)?;
+        self.open_withdrawal_list(source)?.withdrawals.insert(hash.into());
         self.insert_withdrawal(source, hash.into())
     }
 
-    /// Tells mirrors that the file `hash` is unlisted on purpose. Any later addition lists it again.
-    pub fn confirm_omission(
+    /// Repeats the withdrawals in the readable shards of `replaced`, apart from those of listed files,
+    /// since a mirror may have skipped that edition. With `removes_files`, mirrors also remove the
+    /// files that only `replaced` lists. Any later addition lists those again.
+    pub fn inherit_withdrawals(
         &mut self,
         source: &dyn ShardSource,
-        hash: &ContentHash,
+        replaced: &Catalog,
+        removes_files: bool,
     ) -> io::Result<()> {
-        self.open_withdrawal_list(source)?.withdrawals.insert(hash.into());
+        // The value is whether an ordinary shard has the withdrawal, as after `remove_file`.
+        let mut withdrawals = BTreeMap::<Fingerprint, bool>::new();
+        let mut omitted_files = Vec::new();
+        let is_unknown = |fingerprint: &Fingerprint| !self.locations.contains_key(fingerprint);
+        for (_, entry) in replaced.iter_entries() {
+            let Ok(shard) = source.read_shard(&entry.hash) else { continue };
+            let files = shard.files.iter().map(|file| Fingerprint::from(&file.hash));
+            omitted_files.extend(files.filter(is_unknown));
+            for fingerprint in shard.withdrawals.into_iter().filter(is_unknown) {
+                *withdrawals.entry(fingerprint).or_default() |= !entry.is_priority;
+            }
+        }
+        for fingerprint in omitted_files {
+            match removes_files {
+                true => withdrawals.insert(fingerprint, false),
+                // A priority shard keeps the withdrawal of a file that was added again.
+                false => withdrawals.remove(&fingerprint),
+            };
+        }
+        for (fingerprint, is_explicit) in withdrawals {
+            self.open_withdrawal_list(source)?.withdrawals.insert(fingerprint);
+            if is_explicit {
+                self.insert_withdrawal(source, fingerprint)?;
+            }
+        }
         Ok(())
     }
 
