@@ -1,4 +1,4 @@
-# `get` printed a directory that a retraction had removed
+# `get` printed a directory that a retraction had removed (open)
 
 **Found by** an independent test of the clients.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The move of the last file removes the empty directory.
 
-**Fix.** The check that ends a request creates it again. Delete and the wipe remove it, if it is empty, with `Title (retracted)`.
+**Failed attempt.** Creating the directory again was undone. No record has it, so its title survived the wipe once the user had deleted
+`Title (retracted)`.
 
-**Cost.** The empty directory stays if the user moves the retracted files away.
-
-**Test.** `edition_directory::collection_with_only_retracted_files_has_a_directory_until_it_is_deleted`.
+**Test.** `edition_directory::known_issue_get_prints_the_removed_directory_of_a_collection_without_listed_files`.
+`wipe_leaves_no_title_after_the_retracted_files_were_deleted_by_hand` fails with that attempt.

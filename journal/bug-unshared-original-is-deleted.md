@@ -1,4 +1,4 @@
-# An unshared original that had replaced a download was deleted
+# An unshared original that had replaced a download was deleted (partly fixed)
 
 **Found by** an independent test of the fixes of downloads.
 
@@ -12,8 +12,9 @@ has an unknown origin: Delete refuses it, and the wipe names it and fails. A fir
 replaced the download's, and was created and filled after the download, has the metadata of such a copy and counts as one.
 
 **Cost.** Changed variants in restrictions.vesna. A tombstone has the time of its download for 90 days. A download that was copied without
-its times needs `--force` if it is in its old directory, was renamed or given another owner afterwards, or the file system has no creation
-times.
+its times needs `--force` if it is in its old directory, or was renamed or given another owner before the node saw it.
+
+**Open** on a file system without creation times: see `bug-wipe-keeps-restored-downloads.md`.
 
 **Test.** In `download_origin`: `unshared_original_that_has_replaced_a_download_is_named_and_kept`,
 `newer_unshared_original_that_has_replaced_a_download_is_kept` and `copied_directory_is_wiped_except_for_a_file_that_was_moved_into_it`.

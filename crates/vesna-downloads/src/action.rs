@@ -103,7 +103,8 @@ impl Target {
 /// Identifies one completion of one request. See [`crate::Downloads::restore`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct CompletionId {
-    pub(crate) request_id: u64,
+    /// The ID of the request.
+    pub request_id: u64,
     pub(crate) index: u32,
 }
 

@@ -15,7 +15,7 @@ pub struct DirectoryRename {
     pub mount_point: Option<PathBuf>,
     /// The directory that has `paths`.
     pub directory: PathBuf,
-    /// The files of the members that are not retracted.
+    /// The files of the members that are neither retracted nor in the trash.
     pub paths: BTreeSet<PathBuf>,
     id: u64,
 }
@@ -42,16 +42,33 @@ pub(crate) fn is_in_trash(path: &Path) -> bool {
     })
 }
 
+/// Returns whether `path` is what a move to the trash makes of `directory`. The trash may append
+/// a number to the name, and that of Windows replaces the name.
+fn is_trashed_directory(path: &Path, directory: &Path) -> bool {
+    let [name, old_name] =
+        [path, directory].map(|path| path.file_name().unwrap_or_default().to_string_lossy());
+    is_in_trash(path) && (name.starts_with(&*old_name) || name.starts_with("$R"))
+}
+
+/// Returns the ancestor of the file of `member` that is at the depth of its collection's directory.
+fn find_root_directory(member: &Request) -> Option<&Path> {
+    member.saved_path()?.ancestors().nth(member.label.to_path().split('/').count())
+}
+
 impl Downloads {
-    /// Returns whether the file of `member` is in the trash, or has vanished with its output
-    /// directory or its disk.
+    /// Returns whether the file of `member` is in the trash with the collection's directory, or has
+    /// vanished with its output directory or its disk.
     pub(crate) fn is_unavailable(&self, member: &Request) -> bool {
         let Some((path, collection)) = member.saved_path().zip(self.find_collection(member)) else {
             return false;
         };
         match path.starts_with(&collection.directory) {
             true => member.presence == Presence::DiskAbsent,
-            false => member.presence.is_present() && is_in_trash(path),
+            false => {
+                member.presence.is_present()
+                    && find_root_directory(member)
+                        .is_some_and(|root| is_trashed_directory(root, &collection.directory))
+            }
         }
     }
 
@@ -89,7 +106,8 @@ impl Downloads {
 
     fn find_rename(&self, request: &Request) -> Option<DirectoryRename> {
         let members = (self.requests.iter_members(request.id))
-            .filter(|member| member.has_file() && !member.is_retracted);
+            .filter(|member| member.has_file() && !member.is_retracted)
+            .filter(|member| !member.saved_path().is_some_and(is_in_trash));
         let mut members = members.peekable();
         let [retracted_directory, old_directory] = self.find_directories(request)?;
         let parent = old_directory.parent()?;
@@ -102,9 +120,8 @@ impl Downloads {
         }
         let get_path = |member: &Request| {
             // At another depth, `directory` is a parent or a subdirectory of the moved one.
-            let depth = member.label.to_path().split('/').count();
-            let is_inside = |path: &&Path| path.ancestors().nth(depth) == Some(&directory);
-            member.saved_path().filter(is_inside).filter(|_| !member.needs_move).map(PathBuf::from)
+            let is_inside = find_root_directory(member) == Some(&directory);
+            member.saved_path().filter(|_| is_inside && !member.needs_move).map(PathBuf::from)
         };
         let paths = members.map(get_path).collect::<Option<_>>()?;
         let (id, mount_point) = (request.id, request.mount_point.clone());

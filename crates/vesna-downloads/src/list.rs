@@ -39,6 +39,11 @@ impl StoredRequests {
         self.last_id == 0
     }
 
+    /// Gives new requests IDs above `last_id`, which a lost or newer list has used.
+    pub fn reserve_ids(&mut self, last_id: u64) {
+        self.last_id = self.last_id.max(last_id);
+    }
+
     /// Replaces each path for which `find_new_path` returns another.
     pub fn replace_paths(&mut self, find_new_path: impl Fn(&Path) -> Option<PathBuf>) {
         for Request { output_path, file, collection, .. } in

@@ -19,12 +19,8 @@ use crate::{Action, DownloadFailure, DownloadState, Downloads};
 pub struct NameCheck {
     /// The directory of the collection.
     pub directory: PathBuf,
-    /// Where its disk is mounted.
-    pub mount_point: Option<PathBuf>,
     /// Whether `directory` does not exist. The storage sets it.
     pub is_directory_absent: bool,
-    /// Whether the storage must create `directory`, which is the request's result and has no member.
-    pub needs_directory: bool,
     id: u64,
     sequence_number: u64,
     hashes_by_path: BTreeMap<Fingerprint, Fingerprint>,
@@ -127,9 +123,7 @@ impl Downloads {
         });
         let check = NameCheck {
             directory,
-            mount_point: self.requests.get(id).and_then(|request| request.mount_point.clone()),
             is_directory_absent: false,
-            needs_directory: self.iter_stage(id, MemberStage::Completed).next().is_none(),
             id,
             sequence_number,
             hashes_by_path,

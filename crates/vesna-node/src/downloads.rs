@@ -84,6 +84,7 @@ impl DownloadDriver {
             environment.data_directory = None;
         }
         let is_unused = stored.is_unused();
+        stored.reserve_ids(context.protocol.storage().library().find_last_request_id());
         let find_files = context.protocol.storage().library().index_completions();
         let is_gone = context.protocol.storage().library().index_gone_completions();
         let machine =

@@ -183,9 +183,6 @@ impl DownloadStore {
             let is_cancelled = || operations.is_stopping.load(Ordering::Relaxed);
             let path = signed_names::find_conflicting_file(&check, is_cancelled);
             check.is_directory_absent = check.directory.try_exists().is_ok_and(|exists| !exists);
-            if check.is_directory_absent && check.needs_directory {
-                operations.create_collection_directory(&check);
-            }
             operations.report(DownloadEvent::NamesChecked(check, path));
         });
     }

@@ -4,7 +4,8 @@
 
 tests+=(reported_bytes_survive_a_power_loss download_is_not_saved_below_an_unmounted_disk
     full_destination_blocks_no_other encrypted_downloads_leave_space_for_their_copies
-    import_from_a_deposit_waits_for_space)
+    import_from_a_deposit_waits_for_space directory_that_was_copied_back_to_exfat_is_wiped
+    known_issue_newer_original_that_has_replaced_a_download_on_exfat_is_deleted)
 
 test_reported_bytes_survive_a_power_loss() {
     mount_image progress 128M
@@ -103,4 +104,36 @@ test_import_from_a_deposit_waits_for_space() {
     kill_node exporter
     kill_node importer
     umount importer && rm importer.image
+}
+
+# Usage: fetch_to_exfat NAME. Saves NAME-disk/radio/a.ogg, stops the node, and lets the clock advance.
+fetch_to_exfat() {
+    start_on_exfat "$1"
+    run_quietly "$1" friend accept source "$(run_command source friend invite "$1" 2>/dev/null)"
+    wait_until run_quietly source entry add "$1"
+    mkdir "$1-share" && echo "$1" >"$1-share/a.ogg"
+    run_quietly source share add "$1-share"
+    run_quietly "$1" get --wait --output "$root/$1-disk/" \
+        "$(run_command source collection create "$1-share" --title radio 2>/dev/null)"
+    run_quietly source share remove "$1-share"
+    kill_node "$1"
+    sleep 5
+}
+
+test_directory_that_was_copied_back_to_exfat_is_wiped() {
+    fetch_to_exfat recopied
+    mv recopied-disk/radio recopied-backup && cp --recursive recopied-backup recopied-disk/radio
+    run_quietly recopied wipe --yes --downloads || fail "the wipe failed: $(<output)"
+    [[ ! -e recopied-disk/radio ]] || fail "the download remains"
+    umount recopied-disk
+}
+
+# Expected to fail: it passes only while the wipe deletes the original.
+test_known_issue_newer_original_that_has_replaced_a_download_on_exfat_is_deleted() {
+    fetch_to_exfat overwritten
+    echo overwritten >overwritten-disk/own.ogg
+    mv overwritten-disk/own.ogg overwritten-disk/radio/a.ogg
+    run_quietly overwritten wipe --yes --downloads || true
+    [[ ! -e overwritten-disk/radio/a.ogg ]] || fail "the known issue is fixed: the original is kept"
+    umount overwritten-disk
 }

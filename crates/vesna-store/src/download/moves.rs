@@ -5,7 +5,7 @@
 
 use std::io;
 
-use vesna_downloads::{FileMove, SavedFile, Target};
+use vesna_downloads::{FileMove, RETRACTED_SUFFIX, SavedFile, Target};
 
 use super::destination::Destination;
 use super::operations::Operations;
@@ -36,6 +36,14 @@ impl Operations {
         let (Some(directory), Ok(path)) = (source_directory, file.path.canonicalize()) else {
             return false;
         };
+        // The directory for retracted files keeps its name when the user renames `directory`.
+        let is_retracted = file.path.ancestors().skip(1).any(|ancestor| {
+            ancestor.parent() == directory.parent()
+                && ancestor.to_string_lossy().ends_with(RETRACTED_SUFFIX)
+        });
+        if is_retracted || file.path.starts_with(directory) {
+            return false;
+        }
         let retracted = Destination::resolve(&self.directories, retracted_target);
         let root = retracted.directory.ancestors().take(retracted.directory_count).last();
         !(root.into_iter().chain([&**directory]))

@@ -88,17 +88,13 @@ pub(super) fn delete_saved_file(file: &SavedFile) -> Result<(), Error> {
 pub(super) fn remove_empty_directories(file: &SavedFile) -> Result<(), Error> {
     let path = file.path.as_path();
     let directories = path.ancestors().skip(1).take(file.directory_count);
-    let root = directories.clone().last();
-    let sibling = root.and_then(find_recreated_directory);
     let topmost = directories.take_while(|directory| fs::remove_dir(directory).is_ok()).last();
-    let _ = sibling.filter(|_| topmost == root).map(fs::remove_dir);
     // Another deletion may have removed the parent, and flushes that itself.
     platform::sync_parent(topmost.unwrap_or(path)).allow_missing().add_context("delete", path)?;
     Ok(())
 }
 
-/// Returns the directory that was created for a collection whose files are all in
-/// `retracted_directory`. An older one may be the user's.
+/// Returns the collection's directory beside `retracted_directory`, unless it is older than that.
 pub(crate) fn find_recreated_directory(retracted_directory: &Path) -> Option<PathBuf> {
     let name = retracted_directory.file_name()?.to_str()?.strip_suffix(RETRACTED_SUFFIX)?;
     let directory = retracted_directory.with_file_name(Path::new(name).file_name()?);

@@ -5,22 +5,7 @@ use std::path::PathBuf;
 use vesna_downloads::NameCheck;
 use walkdir::{DirEntry, WalkDir};
 
-use super::destination::Output;
-use super::operations::Operations;
 use crate::library::compute_file_hash;
-use crate::platform;
-
-impl Operations {
-    /// Creates the directory of `check`, which the retraction of its last file has removed.
-    pub(super) fn create_collection_directory(&self, check: &NameCheck) {
-        if Output::is_directory_deleted(&check.directory, check.mount_point.as_deref())
-            && !self.directory.has_wipe_mark()
-            && let Err(error) = platform::create_durable_directory(&check.directory)
-        {
-            tracing::warn!(cause = %error.kind(), "cannot create the directory of a collection");
-        }
-    }
-}
 
 /// Returns the first file that `check` lists with another hash, or lists and that is unreadable.
 pub(super) fn find_conflicting_file(

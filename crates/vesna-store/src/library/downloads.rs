@@ -19,7 +19,7 @@ use super::fingerprint::{Fingerprint, FingerprintKey, Subject};
 use super::policy::DOWNLOAD_OFFER_DURATION_S;
 use super::policy::ShareRule;
 use super::restrictions::{DownloadRecord, Grant, RecordExtension, Verdict};
-use super::saved_version::{SavedVersion, is_other_file};
+use super::saved_version::{SavedVersion, is_other_file, predates_first_release};
 use super::{ExpectedContent, Library, LocalFile, Offer, Presence};
 use crate::directory::generate_bytes;
 use crate::download::find_recreated_directory;
@@ -305,8 +305,8 @@ impl Library {
             record.extension.verification_id = (!is_created).then_some(completion_id);
             (record.presence, record.identity) = (Presence::Present, Some(identity));
             record.extension.file_id = key.hash_file_id(stamp);
-            if !record.is_own() {
-                record.offered_until_unix_s = offer_end_unix_s.or(record.offered_until_unix_s);
+            if let Some(end_unix_s) = offer_end_unix_s.filter(|_| !record.is_own()) {
+                record.start_offer(end_unix_s, stamp, key);
             }
         });
         let joins_library = is_created
@@ -536,6 +536,15 @@ impl Library {
         }
     }
 
+    /// Returns the highest request ID in the completions of all records and tombstones, or 0.
+    pub fn find_last_request_id(&self) -> u64 {
+        let restrictions = self.index.restrictions.read();
+        let recorded_ids = (restrictions.list_downloads().into_iter())
+            .flat_map(|(_, record)| record.get_completion_ids());
+        let gone_ids = restrictions.list_gone_completions().into_iter().map(|(_, id)| id);
+        recorded_ids.flatten().chain(gone_ids).map(|id| id.request_id).max().unwrap_or(0)
+    }
+
     /// Returns a predicate for the completions of a hash whose file has since been found gone.
     pub fn index_gone_completions(&self) -> impl Fn(ContentHash, CompletionId) -> bool + use<> {
         let restrictions = self.index.restrictions.read();
@@ -645,6 +654,11 @@ impl DownloadRecord {
                 ))
     }
 
+    /// Returns the completions that have created and last verified the file.
+    pub(super) fn get_completion_ids(&self) -> [Option<CompletionId>; 2] {
+        [self.origin.get_creation_id(), self.extension.verification_id]
+    }
+
     pub(super) fn has_created_file(&self) -> bool {
         match self.origin {
             Origin::Intended(_) => self.identity.is_some(),
@@ -669,6 +683,17 @@ impl DownloadRecord {
             }
             origin => origin,
         }
+    }
+
+    /// Offers the file with `stamp` until `end_unix_s`, which [`Self::resolve_origin`] must not use.
+    pub(super) fn start_offer(&mut self, end_unix_s: u64, stamp: Stamp, key: FingerprintKey) {
+        self.origin = match self.resolve_origin() {
+            Origin::Imported if !predates_first_release(stamp) => {
+                Origin::Versioned(None, SavedVersion::new(stamp, key))
+            }
+            origin => origin,
+        };
+        self.offered_until_unix_s = Some(end_unix_s);
     }
 
     /// Returns whether `path` does not have the file that was last found there.

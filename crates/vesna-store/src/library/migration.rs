@@ -214,8 +214,8 @@ mod tests {
     use super::*;
 
     /// Imports the entry that 12702c6 wrote for an own file which a request found `age_s` after its
-    /// last write, and returns whether a deletion would refuse it.
-    fn is_found_file_kept(age_s: u64) -> bool {
+    /// last write, and returns whether a deletion would refuse it, after any later offer.
+    fn is_found_file_kept(age_s: u64, is_offered_again: bool) -> bool {
         let file = tempfile::NamedTempFile::new().unwrap();
         let (path, stamp) = (Arc::from(file.path().as_os_str()), Stamp::read(file.path()).unwrap());
         let old =
@@ -225,19 +225,30 @@ mod tests {
         let (mut index, mut restrictions) = (OldIndex::default(), Restrictions::default());
         index.apply_record(OldRecord::Insert(entry, Vec::new()));
         index.import_restrictions(&mut Rules::default(), &mut restrictions);
-        let (path, record) = &restrictions.list_downloads()[0];
+        let (path, record) = &mut restrictions.list_downloads()[0];
+        if is_offered_again {
+            record.start_offer(stamp.modified_unix_s() + 86_400, stamp, restrictions.key());
+        }
         record.is_origin_unknown(path, restrictions.key())
     }
 
     #[test]
     fn own_file_that_is_older_than_its_offer_is_kept() {
-        assert!(is_found_file_kept(3600));
+        assert!(is_found_file_kept(3600, false) && is_found_file_kept(3600, true));
+    }
+
+    #[test]
+    fn download_that_is_offered_again_is_deleted() {
+        assert!(!is_found_file_kept(0, true));
     }
 
     /// A download has the same entry and the same metadata.
     #[test]
     #[should_panic(expected = "known issue: a new own file that 12702c6 found is deleted")]
     fn known_issue_own_file_that_12702c6_found_just_after_its_last_write_is_deleted() {
-        assert!(is_found_file_kept(1), "known issue: a new own file that 12702c6 found is deleted");
+        assert!(
+            is_found_file_kept(1, false),
+            "known issue: a new own file that 12702c6 found is deleted"
+        );
     }
 }

@@ -39,6 +39,16 @@ impl SavedVersion {
         let identity = key.compute_fingerprint(Subject::Identity(stamp));
         Self { modified_ns: stamp.version().1, identity }
     }
+
+    /// Takes the identifier of the file at `path` with `stamp`, if that is a later copy of the
+    /// download. Its next rename destroys the evidence for that.
+    pub(super) fn adopt_copy(&mut self, path: &Path, stamp: Stamp, key: FingerprintKey) {
+        if is_later(stamp.version().1 as i64, self.modified_ns as i64)
+            && !is_other_file(path, stamp, Some(*self), key)
+        {
+            *self = Self::new(stamp.with_modified_ns(self.modified_ns), key);
+        }
+    }
 }
 
 /// Returns whether the file at `path` with `stamp` is neither a download with `version` nor a
@@ -57,13 +67,13 @@ pub(super) fn is_other_file(
 }
 
 /// Returns whether the file with `stamp` was written at `path` and not moved there, and its
-/// directory was created after `saved_ns`.
+/// directory was created after `saved_ns` or has no creation time.
 fn is_in_copied_directory(path: &Path, stamp: Stamp, saved_ns: i64) -> bool {
     let ((_, modified_ns, _), changed_ns) = stamp.state();
     let created = path.parent().and_then(|parent| parent.metadata().ok()?.created().ok());
     let created = created.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     (changed_ns as i64).saturating_sub(modified_ns as i64) <= MAX_COPY_DELAY_NS
-        && created.is_some_and(|time| time.as_nanos() as i64 > saved_ns + get_resolution(saved_ns))
+        && created.is_none_or(|time| time.as_nanos() as i64 > saved_ns + get_resolution(saved_ns))
 }
 
 /// Returns the greatest rounding error that `time_ns` can have, in nanoseconds.

@@ -247,3 +247,22 @@ fn newer_unshared_original_that_has_replaced_a_download_is_kept() {
     let is_kept = node.resolve_path("usb/talk.mp3").exists();
     assert!(is_kept, "a newer original that replaces a download is deleted");
 }
+
+/// The file has the change time of an original that was moved into the directory.
+#[test]
+#[cfg(unix)]
+#[should_panic(expected = "known issue: the wipe keeps a restored download")]
+fn known_issue_wipe_keeps_a_restored_download_whose_mode_was_set_later() {
+    let [mut node, source] = start_line();
+    source.share_file("talk.mp3", b"talk");
+    node.expect_success(&["get", &create_link("talk.mp3", b"talk"), "-o", "usb/"]);
+    node.stop_process();
+    fs::remove_dir_all(node.resolve_path("usb")).unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    node.write_file("usb/talk.mp3", b"talk");
+    std::thread::sleep(Duration::from_secs(3));
+    let path = node.resolve_path("usb/talk.mp3");
+    fs::set_permissions(&path, path.metadata().unwrap().permissions()).unwrap();
+    run_command(&node, WIPE);
+    assert!(!path.exists(), "known issue: the wipe keeps a restored download");
+}

@@ -278,3 +278,22 @@ fn outdated_list_fetches_no_file_that_the_library_has_found_deleted() {
     node.run(&[]);
     assert_eq!(list_downloads(&node), [] as [Value; 0]);
 }
+
+#[test]
+fn request_after_a_lost_list_survives_a_restart() {
+    let [mut node, mut source] = start_line();
+    let link = format!("vesna:{}?name=talk.mp3", blake3::hash(b"talk"));
+    source.share_file("talk.mp3", b"talk");
+    fs::remove_file(node.expect_success(&["get", &link, "--wait"]).trim_end()).unwrap();
+    wait_until(|| list_downloads(&node)[0]["presence"] == "gone");
+    node.stop_process();
+    source.stop_process();
+    for path in ["data/requests.vesna", "data/requests.required.vesna"] {
+        fs::remove_file(node.resolve_path(path)).unwrap();
+    }
+    node.run(&[]);
+    connect_client(&node).post::<Value>("downloads", &json!({ "hash": link })).unwrap();
+    node.stop_process();
+    node.run(&[]);
+    assert_eq!(list_downloads(&node).len(), 1);
+}

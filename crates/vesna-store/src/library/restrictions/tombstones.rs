@@ -138,7 +138,7 @@ impl Tombstone {
             output_directory: record.get_parent_directory(path.as_ref()).as_os_str().into(),
             extension: TombstoneExtension {
                 extra_depth: record.extension.extra_depth,
-                completion_ids: [record.origin.get_creation_id(), record.extension.verification_id],
+                completion_ids: record.get_completion_ids(),
             },
             directory_count: record.directory_count,
             evidence,
@@ -150,14 +150,19 @@ impl Tombstone {
 
 impl Restrictions {
     /// Gives the canonical `path` a tombstone if its `record` is not stored, and otherwise none.
-    /// A download of other content that had `path` keeps a tombstone.
+    /// A download of other content that had `path` keeps a tombstone. So does one that is saved
+    /// again after its output directory has vanished, since that may have been renamed.
     pub(super) fn update_tombstone(&mut self, path: &OsStr, record: Option<&DownloadRecord>) {
         let fingerprint = self.compute_fingerprint(Subject::from_path(path));
         let previous = (self.get_download(path).filter(|previous| previous.has_created_file()))
             .map(|previous| Tombstone::new(path, previous))
             .or_else(|| self.tombstones.get(&fingerprint).cloned());
+        let is_saved_again = self.get_download(path).zip(record).is_some_and(|(old, new)| {
+            old.presence == Presence::DiskAbsent && new.identity.is_none()
+        });
         if let Some((previous, record)) = previous.zip(record)
-            && previous.evidence.get_content().is_some_and(|content| content != record.content)
+            && (is_saved_again
+                || previous.evidence.get_content().is_some_and(|content| content != record.content))
             && let Some(identity) = previous.evidence.get_identity()
         {
             let replaced =
