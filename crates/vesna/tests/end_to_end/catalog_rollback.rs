@@ -101,3 +101,18 @@ fn rollback_that_drops_a_shard_keeps_a_withdrawal_and_adds_none() {
     // This command fails for a file that is already withdrawn.
     rollback.maintainer.expect_success(&["catalog", "remove", &blake3::hash(b"1").to_hex()]);
 }
+
+#[test]
+fn omitted_file_is_withdrawn_by_adding_and_removing_it() {
+    let mut rollback = Rollback::new(false);
+    rollback.maintainer.expect_success(&["catalog", "restore", &rollback.colleague_link]);
+    rollback.mirror.run(&[]);
+    rollback.mirror.wait_for_friends();
+    rollback.mirror.expect_success(&["mirror", "follow", &rollback.link]);
+    wait_for_mirror(&rollback.mirror, "unlisted_count", 1);
+    for action in ["add", "remove"] {
+        rollback.maintainer.expect_success(&["catalog", action, &rollback.added_hash]);
+    }
+    rollback.mirror.stop_process();
+    rollback.assert_only_added_file_is_hidden();
+}

@@ -499,3 +499,27 @@ fn known_issue_key_of_an_added_link_lists_a_file_under_a_false_name_first() {
     wait_for_mirror(maintainer, "copy_count", 2);
     assert_eq!(search_names(forger), ["Эфир true.mp3"], "known issue: the first listing prevails");
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "the withdrawn file is offered")]
+fn known_issue_read_only_mirror_offers_a_withdrawn_file() {
+    let [maintainer, mut mirror] = start_line();
+    mirror.stop_process();
+    mirror.run_with_faulty_disk();
+    mirror.wait_for_friends();
+    let name = "Эфир 1.mp3";
+    let link = mirror_files(&maintainer, &mirror, &[name]);
+    wait_for_settled_mirror(&mirror);
+    let failed_count = get_mirror_status(&mirror)["failed_count"].clone();
+    mirror.set_writes_failing(true);
+    maintainer.expect_success(&["share", "remove", "radio"]);
+    maintainer.expect_success(&["catalog", "remove", &blake3::hash(name.as_bytes()).to_hex()]);
+    // This command starts a lookup, and may fail to store its result.
+    mirror.build_command(&["mirror", "follow", &link]).output().unwrap();
+    wait_until(|| {
+        let status = get_mirror_status(&mirror);
+        status["hidden_count"] == 1 || status["failed_count"] != failed_count
+    });
+    assert!(search_names(&maintainer).is_empty(), "the withdrawn file is offered");
+}
