@@ -86,11 +86,11 @@ test_encrypted_downloads_leave_space_for_their_copies() {
 test_import_from_a_deposit_waits_for_space() {
     mount_image importer 400M
     create_mirror importer
-    mkdir exporter-share && head --bytes 4M /dev/urandom >exporter-share/a.mp3
-    create_depositor exporter importer
-    wait_until has_deposit_field exporter '"released":{"file_count":1'
+    mkdir originator-share && head --bytes 4M /dev/urandom >originator-share/a.mp3
+    create_depositor originator importer
+    wait_until has_deposit_field originator '"released":{"file_count":1'
     local hash
-    hash=$(run_command exporter share files --json | grep -oP '"hash":"\K\w+')
+    hash=$(run_command originator share files --json | grep -oP '"hash":"\K\w+')
     head --bytes 2M /dev/zero >importer/reserve
     fill_disk importer
     rm importer/reserve && sync --file-system importer
@@ -100,8 +100,8 @@ test_import_from_a_deposit_waits_for_space() {
     wait_until has_download_field importer '"disk_full"'
     rm importer/filler
     wait_until has_download_field importer '"state":"completed"'
-    cmp exporter-share/a.mp3 imported.mp3 || fail "the imported file has the wrong content"
-    kill_node exporter
+    cmp originator-share/a.mp3 imported.mp3 || fail "the imported file has the wrong content"
+    kill_node originator
     kill_node importer
     umount importer && rm importer.image
 }
