@@ -27,3 +27,6 @@ too. A point-to-point interface now needs no gateway: `test_point_to_point_host_
 
 That alone published the IPv6 address if IPsec had put its route into the main table of such a line, as another test found. The interface
 must therefore also have a route to its peer.
+
+A tunnel's host route passed for that peer, in a third test. The table cannot tell them apart, so a private address on such an interface
+hides IPv6 again: `host_route_makes_no_private_address_native`.

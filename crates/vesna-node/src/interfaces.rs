@@ -104,7 +104,8 @@ fn retain_default_addresses(interfaces: &mut Vec<Interface>) -> bool {
 ///
 /// That holds if `route_table` has a default IPv4 gateway there, which an IPv6-only network lacks,
 /// or if `ip` is in 192.0.0.0/29, which such a network translates to IPv6 (RFC 7335). On a
-/// point-to-point interface, such as that of PPPoE, a route to the peer stands for the gateway.
+/// point-to-point interface, such as that of PPPoE, a route to the peer stands for the gateway. A VPN's
+/// host route looks the same, so that does not apply to a private `ip`.
 fn is_native_address(
     ip: Ipv4Addr,
     interface_name: &str,
@@ -119,7 +120,8 @@ fn is_native_address(
             }
             _ => None,
         });
-    let has_peer = is_point_to_point && routes.clone().any(|(_, mask)| mask == "FFFFFFFF");
+    let has_peer =
+        is_point_to_point && !ip.is_private() && routes.clone().any(|(_, mask)| mask == "FFFFFFFF");
     matches!(ip.octets(), [192, 0, 0, 0..8])
         || routes.any(|(gateway, mask)| mask == UNSPECIFIED && (has_peer || gateway != UNSPECIFIED))
 }
@@ -156,6 +158,14 @@ mod tests {
         ] {
             assert_eq!(is_native_address(PRIVATE_IP, "eth0", false, route), expected, "{route}");
         }
+    }
+
+    #[test]
+    fn host_route_makes_no_private_address_native() {
+        let routes = "ppp0 00000000 00000000 0001 0 0 0 00000000 0 0 0
+                      ppp0 3500080A 00000000 0005 0 0 0 FFFFFFFF 0 0 0";
+        assert!(is_native_address(Ipv4Addr::new(100, 64, 0, 2), "ppp0", true, routes));
+        assert!(!is_native_address(PRIVATE_IP, "ppp0", true, routes));
     }
 
     #[test]
