@@ -15,3 +15,6 @@
 **Regression.** A retracted file then also shared a directory that the user had deleted and fetched again. It now counts only if the
 directory is older than the retracted one, and a retraction no longer removes an empty directory that is a share:
 `retracted_file_shares_no_directory_that_was_deleted_and_fetched_again`. On a file system without creation times, the sharing still ends.
+
+The wipe then left that empty directory, with its title. It now removes one that has changed since the retraction:
+`wipe_removes_a_shared_directory_that_a_retraction_has_emptied`.

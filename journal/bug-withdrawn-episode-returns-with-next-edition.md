@@ -18,3 +18,5 @@ a retracted one was not tried: a publisher can drop an episode in one edition, a
 
 **Relatives.** An independent test of this fix withdrew the episode through a copy, in an outer share, or before a rename of the directory.
 Each command now marks every share that has a withdrawn download: `episode_that_was_withdrawn_through_a_copy_does_not_return`.
+
+That also marked a new share whose command included the episode again: `new_share_that_includes_the_withdrawn_episode_offers_later_ones`.

@@ -31,7 +31,7 @@ pub use self::name::sanitize_path;
 use self::operations::Operations;
 use self::partial::{OpenPartials, PartialPaths};
 pub use self::relocation::Relocation;
-pub(crate) use self::saved::find_recreated_directory;
+pub(crate) use self::saved::find_later_sibling;
 pub use self::saved::{RecordedFile, RecordedFileList};
 use crate::chunk_io::ChunkWriter;
 use crate::directory::{PARTIAL_DIRECTORY, list_content_files};

@@ -1,6 +1,7 @@
 //! The files of completed downloads.
 
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
@@ -88,16 +89,25 @@ pub(super) fn delete_saved_file(file: &SavedFile) -> Result<(), Error> {
 pub(super) fn remove_empty_directories(file: &SavedFile) -> Result<(), Error> {
     let path = file.path.as_path();
     let directories = path.ancestors().skip(1).take(file.directory_count);
+    let root = directories.clone().last();
+    // A retraction leaves an empty share. A directory that has not changed since may be the user's.
+    let emptied = root.and_then(|root| find_later_sibling(root, fs::Metadata::modified));
     let topmost = directories.take_while(|directory| fs::remove_dir(directory).is_ok()).last();
+    let _ = emptied.filter(|_| topmost == root).map(fs::remove_dir);
     // Another deletion may have removed the parent, and flushes that itself.
     platform::sync_parent(topmost.unwrap_or(path)).allow_missing().add_context("delete", path)?;
     Ok(())
 }
 
-/// Returns the collection's directory beside `retracted_directory`, unless it is older than that.
-pub(crate) fn find_recreated_directory(retracted_directory: &Path) -> Option<PathBuf> {
+/// Returns the collection's directory beside `retracted_directory`, unless the time that `get_time`
+/// selects is before the creation of that.
+pub(crate) fn find_later_sibling(
+    retracted_directory: &Path,
+    get_time: fn(&fs::Metadata) -> io::Result<SystemTime>,
+) -> Option<PathBuf> {
     let name = retracted_directory.file_name()?.to_str()?.strip_suffix(RETRACTED_SUFFIX)?;
     let directory = retracted_directory.with_file_name(Path::new(name).file_name()?);
-    let read_time = |path: &Path| path.metadata().and_then(|metadata| metadata.created()).ok();
-    (read_time(&directory) >= read_time(retracted_directory)).then_some(directory)
+    let time = directory.metadata().and_then(|metadata| get_time(&metadata));
+    let retraction_time = retracted_directory.metadata().and_then(|metadata| metadata.created());
+    (time.ok() >= retraction_time.ok()).then_some(directory)
 }

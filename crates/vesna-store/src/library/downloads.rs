@@ -22,7 +22,7 @@ use super::restrictions::{DownloadRecord, Grant, RecordExtension, Verdict};
 use super::saved_version::{SavedVersion, is_other_file, predates_first_release};
 use super::{ExpectedContent, Library, LocalFile, Offer, Presence};
 use crate::directory::generate_bytes;
-use crate::download::find_recreated_directory;
+use crate::download::find_later_sibling;
 use crate::{Error, Event, Relocation};
 
 /// The longest time from the last write of a download to its completion, in seconds.
@@ -236,7 +236,7 @@ impl Library {
             record.is_shared && directories.iter().any(|own| Path::new(path).starts_with(own))
         });
         let mut entries = records.iter().filter_map(|(path, _)| self.index.get_entry(path));
-        let is_recreated = find_recreated_directory(directories[1]).is_some();
+        let is_recreated = find_later_sibling(directories[1], std::fs::Metadata::created).is_some();
         records.iter().any(|(path, record)| {
             !record.is_displaced(path, key)
                 && (!is_recreated || Path::new(path).starts_with(directory))

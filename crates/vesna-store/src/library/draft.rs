@@ -64,15 +64,18 @@ impl Draft {
         let known_files = shown_files.map(PreviewedFiles::list_files).unwrap_or_default();
         self.withdraw_paths(index, &options.exclude, known_files);
         self.record_grants(root, &old_roots, &named_paths, shown_files);
-        self.record_withdrawn_downloads(index);
+        self.record_withdrawn_downloads(index, &options.include);
         share
     }
 
-    /// Marks the shares that have a download whose content was withdrawn under any path.
-    fn record_withdrawn_downloads(&mut self, index: &Index) {
+    /// Marks the shares that have a download whose content was withdrawn under any path, other than
+    /// at `included_paths`.
+    fn record_withdrawn_downloads(&mut self, index: &Index, included_paths: &[PathBuf]) {
         for (path, _) in self.restrictions.list_downloads() {
             let content = index.get_entry(&path).map(|entry| Subject::Content(entry.hash()));
-            if !self.restrictions.find_ids(Verdict::Withdrawn, content).is_empty() {
+            if !self.restrictions.find_ids(Verdict::Withdrawn, content).is_empty()
+                && !included_paths.contains(&PathBuf::from(&*path))
+            {
                 self.rules.record_withdrawal(Path::new(&path));
             }
         }
@@ -280,7 +283,7 @@ impl Draft {
                 self.restrictions.withdraw_content(id, slot.entry.hash(), slot.entry.stamp);
             }
         });
-        self.record_withdrawn_downloads(index);
+        self.record_withdrawn_downloads(index, &[]);
     }
 
     /// Removes the shares at and below `path`. Returns the decision that withdraws it, if it is a

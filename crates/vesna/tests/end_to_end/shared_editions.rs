@@ -3,7 +3,7 @@
 use crate::edition_files::{
     DIRECTORY, FIRST_EDITION, fetch_first_edition, find_id, publish_edition,
 };
-use crate::harness::TestNode;
+use crate::harness::{TestNode, start_line};
 
 /// Returns a listener that shares the first edition, and its publisher.
 fn share_first_edition() -> [TestNode; 2] {
@@ -71,6 +71,33 @@ fn edition_that_replaces_every_file_is_offered() {
     let [listener, publisher] = &share_first_edition();
     listener.expect_success(&["get", &publish_edition(publisher, &[("04.mp3", "take 4")])]);
     assert_eq!(scan_share(listener), ["04.mp3"]);
+}
+
+#[test]
+fn new_share_that_includes_the_withdrawn_episode_offers_later_ones() {
+    let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..2]);
+    let episode = format!("{DIRECTORY}/01.mp3");
+    scan_share(listener);
+    listener.expect_success(&["share", "remove", &episode]);
+    listener.expect_success(&["share", "remove", DIRECTORY]);
+    listener.expect_success(&["share", "add", DIRECTORY, "--include", &episode]);
+    listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
+    assert_eq!(scan_share(listener).len(), 3);
+}
+
+#[test]
+fn wipe_removes_a_shared_directory_that_a_retraction_has_emptied() {
+    let [listener, publisher] = &start_line();
+    listener.expect_success(&[
+        "get",
+        &publish_edition(publisher, FIRST_EDITION),
+        "--only",
+        "01.mp3",
+    ]);
+    scan_share(listener);
+    listener.expect_success(&["get", &publish_edition(publisher, &FIRST_EDITION[1..])]);
+    listener.expect_success(&["wipe", "--yes", "--downloads"]);
+    assert!(!listener.resolve_path(DIRECTORY).exists());
 }
 
 #[test]
