@@ -1,4 +1,4 @@
-# A hard link to a withdrawn file could not be shared
+# A hard link to a withdrawn file cannot be shared (open)
 
 **Found by** an independent test of everyday use.
 
@@ -6,8 +6,7 @@
 
 **Cause.** The next scan found the withdrawn path, and marked its identifier again, which both links have.
 
-**Fix.** Naming a link records an exception for its path and identifier. The other link stays withdrawn, also after a rename.
+**Failed attempt.** Naming a link recorded an exception for its path and identifier. The withdrawn link was then
+[offered after a rename](bug-withdrawn-hard-link-is-offered-after-a-rename.md), which is worse, so the exception was reverted.
 
-**Cost.** One new kind of mark. The shared link is left out again if it is renamed.
-
-**Test.** `withdrawals::hard_link_to_a_withdrawn_file_can_be_shared_again`.
+**Test.** `withdrawals::known_issue_hard_link_to_a_withdrawn_file_cannot_be_shared`.

@@ -1,4 +1,4 @@
-# Copying a shared file over a download unshared it
+# Copying a shared file over a download unshares it (open)
 
 **Found by** an independent test of everyday use.
 
@@ -6,9 +6,7 @@
 
 **Cause.** The download's new content counted as an edit, and was restricted under every path.
 
-**Fix.** Content that the user already shares under another path is not marked as downloaded, as at the completion of a download. The file
-at the download's path stays left out.
+**Failed attempt.** Content that a share already had under another path was not marked as downloaded. That
+[offered copies of retagged downloads](bug-copies-of-retagged-downloads-are-offered.md), which is worse, so it was reverted.
 
-**Cost.** None.
-
-**Test.** `edited_downloads::own_file_stays_offered_after_it_is_copied_over_a_download`.
+**Test.** `edited_downloads::known_issue_own_file_is_copied_over_a_download`.

@@ -293,9 +293,10 @@ impl Downloads {
         label: Label,
         is_signed: bool,
     ) {
+        let keeps_path = self.requests.get(id).is_some_and(|member| self.is_renamed_edit(member));
         let needs_move = self.requests.update(id, |member| {
             let has_new_path = member.is_retracted || member.label.to_path() != label.to_path();
-            member.needs_move |= is_signed && has_new_path && member.has_file();
+            member.needs_move |= is_signed && has_new_path && !keeps_path && member.has_file();
             (member.is_retracted, member.is_hidden) = (false, false);
             (member.label, member.member_of) = (label, Some(membership));
             member.needs_move

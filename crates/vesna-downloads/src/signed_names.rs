@@ -12,7 +12,7 @@ use crate::collection::Collection;
 use crate::edition::Fingerprint;
 use crate::members::MemberStage;
 use crate::request::Request;
-use crate::{Action, DownloadFailure, DownloadState, Downloads};
+use crate::{Action, DownloadFailure, DownloadState, Downloads, Presence};
 
 /// The argument of [`Action::CheckNames`]: the signed paths at which no completed member is.
 #[derive(Debug, PartialEq)]
@@ -160,6 +160,20 @@ impl Downloads {
         }
         self.requests.stale_collections.insert(id);
         self.refresh_collections(now);
+    }
+
+    /// Returns whether the file of `member` is altered, and has a name of the user's choice in the
+    /// directory of its signed collection. It occupies no signed path, so it needs no move.
+    pub(crate) fn is_renamed_edit(&self, member: &Request) -> bool {
+        let has_unlisted_path = |(collection, path): (&Collection, &Path)| {
+            collection.publisher_key.is_some()
+                && path.starts_with(&collection.directory)
+                && !path.ends_with(member.label.to_path())
+                && !collection.is_signed_path(path)
+                && !remove_name_number(path).is_some_and(|path| collection.is_signed_path(&path))
+        };
+        member.presence == Presence::Altered
+            && self.find_collection(member).zip(member.saved_path()).is_some_and(has_unlisted_path)
     }
 
     pub(crate) fn get_collection(&self, id: u64) -> Option<&Collection> {

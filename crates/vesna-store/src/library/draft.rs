@@ -100,8 +100,6 @@ impl Draft {
                 .remove_mark(id, Subject::PrivateParent(path.parent().unwrap_or(path)));
             if path.is_dir() {
                 self.restrictions.remove_member_marks(id);
-            } else if let Some(file_id) = read_file_id(path).filter(|_| has_other_links(path)) {
-                self.restrictions.add_mark(id, Subject::SharedLink(path, file_id));
             }
         }
         ids
@@ -326,15 +324,6 @@ impl Draft {
 
 pub(super) fn read_file_id(path: &Path) -> Option<u64> {
     Stamp::new(&path.symlink_metadata().ok()?).file_id()
-}
-
-fn has_other_links(path: &Path) -> bool {
-    path.symlink_metadata().is_ok_and(|_metadata| {
-        cfg_select! {
-            unix => std::os::unix::fs::MetadataExt::nlink(&_metadata) > 1,
-            _ => false,
-        }
-    })
 }
 
 fn read_file_id_hint(path: &Path) -> Option<Subject<'static>> {

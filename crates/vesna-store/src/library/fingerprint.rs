@@ -15,7 +15,6 @@ const FILE_ID_HINT_TAG: u8 = b'h';
 const MEMBER_TAG: u8 = b'm';
 const NAME_HINT_TAG: u8 = b'N';
 const PATH_TAG: u8 = b'p';
-const SHARED_LINK_TAG: u8 = b'l';
 const STATE_TAG: u8 = b's';
 
 /// A property of a file or of a directory.
@@ -64,9 +63,6 @@ pub(super) enum Subject<'a> {
     /// The [`Stamp::file_id`] of a file that was downloaded, or withdrawn by itself or with its
     /// directory. It restricts each later content of that file, wherever that is found.
     WithdrawnFileId(u64),
-    /// The path and the [`Stamp::file_id`] of a hard link to a withdrawn file, which the user has
-    /// shared again.
-    SharedLink(&'a Path, u64),
     /// See [`Stamp::identity`].
     Identity(Stamp),
     /// See [`Stamp::state`].
@@ -126,9 +122,9 @@ impl Fingerprint {
         self.0[0] == STATE_TAG
     }
 
-    /// Returns whether the subject is one of [`Subject::iter_identifiers`], or an exception to one.
+    /// Returns whether the subject is one of [`Subject::iter_identifiers`].
     pub(super) fn is_identifier(self) -> bool {
-        matches!(self.0[0], PATH_TAG | FILE_ID_TAG | SHARED_LINK_TAG)
+        matches!(self.0[0], PATH_TAG | FILE_ID_TAG)
     }
 }
 
@@ -177,10 +173,6 @@ impl FingerprintKey {
             Subject::FileId(file_id) => compute(FILE_ID_TAG, &file_id.to_le_bytes()),
             Subject::FileIdHint(hint) => compute(FILE_ID_HINT_TAG, &hint.to_le_bytes()),
             Subject::WithdrawnFileId(file_id) => compute(b'w', &file_id.to_le_bytes()),
-            Subject::SharedLink(path, file_id) => {
-                let path = path.as_os_str().as_encoded_bytes();
-                compute(SHARED_LINK_TAG, &[&file_id.to_le_bytes(), path].concat())
-            }
             Subject::Identity(stamp) => compute(
                 b'd',
                 <[u64; 3]>::from(stamp.identity()).map(u64::to_le_bytes).as_flattened(),

@@ -163,11 +163,6 @@ impl Index {
             .collect()
     }
 
-    /// Returns whether [`Self::list_own_paths`] has the content of `entry` at another path.
-    pub(super) fn has_own_copy(&self, entry: &Entry) -> bool {
-        self.list_own_paths(&entry.hash()).iter().any(|path| path != entry.path())
-    }
-
     /// Commits the entries of at most [`MAX_BATCH_LEN`] files that have just been read.
     pub(super) fn commit_results(&self, batch: Vec<Record>) {
         if batch.is_empty() {
@@ -178,8 +173,7 @@ impl Index {
             let Record::Insert(entry, _) = record else { continue };
             let previous = self.get_entry(&entry.path);
             let mut restrictions = self.restrictions.write();
-            let has_own_copy = || self.has_own_copy(entry);
-            needs_flush |= restrictions.restrict_edit(entry, previous.as_ref(), has_own_copy);
+            needs_flush |= restrictions.restrict_edit(entry, previous.as_ref());
             restrictions.apply_grants(entry);
             restrictions.remember_unreviewed(entry);
             let changes = restrictions.take_changes();

@@ -238,13 +238,6 @@ impl Policy {
         self.has_withdrawals() && self.withdrawn.contains(&self.key.compute_fingerprint(subject))
     }
 
-    /// Returns whether `file_id` is withdrawn, and `path` is no hard link that was shared again.
-    pub(super) fn is_withdrawn_by_id(&self, path: &Path, file_id: u64) -> bool {
-        let link = Subject::SharedLink(path, file_id);
-        self.is_withdrawn(Subject::FileId(file_id))
-            && !self.withdrawn.contains(&self.key.compute_fingerprint(link))
-    }
-
     /// Returns the rules at and above `path`, the deciding one first.
     fn iter_rules<'a>(&'a self, path: &'a Path) -> impl Iterator<Item = Rule> + 'a {
         let bytes = path.as_os_str().as_encoded_bytes();

@@ -233,18 +233,7 @@ impl Preview {
                 Entry { needs_review, ..Entry::new(path.as_os_str().into(), hash, stamp) }
             }
         };
-        let has_own_copy = || {
-            self.entries.values().any(|other| {
-                other.hash == entry.hash
-                    && other.path != entry.path
-                    && self.policy.is_shared(other.path())
-                    && matches!(
-                        self.restrictions.find_reason(other),
-                        None | Some(OmissionReason::Unreviewed)
-                    )
-            })
-        };
-        restrictions.restrict_edit(&entry, previous, has_own_copy);
+        restrictions.restrict_edit(&entry, previous);
         restrictions.apply_grants(&entry);
         Some((file, entry))
     }

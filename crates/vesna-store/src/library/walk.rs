@@ -7,6 +7,7 @@ use vesna_proto::MAX_FILE_SIZE;
 use walkdir::{DirEntry, WalkDir};
 
 use super::entry::Stamp;
+use super::fingerprint::Subject;
 use super::omission::is_transient;
 use super::policy::{Policy, Rule, ShareRule};
 use super::{OmissionReason, rules};
@@ -63,7 +64,7 @@ impl<'a> Walk<'a> {
             return Ok(Some(Item::Omitted(path.into(), reason)));
         }
         let stamp = Stamp::new(&entry.metadata()?);
-        let is_renamed = |file_id| self.policy.is_withdrawn_by_id(path, file_id);
+        let is_renamed = |file_id| self.policy.is_withdrawn(Subject::FileId(file_id));
         Ok(if is_withdrawn || (entry.depth() > 0 && stamp.file_id().is_some_and(is_renamed)) {
             Some(Item::Withdrawn(path.into(), stamp))
         } else if entry.file_type().is_dir() {

@@ -1,9 +1,11 @@
 //! A later edition of a shared collection is offered, but undoes no choice of the user's.
 
+use crate::downloads::list_downloads;
 use crate::edition_files::{
     DIRECTORY, FIRST_EDITION, fetch_first_edition, find_id, publish_edition,
 };
-use crate::harness::{TestNode, start_line};
+use crate::harness::{TestNode, start_line, wait_until};
+use crate::withdrawals::{append_tag, rename_path};
 
 /// Returns a listener that shares the first edition, and its publisher.
 fn share_first_edition() -> [TestNode; 2] {
@@ -139,4 +141,23 @@ fn known_issue_next_edition_unshares_an_edited_episode() {
     listener.expect_success(&["get", &link, "--only", "04.mp3"]);
     let names = scan_share(listener);
     assert_eq!(names.len(), 4, "known issue: the edited episode is no longer offered");
+}
+
+#[test]
+fn next_edition_keeps_retagged_and_renamed_episodes() {
+    let [listener, publisher] = &share_first_edition();
+    for name in ["01.mp3", "02.mp3"] {
+        let path = format!("{DIRECTORY}/{name}");
+        append_tag(listener, &path);
+        rename_path(listener, &path, &format!("{DIRECTORY}/my {name}"));
+    }
+    assert_eq!(scan_share(listener).len(), 3);
+    wait_until(|| {
+        let rows = list_downloads(listener).into_iter();
+        rows.filter(|row| row["collection"].is_null() && row["presence"] == "altered").count() == 2
+    });
+    let files = [FIRST_EDITION[0], ("02b.mp3", "take 2"), FIRST_EDITION[2], ("04.mp3", "take 4")];
+    listener.expect_success(&["get", &publish_edition(publisher, &files)]);
+    assert_eq!(scan_share(listener), ["03.mp3", "04.mp3", "my 01.mp3", "my 02.mp3"]);
+    assert_eq!(listener.read_file(&format!("{DIRECTORY}/02b.mp3")), b"take 2");
 }

@@ -3,9 +3,9 @@
 use vesna_proto::ContentHash;
 
 use super::{DecisionId, DownloadRecord, Grant, Restrictions, Verdict};
-use crate::library::OmissionReason;
 use crate::library::entry::{Entry, Stamp};
 use crate::library::fingerprint::Subject;
+use crate::library::{OmissionReason, Presence};
 
 impl Verdict {
     fn is_restriction(self) -> bool {
@@ -62,6 +62,17 @@ impl Restrictions {
         }
     }
 
+    /// Reverts [`Self::mark_downloaded_file`] for the unaltered downloads of `hash`.
+    fn unmark_downloaded_files(&mut self, id: DecisionId, hash: ContentHash) {
+        let content = self.compute_fingerprint(Subject::Content(hash));
+        let file_ids = (self.downloads.values())
+            .filter(|record| record.content == content && record.presence != Presence::Altered)
+            .filter_map(|record| record.extension.file_id);
+        for file_id in Vec::from_iter(file_ids) {
+            self.set_mark(id, file_id, false);
+        }
+    }
+
     /// Records that `entry` is withheld for a review, if it is.
     pub(in crate::library) fn remember_unreviewed(&mut self, entry: &Entry) {
         let content = Subject::UnreviewedContent(entry.hash());
@@ -93,13 +104,10 @@ impl Restrictions {
 
     /// Restricts the content of `entry` if it is an edit of restricted content, or seems damaged.
     /// `previous` is the entry that it replaces. Returns whether a restriction applies.
-    ///
-    /// With `has_own_copy`, the user shares that content elsewhere, so it is no edit of a download.
     pub(in crate::library) fn restrict_edit(
         &mut self,
         entry: &Entry,
         previous: Option<&Entry>,
-        has_own_copy: impl Fn() -> bool,
     ) -> bool {
         let (hash, size) = (entry.hash(), entry.stamp.size);
         self.mark_edited_content(hash, entry.stamp);
@@ -114,11 +122,6 @@ impl Restrictions {
             self.add_mark(ids[0], Subject::OriginalContent(previous.hash()));
         }
         ids.retain(|&id| !self.has_mark(id, Subject::OriginalContent(hash)));
-        ids.retain(|&id| {
-            self.decisions[&id].verdict != Verdict::Downloaded
-                || self.has_mark(id, Subject::Content(hash))
-                || !has_own_copy()
-        });
         ids.iter().for_each(|&id| self.mark_content(id, hash, size));
         !ids.is_empty()
     }
@@ -162,6 +165,9 @@ impl Restrictions {
             for (id, verdict) in Vec::from_iter(decisions) {
                 if grant.overrides_decision(id, verdict) {
                     subjects.clone().for_each(|subject| self.remove_mark(id, subject));
+                    if verdict == Verdict::Downloaded && self.get_download(&entry.path).is_none() {
+                        self.unmark_downloaded_files(id, hash);
+                    }
                     // A copy that keeps its mark must not withdraw the content again.
                     if matches!(verdict, Verdict::Withdrawn | Verdict::Downloaded) {
                         self.add_mark(id, Subject::OriginalContent(hash));
