@@ -9,6 +9,6 @@ edition was released with its name, and `get` failed for every listener.
 
 **Fix.** An unreleased collection is withheld while neither the library nor the custodian has one of its members.
 
-**Cost.** A collection that lacks a file at `deposit request` is withheld too, until the file returns or the user runs `collection create`.
+**Cost.** It caused [a regression at `deposit request`](bug-deposit-request-withholds-a-public-edition.md), which is fixed.
 
 **Test.** `deposit::tests::schedule::edition_is_withheld_while_a_member_that_was_never_stored_is_absent`.

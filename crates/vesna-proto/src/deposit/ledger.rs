@@ -164,6 +164,13 @@ struct Record {
     /// hidden name. Their paths do not prolong the withholding.
     #[serde(default, skip_serializing_if = "is_default")]
     exempt_serial: u64,
+    /// The members that a public edition went on naming after their deletion or rename. They do not
+    /// withhold this collection.
+    #[serde(default, skip_serializing_if = "is_default")]
+    exempt_hashes: BTreeSet<ContentHash>,
+    /// Whether the withholding of this released edition has ended, and the custodian has not confirmed that.
+    #[serde(default, skip_serializing_if = "is_default")]
+    needs_offer: bool,
     /// Whether it is a shard that the library has kept for a superseded catalog.
     #[serde(skip)]
     is_retained: bool,
@@ -204,6 +211,8 @@ impl Record {
             removal_count: 0,
             needs_new_serial: false,
             exempt_serial: 0,
+            exempt_hashes: BTreeSet::new(),
+            needs_offer: false,
             is_retained: false,
             adopted_content: None,
             member_states: None,
@@ -234,7 +243,9 @@ impl Record {
         self.is_withheld
             || self.names_withdrawn_file
             || self.is_hidden
-            || (self.rank.is_none() && self.serial == Some(StoredFile::WITHHELD_SERIAL))
+            || (self.rank.is_none()
+                && !self.needs_offer
+                && self.serial == Some(StoredFile::WITHHELD_SERIAL))
     }
 
     fn is_missing(&self) -> bool {
@@ -534,6 +545,7 @@ impl Ledger {
             self.last_serial = self.last_serial.max(stored.serial);
         }
         if let Some(record) = self.records.get_mut(&stored.file.hash) {
+            record.needs_offer &= stored.serial == StoredFile::WITHHELD_SERIAL;
             record.needs_new_serial &= stored.serial <= self.due_serial;
             record.former_serial = (record.get_release_serial().or(record.former_serial))
                 .filter(|&serial| serial <= self.peak_released_serial)
@@ -557,13 +569,24 @@ impl Ledger {
         let is_refused = |record: &Record| {
             record.digest.is_none() && record.can_be_sent() && record.file.size >= size_limit
         };
+        let released_serial = self.peak_released_serial.max(self.released_serial);
         let has_refused_member = |record: &Record| {
-            record.serial.is_none()
+            record.digest.is_none()
+                && (record.serial.is_none() || record.get_release_serial() > Some(released_serial))
                 && record.iter_members().filter_map(|hash| self.records.get(hash)).any(is_refused)
+        };
+        // A redirect invalidates the released editions, so it waits for their successors.
+        let is_redirect_blocked = (self.records.values())
+            .filter(|record| record.is_collection())
+            .filter_map(|record| self.records.get(&record.successor?))
+            .any(|successor| successor.rank.is_some() && has_refused_member(successor));
+        let is_blocked = |record: &Record| {
+            has_refused_member(record)
+                || (is_redirect_blocked && record.serial.is_none() && record.is_redirect())
         };
         let is_queued = |record: &&Record| match record.digest {
             Some(digest) => digest != self.to_stored(record).compute_digest(),
-            None => record.can_be_sent() && !is_refused(record) && !has_refused_member(record),
+            None => record.can_be_sent() && !is_refused(record) && !is_blocked(record),
         };
         let mut records: Vec<_> = self.records.values().filter(is_queued).collect();
         records.sort_by_key(|record| {

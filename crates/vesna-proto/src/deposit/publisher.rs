@@ -214,6 +214,9 @@ impl Publisher {
                 .withdrawals
                 .extend(resumed.into_iter().flat_map(|former| former.withdrawals));
             self.read_library(storage);
+            if old_custodian.is_none() {
+                self.ledger.exempt_public_editions();
+            }
         }
         // The choice is the commit point, and the next start adapts an older ledger to it.
         self.save_now(storage).ok();

@@ -430,6 +430,54 @@ fn released_collection_is_withheld_while_its_directory_names_are_hidden() {
 }
 
 #[test]
+fn superseded_collection_is_offered_again_with_its_directory_names() {
+    let [publisher, custodian] = &start_line();
+    deposit_released_and_waiting_editions(publisher, custodian);
+    publisher.expect_success(&["share", "add", "radio", "--no-directory-names"]);
+    wait_until(|| get_status(publisher)["own"]["released"]["file_count"] == 1);
+    wait_until_complete(publisher);
+    publisher.expect_success(&["share", "add", "radio", "--directory-names"]);
+    wait_for_collection_state(publisher, "released");
+}
+
+fn deposit_released_and_waiting_editions(publisher: &TestNode, custodian: &TestNode) {
+    deposit_waiting_collection(publisher, custodian, Path::new("Иванов/Эфир 1.mp3"));
+    publisher.expect_success(&["deposit", "release"]);
+    wait_for_collection_state(publisher, "released");
+    publisher.share_file("Эфир 2.mp3", b"second");
+    publisher.expect_success(&CREATE_EDITION);
+    wait_for_deposit(publisher, "complete", [0, 2, 2, 0]);
+}
+
+#[test]
+fn hidden_names_withhold_a_superseded_collection_with_unknown_members() {
+    let [mut publisher, custodian] = start_line();
+    deposit_released_and_waiting_editions(&publisher, &custodian);
+    publisher.stop_process();
+    publisher.write_file("data/ledger.vesna", b"damaged");
+    publisher.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 2, 2, 0]);
+    publisher.expect_success(&["share", "add", "radio", "--no-directory-names"]);
+    wait_until(|| get_status(&publisher)["own"]["released"]["file_count"] == 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the waiting edition is deleted")]
+fn known_issue_new_edition_after_a_restore_deletes_a_waiting_edition() {
+    let [mut publisher, custodian] = start_line();
+    deposit_waiting_collection(&publisher, &custodian, Path::new("Эфир 1.mp3"));
+    restore_backup(&mut publisher);
+    wait_for_deposit(&publisher, "complete", [0, 2, 0, 2]);
+    publisher.share_file("Эфир 1.mp3", b"first");
+    publisher.share_file("Эфир 2.mp3", b"second");
+    publisher.expect_success(&CREATE_EDITION);
+    wait_until(|| get_status(&publisher)["own"]["missing"]["file_count"] == 0);
+    wait_until_complete(&publisher);
+    let waiting_count = get_status(&publisher)["own"]["waiting"]["file_count"].take();
+    assert_eq!(waiting_count, 4, "known issue: the waiting edition is deleted");
+}
+
+#[test]
 fn move_to_a_share_without_directory_names_withholds_a_waiting_collection() {
     let [publisher, custodian] = &start_line();
     deposit_waiting_collection(publisher, custodian, Path::new("Иванов/Эфир 1.mp3"));

@@ -102,7 +102,15 @@ impl Ledger {
         let was_released = old
             .get_release_serial()
             .is_some_and(|serial| serial <= self.peak_released_serial.max(self.released_serial));
-        old.names_withdrawn_file
+        // A released edition that only has hidden names is offered again when they are sent again.
+        let is_retracted = || {
+            (is_report_current
+                && !old.was_released(self.peak_released_serial.max(self.released_serial)))
+                || old.iter_members().any(|hash| {
+                    !self.records.contains_key(hash) && !old.exempt_hashes.contains(hash)
+                })
+        };
+        (old.names_withdrawn_file && is_retracted())
             || self.is_usable(new)
             || match old.get_state(self.released_serial) {
                 FileState::Waiting => {
@@ -166,6 +174,10 @@ impl Record {
 
     pub(super) fn is_collection(&self) -> bool {
         self.get_kind() == FileKind::Collection
+    }
+
+    pub(super) fn is_redirect(&self) -> bool {
+        self.get_kind() == FileKind::Statement && self.file.name.ends_with(".vesna-redirect")
     }
 
     fn is_catalog(&self) -> bool {

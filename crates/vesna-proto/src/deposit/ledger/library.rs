@@ -246,7 +246,10 @@ impl Ledger {
         for hash in editions {
             let Some(record) = self.records.get_mut(&hash) else { continue };
             match (record.rank, &record.members) {
-                (Some(_), _) => record.names_withdrawn_file = true,
+                (Some(_), _) => {
+                    record.names_withdrawn_file = true;
+                    record.exempt_hashes.retain(|hash| !hashes.contains(hash));
+                }
                 (None, Some(_)) => self.withdraw_record(&hash),
                 (None, None) => record.is_hidden = true,
             }

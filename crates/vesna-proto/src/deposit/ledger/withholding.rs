@@ -31,7 +31,40 @@ impl Ledger {
         }
     }
 
-    /// Returns a waiting, adopted collection whose content is unknown, except `skipped_hashes`.
+    /// Exempts the deleted and renamed members of each collection, which the node has served until now.
+    pub(in crate::deposit) fn exempt_public_editions(&mut self) {
+        for hash in self.select_hashes(Record::is_collection) {
+            let states = self.records[&hash].member_states.iter().flatten();
+            let changed = states.filter(|(hash, state)| {
+                *state == MemberPathState::Renamed || !self.records.contains_key(hash)
+            });
+            let hashes = changed.map(|&(hash, _)| hash).collect();
+            self.records.entry(hash).and_modify(|record| record.exempt_hashes = hashes);
+        }
+        self.withhold_editions(self.released_serial);
+    }
+
+    /// Exempts each member that has no record, if an offered edition names it under the same path.
+    fn exempt_released_members(&mut self, released_serial: u64) {
+        let editions =
+            self.select_hashes(|record| record.is_collection() && !record.must_be_withheld());
+        let list_absent_members = |hash: &ContentHash| {
+            let members = self.records[hash].members.iter().flatten();
+            members.filter(|member| !self.records.contains_key(&member.hash)).copied()
+        };
+        let released =
+            editions.iter().filter(|hash| self.records[hash].was_released(released_serial));
+        let public_members = BTreeSet::from_iter(released.flat_map(list_absent_members));
+        for hash in editions {
+            let Some(edition) = self.records.get_mut(&hash) else { continue };
+            for member in edition.members.iter().flatten() {
+                self.needs_save |=
+                    public_members.contains(member) && edition.exempt_hashes.insert(member.hash);
+            }
+        }
+    }
+
+    /// Returns a waiting or superseded collection whose content is unknown, except `skipped_hashes`.
     pub(in crate::deposit) fn find_unread_collection(
         &self,
         skipped_hashes: &BTreeSet<ContentHash>,
@@ -42,7 +75,11 @@ impl Ledger {
             record.members.is_none()
                 && record.adopted_content.is_none()
                 && record.is_collection()
-                && record.get_state(self.released_serial) == FileState::Waiting
+                && match record.get_state(self.released_serial) {
+                    FileState::Waiting => true,
+                    FileState::Released => record.successor.is_some(),
+                    FileState::Queued | FileState::Withheld => false,
+                }
                 && !record.must_be_withheld()
                 && total_len + record.file.size <= MAX_ADOPTED_CONTENT_LEN
                 && !skipped_hashes.contains(&record.file.hash)
@@ -66,6 +103,7 @@ impl Ledger {
     /// member, and any that has a hidden name. Ends the withholding if all members have returned.
     pub(super) fn withhold_editions(&mut self, max_released_serial: u64) {
         let released_serial = self.peak_released_serial.max(self.released_serial);
+        self.exempt_released_members(released_serial);
         for edition in self.records.values_mut().filter(|record| record.member_states.is_some()) {
             if edition.has_hidden_name(released_serial) {
                 edition.exempt_serial = 0;
@@ -80,11 +118,17 @@ impl Ledger {
                 record.must_be_withheld() && !record.was_released(released_serial)
             })
         };
+        let has_withheld_member = |edition: &Record| {
+            edition
+                .iter_members()
+                .any(|hash| is_withheld(hash) && !edition.exempt_hashes.contains(hash))
+        };
         let has_published_paths = |edition: &Record| {
             !edition.is_collection()
                 || edition.member_states.as_ref().is_some_and(|states| {
                     states.iter().all(|(hash, state)| {
                         *state == MemberPathState::Published
+                            || edition.is_exempt(hash, *state)
                             || self
                                 .records
                                 .get(hash)
@@ -95,11 +139,11 @@ impl Ledger {
         let retracted_hashes = self.select_hashes(|edition| {
             edition.has_hidden_name(max_released_serial)
                 || (edition.is_unreleased_collection(max_released_serial)
-                    && (edition.iter_members().any(is_withheld)
+                    && (has_withheld_member(edition)
                         || self.has_retracted_path(edition, released_serial)))
         });
         let changed_hashes = self.select_hashes(|edition| match edition.names_withdrawn_file {
-            true => !edition.iter_members().any(is_withheld) && has_published_paths(edition),
+            true => !has_withheld_member(edition) && has_published_paths(edition),
             false => edition.members.is_some() && retracted_hashes.contains(&edition.file.hash),
         });
         let mut adopted_hashes =
@@ -108,7 +152,11 @@ impl Ledger {
             .extend(retracted_hashes.iter().filter(|hash| self.records[hash].members.is_none()));
         self.hide_files(&adopted_hashes);
         for hash in changed_hashes {
-            self.records.entry(hash).and_modify(|record| record.names_withdrawn_file ^= true);
+            self.records.entry(hash).and_modify(|record| {
+                record.names_withdrawn_file ^= true;
+                record.needs_offer =
+                    !record.names_withdrawn_file && record.was_released(released_serial);
+            });
             self.needs_save = true;
         }
     }
@@ -117,6 +165,7 @@ impl Ledger {
     fn has_retracted_path(&self, edition: &Record, released_serial: u64) -> bool {
         edition.member_states.iter().flatten().any(|(hash, state)| match state {
             MemberPathState::Published | MemberPathState::Unknown => false,
+            _ if edition.is_exempt(hash, *state) => false,
             MemberPathState::Hidden
             | MemberPathState::MovedAndHidden
             | MemberPathState::Renamed => {
@@ -148,7 +197,13 @@ impl Ledger {
 }
 
 impl Record {
-    fn was_released(&self, released_serial: u64) -> bool {
+    /// Returns whether the member `hash` is exempt, which a hidden name never is.
+    fn is_exempt(&self, hash: &ContentHash, state: MemberPathState) -> bool {
+        matches!(state, MemberPathState::Renamed | MemberPathState::Unknown)
+            && self.exempt_hashes.contains(hash)
+    }
+
+    pub(super) fn was_released(&self, released_serial: u64) -> bool {
         let serial = self.get_release_serial().or(self.former_serial);
         serial.is_some_and(|serial| serial <= released_serial)
     }

@@ -1,7 +1,7 @@
 //! Scheduled releases despite a custodian's wrong clock, failing disk and absence.
 
 use super::testbed::*;
-use crate::deposit::Schedule;
+use crate::deposit::{CustodianLink, Schedule};
 
 const HOUR_S: u64 = 3600;
 
@@ -234,4 +234,97 @@ fn known_issue_slow_clock_withholds_a_file_that_was_deleted_after_its_release() 
         "a",
         "known issue: the released file is withheld"
     );
+}
+
+fn release_files(testbed: &mut Testbed) -> String {
+    let Node { deposits, disk, .. } = &mut testbed.publisher;
+    deposits.publisher.release_files(disk).unwrap();
+    run_at(testbed, 0)
+}
+
+#[test]
+fn edition_that_was_public_before_the_request_is_released_despite_a_rename_or_a_deletion() {
+    for (new_name, expected) in [(Some("b2"), "a b2"), (None, "a")] {
+        let mut testbed = Testbed::request_deposit();
+        testbed.publisher.disk = Disk::default();
+        testbed.restart_publisher();
+        testbed.add_file("a", 1);
+        testbed.add_file("b", 1);
+        testbed.add_edition(&["a", "b"], 1);
+        let library = &mut testbed.change_library().library;
+        let content = library.remove("b").unwrap();
+        library.extend(new_name.map(|name| (name.into(), content)));
+        testbed.set_custodian(Some(CustodianLink::new(LINK, KEY))).unwrap();
+        testbed.accept_deposit(AMPLE_QUOTA);
+        assert_eq!(run_at(&mut testbed, 0), format!("{expected} {EDITION}"));
+    }
+}
+
+#[test]
+fn withdrawn_version_that_a_released_edition_names_withholds_no_successor() {
+    let mut testbed = deposit_embargoed(&["a"]);
+    testbed.add_edition(&["a"], 2);
+    testbed.add_edition(&["a"], 1);
+    release_files(&mut testbed);
+    testbed.add_file("a", 2);
+    testbed.run_until_idle();
+    let Node { deposits, disk, .. } = &mut testbed.publisher;
+    assert_eq!(deposits.publisher.withdraw_missing_files(disk, None).unwrap(), 1);
+    // The edition of 2 chunks has the same members, like one that a new key has signed.
+    testbed.add_file(EDITION, 2);
+    release_files(&mut testbed);
+    let offered = testbed.custodian.disk.copies.values().filter(|(_, is_offered)| *is_offered);
+    let sizes = Vec::from_iter(offered.map(|(stored, _)| stored.file.size));
+    assert_eq!(sizes, [2 * crate::CHUNK_LEN as u64; 2]);
+}
+
+#[test]
+fn redirect_waits_for_an_edition_whose_member_does_not_fit_and_a_revocation_does_not() {
+    let mut testbed = deposit_embargoed(&["a"]);
+    testbed.accept_deposit(10 * crate::CHUNK_LEN as u64);
+    testbed.add_edition(&["a"], 1);
+    release_files(&mut testbed);
+    testbed.add_file("b", 30);
+    testbed.add_edition(&["a", "b"], 2);
+    testbed.add_file("key.vesna-redirect", 1);
+    testbed.add_file("key.vesna-revocation", 1);
+    assert_eq!(release_files(&mut testbed), format!("a key.vesna-revocation {EDITION}"));
+    testbed.accept_deposit(AMPLE_QUOTA);
+    let expected = format!("a b key.vesna-redirect key.vesna-revocation {EDITION}");
+    assert_eq!(run_at(&mut testbed, 0), expected);
+}
+
+#[test]
+fn edition_that_was_stored_before_waits_for_a_member_that_does_not_fit() {
+    let mut testbed = deposit_embargoed(&["a"]);
+    testbed.add_file("large", 30);
+    testbed.add_edition(&["a", "large"], 1);
+    testbed.run_until_idle();
+    testbed.accept_deposit(10 * crate::CHUNK_LEN as u64);
+    testbed.custodian.disk.copies.clear();
+    testbed.restart_custodian();
+    testbed.run_until_idle();
+    assert_eq!(run_at(&mut testbed, 12 * HOUR_S as i64), "a");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an edition takes the day's release")]
+fn known_issue_custodian_that_counts_editions_halves_the_daily_releases() {
+    let mut testbed = deposit_embargoed(&["a"]);
+    testbed.add_edition(&["a"], 1);
+    testbed.run_until_idle();
+    testbed.add_file("b", 1);
+    testbed.add_edition(&["a", "b"], 2);
+    testbed.run_until_idle();
+    // Without its suffix, an edition counts toward `max_file_count`, as it does in release 0.2.0.
+    for (stored, _) in testbed.custodian.disk.copies.values_mut() {
+        stored.file.name = stored.file.name.replace(EDITION, "series");
+    }
+    testbed.restart_custodian();
+    testbed.disconnect();
+    testbed.custodian.queues.handle_link_up(crate::LinkId::from_bytes([4; 6]));
+    testbed.run_until_idle();
+    assert_eq!(run_at(&mut testbed, 12 * HOUR_S as i64), "a");
+    let offered = run_at(&mut testbed, 36 * HOUR_S as i64);
+    assert!(offered.starts_with("a b"), "known issue: an edition takes the day's release");
 }
