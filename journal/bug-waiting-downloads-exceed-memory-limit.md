@@ -37,6 +37,9 @@ A fixed threshold for `mmap` would save up to 5 MB more after one large request,
 The `get --search` of 4,900 files now takes 47.4 MB in a `dist` build, which users install. In a `release` build it still takes 53.0: its heap
 peaks at 19 MB, and the process keeps 31. One codegen unit did not help (53.8 MB). Link-time optimization would, but took 9 minutes to build.
 
+An independent test found that commands on the whole list still exceed the bound in a `release` build. Listing, pausing and resuming 12,000
+downloads peaked at 42, 48 and 55 MB, and 20,000 at 53, 65 and 72 MB. Only starts are batched, and a reply builds every download first.
+
 ## Cost
 
 One allocation for each change of a request. A list is encoded twice for a reply, once for its length. Long names and paths still add to
