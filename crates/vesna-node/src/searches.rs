@@ -40,11 +40,6 @@ const ORDER_DELAY_PER_RESULT: Duration = Duration::from_micros(400);
 /// The searches that run at once. One node of a small test network issues 50 a second.
 const MAX_SEARCH_COUNT: usize = 4096;
 
-/// The results of all searches together, which take about 1.3 kB each. Beyond it, a search lists at
-/// most [`RESERVED_RESULT_COUNT`] files, and ends as incomplete if it has found more.
-const MAX_TOTAL_RESULT_COUNT: usize = 12_000;
-const RESERVED_RESULT_COUNT: usize = 8;
-
 /// The suspended searches, and how long each is kept. The protocol keeps one a little longer.
 const MAX_SUSPENDED_COUNT: usize = 8;
 const SUSPENSION_LIFETIME: Duration = Duration::from_secs(9 * 60);
@@ -152,7 +147,6 @@ impl Searches {
         mut file: FileInfo,
         source_count: u32,
     ) {
-        let has_capacity = self.reserve_result(context, id);
         let Some(search) = self.find_search(id) else { return };
         let store = context.protocol.storage();
         let collection = store.library().extract_claim(&mut file);
@@ -160,11 +154,7 @@ impl Searches {
             .filter(|claim| claim.edition_status == EditionStatus::Current)
             .and_then(|claim| store.library().find_publisher_name(claim.publisher_key?));
         let is_held = store.library().has_file(&file.hash);
-        let hit = Hit { file, collection, publisher, is_held, source_count };
-        match has_capacity {
-            true => search.results.add_hit(hit),
-            false => search.results.add_hit_if_listed(hit),
-        }
+        search.results.add_hit(Hit { file, collection, publisher, is_held, source_count });
         self.publish_updates(context, id);
     }
 
@@ -192,25 +182,6 @@ impl Searches {
             context.protocol.stop_search(search.id);
         }
         while self.claims.pop_front_if(|claim| claim.expiry_time <= now).is_some() {}
-    }
-
-    /// Returns whether the search `id` may list one more file. Suspended searches give way to it,
-    /// oldest first.
-    fn reserve_result(&mut self, context: &mut Context, id: SearchId) -> bool {
-        if self.find_search(id).is_none_or(|search| search.results.len() < RESERVED_RESULT_COUNT) {
-            return true;
-        }
-        while self.count_results() >= MAX_TOTAL_RESULT_COUNT {
-            let Some((_, oldest)) = self.suspended.pop_front() else { return false };
-            context.protocol.stop_search(oldest.id);
-        }
-        true
-    }
-
-    fn count_results(&self) -> usize {
-        let running = self.running.values().map(|(search, _)| search);
-        let searches = running.chain(self.suspended.iter().map(|(_, search)| search));
-        searches.map(|search| search.results.len()).sum()
     }
 
     fn find_search(&mut self, id: SearchId) -> Option<&mut Search> {

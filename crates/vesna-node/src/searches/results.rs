@@ -147,15 +147,6 @@ impl Results {
         Some(result)
     }
 
-    /// Like [`Self::add_hit`], but leaves out a file that is not listed yet.
-    pub(super) fn add_hit_if_listed(&mut self, hit: Hit) {
-        if self.results.contains_key(&hit.file.hash) {
-            self.add_hit(hit);
-        } else {
-            self.has_omissions |= self.query.rank_file(&hit.file).is_ok();
-        }
-    }
-
     pub(super) fn len(&self) -> usize {
         self.results.len()
     }
@@ -300,18 +291,6 @@ mod tests {
 
     fn list_changes(results: &mut Results) -> Vec<SearchResult> {
         iter::from_fn(|| results.poll_change()).collect()
-    }
-
-    #[test]
-    fn only_a_new_match_beyond_the_common_budget_makes_the_list_incomplete() {
-        let mut results = Results::new(Query::parse("lecture"));
-        results.add_hit(create_hit(0, "lecture 1", 1));
-        results.add_hit_if_listed(create_hit(0, "lecture 1", 2));
-        assert!(!results.has_omissions());
-        results.add_hit_if_listed(create_hit(1, "lecture 2", 1));
-        assert!(results.has_omissions());
-        let [result] = &list_changes(&mut results)[..] else { panic!("expected one result") };
-        assert_eq!(result.source_count, 2);
     }
 
     #[test]
