@@ -19,4 +19,7 @@ Two nodes on loopback, on a 32-core EPYC, ran each commit alternately three time
 | One file of 600 MB | 15.7 s (11.5 to 16.6) | 17.4 s (16.5 to 20.1) |
 | A collection of 1,000 files of 20 kB | 26.1 s (25.6 to 27.6) | 25.3 s (25.3 to 25.8) |
 
+At 91788d3, in the same way, that collection took 26.4 s (25.9 to 32.6) against 26.3 s (26.1 to 33.9). Requesting it again took 0.60 s
+against 0.22, since each verified file is now flushed. The whole run used 16% more CPU time.
+
 **Test.** `tests/disk/cases/downloads.sh`, `reported_bytes_survive_a_power_loss`. Before, the reported 1.7 MB did not return.

@@ -50,3 +50,4 @@ the 20,000 downloads, whose margin is about 2 MB.
 `ten_thousand_waiting_downloads_stay_within_the_memory_bound`, which measured 33.6 MB on fb2d487 against its limit of 30.
 `twenty_thousand_waiting_downloads_stay_within_the_memory_bound` and `one_request_for_thousands_of_downloads_stays_within_the_memory_bound`
 were known issues, and now measure 28 and 23 MB. `record_opens_for_any_length_and_size_of_writes` checks the writer.
+`known_issue_pausing_a_long_list_exceeds_the_memory_bound` shows what remains.

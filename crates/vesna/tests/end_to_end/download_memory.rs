@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
-use crate::downloads::connect_client;
+use crate::downloads::{connect_client, list_downloads};
 use crate::harness::{TestNode, start_line};
 use crate::secrets::start_encrypted_node;
 
@@ -22,10 +22,9 @@ fn read_peak_bytes(node: &TestNode) -> usize {
     1024 * (peak_kib - file_kib)
 }
 
-/// Requests `download_count` files that nobody holds, and returns the peak of the memory.
-fn measure_waiting_downloads(download_count: usize, batch_len: usize) -> usize {
-    let [node, _entry] = start_line();
-    let client = connect_client(&node);
+/// Requests `download_count` files that nobody holds.
+fn request_absent_files(node: &TestNode, download_count: usize, batch_len: usize) {
+    let client = connect_client(node);
     for start in (0..download_count).step_by(batch_len) {
         let items = (start..start + batch_len).map(|index| {
             json!({ "hash": format!("{index:064x}"), "name": format!("lecture {index}.mp3") })
@@ -33,6 +32,12 @@ fn measure_waiting_downloads(download_count: usize, batch_len: usize) -> usize {
         let batch = json!({ "items": Vec::from_iter(items) });
         let _: Value = client.post("downloads/batch", &batch).unwrap();
     }
+}
+
+/// Returns the peak of the memory with `download_count` waiting downloads.
+fn measure_waiting_downloads(download_count: usize, batch_len: usize) -> usize {
+    let [node, _entry] = start_line();
+    request_absent_files(&node, download_count, batch_len);
     // The last save and the last transfers start after the reply.
     std::thread::sleep(Duration::from_secs(2));
     read_peak_bytes(&node)
@@ -72,5 +77,21 @@ fn known_issue_passphrase_exceeds_the_memory_bound() {
     assert!(
         peak_bytes <= MAX_ANONYMOUS_BYTES,
         "known issue: deriving the key takes {peak_bytes} bytes"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: pausing and resuming takes")]
+fn known_issue_pausing_a_long_list_exceeds_the_memory_bound() {
+    let [node, _entry] = start_line();
+    request_absent_files(&node, 20_000, 500);
+    let ids = Value::from_iter(list_downloads(&node).iter().map(|download| download["id"].clone()));
+    for route in ["downloads/pause", "downloads/resume"] {
+        let _: Value = connect_client(&node).post(route, &json!({ "ids": ids })).unwrap();
+    }
+    let peak_bytes = read_peak_bytes(&node);
+    assert!(
+        peak_bytes <= MAX_ANONYMOUS_BYTES,
+        "known issue: pausing and resuming takes {peak_bytes} bytes"
     );
 }
