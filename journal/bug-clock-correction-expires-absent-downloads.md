@@ -1,4 +1,4 @@
-# A corrected clock removed absent downloads from the list
+# A corrected clock removed absent downloads from the list (partly fixed)
 
 **Found by** an independent test with a wrong clock.
 
@@ -14,3 +14,4 @@ clock, and a step of the clock moves its start.
 applies.
 
 **Test.** `restrictions::clock_correction_does_not_expire_a_download_on_an_absent_disk`.
+`known_issue_clock_correction_after_a_restart_expires_a_download_on_an_absent_disk` shows the open case.

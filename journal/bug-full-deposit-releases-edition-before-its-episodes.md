@@ -1,4 +1,4 @@
-# A full deposit released an edition before its episodes
+# A full deposit released an edition before its episodes (partly fixed)
 
 **Found by** an independent test of scheduled releases.
 
@@ -13,3 +13,4 @@ know the recordings that it lists.
 **Cost.** One file that never fits keeps every later edition of its collection queued.
 
 **Test.** `deposit::tests::schedule::edition_waits_for_a_member_that_does_not_fit`.
+`known_issue_catalog_is_released_before_a_recording_that_exceeds_the_quota` shows the open case.

@@ -1,4 +1,4 @@
-# A past clock error stopped releases for 30 days
+# A past clock error stopped releases for 30 days (partly fixed)
 
 **Found by** an independent test of scheduled releases.
 
@@ -15,3 +15,4 @@ that is behind, and a friend that lies about the time must not release anything.
 
 **Test.** `clock_that_was_months_ahead_stops_no_later_release` in `deposit::tests::schedule`.
 `correction_of_a_clock_that_released_years_behind_releases_no_further_batch` guards the earlier fix.
+`known_issue_clock_that_was_up_to_30_days_ahead_pauses_releases` shows the open case.

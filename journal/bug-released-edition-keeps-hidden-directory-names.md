@@ -1,4 +1,4 @@
-# A released edition kept hidden directory names
+# A released edition kept hidden directory names (partly fixed)
 
 **Found by** an independent test of scheduled releases.
 
@@ -13,3 +13,4 @@ it still needs `collection create` or `deposit withdraw` for those.
 **Cost.** Each reading of the library parses the collections that it no longer lists.
 
 **Test.** `deposit_withdrawals::released_collection_is_withheld_while_its_directory_names_are_hidden`.
+`known_issue_released_edition_shows_hidden_directory_names_after_a_restore` shows the open case.

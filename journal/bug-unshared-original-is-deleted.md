@@ -18,3 +18,4 @@ its times needs `--force` if it is in its old directory, or was renamed or given
 
 **Test.** In `download_origin`: `unshared_original_that_has_replaced_a_download_is_named_and_kept`,
 `newer_unshared_original_that_has_replaced_a_download_is_kept` and `copied_directory_is_wiped_except_for_a_file_that_was_moved_into_it`.
+`known_issue_own_file_in_a_newer_directory_that_replaces_a_download_is_deleted` in `wipe` shows the open case of an own directory.

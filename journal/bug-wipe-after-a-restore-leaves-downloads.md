@@ -1,4 +1,4 @@
-# The wipe after a restore left the downloads, with status 0
+# The wipe after a restore left the downloads, with status 0 (partly fixed)
 
 **Found by** an independent test of the operator's tools.
 
@@ -19,3 +19,5 @@ on the old one.
 **Relative.** An independent test of this fix added the restored download to the library, and the wipe then kept it as the user's own. Its
 record had no completion, as those of earlier releases. It now gets `CompletionId::FOREIGN`:
 `restored_download_that_joins_the_library_is_wiped`.
+
+`known_issue_wipe_misses_later_downloads_after_a_restore_of_a_stopped_node` shows the open case.

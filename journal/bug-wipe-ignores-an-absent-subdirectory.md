@@ -1,4 +1,4 @@
-# The wipe succeeded while the disk of `partial/` was absent
+# The wipe succeeded while the disk of `partial/` was absent (partly fixed)
 
 **Found by** an independent test of the operator's tools.
 
@@ -12,3 +12,4 @@ exits with status 1. A subdirectory that is itself an empty mount point still lo
 **Cost.** None.
 
 **Test.** `wipe::wipe_names_a_subdirectory_on_an_absent_disk`.
+`known_issue_wipe_ignores_a_subdirectory_that_is_an_empty_mount_point` shows the open case.

@@ -1,4 +1,4 @@
-# `share remove` refused a name in a legacy encoding
+# `share remove` refused a name in a legacy encoding (partly fixed)
 
 **Found by** an independent test of the operator's tools.
 
@@ -13,3 +13,4 @@ of a collection is stored as text, and must still be Unicode.
 **Cost.** Withdrawing the UTF-8 file also withdraws its namesake.
 
 **Test.** `input::file_with_a_legacy_name_is_withdrawn_by_either_spelling`.
+`known_issue_collection_create_refuses_a_directory_with_an_8_bit_path` shows the open case.

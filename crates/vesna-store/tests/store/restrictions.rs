@@ -238,6 +238,20 @@ fn clock_correction_does_not_expire_a_download_on_an_absent_disk() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the record has expired")]
+fn known_issue_clock_correction_after_a_restart_expires_a_download_on_an_absent_disk() {
+    let mut fixture = Fixture::new();
+    fixture.library().set_clock(|| SystemTime::now() - 400 * DAY);
+    let path = fixture.download_into("downloads/", "a.ogg");
+    fixture.rename("downloads", "disk");
+    assert_eq!(fixture.wait_for_download_change(), (path.clone(), Presence::DiskAbsent));
+    // The restarted library has the system's clock.
+    fixture = fixture.restart(|_| {});
+    fixture.library().check_downloads();
+    assert!(fixture.library().get_download(&path).is_some(), "known issue: the record has expired");
+}
+
+#[test]
 fn damaged_restrictions_stop_the_start_and_lost_ones_end_the_shares() {
     let open_store = |root: &Path| {
         Store::open(DataDirectory::open(&root.join("data"), None).unwrap(), false, || {}).map(drop)

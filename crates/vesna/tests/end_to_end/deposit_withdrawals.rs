@@ -478,6 +478,24 @@ fn known_issue_new_edition_after_a_restore_deletes_a_waiting_edition() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the edition shows the hidden name")]
+fn known_issue_released_edition_shows_hidden_directory_names_after_a_restore() {
+    let [mut publisher, custodian, stranger] = start_line();
+    publisher.share_file("Иванов/Эфир 1.mp3", b"first");
+    let edition = publisher.query_json(&CREATE_EDITION).remove(0);
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+    restore_backup(&mut publisher);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 2]);
+    publisher.write_file("radio/Иванов/Эфир 1.mp3", b"first");
+    publisher.expect_success(&["share", "add", "radio", "--no-directory-names"]);
+    wait_until(|| get_status(&publisher)["own"]["missing"]["file_count"] != 2);
+    wait_until_complete(&publisher);
+    let listing = show_collection(&stranger, edition["stable_link"].as_str().unwrap());
+    assert!(!listing.contains("Иванов"), "known issue: the edition shows the hidden name");
+}
+
+#[test]
 fn move_to_a_share_without_directory_names_withholds_a_waiting_collection() {
     let [publisher, custodian] = &start_line();
     deposit_waiting_collection(publisher, custodian, Path::new("Иванов/Эфир 1.mp3"));
@@ -658,6 +676,32 @@ fn known_issue_disk_from_before_the_request_serves_the_library() {
         !get_status(&publisher)["own"].is_null(),
         "known issue: a disk from before the request"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the catalog is released first")]
+fn known_issue_catalog_is_released_before_a_recording_that_exceeds_the_quota() {
+    let [maintainer, custodian] = &start_line();
+    maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
+    start_deposit(maintainer, custodian);
+    wait_for_deposit(maintainer, "complete", [0, 0, 1, 0]);
+    let list_released_hashes = || {
+        let files = maintainer.query_json(&["deposit", "files"]);
+        let released_files = files.iter().filter(|file| file["state"] == "released");
+        Vec::from_iter(released_files.map(|file| file["hash"].clone()))
+    };
+    let old_hashes = list_released_hashes();
+    custodian.expect_success(&["deposit", "accept", "previous", "--quota-gb", "0.001"]);
+    let hash = maintainer.share_file("Эфир 1.mp3", &generate_content(2_000_000));
+    maintainer.expect_success(&["catalog", "add", &hash]);
+    // This file follows the catalog in the queue, so its release shows that the request has ended.
+    let marker_hash = json!(maintainer.share_file("marker.mp3", b"marker"));
+    maintainer.expect_success(&["deposit", "release"]);
+    wait_until(|| list_released_hashes().contains(&marker_hash));
+    let mut hashes = list_released_hashes();
+    assert!(!hashes.contains(&json!(hash)));
+    hashes.retain(|hash| *hash != marker_hash);
+    assert_eq!(hashes, old_hashes, "known issue: the catalog is released first");
 }
 
 #[test]

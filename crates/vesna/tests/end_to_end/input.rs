@@ -111,6 +111,20 @@ fn file_with_a_legacy_name_is_withdrawn_by_either_spelling() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the path is refused")]
+fn known_issue_collection_create_refuses_a_directory_with_an_8_bit_path() {
+    let node = TestNode::start();
+    let path = node.resolve_path(OsStr::from_bytes(b"radio/\xc0\xf0\xf5\xe8\xe2"));
+    fs::create_dir_all(&path).unwrap();
+    fs::write(path.join("a.mp3"), b"a").unwrap();
+    node.expect_success(&["share", "add", "radio"]);
+    assert_eq!(list_offered_sizes(&node), [1]);
+    let mut command = node.build_command(&["collection", "create", "--title", "Архив"]);
+    let output = command.arg(path).output().unwrap();
+    assert!(output.status.success(), "known issue: the path is refused: {output:?}");
+}
+
+#[test]
 fn setting_is_saved_in_the_target_of_a_linked_configuration() {
     let node = TestNode::start();
     let [path, target] = ["data/config.toml", "vesna.toml"].map(|path| node.resolve_path(path));

@@ -10,6 +10,7 @@ use std::thread;
 use serde_json::json;
 
 use crate::backup::{PASSPHRASE, export_to_new_home, import_and_run};
+use crate::deposits::{start_deposit, wait_for_deposit};
 use crate::harness::{TestNode, send_signal, start_line, wait_until};
 use crate::operator::restore_from_page;
 
@@ -83,6 +84,37 @@ fn wipe_names_the_target_of_a_linked_configuration() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the later download remains")]
+fn known_issue_wipe_misses_later_downloads_after_a_restore_of_a_stopped_node() {
+    let [mut node, holder] = start_line();
+    download_file(&node, &holder, "earlier.mp3");
+    export_to_new_home(&node);
+    download_file(&node, &holder, "later.mp3");
+    node.stop_process();
+    fs::remove_dir_all(node.resolve_path("data")).unwrap();
+    import_and_run(&mut node);
+    node.wait_for_indexing();
+    node.expect_success(&WIPE);
+    assert!(!node.resolve_path("saved/earlier.mp3").exists());
+    assert_eq!(list_saved_names(&node), [""; 0], "known issue: the later download remains");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the own file is deleted")]
+fn known_issue_own_file_in_a_newer_directory_that_replaces_a_download_is_deleted() {
+    let [mut node, holder] = start_line();
+    download_file(&node, &holder, "a.mp3");
+    node.stop_process();
+    // The delay exceeds the rounding of timestamps that the comparison allows.
+    thread::sleep(std::time::Duration::from_secs(3));
+    node.write_file("private/a.mp3", b"a.mp3");
+    fs::remove_dir_all(node.resolve_path("saved")).unwrap();
+    fs::rename(node.resolve_path("private"), node.resolve_path("saved")).unwrap();
+    node.build_command(&WIPE).output().unwrap();
+    assert!(node.resolve_path("saved/a.mp3").exists(), "known issue: the own file is deleted");
+}
+
+#[test]
 fn wipe_names_a_subdirectory_on_an_absent_disk() {
     for name in ["partial", "trees", "mirror", "deposits"] {
         let node = TestNode::new();
@@ -92,6 +124,21 @@ fn wipe_names_a_subdirectory_on_an_absent_disk() {
         symlink(node.resolve_path("disk").join(name), path).unwrap();
         expect_incomplete_wipe(&node, &format!("disk/{name} (its disk"));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the wipe reports success")]
+fn known_issue_wipe_ignores_a_subdirectory_that_is_an_empty_mount_point() {
+    let [publisher, mut node] = start_line();
+    publisher.share_file("a.mp3", b"a");
+    start_deposit(&publisher, &node);
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    node.stop_process();
+    // An unmount leaves an empty directory at the path.
+    fs::rename(node.resolve_path("data/deposits"), node.resolve_path("disk")).unwrap();
+    fs::create_dir(node.resolve_path("data/deposits")).unwrap();
+    let output = node.build_command(&WIPE).output().unwrap();
+    assert!(!output.status.success(), "known issue: the wipe reports success");
 }
 
 #[test]

@@ -71,6 +71,15 @@ fn clock_that_was_months_ahead_stops_no_later_release() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: releases pause")]
+fn known_issue_clock_that_was_up_to_30_days_ahead_pauses_releases() {
+    let mut testbed = deposit_embargoed(&["a", "b"]);
+    let day_s = DAY_S as i64;
+    assert_eq!([run_at(&mut testbed, 20 * day_s), run_at(&mut testbed, 0)], ["a", "a"]);
+    assert_eq!(run_at(&mut testbed, 2 * day_s), "a b", "known issue: releases pause");
+}
+
+#[test]
 fn correction_of_a_clock_that_released_years_behind_releases_no_further_batch() {
     let mut testbed = deposit_embargoed(&["a", "b"]);
     for (day, expected) in [(-1000, ""), (-999, "a"), (0, "a"), (1, "a b")] {
