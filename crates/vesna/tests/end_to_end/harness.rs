@@ -1,8 +1,8 @@
 //! Runs nodes and commands as a user would.
 
-use std::collections::BTreeSet;
+mod ports;
+
 use std::fs;
-use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::sync::Mutex;
@@ -12,6 +12,8 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 use tempfile::TempDir;
 use vesna::api::Endpoint;
+
+use self::ports::PortAllocator;
 
 /// Bounds a hung test. It is far above what any step takes on a loaded machine.
 pub(crate) const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -56,7 +58,16 @@ impl TestNode {
         let mut command = self.build_command(&["run"]);
         self.apply_clock_offset(&mut command);
         self.process = Some(command.args(options).stderr(stderr).spawn().unwrap());
-        wait_until(|| Endpoint::read(&self.resolve_path("data")).is_ok());
+        self.wait_for_endpoint();
+    }
+
+    fn wait_for_endpoint(&mut self) {
+        wait_until(|| {
+            let exit_status = self.process.as_mut().unwrap().try_wait().unwrap();
+            let is_published = Endpoint::read(&self.resolve_path("data")).is_ok();
+            assert!(is_published || exit_status.is_none(), "`vesna run` exited: {exit_status:?}");
+            is_published
+        });
     }
 
     /// Starts a node on which [`Self::set_writes_failing`] works.
@@ -75,7 +86,7 @@ impl TestNode {
         self.apply_clock_offset(&mut command);
         command.current_dir(&self.home).env("HOME", &self.home).stdin(Stdio::null());
         self.process = Some(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
-        wait_until(|| Endpoint::read(&self.resolve_path("data")).is_ok());
+        self.wait_for_endpoint();
     }
 
     /// Makes every write of the node's to a file fail, or work again. `prlimit` is in util-linux.
@@ -232,16 +243,11 @@ pub(crate) fn start_line<const NODE_COUNT: usize>() -> [TestNode; NODE_COUNT] {
     nodes
 }
 
-/// Returns a free port that no other node of this process has. `init` would choose one that is
-/// only unbound, as is that of a node which is starting or stopped. The range is below that of `init`.
+/// Returns a free port that no other node of any test process has. `init` would choose one that is
+/// only unbound, as is that of a node which is starting or stopped.
 fn allocate_port() -> u16 {
-    static ALLOCATED_PORTS: Mutex<BTreeSet<u16>> = Mutex::new(BTreeSet::new());
-    let is_free = |&port: &u16| {
-        // A child that another thread forks could inherit a bound socket, and keep its port.
-        ALLOCATED_PORTS.lock().unwrap().insert(port)
-            && TcpStream::connect(("127.0.0.1", port)).is_err()
-    };
-    (0..1000).map(|_| rand::random_range(1100..9000)).find(is_free).expect("no port is free")
+    static ALLOCATOR: Mutex<PortAllocator> = Mutex::new(PortAllocator::new());
+    ALLOCATOR.lock().unwrap().allocate_port()
 }
 
 /// Returns `len` pseudorandom bytes.

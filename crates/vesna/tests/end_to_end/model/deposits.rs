@@ -170,19 +170,22 @@ impl DepositSequence {
             (files.iter().filter(|file| file["state"] != "queued"))
                 .map(|file| file["hash"].as_str().unwrap()),
         );
-        let Some(served) = search_recordings(&self.stranger) else {
-            return Some("the search is incomplete".into());
-        };
         if own["state"] != "complete" || own["withdrawal_count"] != 0 {
             return Some(format!("the deposit is not complete: {own}"));
         }
+        for recording @ Recording { name, status, .. } in &self.recordings {
+            if stored.contains(recording.get_hash().as_str()) != (*status != Status::Withdrawn) {
+                return Some(format!("{name} is {status:?}, and its storage disagrees"));
+            }
+        }
+        // A search takes 10 s, so it follows the conditions that need none.
+        let Some(served) = search_recordings(&self.stranger) else {
+            return Some("the search is incomplete".into());
+        };
         for recording in &self.recordings {
             let (hash, Recording { name, status, .. }) = (recording.get_hash(), recording);
             let served_name = served.get(hash.as_str());
             let expected_service = recording.get_expected_service();
-            if stored.contains(hash.as_str()) != (*status != Status::Withdrawn) {
-                return Some(format!("{name} is {status:?}, and its storage disagrees"));
-            }
             if expected_service.is_some_and(|expected| expected != served_name.is_some()) {
                 return Some(format!("{name} is {status:?}, and is served as {served_name:?}"));
             }
