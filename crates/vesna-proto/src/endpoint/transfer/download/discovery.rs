@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 
+use super::POLL_INTERVAL;
 use crate::endpoint::transfer::liveness::BREAK_TIMEOUT;
 use crate::endpoint::transfer::locator_budget::{Answer, Priority};
 use crate::{DownloadError, Time, Tuning};
@@ -72,8 +73,10 @@ impl DueLocator {
 pub(super) struct Discovery {
     /// When the last locator was sent.
     pub(super) sent_at: Option<Time>,
-    /// No locator is due before this time.
+    /// No locator is sent before this time.
     held_until: Time,
+    /// Whether a locator was due for lack of a route at the last poll, and is still unsent.
+    is_locator_pending: bool,
     /// When the newest chunk arrived, or the download started.
     delivered_at: Time,
     /// That of the next locator, unless it is for more speed.
@@ -109,6 +112,7 @@ impl Discovery {
         Self {
             sent_at: None,
             held_until: now,
+            is_locator_pending: false,
             delivered_at: now,
             priority: if is_resumed { Priority::Resume } else { Priority::Start },
             failed_locator_count: 0,
@@ -137,6 +141,7 @@ impl Discovery {
 
     pub(super) fn reset_answer_timeout(&mut self, now: Time) {
         (self.answer_deadline, self.unanswered_count) = (None, 0);
+        self.is_locator_pending = false;
         self.end_silence(now);
     }
 
@@ -158,8 +163,28 @@ impl Discovery {
         self.answer_deadline.is_some_and(|deadline| now >= deadline)
     }
 
-    pub(super) fn hold_locators(&mut self, until: Time) {
-        self.held_until = self.held_until.max(until);
+    /// Delays the locator that a break at `now` may cause by `delay`.
+    ///
+    /// A pending locator has an earlier cause, and retries of many routes would delay it without
+    /// bound. It waits only for a periodic poll, whose time does not depend on this break.
+    pub(super) fn hold_locators(&mut self, now: Time, delay: Duration) {
+        self.held_until = if self.is_locator_pending {
+            let micros = self.held_until.max(now).as_micros();
+            Time::from_micros(micros.next_multiple_of(POLL_INTERVAL.as_micros() as u64))
+        } else {
+            self.held_until.max(now + delay)
+        };
+    }
+
+    /// Returns `locator`, which is due, unless a break delays it.
+    pub(super) fn apply_hold(
+        &mut self,
+        now: Time,
+        locator: Option<DueLocator>,
+    ) -> Option<DueLocator> {
+        self.is_locator_pending = (locator.as_ref())
+            .is_some_and(|due| matches!(due.state, SourceState::Broken | SourceState::Empty));
+        locator.filter(|_| now >= self.held_until)
     }
 
     pub(super) fn record_corruption(&mut self) {
@@ -207,7 +232,7 @@ impl Discovery {
         let is_stalled = matches!(state, SourceState::Broken | SourceState::Empty);
         let priority = if is_stalled { self.priority } else { Priority::Repeat };
         let urgency = since_locator.div_duration_f64(HIT_TIMEOUT + since_chunk);
-        (is_due && now >= self.held_until).then_some(DueLocator { priority, urgency, state })
+        is_due.then_some(DueLocator { priority, urgency, state })
     }
 
     /// Raises the priority of the first locators with which a download that has chunks looks for a
@@ -222,7 +247,7 @@ impl Discovery {
     }
 
     pub(super) fn record_locator(&mut self, now: Time, locator: &DueLocator) {
-        self.sent_at = Some(now);
+        (self.sent_at, self.is_locator_pending) = (Some(now), false);
         self.promoted_count += u8::from(locator.priority == Priority::Continue);
         if let SourceState::Slow { rate, .. } = locator.state {
             self.extra_count = self.count_extra(rate) + 1;

@@ -228,6 +228,7 @@ impl Download {
                     .report_event(context, Event::DownloadUnavailable { hash: self.hash, error });
             }
             locator = self.discovery.find_due_locator(now, state, network_load, context.tuning);
+            locator = self.discovery.apply_hold(now, locator);
             // The mirror decides for itself when a copy that found no source is tried again.
             if self.owner != Owner::Mirror
                 && self.find_proved_progress().is_some_and(ChunkProgress::has_chunks)
@@ -413,7 +414,7 @@ impl Download {
         // Whoever caused the break must not learn the true round trip from the next locator.
         if reason != BreakReason::Timeout && context.scheduler.has_link(source.path.link) {
             let delay = source.path.hops.draw_hit_delay(context.rng);
-            self.discovery.hold_locators(context.now + delay);
+            self.discovery.hold_locators(context.now, delay);
         }
         self.schedule_retry(context, source, reason, is_proven);
         (self.last_break, self.poll_at) = (Some(reason), context.now);

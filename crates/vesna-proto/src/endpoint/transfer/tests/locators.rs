@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use super::testbed::Testbed;
-use crate::endpoint::transfer::Owner;
+use crate::endpoint::Resources;
+use crate::endpoint::transfer::{Owner, Source};
+use crate::wire::Marks;
 use crate::{CHUNK_LEN, ChunkSet, ContentHash, Resume};
 
 const WAITING_COUNT: u8 = 250;
@@ -73,4 +75,25 @@ fn known_issue_partial_download_waits_behind_thousands_of_partial_ones_after_a_r
     let searched: BTreeSet<_> = testbed.locators.iter().map(|&(_, hash)| hash).collect();
     assert!(searched.len() > 1000);
     assert!(searched.len() == hashes.len(), "known issue: partial downloads have no order");
+}
+
+#[test]
+fn retries_of_many_broken_routes_do_not_postpone_the_locator() {
+    for seed in 0..20 {
+        let mut testbed = Testbed::new(seed);
+        let file = testbed.share_file(0, 1);
+        testbed.refusal = Some(crate::BreakReason::LinkDown);
+        testbed.start_download(file.hash);
+        let Resources { router, tuning, .. } = &testbed.downloader.resources;
+        let hops = router.derive_hops(crate::Role::Downloader, &file.hash.0, tuning);
+        for _ in 0..16 {
+            let (token, mut path) = testbed.issue_hit(&file.hash);
+            path.hops = hops;
+            let source = Source::new(testbed.now(), file.clone(), token, path, Marks::new(1.0));
+            testbed.downloads.add_source(source);
+        }
+        testbed.wait_until(10.0, |testbed| !testbed.locators.is_empty());
+        // A locator that left when an error arrived would show the true round trip.
+        assert_eq!(testbed.locators[0].0.as_micros() % 250_000, 0, "seed {seed}");
+    }
 }
