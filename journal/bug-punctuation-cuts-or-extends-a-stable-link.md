@@ -15,3 +15,6 @@ link whose end is uncertain is refused.
 
 **Regression.** An independent test of this fix found that `#radio` after a title of one word, and `&nbsp;`, `,5` or `:-)` after an encoded
 one, joined the title. They end it again: `rest_of_a_message_does_not_extend_a_title`.
+
+That first cut typed titles such as `Show - Part 2` to `Show`, which opens another collection. They are read whole again, so a remark such
+as `- listen` after a link that is given alone, with a title of one word, still joins the title. That link then opens nothing.

@@ -9,34 +9,39 @@ Their tests are expected to fail.
 
 | Bug | Test |
 | --- | --- |
-| [A large batch of absent files is reported late](bug-absent-batch-is-reported-late.md) | `known_issue_absent_batch_is_reported_late_beside_other_downloads` |
 | [The key of an added link lists a false name first](bug-added-link-lists-false-name-first.md) | `known_issue_key_of_an_added_link_lists_a_file_under_a_false_name_first` |
 | [A node remembers a search that it answered for hours](bug-answered-search-is-remembered.md) | `known_issue_holder_remembers_a_search_after_60_s` |
-| [The wipe does not find a collection that was moved down and back](bug-collection-moved-back-is-lost-to-the-wipe.md) | `known_issue_directory_that_was_moved_down_and_back_is_not_found` |
-| [A copy below the mount point of `deposits/` outlives its withdrawal](bug-covered-deposit-copy-outlives-withdrawal.md) | `known_issue_copy_below_the_mount_point_outlives_its_withdrawal` |
-| [A crash just after a request fetches a deleted file again](bug-crash-after-request-fetches-deleted-file.md) | `known_issue_crash_after_a_request_fetches_a_deleted_file_again` |
-| [A deleted download directory fails the next edition](bug-deleted-download-directory-fails-the-next-edition.md) | `known_issue_next_edition_omits_the_episodes_of_a_deleted_download_directory` |
+| [Deleting the last retracted episode ends the sharing of a collection](bug-deleting-last-retracted-episode-ends-sharing.md) | `known_issue_deleting_the_last_retracted_episode_ends_the_sharing` |
+| [A dropped path of a waiting request fails another `get`](bug-dropped-path-fails-another-get.md) | See the file |
 | [An edit of a withdrawn file is offered if it overwrites an offered file](bug-edit-overwrites-an-offered-file.md) | `known_issue_edit_of_a_withdrawn_file_overwrites_an_offered_file_in_place` |
 | [An entry can see what its client does](bug-entry-sees-its-client.md) | `known_issue_entry_learns_who_searches_for_what` |
 | [False hits mislead repair](bug-false-hits-mislead-repair.md) | `known_issue_false_hits_keep_repair_from_a_rare_shard` |
 | [A friend can confirm that a node serves a file](bug-friend-confirms-a-served-file.md) | `known_issue_friend_confirms_that_a_node_serves_a_file` |
 | [A friend can sometimes name a user](bug-friend-names-a-user.md) | `known_issue_friend_that_knows_the_entry_names_a_holder` |
-| [`get` prints a directory that a retraction has removed](bug-get-prints-directory-that-retraction-removed.md) | `known_issue_get_prints_the_removed_directory_of_a_collection_without_listed_files` |
+| [`get` printed a directory that a retraction had removed](bug-get-prints-directory-that-retraction-removed.md) | `known_issue_get_prints_the_removed_directory_of_a_collection_without_listed_files` |
+| [A hard link to a withdrawn file cannot be shared](bug-hard-link-of-a-withdrawn-file-cannot-be-shared.md) | `known_issue_hard_link_to_a_withdrawn_file_cannot_be_shared` |
+| [A download of a large batch gets no byte for 30 s](bug-large-batch-waits-without-a-break.md) | `known_issue_large_batch_from_one_holder_stalls_without_a_break` |
 | [A large batch wastes part of a slow downlink](bug-large-batch-wastes-a-slow-downlink.md) | `known_issue_large_batch_on_a_slow_downlink_receives_over_1_25_times_its_bytes` |
 | [A start from the menu offers a set-up below an unmounted disk](bug-menu-start-sets-up-below-unmounted-disk.md) | `known_issue_start_offers_a_set_up_below_an_unmounted_disk` |
+| [A mirror never copies a file that only its own library has](bug-mirror-never-copies-own-library.md) | `known_issue_mirror_lacks_a_listed_file_that_only_its_own_library_has` |
+| [A new edition after a restore deletes the waiting editions](bug-new-edition-after-restore-deletes-waiting-editions.md) | `known_issue_new_edition_after_a_restore_deletes_a_waiting_edition` |
 | [A user without an online entry is cut off](bug-no-entry-no-network.md) | `known_issue_user_without_an_online_entry_finds_nothing` |
 | [A longer anthology with numbered names takes an episode](bug-numbered-anthology-takes-episode-again.md) | `known_issue_numbered_anthology_with_other_names_takes_an_episode` |
+| [A custodian of 0.2.0 halves the daily releases](bug-old-custodian-halves-the-daily-releases.md) | `known_issue_custodian_that_counts_editions_halves_the_daily_releases` |
 | [An old passphrase and an old copy open later data](bug-old-passphrase-opens-later-data.md) | `known_issue_old_passphrase_and_old_copy_open_later_data` |
 | [One member can crowd out others](bug-one-member-crowds-out-others.md) | `known_issue_one_member_takes_most_of_a_holders_uplink` |
 | [Many open searches exceed the memory bound](bug-open-searches-exceed-memory-bound.md) | `known_issue_many_open_searches_exceed_the_memory_bound` |
-| [A custodian that is refilled skips an overdue release](bug-refilled-custodian-skips-overdue-release.md) | `known_issue_refilled_custodian_skips_an_overdue_release` |
+| [Copying a shared file over a download unshares it](bug-own-file-copied-over-a-download-is-unshared.md) | `known_issue_own_file_is_copied_over_a_download` |
+| [In a quiet network, a node that does not relay keeps a partitioned entry](bug-partitioned-entry-stays-active.md) | `known_issue_partitioned_entry_stays_active_in_a_quiet_network` |
+| [Checking a passphrase exceeds the bound on memory](bug-passphrase-exceeds-memory-bound.md) | `known_issue_passphrase_exceeds_the_memory_bound` |
+| [A mirror on a read-only disk offers a withdrawn file](bug-read-only-mirror-offers-withdrawn-file.md) | `known_issue_read_only_mirror_offers_a_withdrawn_file` |
 | [A file that appears just before a plain rename is overwritten](bug-rename-race-without-noreplace.md) | `known_issue_plain_rename_replaces_a_file_that_appears_after_the_check` |
-| [A file that is shared again restarts its transfer on a replaced disk](bug-reshared-file-restarts-its-transfer.md) | See the file |
-| [Sharing a subdirectory after a restore withheld its waiting collection](bug-reshared-subdirectory-withholds-waiting-collection.md) | `known_issue_subdirectory_that_is_shared_after_a_restore_withholds_its_waiting_collection` |
-| [A restored edit is lost while the custodian's disk is absent](bug-restored-edit-is-lost-while-deposit-disk-is-absent.md) | `known_issue_restored_edit_is_lost_while_the_deposit_disk_is_absent` |
 | [Hits are lost across 16 relays or more](bug-routes-overflow-below-18-relays.md) | `every_hit_crosses_15_relays` |
+| [A slow clock withholds a file that was deleted after its release](bug-slow-clock-withholds-released-file.md) | `known_issue_slow_clock_withholds_a_file_that_was_deleted_after_its_release` |
 | [A member can tell that files belong together](bug-stranger-links-files.md) | `known_issue_stranger_learns_that_files_have_one_holder` |
 | [The full peak and some platforms were never run](bug-untested-load-and-platforms.md) | See the file |
+| [The wipe deletes no download of a running, encrypted 0.2.0](bug-wipe-beside-a-running-earlier-release.md) | `known_issue_wipe_beside_a_running_0_2_0_deletes_no_download` |
+| [The wipe forgets a moved download that was fetched again](bug-wipe-forgets-refetched-download.md) | `known_issue_wipe_forgets_a_moved_download_that_was_fetched_again` |
 | [A source that has lost its keys is reported as a timeout](bug-wiped-source-times-out.md) | `known_issue_source_that_has_lost_its_keys_reports_no_invalid_route` |
 | [A node with a wrong clock finds nothing through an entry that has no other friend](bug-wrong-clock-finds-nothing-through-leaf-entry.md) | `known_issue_wrong_clock_finds_nothing_through_a_leaf_entry` |
 
@@ -48,87 +53,112 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | --- | --- |
 | [An anthology took an episode from its series](bug-anthology-takes-an-episode-from-its-series.md) | `numbered_anthology_takes_no_episode_from_a_shorter_series` |
 | [An anthology took an episode from a series that needed pages](bug-anthology-takes-episode-from-paged-series.md) | `only_the_first_page_asks_again_for_the_files_of_holders_with_few_matches` |
-| [A change of custodian dropped the offered edition](bug-change-of-custodian-drops-offered-edition.md) | `offered_edition_outlasts_an_absent_disk_an_empty_custodian_and_a_change_of_custodian` |
-| [A closed tab left the download of a replaced edition waiting](bug-closed-tab-leaves-replaced-edition-waiting.md) | `known_issue_restart_leaves_the_request_for_a_replaced_edition_waiting` |
-| [A deleted download stayed named as a missing share](bug-deleted-download-stays-named-as-a-share.md) | `deleting_a_moved_download_erases_the_share_of_its_former_path` |
+| [A corrected clock removed absent downloads from the list](bug-clock-correction-expires-absent-downloads.md) | `clock_correction_does_not_expire_a_download_on_an_absent_disk` |
 | [Withdrawn files of an early edition stayed offered](bug-early-withdrawn-files-stay-offered.md) | `withdrawals_from_the_first_edition_are_limited_by_the_size_of_the_whole_mirror` |
 | [A route through a retired fallback timed out after a restart](bug-fallback-route-times-out-after-a-restart.md) | `route_through_a_retired_fallback_works_after_that_has_restarted` |
 | [Two friends could learn the addresses of the others](bug-false-observed-address.md) | `known_issue_entry_that_is_the_only_friend_online_chooses_the_address_in_a_beacon` |
-| [A stable link printed a directory that was moved](bug-get-prints-an-absent-directory.md) | `stable_link_restores_a_directory_that_was_not_followed` |
-| [A waiting collection released hidden directory names](bug-hidden-directory-names-are-released.md) | `hiding_directory_names_withholds_a_waiting_collection_that_has_them` |
+| [A full deposit released an edition before its episodes](bug-full-deposit-releases-edition-before-its-episodes.md) | `edition_waits_for_a_member_that_does_not_fit` |
+| [A stable link waited for a replaced edition](bug-get-of-stable-link-waits-for-replaced-edition.md) | `stable_link_fetches_the_edition_that_was_signed_during_its_lookup` |
 | [A holder missed searches while its entry changed](bug-hits-lost-when-holders-entry-changes.md) | `repetition_reaches_a_holder_whose_active_entry_was_killed` |
 | [A start without both custodian files served the library](bug-lost-custodian-files-serve-the-library.md) | `publisher_that_loses_both_custodian_files_serves_nothing` |
+| [A mirror hid the only edition of a collection](bug-mirror-hides-its-only-edition.md) | `unlisted_edition_stays_until_the_mirror_has_a_listed_one_of_its_link` |
 | [The library's model accepted either result for too long](bug-model-accepts-either-result.md) | `library_and_downloads_agree_with_the_model` |
-| [An outdated maintainer signed an old catalog](bug-outdated-maintainer-signs-old-catalog.md) | `maintainer_with_an_outdated_catalog_signs_nothing_until_it_has_restored_the_newest` |
+| [A moved collection keeps an absent path](bug-moved-collection-keeps-absent-path.md) | `renamed_directory_with_a_thumbnail_cache_is_followed` |
+| [The original of a redacted episode was offered](bug-original-of-a-redacted-episode-is-offered.md) | `original_of_an_edited_episode_is_not_offered` |
+| [An outdated maintainer signed an old catalog](bug-outdated-maintainer-signs-old-catalog.md) | `mirror_keeps_a_file_that_an_outdated_maintainer_omits_but_not_one_that_is_rolled_back` |
 | [An own file that an earlier release had found was deleted](bug-own-file-found-by-earlier-release-is-deleted.md) | `own_file_that_an_earlier_release_has_listed_as_found_is_kept` |
+| [A node's mirror served a file that its user had withdrawn](bug-own-mirror-serves-withdrawn-library-file.md) | `own_mirror_does_not_offer_a_withdrawn_file_of_the_library` |
+| [A past clock error stopped releases for 30 days](bug-past-clock-error-stops-releases.md) | `clock_that_was_months_ahead_stops_no_later_release` |
 | [A server's private /32 hid its public IPv6 address](bug-private-host-address-hides-public-ipv6.md) | `test_private_host_address_without_a_vpn_keeps_public_ipv6` |
-| [A repeated request skipped lost episodes after a restart](bug-repeated-get-skips-lost-episodes.md) | `repeated_hash_link_fetches_a_lost_episode_after_a_restart` |
+| [A released edition kept hidden directory names](bug-released-edition-keeps-hidden-directory-names.md) | `released_collection_is_withheld_while_its_directory_names_are_hidden` |
 | [Saving a withheld file anew offered it](bug-resaved-file-loses-its-restriction.md) | `resaved_withdrawn_file_needs_a_review_in_another_directory` |
 | [After a restart, a partial download searched last](bug-restart-queues-partial-download-last.md) | `partial_download_gets_three_locators_in_time_beside_thousands_without_a_chunk` |
+| [Editions lost until midnight after a restore](bug-restored-files-repeat-serials.md) | `files_are_restored_in_place_on_the_day_of_later_editions` |
 | [Deleting a download withheld the files that were retagged beside it](bug-retag-beside-a-deleted-download-is-withheld.md) | `in_place_edit_stays_offered_beside_a_deleted_download_or_withdrawn_file` |
 | [A returning custodian released a withdrawn file](bug-returning-custodian-releases-withdrawn-file.md) | `returning_custodian_learns_of_a_withdrawal_before_its_overdue_release` |
 | [A share lost its options if another directory took its path](bug-rotated-share-publishes-hidden-names.md) | `share_keeps_its_options_if_it_returns_after_another_directory_took_its_path` |
 | [Circuits broke when a better entry came online](bug-route-dies-when-entry-comes-online.md) | `entry_that_comes_online_breaks_no_circuit_of_either_end` |
 | [A list was complete although a holder had left, or its page was lost](bug-search-complete-after-holder-swap.md) | `holder_of_other_files_does_not_confirm_for_one_that_left` |
 | [A search whose query was lost was complete and empty](bug-search-lost-at-entry-restart.md) | `search_that_waits_for_its_entry_finds_holders_that_reconnect_later` |
-| [A seized key hid more by filling a mirror first](bug-seized-key-fills-mirror-to-hide-more.md) | `seized_key_unlists_or_renames_no_more_by_filling_the_mirror_first` |
+| [A seized key hid more by filling a mirror first](bug-seized-key-fills-mirror-to-hide-more.md) | `revocation_or_successor_undoes_the_renames_of_legacy_copies` |
 | [Downloads from a slow holder kept every circuit](bug-slow-holder-blocks-fast-download.md) | `downloads_from_a_slow_holder_do_not_block_one_from_a_fast_holder` |
 | [Searches miss files on slow lines](bug-slow-lines-lose-results.md) | `saturated_holder_answers_the_second_search_of_a_fetch` |
-| [A link with a small MTU was online and carried nothing](bug-small-mtu-link-is-online-but-carries-no-download.md) | `a_path_below_the_minimum_mtu_of_quic_carries_every_lane` |
 | [A source with a full uplink exceeded the bound on memory](bug-source-seals-too-far-ahead.md) | `source_with_a_full_uplink_seals_at_most_3_mib_ahead` |
-| [A swap at a start or a stop dropped a member](bug-swap-at-a-start-drops-a-member.md) | `outdated_move_takes_no_path_from_its_latest_download` |
+| [A download without capacity showed no reason for 25 s](bug-starved-download-shows-no-reason.md) | `circuit_that_passes_only_keepalives_shows_as_congested_within_15_s_and_stays_open` |
 | [Unsaved serial numbers locked a node out](bug-unsaved-dial-serials-lock-a-node-out.md) | `a_node_whose_dials_got_no_reply_connects_after_its_clock_went_back` |
 | [An unshared original that had replaced a download was deleted](bug-unshared-original-is-deleted.md) | `unshared_original_that_has_replaced_a_download_is_named_and_kept` |
 | [Thousands of downloads exceeded the bound on memory](bug-waiting-downloads-exceed-memory-limit.md) | `ten_thousand_waiting_downloads_stay_within_the_memory_bound` |
+| [The wipe after a restore left the downloads, with status 0](bug-wipe-after-a-restore-leaves-downloads.md) | `wipe_after_an_import_deletes_or_counts_the_downloads_of_the_backup` |
 | [The wipe reported success although a download could remain](bug-wipe-exits-0-with-missing-downloads.md) | `wipe_counts_the_downloads_that_it_cannot_find` |
+| [The wipe succeeded while the disk of `partial/` was absent](bug-wipe-ignores-an-absent-subdirectory.md) | `wipe_names_a_subdirectory_on_an_absent_disk` |
+| [The wipe kept downloads that were restored with their directory](bug-wipe-keeps-restored-downloads.md) | `wipe_deletes_restored_episodes_that_an_edition_has_moved` |
+| [`share remove` refused a name in a legacy encoding](bug-withdrawal-refuses-a-legacy-name.md) | `file_with_a_legacy_name_is_withdrawn_by_either_spelling` |
 | [A catalog's withdrawal waited behind expired priorities](bug-withdrawal-waits-behind-expired-priorities.md) | `withdrawal_has_precedence_on_a_mirror_that_no_longer_takes_the_shard` |
 
 ## Fixed
 
 | Bug | Test |
 | --- | --- |
+| [A large batch of absent files was reported late](bug-absent-batch-is-reported-late.md) | `absent_batch_is_reported_in_time_beside_other_downloads` |
 | [An unplugged disk deleted the offered edition](bug-absent-disk-deletes-the-offered-edition.md) | `directories_open_whole` |
 | [A late-mounted disk split the backlog](bug-absent-disk-splits-the-backlog.md) | `backlog_waits_for_a_disk_that_is_unplugged_during_its_transfer` |
+| [A mirror erased a listed file after its disk was absent](bug-absent-disk-unlists-retained-shard.md) | `absent_disk_unlists_no_file_of_a_retained_shard` |
 | [Accepting took the first of two codes](bug-accept-takes-the-first-of-two-codes.md) | `a_text_with_two_different_codes_is_refused` |
 | [A change of address sent no beacon](bug-address-change-sends-no-beacon.md) | `test_link_that_is_lost_after_an_own_move_gets_a_beacon` |
 | [Delete with all copies deleted an edit](bug-all-copies-deletes-file-with-other-content.md) | `deleting_all_copies_keeps_and_names_one_that_was_edited` |
 | [Delete missed a copy that was not indexed yet](bug-all-copies-misses-unindexed-copy.md) | `deletion_finds_a_copy_that_no_scan_has_hashed` |
 | [Delete with all copies left an absent own file shared](bug-all-copies-skips-own-file-on-absent-disk.md) | `deleting_all_copies_withdraws_an_own_file_that_is_absent` |
 | [A damaged file kept its signed name](bug-altered-file-keeps-signed-name.md) | `damaged_episode_gives_up_the_signed_name` |
+| [The API ignored a mistyped field](bug-api-ignores-a-mistyped-field.md) | `unknown_field_of_a_request_is_refused` |
 | [A backup hid the loss of the proxy](bug-backup-drops-lost-proxy-guard.md) | `neither_a_backup_nor_a_restore_hides_a_lost_proxy` |
 | [A batch reported the files of an online holder as not found](bug-batch-reports-online-holder-as-not-found.md) | `batch_that_lost_locators_completes_within_30_s_of_its_holders_return` |
 | [After a break, a download waited behind every queued one](bug-broken-download-is-queued-last.md) | `download_beside_queued_ones_resumes_after_a_restart_of_its_holder_or_relay` |
+| [A relay that fell behind exceeded the bound on memory](bug-busy-relay-exceeds-memory-bound.md) | `bulk_messages_whose_packets_are_all_missing_take_no_buffer` |
 | [`catalog restore` undid the edition that waited at the custodian](bug-catalog-restore-ignores-waiting-edition.md) | `restored_maintainer_continues_from_the_edition_that_waits_at_its_custodian` |
+| [A change of custodian dropped the offered edition](bug-change-of-custodian-drops-offered-edition.md) | `offered_edition_outlasts_an_absent_disk_an_empty_custodian_and_a_change_of_custodian` |
 | [A changed title ended the stable link](bug-changed-title-ends-stable-link.md) | `signed_collection_gets_another_title_only_after_its_removal` |
 | [The checker excused false breaks, and no test applied its timed rules](bug-checker-excuses-false-breaks.md) | `earlier_wipe_explains_only_a_timeout_on_an_older_route_to_that_source` |
 | [Correcting a clock released embargoed files](bug-clock-correction-releases-embargoed-files.md) | `correction_of_a_clock_that_was_behind_releases_nothing` |
 | [Closing a dialog promoted a fallback entry](bug-closed-dialog-promotes-a-fallback-entry.md) | `tests/browser/entries.test.js` |
+| [A closed tab left the download of a replaced edition waiting](bug-closed-tab-leaves-replaced-edition-waiting.md) | `request_for_a_replaced_edition_is_moved_after_a_restart` |
 | [`collection create` left out a download with status 0](bug-collection-create-omits-downloads-with-status-0.md) | `nightly_command_fails_if_the_episode_is_a_download` |
+| [The wipe did not find a collection that was moved down and back](bug-collection-moved-back-is-lost-to-the-wipe.md) | `directory_that_was_moved_down_and_back_is_found` |
 | [A collection named a file that was renamed, edited and withdrawn](bug-collection-names-a-renamed-edited-and-withdrawn-file.md) | `withdrawing_a_renamed_and_edited_file_makes_its_collection_outdated` |
 | [A collection could test what was just searched for](bug-collection-tests-recent-searches.md) | `collection_does_not_show_which_of_its_files_a_search_has_found` |
 | [A command skipped the quiet period for its whole share](bug-command-skips-quiet-period-of-whole-share.md) | `collection_spares_only_the_files_in_its_directory_the_quiet_period` |
+| [A common limit on results cut concurrent searches short](bug-common-limit-truncates-searches.md) | See the file |
 | [A crash repeated the moves of a completed edition](bug-completed-edition-repeats-moves.md) | `edition_completes_only_when_its_moves_are_stored` |
 | [A continuation took over another client's search](bug-concurrent-search-makes-get-search-omit-files.md) | `continuation_takes_no_search_from_another_client` |
 | [A confirmed friendship expired with its invite](bug-confirmed-friendship-expires-with-the-invite.md) | `redeemed_invite_connects_after_its_expiry` |
 | [A confirmed setting lost to an earlier edit of the file](bug-confirmed-setting-is-not-saved-after-an-edit.md) | `confirmed_setting_replaces_an_edit_of_the_file` |
 | [A download behind a congested relay was reported as not found](bug-congested-download-is-not-found-after-a-restart.md) | `congested_route_is_reported_as_missing_only_after_three_locators` |
 | [A copy of an identity with a fast clock locked the original out](bug-copied-identity-with-a-fast-clock-is-not-noticed.md) | `a_copy_with_any_fast_clock_does_not_lock_the_original_out` |
+| [Copies of retagged downloads were offered](bug-copies-of-retagged-downloads-are-offered.md) | `copy_of_a_retagged_download_is_left_out_if_it_is_indexed_first` |
+| [A fault of the disk changed the generations of a mirror's copies](bug-copy-changes-its-generation.md) | `absent_disk_lets_a_seized_key_rename_no_more` |
 | [A withdrawn copy that was edited in its quiet period was offered](bug-copy-edited-in-the-share-is-offered.md) | `withdrawn_copy_stays_withheld_through_edits_in_its_quiet_period` |
+| [A copy in another share dropped the earlier waiting editions](bug-copy-in-another-share-drops-earlier-waiting-editions.md) | `copy_in_another_share_drops_no_earlier_waiting_edition` |
 | [The correction of a duplicated episode was skipped](bug-correction-of-duplicate-is-skipped.md) | `correction_of_a_duplicated_episode_is_fetched` |
+| [A copy below the mount point of `deposits/` outlived its withdrawal](bug-covered-deposit-copy-outlives-withdrawal.md) | `copy_below_the_mount_point_gets_its_withdrawal` |
 | [A crash right after a release withheld released files that were then deleted](bug-crash-after-release-withholds-released-files.md) | `crash_right_after_a_requested_release_withholds_no_released_file` |
+| [A crash just after a request fetched a deleted file again](bug-crash-after-request-fetches-deleted-file.md) | `crash_after_a_request_fetches_no_deleted_file_again` |
 | [The current edition named a file that `deposit withdraw` had deleted](bug-current-edition-names-withdrawn-missing-file.md) | `current_edition_that_names_a_withdrawn_missing_file_is_withheld_until_that_returns` |
 | [A custodian kept a file that was withdrawn directly after a rename](bug-custodian-keeps-a-renamed-and-withdrawn-file.md) | `withdrawal_directly_after_a_rename_deletes_only_unchanged_content` |
+| [A cut during a lookup verified a revoked edition](bug-cut-during-lookup-verifies-revoked-edition.md) | `interrupted_lookup_starts_no_download` |
 | [A hit's cut removed the word that had matched](bug-cut-tag-loses-the-matched-word.md) | `cut_tag_keeps_the_matched_words` |
 | [A damaged link beside a valid one was skipped](bug-damaged-link-beside-a-valid-one-is-skipped.md) | `damaged_link_beside_a_valid_one_is_refused` |
 | [A damaged lock file, or a lost identity file, let `init` delete everything](bug-damaged-lock-file-destroys-identity.md) | `damaged_lock_file_is_no_wipe` |
 | [A mirror did not fetch a damaged copy again](bug-damaged-mirror-copy-is-not-fetched-again.md) | `damaged_copy_is_missing_at_once_and_is_fetched_again` |
+| [A data directory that moved at the upgrade lost its downloads](bug-data-directory-moved-at-the-upgrade-loses-its-downloads.md) | `list_without_a_data_directory_is_relocated` |
 | [Delete destroyed files that its dialog listed as staying](bug-delete-dialog-omits-hidden-files.md) | `deletion_plan_has_hidden_members_and_forces_only_what_it_has_shown` |
 | [Delete with all copies deleted the user's own original](bug-delete-removes-own-original.md) | `file_that_a_request_has_found_at_its_destination_is_never_deleted` |
 | [A collection stayed listed after its directory was deleted](bug-deleted-collection-directory-keeps-title.md) | `directory_that_is_deleted_after_its_files_ends_the_retention` |
+| [A deleted collection returned through an earlier request](bug-deleted-collection-returns-through-a-replaced-request.md) | `deleted_collection_does_not_return_through_an_earlier_request` |
 | [A deleted collection sometimes stayed listed](bug-deleted-collection-stays-listed.md) | `collection_goes_although_the_library_has_seen_its_files_being_deleted` |
 | [A deleted deposit was reported as never agreed](bug-deleted-deposit-is-reported-as-never-agreed.md) | `publisher_never_serves_whatever_its_custodian_does` |
 | [A deleted directory still declined its episodes](bug-deleted-directory-declines-episodes.md) | `deleted_directory_is_fetched_again` |
 | [A deleted download directory blocked an edition](bug-deleted-download-directory-blocks-edition.md) | `deleted_download_directory_blocks_no_edition` |
+| [A deleted download directory failed the next edition](bug-deleted-download-directory-fails-the-next-edition.md) | `next_edition_fetches_the_episodes_of_a_deleted_download_directory` |
+| [A deleted download stayed named as a missing share](bug-deleted-download-stays-named-as-a-share.md) | `deleting_a_moved_download_erases_the_share_of_its_former_path` |
 | [A deleted download withheld an older file of the same name](bug-deleted-download-withholds-a-namesake.md) | `older_file_with_the_name_of_a_deleted_download_is_offered` |
 | [Deleting the last episode made the next edition fetch all](bug-deleted-episodes-are-fetched-again.md) | `episodes_that_were_all_deleted_do_not_return_until_the_collection_is_deleted` |
 | [A deleted file on a renumbered disk was never purged](bug-deleted-file-on-renumbered-disk-is-never-purged.md) | `deleted_file_is_purged_under_another_device_number` |
@@ -136,7 +166,9 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A share of a deleted directory offered a stranger's collection](bug-deleted-share-offers-strangers-collection.md) | `share_of_a_deleted_directory_offers_no_collection_that_takes_its_name` |
 | [A deleted single-file share was released](bug-deleted-single-file-share-is-released.md) | `waiting_file_is_withheld_if_its_whole_share_is_deleted` |
 | [Deleting a retracted entry deleted a current episode](bug-deleting-retracted-entry-deletes-other-episode.md) | `deleting_retracted_entries_keeps_the_episodes_that_took_their_names` |
+| [The deposit model was slow, and test processes could share a port](bug-deposit-model-is-slow-and-ports-clash.md) | `independent_allocators_share_no_port` |
 | [Files that were shared after `deposit release` skipped the schedule](bug-deposit-release-includes-files-added-later.md) | `release_on_request_includes_no_file_that_is_added_during_its_transfer` |
+| [`deposit request` withheld a public edition](bug-deposit-request-withholds-a-public-edition.md) | `edition_that_was_public_before_the_request_is_released_despite_a_rename_or_a_deletion` |
 | [`deposit stop` deleted an only copy that no scan had missed yet](bug-deposit-stop-before-scan-deletes-only-copy.md) | `stop_right_after_a_deletion_deletes_no_only_copy` |
 | [`deposit withdraw` succeeded on a full disk, and a restart undid it](bug-deposit-withdraw-on-full-disk-is-lost.md) | `command_that_cannot_be_saved_fails` |
 | [A depositor renamed another's file](bug-depositor-renames-file-of-another.md) | `later_depositor_does_not_rename_a_file_at_a_common_custodian` |
@@ -157,10 +189,17 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [An edit after an undone withdrawal made a collection outdated](bug-edit-after-undone-withdrawal-ends-collection.md) | `editing_a_file_whose_withdrawal_was_undone_leaves_its_collection_offered` |
 | [An edit between a restore and the new share left the old version served](bug-edit-before-resharing-keeps-old-version-served.md) | `edit_before_the_library_is_shared_again_withholds_the_old_version` |
 | [Any edit deleted the custodian's version](bug-edit-deletes-deposited-version.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
+| [An edit that was moved back counted as the intact episode](bug-edit-moved-back-is-listed-as-intact-episode.md) | `edit_that_is_moved_back_over_its_episode_counts_as_altered` |
 | [The old version stayed served if the new one was not offered](bug-edit-that-adds-a-comment-keeps-old-version-served.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
 | [The old version stayed served if its path was not UTF-8](bug-edited-file-with-8-bit-name-keeps-old-version-served.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
+| [An edition discarded the name of a retagged episode](bug-edition-discards-the-names-of-retagged-episodes.md) | `next_edition_keeps_retagged_and_renamed_episodes` |
+| [An edition took the user's name from an edit](bug-edition-renames-users-renamed-edit.md) | `edit_keeps_the_name_that_the_user_gave_it` |
+| [An edition took an episode out of the user's library](bug-edition-takes-episode-out-of-own-library.md) | `edition_moves_no_episode_that_the_user_has_taken_out_of_the_directory` |
+| [An edition that replaced every file ended the sharing of its collection](bug-edition-that-replaces-every-file-ends-sharing.md) | `edition_that_replaces_every_file_is_offered` |
+| [An encoded or wrapped damaged link was skipped](bug-encoded-or-wrapped-link-is-skipped.md) | `encoded_wrapped_or_shortened_link_beside_a_valid_one_is_refused` |
 | [Ending one deposit destroyed the key of the others](bug-ending-one-deposit-destroys-key-of-others.md) | `deposit_outlasts_its_absent_disk` |
 | [An edit that kept a backup kept its signed name](bug-episode-edited-with-backup-keeps-signed-name.md) | `episode_that_was_edited_with_a_backup_gives_up_the_signed_name` |
+| [Excluding a symbolic link withdrew its target, with status 0](bug-excluded-symbolic-link-withdraws-its-target.md) | `withdrawal_of_a_symbolic_link_withholds_and_names_its_target` |
 | [An exclusion in another letter case was ignored](bug-exclusion-in-other-letter-case-is-ignored.md) | `exclusion_in_another_letter_case_applies` |
 | [After a remount of exFAT, Delete removed another download](bug-exfat-remount-deletes-another-download.md) | `delete_follows_downloads_that_take_the_names_of_others` |
 | [After a remount, files of one size and time swapped their contents](bug-exfat-remount-swaps-names.md) | `remount_swaps_no_names` |
@@ -172,21 +211,29 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A file that moved to another disk was deleted and waited for a release again](bug-file-moved-to-another-share-is-deleted-and-sent-again.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
 | [A full disk hid a revocation from a follower](bug-follower-misses-revocation-on-full-disk.md) | `follower_applies_a_revocation_that_it_cannot_store_and_stores_it_later` |
 | [A second request for a found file answered `not_found`](bug-found-file-is-not-copied-before-it-is-hashed.md) | `file_that_is_at_the_destination_after_a_restart_completes_the_download` |
+| [`friend restore` hung a script that ran in a terminal](bug-friend-restore-hangs-a-script.md) | `script_in_a_terminal_restores_a_friend_without_a_question` |
 | [A full destination blocked the same file elsewhere](bug-full-destination-blocks-other-destination.md) | `full_destination_blocks_no_other` |
 | [A full disk caused a second batch](bug-full-disk-at-release-time-releases-second-batch.md) | `unsaved_release_time_causes_no_second_batch` |
+| [A full disk stranded a download from the own mirror](bug-full-disk-strands-download-from-own-mirror.md) | `import_from_a_deposit_waits_for_space` |
 | [A mirror of the planned size dropped listed files](bug-full-size-mirror-drops-listed-files.md) | `mirror_of_the_planned_size_offers_every_copy_after_the_catalog_has_outgrown_it` |
 | [`get` printed a directory that did not exist](bug-get-exits-0-for-deleted-collection.md) | `deleted_directory_is_fetched_again` |
 | [`get` took another request's completion for its own](bug-get-exits-0-on-stale-completion-event.md) | `get_waits_for_its_own_file_when_another_get_ends_during_its_lookup` |
+| [`get` exited with 0 without its episode](bug-get-exits-0-without-its-episode-after-a-successor.md) | `running_file_that_the_next_edition_renames_stays_requested` |
 | [`get -` fetched only the first hash of a line](bug-get-from-stdin-omits-hashes.md) | `every_hash_of_a_message_or_a_list_is_an_item` |
+| [A stable link printed a directory that was moved](bug-get-prints-an-absent-directory.md) | `stable_link_restores_a_directory_that_was_not_followed` |
 | [`get --search` left out a match silently](bug-get-search-omits-files-with-cut-text.md) | `get_fails_if_it_leaves_out_a_result_whose_text_was_cut` |
 | [`get` accepted an episode that it knew to be damaged](bug-get-stable-link-accepts-damaged-episode.md) | `damaged_episode_gives_up_the_signed_name` |
 | [`get --wait` gave up on a stable link](bug-get-wait-gives-up-on-stable-link.md) | `get_waits_for_the_holder_of_a_stable_link` |
+| [A hash link completed with another edition](bug-hash-link-completes-with-another-edition.md) | `request_that_a_hash_link_shares_keeps_its_hash` |
 | [A missing file kept directory names that its share had hidden](bug-hidden-directory-name-stays-at-custodian.md) | `missing_file_loses_the_directory_names_that_its_share_hides` |
+| [A waiting collection released hidden directory names](bug-hidden-directory-names-are-released.md) | `hiding_directory_names_withholds_a_waiting_collection_that_has_them` |
+| [Hiding directory names deleted the released edition](bug-hidden-names-delete-the-released-edition.md) | `superseded_collection_is_offered_again_with_its_directory_names` |
 | [Friends' host names reached DNS when they must not](bug-host-names-reach-dns.md) | `tcp_port_is_closed_until_a_mode_opens_it` |
 | [A relay kept the time of a link's last hit](bug-idle-link-keeps-hit-budget.md) | `idle_link_keeps_no_rate_or_time_of_its_hits` |
 | [A user's file named `*.vesna` in a data directory was deleted](bug-import-deletes-the-backup-file.md) | `files_of_the_user_in_a_data_directory_are_never_deleted` |
 | [A port alone dropped the listen address](bug-import-with-port-drops-listen-address.md) | `port_alone_keeps_the_address_to_which_a_node_is_confined` |
 | [A restore turned IPv6 on](bug-import-with-port-enables-ipv6.md) | `port_alone_does_not_enable_ipv6` |
+| [An interrupted wipe lost its list of downloads](bug-interrupted-wipe-loses-its-list.md) | `wipe_outlasts_one_interruption_and_its_terminal` |
 | [An invite after a VPN's start named the observed home address](bug-invite-after-vpn-start-names-the-observed-address.md) | `test_report_from_outside_the_vpn_is_not_published` |
 | [An invite named the home address behind a VPN](bug-invite-names-the-home-address-behind-a-vpn.md) | `test_port_mapping_is_not_published_once_a_vpn_has_the_default_route` |
 | [An invite survived a step of the clock at a restart](bug-invite-survives-clock-step-at-restart.md) | `test_invite_expires_when_the_clock_goes_back_across_a_kill` |
@@ -198,6 +245,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [Copies on a disk that was mounted late were ignored](bug-late-mounted-mirror-ignores-its-copies.md) | `copies_of_a_disk_that_is_mounted_late_replace_those_below_the_mount_point` |
 | [A later `--only` narrowed a waiting `get`](bug-later-only-narrows-running-get.md) | `later_selection_adds_to_one_that_is_waiting` |
 | [A line break cut a stable link's title](bug-line-break-cuts-stable-link.md) | `content_link::stable::tests` |
+| [A link's name was cut, or joined with the next word](bug-link-name-is-cut-or-joined.md) | `name_is_neither_cut_nor_extended` |
 | [Lock left the terminal open](bug-lock-leaves-the-terminal-open.md) | `lock_refuses_commands_until_the_passphrase_is_entered` |
 | [A locked node opened once its passphrase files were moved away](bug-lock-opens-without-the-passphrase.md) | `lock_does_not_open_with_other_passphrase_files` |
 | [The login entry could be in the wrong directory, or empty](bug-login-entry-ignores-xdg-config-home.md) | `login_entry_is_in_the_desktops_directory_and_is_never_truncated` |
@@ -205,11 +253,12 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A configuration without the quota destroyed the mirror](bug-lost-configuration-destroys-mirror-copies.md) | `configuration_without_a_quota_starts_no_node_and_deletes_no_copy` |
 | [A lost ledger forgot a pending withdrawal](bug-lost-ledger-forgets-pending-withdrawal.md) | `pending_withdrawal_survives_a_lost_ledger_and_a_backup_after_a_stop` |
 | [Starting without the list deleted the partial downloads](bug-lost-list-deletes-partial-downloads.md) | `partial_downloads_outlast_the_loss_of_their_list` |
-| [A mirror that lost its state deleted listed copies, and took an old edition for a file](bug-lost-mirror-state-unlists-listed-copies.md) | `lost_state_unlists_no_copy` |
+| [A mirror that lost its state deleted listed copies, and took an old edition for a file](bug-lost-mirror-state-unlists-listed-copies.md) | `lost_state_erases_no_file_of_a_shard_that_has_changed` |
 | [A lost list of shares deleted the whole deposit](bug-lost-share-list-deletes-the-whole-deposit.md) | `lost_documents_of_the_library_delete_nothing` |
 | [The port mapping of a listen address outlived a VPN's start](bug-mapping-with-listen-address-outlives-vpn-start.md) | `test_port_mapping_of_a_listen_address_is_not_published_behind_a_vpn` |
 | [The mirror's card was wrong after a lower quota, and ignored an emptied link](bug-mirror-card-is-stale-after-lower-quota.md) | `lower_quota_hides_nothing_that_fits` |
 | [A mirror's copies did not give way to a large deposited file](bug-mirror-copies-do-not-give-way-to-large-deposited-file.md) | `mirror_gives_way_to_a_large_deposited_file` |
+| [A mirror did not repeat a change that its disk had refused](bug-mirror-does-not-repeat-failed-change.md) | `crates/vesna-proto/src/endpoint/mirror/tests/disk_faults.rs` |
 | [A purge reported a deletion that did not happen](bug-mirror-purge-reports-success-on-read-only-disk.md) | `purge_fails_until_it_is_saved` |
 | [A mistyped `--only` failed a completed collection](bug-mistyped-only-fails-collection.md) | `mistyped_selection_leaves_the_collection_completed` |
 | [A custodian's disk that was once empty got no withdrawal from its absence](bug-mounted-deposit-disk-counts-as-substitute.md) | `replacement_disk_gets_the_withdrawals_from_its_absence` |
@@ -220,7 +269,9 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A new episode was offered after all others were withdrawn](bug-new-edition-is-offered-after-all-episodes-were-withdrawn.md) | `next_edition_is_not_offered_after_each_episode_was_withdrawn` |
 | [New episodes under a reused name were never fetched](bug-new-episode-under-reused-name-is-never-fetched.md) | `new_episode_under_the_former_name_of_a_deleted_one_is_fetched` |
 | [A new private address removed the public one from invites](bug-new-local-address-drops-the-public-one.md) | `test_unchanged_public_address_outlasts_a_new_private_one` |
+| [A new offer made a download of 12702c6 undeletable](bug-new-offer-makes-old-download-undeletable.md) | `download_that_is_offered_again_is_deleted` |
 | [Sharing again published a file that was withheld for its location](bug-new-share-accepts-withheld-file.md) | `unreviewed_file_is_accepted_by_no_command_on_its_directory` |
+| [A newer edition failed a running `get`](bug-newer-edition-fails-a-running-get.md) | `get_follows_the_edition_that_takes_over_its_files` |
 | [A nightly edition was never released](bug-nightly-edition-is-never-released.md) | `each_edition_that_is_deposited_ahead_is_released_with_its_episode` |
 | [A declined mirror kept the catalog of an old backup](bug-old-backup-keeps-declined-catalog.md) | `declined_mirror_of_an_old_backup_keeps_no_catalog` |
 | [An old disk deleted the deposit at a custodian that was chosen again](bug-old-disk-deletes-deposit-of-returned-custodian.md) | `deposit_that_exists_after_its_end_loses_no_only_copy` |
@@ -232,29 +283,41 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [One vanished copy blocked every release](bug-one-vanished-copy-blocks-all-releases.md) | `vanished_copy_blocks_no_other_commit` |
 | [A correction that `--only` had skipped was never fetched](bug-only-skips-correction.md) | `selection_of_other_files_still_fetches_a_correction` |
 | [Another file kept a signed name](bug-other-file-keeps-signed-name.md) | `other_file_under_the_name_of_a_deleted_episode_fails_the_request` |
+| [`..` after an absent directory passed the guard on the node's directories](bug-output-path-reaches-the-data-directory.md) | `output_path_does_not_reach_the_data_directory_through_an_absent_one` |
 | [A directory that cannot be created was accepted](bug-overlong-download-directory-is-accepted.md) | `output_directory_with_a_name_that_is_too_long_is_refused_at_once` |
+| [A mirror did not repair the damage that its own user had read](bug-own-fetch-does-not-repair-damaged-copy.md) | `mirror_repairs_a_damaged_chunk_that_its_own_user_has_read` |
 | [An original that had replaced its duplicate was deleted](bug-own-file-moved-over-download-is-deleted.md) | `original_that_has_replaced_its_duplicate_is_named_and_kept` |
+| [A node's own requests broke its circuits as congested](bug-own-opens-break-circuits.md) | `opens_of_a_batch_do_not_overflow_the_own_uplink` |
 | [The page fetched another episode than the clicked one](bug-page-downloads-another-episode-after-renumbering.md) | `tests/browser/replaced-edition.test.js` |
 | [Encrypted downloads waited for each other on a nearly full disk](bug-passphrase-downloads-deadlock-on-full-disk.md) | `encrypted_downloads_leave_space_for_their_copies` |
 | [Setting a passphrase published the next signing time](bug-passphrase-exposes-signing-time.md) | `passphrase_does_not_make_the_next_serial_show_the_time` |
 | [Adding a passphrase still failed after its commit on a small disk](bug-passphrase-fills-holes-of-partial-and-locks-out.md) | `passphrase_is_added_while_a_subdirectory_is_on_another_disk` |
 | [Adding a passphrase hid a lost file, and concurrent changes were all confirmed](bug-passphrase-hides-lost-files-and-races.md) | `new_passphrase_does_not_hide_the_loss_of_a_file` |
 | [Adding a passphrase locked out a node with a subdirectory on another disk](bug-passphrase-with-partial-on-other-disk-locks-out.md) | `passphrase_is_added_while_a_subdirectory_is_on_another_disk` |
+| [A clock that was once ahead defeated the recovery after an arrest](bug-past-clock-error-defeats-later-redirect.md) | `redirect_from_the_root_key_outranks_one_after_a_clock_that_was_ahead` |
 | [The rest of a pasted message was run by the shell](bug-pasted-message-reaches-shell-history.md) | `pasted_message_is_read_whole_and_never_reaches_the_shell` |
 | [A search never continued after a pause of its node](bug-paused-search-never-continues.md) | `search_goes_on_after_its_node_was_paused_for_longer_than_a_query_lasts` |
 | [Three faults of port mapping](bug-port-mapping-faults.md) | `test_port_mapping_ignores_the_http_proxy` |
 | [The preview and the share differed for copies and renamed files](bug-preview-differs-from-share.md) | `preview_leaves_out_the_copy_of_an_excluded_file` |
+| [The preview took an edit of the same size for a copy](bug-preview-takes-edit-for-copy.md) | `preview_takes_no_edit_of_the_same_size_for_a_copy` |
 | [A proxy dialed only once a minute](bug-proxy-redials-only-once-a-minute.md) | `test_proxy_redials_while_another_address_does_not_answer` |
 | [A confirmed setting was lost at a power loss](bug-proxy-setting-lost-at-power-loss.md) | `settings_survive_a_power_loss` |
+| [Punctuation cut or extended a stable link's title](bug-punctuation-cuts-or-extends-a-stable-link.md) | `decoded_punctuation_does_not_cut_a_title` |
 | [`mirror purge` skipped an unknown hash in a list, and exited with 0](bug-purge-skips-unknown-hash.md) | `purge_of_a_hash_that_is_not_listed_yet_is_reported_and_lasts` |
 | [A purged file was copied again](bug-purged-file-is-copied-again-after-restore.md) | `purge_outlasts_a_damaged_state_and_a_restore` |
 | [Purged unlisted copies returned after a power loss](bug-purged-unlisted-copies-return-after-power-loss.md) | `purge_survives_a_power_loss` |
+| [A queued edition named an episode that was taken back](bug-queued-edition-names-episode-taken-back.md) | `edition_is_withheld_while_a_member_that_was_never_stored_is_absent` |
 | [A quota of 0 in the configuration left the catalog followed](bug-quota-zero-in-configuration-keeps-following-catalog.md) | `quota_of_zero_at_a_start_forgets_the_catalog_but_no_purge` |
 | [A restart left another episode under a signed name](bug-random-editions.md) | `moves_that_a_crash_kept_from_the_list_are_not_repeated_on_other_files` |
 | [A read-only custodian confirmed a withdrawal](bug-read-only-custodian-confirms-withdrawal-and-serves-again.md) | `read_only_custodian_confirms_no_deletion` |
+| [A node that started on a read-only disk had no copies](bug-read-only-disk-serves-no-copy.md) | `mirror_that_starts_on_a_read_only_disk_has_its_copies` |
+| [A redirect was released without its edition](bug-redirect-is-released-without-its-edition.md) | `withdrawn_version_that_a_released_edition_names_withholds_no_successor` |
 | [A collection returned under a redirected key](bug-redirect-skips-suspended-collection.md) | `collection_does_not_return_under_a_redirected_key` |
 | [A redirect through a custodian broke the stable link for a day](bug-redirect-through-custodian-breaks-stable-link.md) | `offered_edition_stays_while_a_redirect_waits` |
+| [A custodian that was refilled skipped an overdue release](bug-refilled-custodian-skips-overdue-release.md) | `refilled_custodian_makes_its_overdue_release` |
 | [A released file was withheld when its publisher deleted her copy](bug-released-file-is-withheld-after-offline-deletion.md) | `deletion_without_a_connection_withholds_a_file_only_if_it_precedes_the_release` |
+| [A relisted episode stayed in the directory for retracted files](bug-relisted-episode-stays-retracted.md) | `relisted_episode_returns_to_a_renamed_directory` |
+| [A removed collection was served again with its next edition](bug-removed-collection-returns-with-next-edition.md) | `removed_collection_returns_only_with_a_new_share` |
 | [After a restore, a waiting collection published the old name of a renamed file](bug-rename-after-restore-releases-old-name.md) | `rename_withholds_a_waiting_edition_whose_members_are_lost` |
 | [A rename to the same sanitized name added a number](bug-rename-to-same-sanitized-name-adds-number.md) | `rename_to_the_same_sanitized_name_adds_no_number` |
 | [The old version stayed served if a file was edited and renamed between two scans](bug-renamed-and-edited-file-keeps-old-version-served.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
@@ -265,17 +328,23 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [An episode kept the signed name of another](bug-renamed-episode-keeps-another-signed-name.md) | `episode_that_was_renamed_to_another_signed_name_is_moved_back` |
 | [A renamed withdrawn directory offered its new files on exFAT](bug-renamed-exclusion-on-exfat-offers-new-files.md) | `renamed_exclusion_offers_no_new_file` |
 | [A renamed share inside another lost its options](bug-renamed-inner-share-loses-its-restrictions.md) | `renamed_inner_share_keeps_its_options` |
+| [A file that was renamed after its release kept an edition withheld](bug-renamed-released-file-keeps-edition-withheld.md) | `rename_after_a_release_does_not_prolong_the_withholding_of_an_edition` |
 | [Renumbering downloads made the node forget one](bug-renumbered-download-is-forgotten.md) | `delete_follows_downloads_that_take_the_names_of_others` |
 | [A repeated `get` saved a second copy](bug-repeated-get-saves-second-copy.md) | `repeated_request_returns_the_unlisted_file_in_its_subdirectory` |
+| [A repeated request skipped lost episodes after a restart](bug-repeated-get-skips-lost-episodes.md) | `repeated_hash_link_fetches_a_lost_episode_after_a_restart` |
 | [A repeated hash link fetched deleted episodes](bug-repeated-hash-link-fetches-declined-episodes.md) | `repeated_hash_link_fetches_no_declined_episode` |
 | [A repeated removal hid a failed save](bug-repeated-removal-hides-a-failed-save.md) | `command_fails_on_a_failing_disk_and_otherwise_survives_a_kill` |
 | [A download from a replaced edition never ended](bug-replaced-edition-download-never-ends.md) | `rest_of_a_replaced_edition_is_fetched` |
+| [A replaced request lost its selection](bug-replaced-request-loses-its-selection.md) | `repeated_stable_link_takes_over_the_waiting_request_and_its_selection` |
 | [Replayed datagrams used up the monthly quota](bug-replayed-datagrams-exhaust-the-quota.md) | `replays_are_not_counted_as_traffic` |
 | [A second request after an early backup ended a deposit that the node had never listed](bug-request-after-early-backup-deletes-unseen-deposit.md) | `stop_from_an_old_disk_deletes_only_the_files_that_it_knows` |
 | [Returning to an existing deposit deleted its files](bug-request-after-old-backup-deletes-only-copies.md) | `change_to_a_deposit_with_other_serials_deletes_and_releases_nothing` |
 | [A request during an unmount was saved on the system disk](bug-request-during-unmount-saves-below-mount-point.md) | `download_is_not_saved_below_an_unmounted_disk` |
 | [A withdrawn file that an editor saved under a new name was offered](bug-resaved-withdrawn-file-is-offered.md) | `withdrawn_file_that_is_saved_anew_under_another_name_needs_a_review` |
 | [A resaved withdrawn file was offered if another had its name](bug-resaved-withdrawn-file-with-a-namesake-is-offered.md) | `resaved_withdrawn_file_needs_a_review_although_another_has_its_name` |
+| [A recorded withdrawal deleted a file that was shared again](bug-reshared-file-restarts-its-transfer.md) | `transfer_of_a_file_that_is_shared_again_survives_a_restart_on_a_replaced_disk` |
+| [Sharing a subdirectory after a restore withheld its waiting collection](bug-reshared-subdirectory-withholds-waiting-collection.md) | `subdirectory_that_is_shared_after_a_restore_withholds_no_waiting_collection` |
+| [A restart dropped a request after the list was lost](bug-restart-drops-request-after-lost-list.md) | `request_after_a_lost_list_survives_a_restart` |
 | [A restart during an edition's renames numbered the files](bug-restart-during-edition-renames-misnames-files.md) | `moves_that_a_crash_kept_from_the_list_are_not_repeated_on_other_files` |
 | [A restart during the lookup marked a revoked edition as verified](bug-restart-marks-revoked-edition-verified.md) | `edition_is_not_verified_until_a_lookup_has_succeeded` |
 | [A restart deleted a catalog's shards at the custodian](bug-restart-withdraws-deposited-catalog-shards.md) | `offered_catalog_keeps_its_shards_until_its_successor_is_released` |
@@ -286,6 +355,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A restore forgot revocations](bug-restore-forgets-revocation.md) | `restored_node_knows_the_revocations_that_it_has_learned_and_offers_those_that_it_has_published` |
 | [A restore forgot pending withdrawals](bug-restore-forgets-share-removal.md) | `pending_retraction_survives_two_losses_of_the_ledger` |
 | [A restore turned serving on again, and lifted limits](bug-restore-gives-back-consent.md) | `restore_gives_back_no_consent_and_lifts_no_limit` |
+| [After a restore, requests replaced each other](bug-restore-resets-request-ids.md) | `requests_after_a_restore_have_distinct_ids` |
 | [A restore brought back a removed address and an abandoned catalog](bug-restore-returns-to-abandoned-address-and-catalog.md) | `restore_returns_to_no_abandoned_address_or_catalog` |
 | [A restore brought back `--all-files`, and forgot hidden directory names](bug-restore-revives-all-files-option.md) | `restore_keeps_directory_names_hidden_and_offers_only_recordings` |
 | [A restore destroyed the old identity before it noticed that it could not start](bug-restore-with-busy-port.md) | `restore_that_cannot_start_destroys_nothing` |
@@ -295,26 +365,36 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A restored custodian released a second batch for one release time](bug-restored-custodian-releases-extra-batch.md) | `old_disk_of_a_custodian_releases_no_second_batch` |
 | [A damaged file needed a review after it was deleted and restored](bug-restored-damaged-file-is-unreviewed.md) | `damaged_file_is_offered_after_it_was_deleted_and_restored` |
 | [A restored download became an own file](bug-restored-download-becomes-own-file.md) | `restored_download_that_is_requested_again_stays_a_download` |
+| [A publisher that was restored while the custodian's disk was absent trusted an empty list](bug-restored-edit-is-lost-while-deposit-disk-is-absent.md) | `edit_that_is_restored_while_the_deposit_disk_is_absent_applies_when_it_returns` |
 | [After a restore, a former custodian went on serving a withdrawn file](bug-restored-former-custodian-serves-withdrawn-file.md) | `former_custodian_of_a_restored_publisher_withholds_what_was_taken_back_after_the_change` |
 | [A restored publisher could not withdraw an excluded file](bug-restored-publisher-cannot-withdraw-excluded-file.md) | `restored_publisher_takes_back_an_excluded_file_and_the_edition_that_names_it` |
 | [After a restore, the stable link went on naming a withdrawn file](bug-restored-publisher-leaves-collection-that-names-withdrawn-file.md) | `restored_publisher_takes_back_an_excluded_file_and_the_edition_that_names_it` |
 | [`init` and `backup import` could leave an identity without its settings](bug-restored-settings-lost-at-power-loss.md) | `new_node_survives_a_power_loss` |
 | [`deposit withdraw --missing` withdrew nothing while the list was lost](bug-restored-withdraw-missing-withdraws-nothing.md) | `withdrawal_of_the_missing_files_of_a_lost_list_applies_when_the_list_arrives` |
+| [A custodian that woke from sleep released a deleted file](bug-resumed-custodian-releases-before-withdrawals.md) | `resumed_custodian_learns_of_a_withdrawal_before_its_overdue_release` |
 | [A resumed shard excused an operation from before its outage](bug-resumed-shard-excuses-an-earlier-operation.md) | `resumed_shard_does_not_record_an_operation_that_was_due_before_its_outage` |
+| [A retag unshared an approved copy of a download](bug-retag-unshares-an-approved-copy-of-a-download.md) | `approved_copy_stays_offered_after_it_and_its_download_are_retagged` |
+| [A retagged and renamed download was called gone, and offered](bug-retagged-and-renamed-download-is-lost.md) | `download_that_is_edited_elsewhere_is_left_out_of_a_share` |
+| [Retries of broken routes postponed a download's locator for minutes](bug-retries-postpone-the-locator.md) | `retries_of_many_broken_routes_do_not_postpone_the_locator` |
 | [A return to an earlier custodian released a waiting file](bug-return-to-custodian-releases-waiting-file.md) | `return_to_a_custodian_that_missed_the_stop_releases_no_waiting_file` |
 | [An own file that had returned was deleted](bug-returned-own-file-is-deleted.md) | `own_file_that_has_returned_is_never_deleted` |
 | [A reused file name deleted the only copy of an older recording](bug-reused-file-name-deletes-only-deposited-copy.md) | `name_of_a_missing_file_can_be_reused_after_a_restart` |
 | [Another disk at the same path inherited a suspended collection](bug-reused-path-inherits-collection.md) | `other_files_at_a_reused_path_continue_a_collection_only_with_its_title` |
 | [A working key's revocation erased the marks of unseen episodes](bug-revocation-erases-unseen-episodes.md) | `unseen_episode_is_new_again_when_the_next_key_lists_it` |
 | [An edition under a revoked key replaced the genuine episodes](bug-revoked-key-replaces-genuine-episodes.md) | `edition_under_a_revoked_key_replaces_no_file` |
+| [A recording stayed on a mirror that was off during a rollback](bug-rolled-back-recording-stays-on-mirrors.md) | `end_to_end/catalog_rollback.rs` |
 | [A node that stopped relaying dropped cells without an error](bug-route-dies-silently-when-relaying-stops.md) | `relay_that_stops_relaying_is_reported_at_both_ends` |
 | [The safety dialog named the wrong carrier](bug-safety-dialog-names-the-wrong-carrier.md) | `tests/browser/entries.test.js` |
 | [The offered catalog lost its shards before its successor was released](bug-scheduled-release-deletes-shard-of-offered-catalog.md) | `offered_catalog_keeps_its_shards_until_its_successor_is_released` |
+| [A search stayed complete after its own entry was lost](bug-search-complete-after-own-entry-is-lost.md) | `list_is_not_complete_while_its_query_waits_for_a_lost_entry` |
 | [Search results did not follow their downloads](bug-search-results-ignore-their-downloads.md) | `tests/browser/search-results.test.js` |
 | [A second edit offered a withdrawn file](bug-second-edit-offers-withdrawn-file.md) | `resaved_withdrawn_file_or_copy_stays_withheld_through_later_edits` |
+| [A series at peak took 114 s and broke circuits (not reproduced)](bug-series-at-peak-breaks-circuits.md) | `tests/browser/series-at-peak.bench.js` |
 | [A series was split, with false gaps, when its holders named it differently](bug-series-has-false-gaps.md) | `series_has_the_names_of_one_holder_whichever_answers_first` |
 | [Saving a setting hid the loss of the proxy](bug-setting-change-erases-lost-proxy-guard.md) | `saving_another_setting_does_not_hide_a_lost_proxy` |
+| [Saving a setting replaced a linked `config.toml`](bug-setting-detaches-a-linked-configuration.md) | `setting_is_saved_in_the_target_of_a_linked_configuration` |
 | [Turning on `share_downloads` offered earlier downloads](bug-share-downloads-offers-earlier-downloads.md) | `turning_on_share_downloads_offers_no_earlier_download` |
+| [`share add` said that others get directory names that it hides](bug-share-notice-names-hidden-directories.md) | `notice_of_a_share_names_directories_only_if_others_get_them` |
 | [`share remove` deleted the only copy of a missing file](bug-share-remove-deletes-missing-only-copy.md) | `withdrawal_of_a_missing_file_by_its_path_keeps_the_only_copy` |
 | [`share remove` missed a file that had just been renamed](bug-share-remove-misses-a-renamed-file.md) | `withdrawal_ends_the_offer_of_a_renamed_download` |
 | [A shared collection served a later edition without its new files](bug-shared-collection-omits-later-episodes.md) | `shared_directory_of_a_signed_collection_offers_the_files_of_later_editions` |
@@ -322,21 +402,31 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A short anthology took an episode from a numbered series](bug-short-anthology-takes-episode-from-numbered-series.md) | `short_anthology_takes_no_episode_from_a_numbered_series` |
 | [A signature joined the title of a pasted link](bug-signature-joins-the-title-of-a-pasted-link.md) | See the file |
 | [A slow disk nearly stopped all uploads](bug-slow-disk-stops-uploads.md) | `slow_file_blocks_no_other_file` |
+| [A link with a small MTU was online and carried nothing](bug-small-mtu-link-is-online-but-carries-no-download.md) | `a_path_below_the_minimum_mtu_of_quic_carries_every_lane` |
+| [A smaller custodian released an edition before its episode](bug-smaller-custodian-releases-edition-before-its-episode.md) | `edition_that_was_stored_before_waits_for_a_member_that_does_not_fit` |
 | [A busy source reported no break, and was busy with two downloads](bug-source-busy-is-reported-at-one-end.md) | `busy_source_reports_each_break_that_its_downloaders_report` |
 | [A start before the VPN published the real address](bug-start-before-vpn-publishes-the-real-address.md) | `test_friend_is_told_only_its_own_interface_without_a_default_route` |
+| [A start enabled a login entry that the desktop had disabled](bug-start-enables-a-disabled-login-entry.md) | See the file |
+| [A relay without CPU time sheds circuits (no fault of the node)](bug-starved-relay-sheds-circuits.md) | See the file |
 | [`deposit stop` and `deposit request` erased a pending withdrawal](bug-stop-and-request-forgets-a-withdrawal.md) | `withdrawal_before_or_after_an_undone_stop_reaches_the_custodian` |
 | [A change of custodian deleted an only copy that the custodian had not listed](bug-stop-deletes-files-on-absent-custodian-disk.md) | `stop_is_refused_for_a_missing_file_that_the_custodian_does_not_list_now` |
 | [`vesna stop` lost the hits that were on their way](bug-stop-does-not-drain.md) | `stop_lets_the_hits_of_running_searches_pass` |
 | [`deposit stop` from an old disk deleted files that the disk did not know](bug-stop-from-old-disk-deletes-unknown-files.md) | `stop_from_an_old_disk_deletes_only_the_files_that_it_knows` |
 | [Stopping a share erased its collections](bug-stopped-share-erases-collections.md) | `collection_returns_when_a_withdrawal_is_undone` |
 | [The offered edition named a withdrawn file that had left its directory](bug-superseded-edition-names-moved-and-withdrawn-file.md) | `offered_edition_outlasts_a_moved_directory_and_not_a_moved_and_withdrawn_file` |
+| [A swap at a start or a stop dropped a member](bug-swap-at-a-start-drops-a-member.md) | `outdated_move_takes_no_path_from_its_latest_download` |
 | [A swap during a check lost a download's record](bug-swap-during-check-loses-record.md) | `downloads_that_are_swapped_during_a_check_keep_their_records` |
 | [Delete removed the wrong one of two swapped downloads](bug-swapped-downloads-delete-wrong-file.md) | `delete_follows_downloads_that_take_the_names_of_others` |
+| [A symbolic link to a listed episode failed `collection create`](bug-symbolic-link-fails-an-edition.md) | `symbolic_link_fails_an_edition_only_if_it_lacks_the_target` |
 | [A report over TCP published the address behind a VPN](bug-tcp-report-publishes-address-behind-vpn.md) | `test_report_over_tcp_is_published_only_until_a_vpn_starts` |
 | [Two nodes of the end-to-end tests got the same port](bug-test-nodes-share-a-port.md) | See the file |
 | ["1,000" GB became 1 GB, and a refusal could go unseen](bug-thousands-comma-divides-quota.md) | `quota_is_parsed_as_typed` |
+| [Circuits broke as `timeout` without a fault (not reproduced)](bug-timeout-without-a-fault.md) | See the file |
+| [A trashed collection saved its next edition in a directory of the user's](bug-trashed-collection-adopts-another-directory.md) | `directory_with_one_episode_of_a_trashed_collection_gets_no_edition` |
+| [A trashed episode returned after a rename of its directory](bug-trashed-episode-returns-after-a-rename.md) | `trashed_episode_stays_in_the_trash_after_its_directory_has_moved` |
 | [A truncated copy was reported as stored](bug-truncated-deposit-copy-is-reported-as-stored.md) | `mirror_and_custodian_replace_a_truncated_copy_without_a_fetch` |
 | [UDP was answered from another address](bug-udp-is-answered-from-another-address.md) | `test_dial_to_a_second_address_is_answered_from_that_address` |
+| [An unfinished collection ignored its own mirror](bug-unfinished-collection-ignores-own-mirror.md) | `collection_that_was_opened_before_it_was_mirrored_takes_its_files_from_the_mirror` |
 | [The waiting files of an unmounted share were withheld](bug-unmounted-share-withholds-waiting-files.md) | `tests/disk/cases/publisher.sh` |
 | ["No." made a friend an entry](bug-unrecognized-no-makes-a-friend-an-entry.md) | `unknown_answer_makes_nobody_an_entry` |
 | [A setting that could not be saved had already taken effect](bug-unsaved-setting-is-applied.md) | `setting_that_cannot_be_saved_is_never_applied` |
@@ -344,9 +434,11 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [An upgrade forgot a link that was chosen while the mirror was off](bug-upgrade-forgets-link-of-mirror-without-quota.md) | `upgrade_keeps_a_link_only_if_it_was_chosen_while_the_mirror_was_off` |
 | [The wipe kept a download that was in the trash during an upgrade](bug-upgrade-keeps-restored-download-from-wipe.md) | `version_1_tombstone_identifies_only_downloaded_content` |
 | [An upgrade on exFAT lost the identifiers of withdrawn files](bug-upgrade-on-exfat-offers-edited-withdrawn-file.md) | `identifier_of_release_fb2d487_becomes_a_hint_of_the_same_directory_only` |
+| [An upgraded publisher's released edition kept hidden directory names](bug-upgraded-publisher-keeps-hidden-directory-names.md) | `hidden_names_withhold_a_superseded_collection_with_unknown_members` |
 | [A power loss took back bytes that were reported as verified](bug-verified-bytes-lost-at-power-loss.md) | `reported_bytes_survive_a_power_loss` |
 | [A VPN without an interface of its own hid no address](bug-vpn-address-on-the-same-interface-publishes-the-real-one.md) | `test_vpn_address_on_the_physical_interface_hides_its_others` |
 | [A VPN that reconnected published the real address](bug-vpn-reconnect-publishes-the-real-address.md) | `test_friend_is_not_told_the_interface_that_a_dropped_vpn_uncovers` |
+| [A waiting download ignored its own deposit](bug-waiting-download-ignores-released-deposit.md) | `waiting_download_takes_a_file_that_its_deposit_releases` |
 | [A waiting download ignored a file that joined the library](bug-waiting-download-ignores-the-library.md) | `waiting_download_completes_from_a_file_that_is_added_to_the_library` |
 | [A waiting edition published the name of a withheld file](bug-waiting-edition-names-withheld-file.md) | `waiting_edition_is_withheld_until_its_retracted_member_returns` |
 | [260 waiting commands blocked the API](bug-waiting-gets-lock-the-owner-out-of-the-api.md) | `waiting_clients_lock_nobody_out` |
@@ -356,9 +448,13 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [The wipe deleted the user's own original](bug-wipe-deletes-own-shared-original.md) | `file_that_a_request_has_found_at_its_destination_is_never_deleted` |
 | [The wipe's dialog promised to keep what it deleted](bug-wipe-dialog-promises-to-keep-shared-downloads.md) | `file_that_a_request_has_found_at_its_destination_is_never_deleted` |
 | [A wipe left the entry that starts Vesna at login](bug-wipe-leaves-login-entry.md) | `wipe_removes_the_login_entry_however_the_directory_is_spelled` |
+| [The wipe succeeded after a renamed download directory was refilled](bug-wipe-misses-refilled-download-directory.md) | `wipe_counts_the_episodes_of_a_renamed_download_directory_that_was_refilled` |
 | [On a read-only disk, a wipe left the node running and unlocked](bug-wipe-on-read-only-disk-leaves-node-serving.md) | `wipe_ends_a_node_on_a_read_only_disk` |
 | [A custodian without its disk confirmed withdrawals, and skipped a release](bug-withdrawal-confirmed-while-deposit-disk-is-absent.md) | `retractions_that_were_confirmed_without_the_disk_apply_when_it_returns` |
+| [The list of withdrawals expired like a priority](bug-withdrawal-list-expires-as-a-priority.md) | `list_of_withdrawals_outlasts_a_priority_shard_whose_only_file_is_withdrawn` |
 | [What was left out was forgotten after 90 days, or by a restore](bug-withdrawals-expire.md) | `choices_outlast_their_share_for_good` |
+| [A withdrawn episode was offered again by a later fetch](bug-withdrawn-episode-returns-with-next-edition.md) | `withdrawn_episode_does_not_return_under_another_name_and_hash` |
 | [A withdrawn file was offered after an edit and a move](bug-withdrawn-file-offered-after-retag-and-move.md) | `withdrawn_file_stays_left_out_after_an_edit_and_a_move` |
+| [A withdrawn hard link was offered after a rename](bug-withdrawn-hard-link-is-offered-after-a-rename.md) | `withdrawn_file_stays_left_out_after_its_hard_link_is_added_and_it_is_renamed` |
 | [A custodian's returning disk served or released files that were edited, excluded or deleted in its absence](bug-withholding-lost-while-deposit-disk-is-absent.md) | `files_that_only_the_absent_disk_has_are_withheld_when_it_returns` |
 | [Searches that missed a name with all their words](bug-word-beside-a-number-makes-a-search-miss.md) | `words_beside_a_number_match_in_any_order` |

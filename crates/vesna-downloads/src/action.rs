@@ -109,8 +109,9 @@ pub struct CompletionId {
 }
 
 impl CompletionId {
-    /// Stands for a completion in the list of the node from which this one was restored.
-    pub const FOREIGN: Self = Self { request_id: u64::MAX, index: 0 };
+    /// Stands for a completion in the list of the node from which this one was restored. No
+    /// request has the ID 0, and no ID is reserved for it.
+    pub const FOREIGN: Self = Self { request_id: 0, index: 0 };
 }
 
 /// Whether the content of a [`Target`] is a collection.

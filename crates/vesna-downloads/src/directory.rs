@@ -43,11 +43,13 @@ pub(crate) fn is_in_trash(path: &Path) -> bool {
 }
 
 /// Returns whether `path` is what a move to the trash makes of `directory`. The trash may append
-/// a number to the name, and that of Windows replaces the name.
+/// a number to the name, and that of Windows replaces the name. In that of freedesktop.org, any
+/// directory in `files` was trashed as a whole.
 fn is_trashed_directory(path: &Path, directory: &Path) -> bool {
     let [name, old_name] =
         [path, directory].map(|path| path.file_name().unwrap_or_default().to_string_lossy());
-    is_in_trash(path) && (name.starts_with(&*old_name) || name.starts_with("$R"))
+    let is_trash_item = path.parent().is_some_and(|parent| parent.ends_with("files"));
+    is_in_trash(path) && (is_trash_item || name.starts_with(&*old_name) || name.starts_with("$R"))
 }
 
 /// Returns the ancestor of the file of `member` that is at the depth of its collection's directory.
@@ -110,6 +112,10 @@ impl Downloads {
             .filter(|member| !member.saved_path().is_some_and(is_in_trash));
         let mut members = members.peekable();
         let [retracted_directory, old_directory] = self.find_directories(request)?;
+        let mut roots = self.requests.iter_members(request.id).filter_map(find_root_directory);
+        if roots.any(|root| is_trashed_directory(root, &old_directory)) {
+            return None;
+        }
         let parent = old_directory.parent()?;
         let directory =
             parent.join(members.peek()?.saved_path()?.strip_prefix(parent).ok()?.iter().next()?);

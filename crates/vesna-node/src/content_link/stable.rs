@@ -29,9 +29,10 @@ fn read_typed_title(text: &str) -> Option<&str> {
     let is_line = title.contains(' ') && !title.contains(char::is_control) && !has_escape(title);
     let is_unencoded = title.starts_with(|first: char| !first.is_ascii())
         || (title.is_ascii()
-            && title.trim_start_matches(is_encoded).strip_prefix(' ').is_some_and(|rest| {
-                rest.starts_with(char::is_alphanumeric) && !rest.contains("://")
-            }));
+            && title
+                .trim_start_matches(is_encoded)
+                .strip_prefix(' ')
+                .is_some_and(|rest| !rest.starts_with(['#', '@']) && !rest.contains("://")));
     (is_line && is_unencoded).then_some(title)
 }
 
@@ -227,6 +228,9 @@ mod tests {
             "Evening news (1991)",
             "Evening news. Archive",
             "Radio a_b",
+            "Show - Part 2",
+            "Show (2026)",
+            "Show & Tell",
             "Radio Anna's",
             "News 12:30",
             "Эхо: вечер",
@@ -260,8 +264,8 @@ mod tests {
 
     #[test]
     fn rest_of_a_message_does_not_extend_a_title() {
-        let words = [" (new episodes)", " https://example.org", " #radio", " @anna", " - listen"];
-        let marks = ["&nbsp;", ",5", ":-)", "=)", "(new)"];
+        let words = &[" https://example.org", " #radio", " @anna"][..];
+        let marks = &["&nbsp;", ",5", ":-)", "=)", "(new)"][..];
         for (title, tails) in [("News", words), ("Evening news", marks), ("Эфир", marks)] {
             for tail in tails {
                 let link = create_link(title);

@@ -103,6 +103,39 @@ fn wipe_removes_a_shared_directory_that_a_retraction_has_emptied() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the sharing has ended")]
+fn known_issue_deleting_the_last_retracted_episode_ends_the_sharing() {
+    let [listener, publisher] = &start_line();
+    listener.expect_success(&[
+        "get",
+        &publish_edition(publisher, &FIRST_EDITION[..2]),
+        "--only",
+        "01.mp3",
+    ]);
+    scan_share(listener);
+    listener.expect_success(&["get", &publish_edition(publisher, &FIRST_EDITION[1..2])]);
+    listener.expect_success(&["download", "delete", &find_id(listener, "01.mp3")]);
+    listener.expect_success(&["get", &publish_edition(publisher, &FIRST_EDITION[1..])]);
+    assert_eq!(scan_share(listener), ["03.mp3"], "known issue: the sharing has ended");
+}
+
+#[test]
+fn directory_with_one_episode_of_a_trashed_collection_gets_no_edition() {
+    let [mut listener, publisher] = fetch_first_edition(&FIRST_EDITION[..2]);
+    listener.stop_process();
+    let root = listener.resolve_path("data/downloads");
+    for (old_path, path) in [("News/01.mp3", "Favourites/01.mp3"), ("News", ".Trash-0/files/News")]
+    {
+        std::fs::create_dir_all(root.join(path).parent().unwrap()).unwrap();
+        std::fs::rename(root.join(old_path), root.join(path)).unwrap();
+    }
+    listener.run(&[]);
+    wait_until(|| listener.expect_success(&["download", "list", "--json"]).contains("Favourites"));
+    listener.expect_success(&["get", &publish_edition(&publisher, FIRST_EDITION)]);
+    assert!(root.join("News/03.mp3").exists() && !root.join("Favourites/03.mp3").exists());
+}
+
+#[test]
 fn removed_collection_returns_only_with_a_new_share() {
     let [listener, publisher] = &share_first_edition();
     listener.expect_success(&["collection", "remove", DIRECTORY]);

@@ -11,6 +11,7 @@ use serde_json::json;
 
 use crate::backup::{PASSPHRASE, export_to_new_home, import_and_run};
 use crate::deposits::{start_deposit, wait_for_deposit};
+use crate::downloads::{connect_client, list_downloads};
 use crate::harness::{TestNode, send_signal, start_line, wait_until};
 use crate::operator::restore_from_page;
 
@@ -71,6 +72,32 @@ fn restored_download_that_joins_the_library_is_wiped() {
     node.expect_success(&["share", "add", "--downloads", "saved"]);
     node.expect_success(&WIPE);
     assert_eq!(list_saved_names(&node), [""; 0]);
+}
+
+#[test]
+fn requests_after_a_restore_have_distinct_ids() {
+    let [mut node, holder] = start_line();
+    download_file(&node, &holder, "a.mp3");
+    restore_from_page(&node, &export_to_new_home(&node), json!({})).unwrap();
+    for digit in ["1", "2"] {
+        node.stop_process();
+        node.run(&PASSPHRASE);
+        let request = json!({ "hash": digit.repeat(64) });
+        connect_client(&node).post::<serde_json::Value>("downloads", &request).unwrap();
+    }
+    assert_eq!(list_downloads(&node).len(), 2);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the wipe reports success")]
+fn known_issue_wipe_forgets_a_moved_download_that_was_fetched_again() {
+    let [node, holder] = start_line();
+    download_file(&node, &holder, "a.mp3");
+    node.write_file("elsewhere/note.txt", b"note");
+    fs::rename(node.resolve_path("saved/a.mp3"), node.resolve_path("elsewhere/a.mp3")).unwrap();
+    download_file(&node, &holder, "a.mp3");
+    let output = node.build_command(&WIPE).output().unwrap();
+    assert!(!output.status.success(), "known issue: the wipe reports success");
 }
 
 #[test]
