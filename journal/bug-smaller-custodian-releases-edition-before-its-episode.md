@@ -1,4 +1,4 @@
-# A smaller custodian released an edition before its episode
+# A smaller custodian released an edition before its episode (partly fixed)
 
 **Found by** an independent test of the fixes to deposits.
 
@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `deposit::tests::schedule::edition_that_was_stored_before_waits_for_a_member_that_does_not_fit`.
+
+An independent test of this fix shared one more small file. Its release moves `released_serial` past the edition's, which is then released
+without its episode. No test shows that yet.

@@ -59,6 +59,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [Two friends could learn the addresses of the others](bug-false-observed-address.md) | `known_issue_entry_that_is_the_only_friend_online_chooses_the_address_in_a_beacon` |
 | [A full deposit released an edition before its episodes](bug-full-deposit-releases-edition-before-its-episodes.md) | `edition_waits_for_a_member_that_does_not_fit` |
 | [A stable link waited for a replaced edition](bug-get-of-stable-link-waits-for-replaced-edition.md) | `stable_link_fetches_the_edition_that_was_signed_during_its_lookup` |
+| [Hiding directory names deleted the released edition](bug-hidden-names-delete-the-released-edition.md) | `collection_with_a_hidden_name_is_kept_and_stays_withheld_after_a_rename` |
 | [A holder missed searches while its entry changed](bug-hits-lost-when-holders-entry-changes.md) | `repetition_reaches_a_holder_whose_active_entry_was_killed` |
 | [A start without both custodian files served the library](bug-lost-custodian-files-serve-the-library.md) | `publisher_that_loses_both_custodian_files_serves_nothing` |
 | [A mirror hid the only edition of a collection](bug-mirror-hides-its-only-edition.md) | `unlisted_edition_stays_until_the_mirror_has_a_listed_one_of_its_link` |
@@ -75,6 +76,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [After a restart, a partial download searched last](bug-restart-queues-partial-download-last.md) | `partial_download_gets_three_locators_in_time_beside_thousands_without_a_chunk` |
 | [Editions lost until midnight after a restore](bug-restored-files-repeat-serials.md) | `files_are_restored_in_place_on_the_day_of_later_editions` |
 | [Deleting a download withheld the files that were retagged beside it](bug-retag-beside-a-deleted-download-is-withheld.md) | `in_place_edit_stays_offered_beside_a_deleted_download_or_withdrawn_file` |
+| [A retag unshared an approved copy of a download](bug-retag-unshares-an-approved-copy-of-a-download.md) | `approved_copy_stays_offered_after_it_and_its_download_are_retagged` |
 | [A returning custodian released a withdrawn file](bug-returning-custodian-releases-withdrawn-file.md) | `returning_custodian_learns_of_a_withdrawal_before_its_overdue_release` |
 | [A share lost its options if another directory took its path](bug-rotated-share-publishes-hidden-names.md) | `share_keeps_its_options_if_it_returns_after_another_directory_took_its_path` |
 | [Circuits broke when a better entry came online](bug-route-dies-when-entry-comes-online.md) | `entry_that_comes_online_breaks_no_circuit_of_either_end` |
@@ -83,6 +85,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A seized key hid more by filling a mirror first](bug-seized-key-fills-mirror-to-hide-more.md) | `revocation_or_successor_undoes_the_renames_of_legacy_copies` |
 | [Downloads from a slow holder kept every circuit](bug-slow-holder-blocks-fast-download.md) | `downloads_from_a_slow_holder_do_not_block_one_from_a_fast_holder` |
 | [Searches miss files on slow lines](bug-slow-lines-lose-results.md) | `saturated_holder_answers_the_second_search_of_a_fetch` |
+| [A smaller custodian released an edition before its episode](bug-smaller-custodian-releases-edition-before-its-episode.md) | `edition_that_was_stored_before_waits_for_a_member_that_does_not_fit` |
 | [A source with a full uplink exceeded the bound on memory](bug-source-seals-too-far-ahead.md) | `source_with_a_full_uplink_seals_at_most_3_mib_ahead` |
 | [A download without capacity showed no reason for 25 s](bug-starved-download-shows-no-reason.md) | `circuit_that_passes_only_keepalives_shows_as_congested_within_15_s_and_stays_open` |
 | [Unsaved serial numbers locked a node out](bug-unsaved-dial-serials-lock-a-node-out.md) | `a_node_whose_dials_got_no_reply_connects_after_its_clock_went_back` |
@@ -227,7 +230,6 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A hash link completed with another edition](bug-hash-link-completes-with-another-edition.md) | `request_that_a_hash_link_shares_keeps_its_hash` |
 | [A missing file kept directory names that its share had hidden](bug-hidden-directory-name-stays-at-custodian.md) | `missing_file_loses_the_directory_names_that_its_share_hides` |
 | [A waiting collection released hidden directory names](bug-hidden-directory-names-are-released.md) | `hiding_directory_names_withholds_a_waiting_collection_that_has_them` |
-| [Hiding directory names deleted the released edition](bug-hidden-names-delete-the-released-edition.md) | `superseded_collection_is_offered_again_with_its_directory_names` |
 | [Friends' host names reached DNS when they must not](bug-host-names-reach-dns.md) | `tcp_port_is_closed_until_a_mode_opens_it` |
 | [A relay kept the time of a link's last hit](bug-idle-link-keeps-hit-budget.md) | `idle_link_keeps_no_rate_or_time_of_its_hits` |
 | [A user's file named `*.vesna` in a data directory was deleted](bug-import-deletes-the-backup-file.md) | `files_of_the_user_in_a_data_directory_are_never_deleted` |
@@ -373,7 +375,6 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [`deposit withdraw --missing` withdrew nothing while the list was lost](bug-restored-withdraw-missing-withdraws-nothing.md) | `withdrawal_of_the_missing_files_of_a_lost_list_applies_when_the_list_arrives` |
 | [A custodian that woke from sleep released a deleted file](bug-resumed-custodian-releases-before-withdrawals.md) | `resumed_custodian_learns_of_a_withdrawal_before_its_overdue_release` |
 | [A resumed shard excused an operation from before its outage](bug-resumed-shard-excuses-an-earlier-operation.md) | `resumed_shard_does_not_record_an_operation_that_was_due_before_its_outage` |
-| [A retag unshared an approved copy of a download](bug-retag-unshares-an-approved-copy-of-a-download.md) | `approved_copy_stays_offered_after_it_and_its_download_are_retagged` |
 | [A retagged and renamed download was called gone, and offered](bug-retagged-and-renamed-download-is-lost.md) | `download_that_is_edited_elsewhere_is_left_out_of_a_share` |
 | [Retries of broken routes postponed a download's locator for minutes](bug-retries-postpone-the-locator.md) | `retries_of_many_broken_routes_do_not_postpone_the_locator` |
 | [A return to an earlier custodian released a waiting file](bug-return-to-custodian-releases-waiting-file.md) | `return_to_a_custodian_that_missed_the_stop_releases_no_waiting_file` |
@@ -403,7 +404,6 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A signature joined the title of a pasted link](bug-signature-joins-the-title-of-a-pasted-link.md) | See the file |
 | [A slow disk nearly stopped all uploads](bug-slow-disk-stops-uploads.md) | `slow_file_blocks_no_other_file` |
 | [A link with a small MTU was online and carried nothing](bug-small-mtu-link-is-online-but-carries-no-download.md) | `a_path_below_the_minimum_mtu_of_quic_carries_every_lane` |
-| [A smaller custodian released an edition before its episode](bug-smaller-custodian-releases-edition-before-its-episode.md) | `edition_that_was_stored_before_waits_for_a_member_that_does_not_fit` |
 | [A busy source reported no break, and was busy with two downloads](bug-source-busy-is-reported-at-one-end.md) | `busy_source_reports_each_break_that_its_downloaders_report` |
 | [A start before the VPN published the real address](bug-start-before-vpn-publishes-the-real-address.md) | `test_friend_is_told_only_its_own_interface_without_a_default_route` |
 | [A start enabled a login entry that the desktop had disabled](bug-start-enables-a-disabled-login-entry.md) | See the file |

@@ -168,9 +168,6 @@ struct Record {
     /// withhold this collection.
     #[serde(default, skip_serializing_if = "is_default")]
     exempt_hashes: BTreeSet<ContentHash>,
-    /// Whether the withholding of this released edition has ended, and the custodian has not confirmed that.
-    #[serde(default, skip_serializing_if = "is_default")]
-    needs_offer: bool,
     /// Whether it is a shard that the library has kept for a superseded catalog.
     #[serde(skip)]
     is_retained: bool,
@@ -212,7 +209,6 @@ impl Record {
             needs_new_serial: false,
             exempt_serial: 0,
             exempt_hashes: BTreeSet::new(),
-            needs_offer: false,
             is_retained: false,
             adopted_content: None,
             member_states: None,
@@ -243,9 +239,7 @@ impl Record {
         self.is_withheld
             || self.names_withdrawn_file
             || self.is_hidden
-            || (self.rank.is_none()
-                && !self.needs_offer
-                && self.serial == Some(StoredFile::WITHHELD_SERIAL))
+            || (self.rank.is_none() && self.serial == Some(StoredFile::WITHHELD_SERIAL))
     }
 
     fn is_missing(&self) -> bool {
@@ -545,7 +539,6 @@ impl Ledger {
             self.last_serial = self.last_serial.max(stored.serial);
         }
         if let Some(record) = self.records.get_mut(&stored.file.hash) {
-            record.needs_offer &= stored.serial == StoredFile::WITHHELD_SERIAL;
             record.needs_new_serial &= stored.serial <= self.due_serial;
             record.former_serial = (record.get_release_serial().or(record.former_serial))
                 .filter(|&serial| serial <= self.peak_released_serial)

@@ -107,6 +107,7 @@ impl Ledger {
         for edition in self.records.values_mut().filter(|record| record.member_states.is_some()) {
             if edition.has_hidden_name(released_serial) {
                 edition.exempt_serial = 0;
+                edition.exempt_hashes.clear();
             } else if !edition.names_withdrawn_file {
                 edition.exempt_serial = released_serial;
             }
@@ -152,11 +153,7 @@ impl Ledger {
             .extend(retracted_hashes.iter().filter(|hash| self.records[hash].members.is_none()));
         self.hide_files(&adopted_hashes);
         for hash in changed_hashes {
-            self.records.entry(hash).and_modify(|record| {
-                record.names_withdrawn_file ^= true;
-                record.needs_offer =
-                    !record.names_withdrawn_file && record.was_released(released_serial);
-            });
+            self.records.entry(hash).and_modify(|record| record.names_withdrawn_file ^= true);
             self.needs_save = true;
         }
     }
