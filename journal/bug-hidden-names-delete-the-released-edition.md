@@ -17,3 +17,4 @@ name now also ends the exemptions.
 
 **Test.** `collection_with_a_hidden_name_is_kept_and_stays_withheld_after_a_rename`, and
 `known_issue_superseded_collection_is_not_offered_again_with_its_directory_names`.
+The first shows the deletion. The leak depends on timing, and only the independent scripts showed it.

@@ -50,8 +50,7 @@ export const SESSION = {
   "wipe.keptDownloads": "The recordings that you downloaded were not deleted.",
   "wipe.absentFiles":
     "The disk or folder of these recordings is absent. Connect it, and delete them yourself:",
-  "wipe.undeletedFiles":
-    "These files have changed, or could not be deleted. Delete them yourself:",
+  "wipe.undeletedFiles": "These files have changed, or could not be deleted. Delete them yourself:",
   "wipe.ownFiles": "You had these files before you requested them, so they were kept:",
   "wipe.missingFiles":
     "Downloads that you moved or deleted, and that were not found: {count}. Check the trash and your other folders.",
