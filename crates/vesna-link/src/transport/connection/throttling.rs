@@ -29,15 +29,15 @@ const RECOVERY_PERIOD: Duration = Duration::from_secs(30);
 
 pub(super) struct ThrottleDetector {
     start_time: Instant,
-    /// The acknowledged and the lost bytes at `start_time`.
-    start_bytes: [u64; 2],
+    /// The acknowledged, the lost and the sent bytes at `start_time`.
+    start_bytes: [u64; 3],
     score: u8,
     recovery_end_time: Instant,
 }
 
 impl ThrottleDetector {
     pub(super) fn new(now: Instant) -> Self {
-        Self { start_time: now, start_bytes: [0; 2], score: 0, recovery_end_time: now }
+        Self { start_time: now, start_bytes: [0; 3], score: 0, recovery_end_time: now }
     }
 
     /// `line_rate` is the estimate for this link alone, without any owner's limit.
@@ -47,7 +47,10 @@ impl ThrottleDetector {
         }
         let acked_bytes = counters.acked_bytes - self.start_bytes[0];
         let lost_bytes = counters.lost_bytes - self.start_bytes[1];
-        let is_lossy = lost_bytes >= MIN_LOST_BYTES.max(acked_bytes / LOSS_DIVISOR);
+        let sent_bytes = counters.sent_bytes - self.start_bytes[2];
+        // Without an acknowledgment, no loss is declared.
+        let is_lossy = lost_bytes >= MIN_LOST_BYTES.max(acked_bytes / LOSS_DIVISOR)
+            || (acked_bytes == 0 && sent_bytes >= MIN_LOST_BYTES);
         let delivered_rate = acked_bytes as f64 / (now - self.start_time).as_secs_f64();
         let is_severe = is_lossy || line_rate < MIN_SHARED_RATE;
         let score = match line_rate {
@@ -61,10 +64,27 @@ impl ThrottleDetector {
             _ => self.score.saturating_sub(1),
         };
         self.score = score.min(THROTTLED_SCORE);
-        (self.start_time, self.start_bytes) = (now, [counters.acked_bytes, counters.lost_bytes]);
+        (self.start_time, self.start_bytes) =
+            (now, [counters.acked_bytes, counters.lost_bytes, counters.sent_bytes]);
     }
 
     pub(super) fn is_throttled(&self) -> bool {
         self.score == THROTTLED_SCORE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn windows_without_an_acknowledgment_count_as_lossy() {
+        let (start_time, mut counters) = (Instant::now(), AckCounters::default());
+        let mut detector = ThrottleDetector::new(start_time);
+        for index in 1..=4 {
+            counters.sent_bytes += 100_000;
+            detector.advance(start_time + WINDOW * index, &counters, 1e6);
+            assert_eq!(detector.is_throttled(), index == 4);
+        }
     }
 }

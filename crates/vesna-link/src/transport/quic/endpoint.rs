@@ -157,6 +157,7 @@ fn count_received_frames(connection: &Connection) -> u64 {
 /// A congestion controller that only counts.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct AckCounters {
+    pub(crate) sent_bytes: u64,
     pub(crate) acked_bytes: u64,
     pub(crate) lost_bytes: u64,
     /// The part of `lost_bytes` that was declared lost in amounts above [`MAX_UNSPLIT_LEN`].
@@ -175,6 +176,7 @@ pub(crate) struct AckCounters {
 
 impl Controller for AckCounters {
     fn on_sent(&mut self, now: Instant, bytes: u64, _last_packet_number: u64) {
+        self.sent_bytes += bytes;
         if bytes > MAX_UNSPLIT_LEN as u64 {
             self.unacked_long_time.get_or_insert(now);
         }

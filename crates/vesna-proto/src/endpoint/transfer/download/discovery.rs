@@ -192,7 +192,10 @@ impl Discovery {
     }
 
     /// A new link may reach a holder that earlier locators did not.
-    pub(super) fn handle_link_up(&mut self) {
+    pub(super) fn handle_link_up(&mut self, now: Time) {
+        if !self.has_answer_timed_out(now) {
+            self.reset_answer_timeout(now);
+        }
         self.priority = self.priority.min(Priority::Resume);
     }
 

@@ -148,7 +148,7 @@ impl Download {
     }
 
     pub(super) fn handle_link_up(&mut self, now: Time) {
-        self.discovery.handle_link_up();
+        self.discovery.handle_link_up(now);
         // The old routes get one more attempt before a locator, since the link may be theirs.
         if self.last_break == Some(BreakReason::LinkDown) {
             for source in &mut self.sources {

@@ -437,3 +437,14 @@ fn download_whose_hits_came_through_a_lost_entry_is_searching_and_not_queued() {
     let status = testbed.downloads.get_status((Owner::User, file.hash)).unwrap();
     assert_eq!((status.stall, testbed.locators.len()), (Some(StallReason::Searching), 1));
 }
+
+#[test]
+fn new_link_gets_time_for_its_own_locators() {
+    let (mut testbed, hash) = start_silent_download();
+    let timeout_s = testbed.wait_until(45.0, |testbed| is_not_found(testbed, hash));
+    let (mut testbed, hash) = start_silent_download();
+    testbed.run_for(timeout_s - 1.0);
+    testbed.downloads.handle_link_up(testbed.now());
+    let waited_s = testbed.wait_until(45.0, |testbed| is_not_found(testbed, hash));
+    assert!(waited_s >= 16.0, "{waited_s} s");
+}
