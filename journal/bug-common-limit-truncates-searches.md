@@ -11,5 +11,5 @@ one, and running searches discarded hits.
 
 **Cost.** [Many open searches exceed the memory bound](bug-open-searches-exceed-memory-bound.md) again.
 
-**Test.** None yet. Searches for own files meet their limit of 200 a second first. Searches of 900 remote files, started in turn, ended
+**Test.** An independent script got 18 of 18 whole lists with the fix, and none before. The project has no test yet. Searches for own files meet their limit of 200 a second first. Searches of 900 remote files, started in turn, ended
 before they held 12,000 results together.

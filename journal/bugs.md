@@ -27,6 +27,7 @@ Their tests are expected to fail.
 | [A new edition after a restore deletes the waiting editions](bug-new-edition-after-restore-deletes-waiting-editions.md) | `known_issue_new_edition_after_a_restore_deletes_a_waiting_edition` |
 | [A user without an online entry is cut off](bug-no-entry-no-network.md) | `known_issue_user_without_an_online_entry_finds_nothing` |
 | [A longer anthology with numbered names takes an episode](bug-numbered-anthology-takes-episode-again.md) | `known_issue_numbered_anthology_with_other_names_takes_an_episode` |
+| [Asking for more while offline discards a search](bug-offline-continuation-discards-search.md) | See the file |
 | [A custodian of 0.2.0 halves the daily releases](bug-old-custodian-halves-the-daily-releases.md) | `known_issue_custodian_that_counts_editions_halves_the_daily_releases` |
 | [An old passphrase and an old copy open later data](bug-old-passphrase-opens-later-data.md) | `known_issue_old_passphrase_and_old_copy_open_later_data` |
 | [One member can crowd out others](bug-one-member-crowds-out-others.md) | `known_issue_one_member_takes_most_of_a_holders_uplink` |
@@ -39,8 +40,10 @@ Their tests are expected to fail.
 | [Hits are lost across 16 relays or more](bug-routes-overflow-below-18-relays.md) | `every_hit_crosses_15_relays` |
 | [A slow clock withholds a file that was deleted after its release](bug-slow-clock-withholds-released-file.md) | `known_issue_slow_clock_withholds_a_file_that_was_deleted_after_its_release` |
 | [A member can tell that files belong together](bug-stranger-links-files.md) | `known_issue_stranger_learns_that_files_have_one_holder` |
+| [A trashed subdirectory keeps a renamed collection from being followed](bug-trashed-subdirectory-blocks-rename.md) | See the file |
 | [The full peak and some platforms were never run](bug-untested-load-and-platforms.md) | See the file |
 | [The wipe deletes no download of a running, encrypted 0.2.0](bug-wipe-beside-a-running-earlier-release.md) | `known_issue_wipe_beside_a_running_0_2_0_deletes_no_download` |
+| [A wipe during the start of an encrypted node deletes no download](bug-wipe-during-start-deletes-no-download.md) | See the file |
 | [The wipe forgets a moved download that was fetched again](bug-wipe-forgets-refetched-download.md) | `known_issue_wipe_forgets_a_moved_download_that_was_fetched_again` |
 | [A source that has lost its keys is reported as a timeout](bug-wiped-source-times-out.md) | `known_issue_source_that_has_lost_its_keys_reports_no_invalid_route` |
 | [A node with a wrong clock finds nothing through an entry that has no other friend](bug-wrong-clock-finds-nothing-through-leaf-entry.md) | `known_issue_wrong_clock_finds_nothing_through_a_leaf_entry` |
@@ -88,6 +91,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A smaller custodian released an edition before its episode](bug-smaller-custodian-releases-edition-before-its-episode.md) | `edition_that_was_stored_before_waits_for_a_member_that_does_not_fit` |
 | [A source with a full uplink exceeded the bound on memory](bug-source-seals-too-far-ahead.md) | `source_with_a_full_uplink_seals_at_most_3_mib_ahead` |
 | [A download without capacity showed no reason for 25 s](bug-starved-download-shows-no-reason.md) | `circuit_that_passes_only_keepalives_shows_as_congested_within_15_s_and_stays_open` |
+| [On throttled UDP, `get` sometimes said that nobody has the file](bug-throttled-udp-reports-not-found.md) | `windows_without_an_acknowledgment_count_as_lossy` |
 | [Unsaved serial numbers locked a node out](bug-unsaved-dial-serials-lock-a-node-out.md) | `a_node_whose_dials_got_no_reply_connects_after_its_clock_went_back` |
 | [An unshared original that had replaced a download was deleted](bug-unshared-original-is-deleted.md) | `unshared_original_that_has_replaced_a_download_is_named_and_kept` |
 | [Thousands of downloads exceeded the bound on memory](bug-waiting-downloads-exceed-memory-limit.md) | `ten_thousand_waiting_downloads_stay_within_the_memory_bound` |
