@@ -14,3 +14,7 @@ unequal loads. Still, 2 of 70 runs failed or timed out, both before the move; th
 **Cost.** A file that nobody has can be reported up to 24 s later after an entry connects.
 
 **Test.** `windows_without_an_acknowledgment_count_as_lossy` and `new_link_gets_time_for_its_own_locators`.
+
+An independent test of this fix found that an entry which reconnected every 15 s postponed `not_found` without a bound, and that a download
+without any hit still failed just after a new link. One link between two chunks now restarts both the timeout and the count of locators:
+`reconnecting_entry_postpones_not_found_only_once` and `new_link_postpones_the_error_of_a_download_without_a_hit`.

@@ -77,6 +77,8 @@ pub(super) struct Discovery {
     held_until: Time,
     /// Whether a locator was due for lack of a route at the last poll, and is still unsent.
     is_locator_pending: bool,
+    /// Whether a new link has restarted the timeout since the last chunk. Only one may.
+    has_waited_for_link: bool,
     /// When the newest chunk arrived, or the download started.
     delivered_at: Time,
     /// That of the next locator, unless it is for more speed.
@@ -113,6 +115,7 @@ impl Discovery {
             sent_at: None,
             held_until: now,
             is_locator_pending: false,
+            has_waited_for_link: false,
             delivered_at: now,
             priority: if is_resumed { Priority::Resume } else { Priority::Start },
             failed_locator_count: 0,
@@ -136,6 +139,7 @@ impl Discovery {
         }
         (self.delivered_at, self.priority) = (now, Priority::Resume);
         (self.failed_locator_count, self.promoted_count, self.is_reported) = (0, 0, false);
+        self.has_waited_for_link = false;
         self.reset_answer_timeout(now);
     }
 
@@ -193,7 +197,11 @@ impl Discovery {
 
     /// A new link may reach a holder that earlier locators did not.
     pub(super) fn handle_link_up(&mut self, now: Time) {
-        if !self.has_answer_timed_out(now) {
+        if self.answer_deadline.is_some_and(|deadline| now < deadline)
+            && !self.is_reported
+            && !self.has_waited_for_link
+        {
+            (self.failed_locator_count, self.has_waited_for_link) = (0, true);
             self.reset_answer_timeout(now);
         }
         self.priority = self.priority.min(Priority::Resume);

@@ -448,3 +448,24 @@ fn new_link_gets_time_for_its_own_locators() {
     let waited_s = testbed.wait_until(45.0, |testbed| is_not_found(testbed, hash));
     assert!(waited_s >= 16.0, "{waited_s} s");
 }
+
+#[test]
+fn reconnecting_entry_postpones_not_found_only_once() {
+    let (mut testbed, hash) = start_silent_download();
+    for _ in 0..8 {
+        testbed.run_for(10.0);
+        testbed.downloads.handle_link_up(testbed.now());
+    }
+    assert!(is_not_found(&testbed, hash));
+}
+
+#[test]
+fn new_link_postpones_the_error_of_a_download_without_a_hit() {
+    let mut testbed = Testbed::new(1);
+    let file = testbed.share_file(1, 100_000);
+    testbed.start_download(file.hash);
+    testbed.run_for(19.0);
+    testbed.downloads.handle_link_up(testbed.now());
+    let waited_s = testbed.wait_until(40.0, |testbed| !list_errors(testbed).is_empty());
+    assert!(waited_s >= 8.0, "{waited_s} s");
+}
