@@ -11,5 +11,6 @@ one, and running searches discarded hits.
 
 **Cost.** [Many open searches exceed the memory bound](bug-open-searches-exceed-memory-bound.md) again.
 
-**Test.** An independent script got 18 of 18 whole lists with the fix, and none before. The project has no test yet. Searches for own files meet their limit of 200 a second first. Searches of 900 remote files, started in turn, ended
-before they held 12,000 results together.
+**Test.** `search::concurrent_long_searches_do_not_truncate_each_other`. With the limit, its six lists had 1,807 to 2,595 of 2,600 files.
+Two smaller tests could not fail: searches for own files meet their limit of 200 a second first, and searches of 900 remote files, started
+in turn, end before they hold 12,000 results together.

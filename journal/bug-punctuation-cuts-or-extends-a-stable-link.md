@@ -1,4 +1,4 @@
-# Punctuation cut or extended a stable link's title
+# Punctuation cut or extended a stable link's title (partly fixed)
 
 **Found by** an independent test of the operator's tools.
 
@@ -17,4 +17,6 @@ link whose end is uncertain is refused.
 one, joined the title. They end it again: `rest_of_a_message_does_not_extend_a_title`.
 
 That first cut typed titles such as `Show - Part 2` to `Show`, which opens another collection. They are read whole again, so a remark such
-as `- listen` after a link that is given alone, with a title of one word, still joins the title. That link then opens nothing.
+as `- listen` after a link that is given alone, with a title of one word, still joins the title. That link then opens nothing
+(`known_issue_remark_joins_a_title_of_one_word`). No parser can read both: `KEY/News - listen` is also the typed link of `News - listen`.
+Refusing both would break typed links that the manual allows, and would open nothing either.

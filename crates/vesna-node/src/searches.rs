@@ -1,7 +1,8 @@
 //! The owner's searches. Nothing here is written to disk.
 //!
-//! A search that ends incomplete is *suspended*: it is kept for a few minutes, so that the user can
-//! ask for more. Any other is forgotten with its text when its stream ends.
+//! A search that ends incomplete, or offline between two pages, is *suspended*: it is kept for a few
+//! minutes, so that the user can ask for more. Any other is forgotten with its text when its stream
+//! ends.
 
 mod editions;
 mod naming;
@@ -271,7 +272,11 @@ impl Searches {
 
     fn end_search(&mut self, context: &mut Context, id: SearchId, state: SearchState) {
         let Some((search, _)) = self.running.remove(&id) else { return };
-        if state != SearchState::Incomplete || !search.can_continue() {
+        let is_unfinished = match state {
+            SearchState::Offline => search.paging_state.is_some(),
+            _ => state == SearchState::Incomplete,
+        };
+        if !is_unfinished || !search.can_continue() {
             return context.protocol.stop_search(id);
         }
         self.suspended.push_back((context.now + SUSPENSION_LIFETIME, search));

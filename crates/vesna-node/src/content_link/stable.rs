@@ -275,6 +275,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a remark joins the title")]
+    fn known_issue_remark_joins_a_title_of_one_word() {
+        let is_joined = parse_title("News - listen").is_some_and(|title| title != "News");
+        assert!(!is_joined, "known issue: a remark joins the title");
+    }
+
+    #[test]
     #[should_panic(expected = "known issue: a line break before a capital letter cuts the title")]
     fn known_issue_line_break_before_an_unencoded_capital_of_a_title() {
         let is_cut = parse_title("Radio\nFree").is_some_and(|title| title != "RadioFree");

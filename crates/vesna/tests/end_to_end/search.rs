@@ -6,7 +6,7 @@ use std::process::Stdio;
 
 use serde_json::{Value, json};
 
-use crate::harness::{TestNode, generate_content, start_line};
+use crate::harness::{TestNode, generate_content, start_line, wait_until};
 
 #[test]
 fn link_in_a_message_is_fetched_under_its_name_and_never_searched_for() {
@@ -72,6 +72,58 @@ fn incomplete_list_says_so_and_continues_without_repeats() {
     }
     assert_eq!(HashSet::<&str>::from_iter(list_names(&results)).len(), results.len());
     assert_eq!(results.len(), FILE_COUNT);
+}
+
+/// Adds further pages of the search for `word` to `results`, until the node has none to continue.
+fn append_remaining_pages(node: &TestNode, word: &str, results: &mut Vec<Value>) {
+    loop {
+        let output = node.build_command(&["search", word, "--more", "--json"]).output().unwrap();
+        if !output.status.success() {
+            return;
+        }
+        let lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
+        results.extend(lines.map(Result::unwrap));
+    }
+}
+
+#[test]
+fn continuation_while_offline_keeps_the_search() {
+    const FILE_COUNT: usize = 1500;
+    let [anna, mut boris, vera] = start_line();
+    share_files(&vera, (1..=FILE_COUNT).map(|number| format!("новости {number}.mp3")));
+    let mut results = anna.query_json(&["search", "новости"]);
+    assert!(results.len() < FILE_COUNT);
+
+    boris.stop_process();
+    wait_until(|| anna.query_json(&["friend", "list"])[0]["online"] == false);
+    anna.expect_failure(&["search", "новости", "--more"], "the network was not searched");
+    boris.run(&[]);
+    boris.wait_for_friends();
+    wait_until(|| !anna.query_json(&["search", "1500", "--timeout", "2"]).is_empty());
+
+    append_remaining_pages(&anna, "новости", &mut results);
+    assert_eq!(HashSet::<&str>::from_iter(list_names(&results)).len(), FILE_COUNT);
+    assert_eq!(results.len(), FILE_COUNT);
+}
+
+#[test]
+fn concurrent_long_searches_do_not_truncate_each_other() {
+    const FILE_COUNT: usize = 2600;
+    let words = ["alpha", "bravo", "charlie", "delta", "foxtrot", "hotel"];
+    let [anna, boris] = start_line();
+    share_files(&boris, (1..=FILE_COUNT).map(|number| format!("{}/{number}.mp3", words.join(" "))));
+    let result_counts = std::thread::scope(|scope| {
+        let anna = &anna;
+        let threads = words.map(|word| {
+            scope.spawn(move || {
+                let mut results = anna.query_json(&["search", word]);
+                append_remaining_pages(anna, word, &mut results);
+                results.len()
+            })
+        });
+        threads.map(|thread| thread.join().unwrap())
+    });
+    assert_eq!(result_counts, words.map(|_| FILE_COUNT));
 }
 
 #[test]
