@@ -331,6 +331,26 @@ fn known_issue_holder_whose_active_entry_is_killed_misses_a_search() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: an entry withholds a query until another friend answers")]
+fn known_issue_holder_misses_a_search_while_its_entrys_other_friends_are_silent() {
+    let count_results = |is_killed: bool| {
+        let rng = &mut StdRng::seed_from_u64(0);
+        let links = [(0, 1), (1, 2), (2, 3), (1, 4)];
+        let scenario = build_holdings(rng, &links, &[(1, 0..1), (4, 1..2)]);
+        let mut network = start_observed_network(rng, &scenario, |_| false);
+        set_entries(&mut network, 1, &[2], &[]);
+        network.run_until(to_duration(START_S - 0.5));
+        if is_killed {
+            network.node_mut(3).kill();
+        }
+        finish_search(&mut network).0
+    };
+    assert_eq!(count_results(false), 2);
+    let message = "known issue: an entry withholds a query until another friend answers";
+    assert_eq!(count_results(true), 2, "{message}");
+}
+
+#[test]
 #[should_panic(expected = "known issue: a query is lost while its holder changes entries")]
 fn known_issue_holder_whose_entry_returns_misses_a_search() {
     let count_results = |offset_s: f64| {
