@@ -1,4 +1,4 @@
-# A released edition kept hidden directory names (partly fixed)
+# A released edition kept hidden directory names
 
 **Found by** an independent test of scheduled releases.
 
@@ -7,10 +7,13 @@ served it.
 
 **Cause.** Hidden names withheld only unreleased editions.
 
-**Fix.** They withhold a released one too, until the names are sent again. A restored publisher does not read its released editions back, so
-it still needs `collection create` or `deposit withdraw` for those.
+**Fix.** They withhold a released one too, until the names are sent again. A restored publisher reads its released editions back. It does
+not know their directories, so one is withheld if a share without directory names has a member below one of the names that it shows. Sharing
+only a subdirectory, or a copy elsewhere, withholds nothing.
 
-**Cost.** Each reading of the library parses the collections that it no longer lists.
+**Cost.** Each reading of the library parses the collections that it no longer lists. After each start, a restored publisher reads up to
+16 MiB of collections into memory, until it has made them again. Released ones beyond that limit are not examined.
 
-**Test.** `deposit_withdrawals::released_collection_is_withheld_while_its_directory_names_are_hidden`.
-`known_issue_released_edition_shows_hidden_directory_names_after_a_restore` shows the open case.
+**Tests.** `released_collection_is_withheld_while_its_directory_names_are_hidden`,
+`hidden_directory_names_withhold_a_released_edition_after_a_restore` and
+`subdirectory_or_copy_that_is_shared_after_a_restore_withholds_no_released_edition` in `deposit_withdrawals`.

@@ -116,7 +116,7 @@ struct Document {
     /// The files that were last removed. A hidden copy answers no search, so nothing else could
     /// describe one that is added again.
     removed: Vec<FileInfo>,
-    /// The number of files that were ever removed.
+    /// The number of files that were ever removed. A rollback counts as one.
     #[serde(default)]
     removal_count: u64,
 }
@@ -271,6 +271,11 @@ impl Catalogs {
                 .add_context("read", shards.path())?;
         }
         self.store_shards(shards, &session.editor.finish())?;
+        // A deposit must not release the waiting editions that this one takes back.
+        self.document.update(|document| {
+            document.removal_count += u64::from(is_rollback);
+            Ok(())
+        })?;
         self.publish_session(title, &session)
     }
 

@@ -17,8 +17,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use serde::Serialize;
 use vesna_proto::deposit::{
     Absence, AbsentFile, Accounts, Choice, Custodian, CustodianStorage, DepositId, Deposits,
-    FileOrigin, Ledger, LibraryFile, MemberPathState, Publisher, PublisherStorage, Removal,
-    StoredFile,
+    FileKind, FileOrigin, Ledger, LibraryFile, Member, MemberPathState, Publisher,
+    PublisherStorage, Removal, StoredFile,
 };
 use vesna_proto::mirror::CopyState;
 use vesna_proto::{CHUNK_LEN, ChunkSet, ContentHash, FileInfo};
@@ -27,7 +27,7 @@ use zeroize::Zeroizing;
 pub(crate) use self::sources::{OpenDeposits, Sources};
 use self::substitute::{Change, Retraction};
 use crate::directory::{ACCOUNTS, CUSTODIAN, DEPOSIT_DIRECTORY, generate_bytes};
-use crate::{CopyDescription, CopyStore, DataDirectory, Error, library, platform};
+use crate::{Collection, CopyDescription, CopyStore, DataDirectory, Error, library, platform};
 
 /// The name of the document with a publisher's [`Ledger`].
 const LEDGER: &str = "ledger";
@@ -279,8 +279,8 @@ impl PublisherStorage for DepositStore {
         // An edition comes after its files and its shards, and so is released after them.
         for (edition, shards) in library.list_deposit_editions() {
             if shards.is_empty() || stored_shards.is_some() {
-                let removal_count =
-                    if shards.is_empty() { 0 } else { catalogs.get_removal_count() };
+                let is_catalog = FileKind::from_name(&edition.file.name) == FileKind::Catalog;
+                let removal_count = if is_catalog { catalogs.get_removal_count() } else { 0 };
                 let edition = LibraryFile { removal_count, ..edition };
                 files.extend(shards.iter().filter_map(describe_shard).chain([edition]));
             }
@@ -311,6 +311,20 @@ impl PublisherStorage for DepositStore {
         get_last_path: impl Fn(&ContentHash) -> Option<&'a Path>,
     ) -> Option<Vec<(ContentHash, MemberPathState)>> {
         self.sources.library.examine_members(directory, content, get_last_path)
+    }
+
+    fn parse_members(&self, content: &[u8]) -> Option<Vec<Member>> {
+        let members = Collection::parse(content).ok()?.members;
+        Some(members.iter().map(|member| Member::new(member.hash, &member.path)).collect())
+    }
+
+    fn verify_member_paths(
+        &self,
+        directory: Option<&Path>,
+        content: &[u8],
+        is_deleted: impl Fn(&ContentHash) -> bool,
+    ) -> bool {
+        self.sources.library.verify_member_paths(directory, content, is_deleted)
     }
 
     fn is_successor(

@@ -174,6 +174,13 @@ struct Record {
     /// The content of an adopted collection, as read from the custodian since the start.
     #[serde(skip)]
     adopted_content: Option<Vec<u8>>,
+    /// What `adopted_content` names.
+    #[serde(skip)]
+    adopted_members: Option<Vec<Member>>,
+    /// Whether it is a collection that was withheld after its release, and passed
+    /// [`PublisherStorage::verify_member_paths`] at the last reading of the library.
+    #[serde(skip)]
+    has_verified_paths: bool,
     /// The last result of [`PublisherStorage::examine_members`] for a collection.
     #[serde(skip)]
     member_states: Option<Vec<(ContentHash, MemberPathState)>>,
@@ -211,6 +218,8 @@ impl Record {
             exempt_hashes: BTreeSet::new(),
             is_retained: false,
             adopted_content: None,
+            adopted_members: None,
+            has_verified_paths: false,
             member_states: None,
         }
     }
@@ -239,7 +248,9 @@ impl Record {
         self.is_withheld
             || self.names_withdrawn_file
             || self.is_hidden
-            || (self.rank.is_none() && self.serial == Some(StoredFile::WITHHELD_SERIAL))
+            || (self.rank.is_none()
+                && !self.has_verified_paths
+                && self.serial == Some(StoredFile::WITHHELD_SERIAL))
     }
 
     fn is_missing(&self) -> bool {

@@ -371,6 +371,7 @@ impl Publisher {
             &Some(Request::Read { index, .. }) if self.session.is_reading_collection => {
                 let has_read_all =
                     self.session.handle_collection_chunk(&mut self.ledger, index, response);
+                self.ledger.parse_adopted_collections(storage);
                 if has_read_all {
                     self.read_library(storage);
                 }

@@ -300,6 +300,22 @@ pub trait PublisherStorage {
         None
     }
 
+    /// Returns the members of `content`, if it is a collection.
+    fn parse_members(&self, _content: &[u8]) -> Option<Vec<Member>> {
+        None
+    }
+
+    /// Returns whether the disk has each member of the collection `content` under a published path
+    /// now, whatever the last scan found. A member that `is_deleted` needs only its directory.
+    fn verify_member_paths(
+        &self,
+        _directory: Option<&Path>,
+        _content: &[u8],
+        _is_deleted: impl Fn(&ContentHash) -> bool,
+    ) -> bool {
+        false
+    }
+
     /// Returns whether the edition or statement `new`, which the library lists, replaces `old`.
     /// Each is a description, and an origin if that is known.
     fn is_successor(

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use serde_json::json;
 
-use crate::backup::{export_to_new_home, import_and_run};
+use crate::backup::{PASSPHRASE, export_to_new_home, import_and_run};
 use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
 use crate::harness::{TestNode, generate_content, start_line, wait_until};
 use crate::withdrawals::{append_tag, rename_path};
@@ -459,13 +459,8 @@ fn collection_with_a_hidden_name_is_kept_and_stays_withheld_after_a_rename() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the edition stays withheld")]
-fn known_issue_superseded_collection_is_not_offered_again_with_its_directory_names() {
-    assert_eq!(
-        hide_and_send_names("Иванов"),
-        "released",
-        "known issue: the edition stays withheld"
-    );
+fn superseded_collection_is_offered_again_with_its_directory_names() {
+    assert_eq!(hide_and_send_names("Иванов"), "released", "the edition stays withheld");
 }
 
 fn deposit_released_and_waiting_editions(publisher: &TestNode, custodian: &TestNode) {
@@ -490,8 +485,7 @@ fn hidden_names_withhold_a_superseded_collection_with_unknown_members() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the waiting edition is deleted")]
-fn known_issue_new_edition_after_a_restore_deletes_a_waiting_edition() {
+fn new_edition_after_a_restore_keeps_a_waiting_edition() {
     let [mut publisher, custodian] = start_line();
     deposit_waiting_collection(&publisher, &custodian, Path::new("Эфир 1.mp3"));
     restore_backup(&mut publisher);
@@ -502,12 +496,41 @@ fn known_issue_new_edition_after_a_restore_deletes_a_waiting_edition() {
     wait_until(|| get_status(&publisher)["own"]["missing"]["file_count"] == 0);
     wait_until_complete(&publisher);
     let waiting_count = get_status(&publisher)["own"]["waiting"]["file_count"].take();
-    assert_eq!(waiting_count, 4, "known issue: the waiting edition is deleted");
+    assert_eq!(waiting_count, 4, "the waiting edition is deleted");
+    publisher.stop_process();
+    publisher.run(&PASSPHRASE);
+    wait_for_deposit(&publisher, "complete", [0, 4, 0, 0]);
 }
 
 #[test]
-#[should_panic(expected = "known issue: the edition shows the hidden name")]
-fn known_issue_released_edition_shows_hidden_directory_names_after_a_restore() {
+fn restored_catalog_keeps_an_earlier_waiting_edition_unless_it_is_a_rollback() {
+    for is_rollback in [false, true] {
+        let [mut maintainer, custodian] = start_line();
+        maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
+        start_deposit(&maintainer, &custodian);
+        wait_for_deposit(&maintainer, "complete", [0, 0, 1, 0]);
+        let mut editions = maintainer.query_json(&["catalog", "list"]);
+        for (name, waiting_count) in [("Эфир 1.mp3", 3), ("Эфир 2.mp3", 6)] {
+            let hash = maintainer.share_file(name, name.as_bytes());
+            maintainer.expect_success(&["catalog", "add", &hash]);
+            wait_for_deposit(&maintainer, "complete", [0, waiting_count, 1, 0]);
+            editions.extend(maintainer.query_json(&["catalog", "list"]));
+        }
+        restore_backup(&mut maintainer);
+        wait_for_deposit(&maintainer, "complete", [0, 6, 1, 7]);
+        let source = &editions[0][if is_rollback { "hash" } else { "stable_link" }];
+        maintainer.expect_success(&["catalog", "restore", source.as_str().unwrap()]);
+        let has_edition = |edition: &serde_json::Value| {
+            let files = maintainer.query_json(&["deposit", "files"]);
+            files.iter().any(|file| file["hash"] == edition["hash"] && file["state"] == "waiting")
+        };
+        wait_until(|| has_edition(&maintainer.query_json(&["catalog", "list"])[0]));
+        assert_eq!(has_edition(&editions[1]), !is_rollback, "is_rollback: {is_rollback}");
+    }
+}
+
+#[test]
+fn hidden_directory_names_withhold_a_released_edition_after_a_restore() {
     let [mut publisher, custodian, stranger] = start_line();
     publisher.share_file("Иванов/Эфир 1.mp3", b"first");
     let edition = publisher.query_json(&CREATE_EDITION).remove(0);
@@ -520,7 +543,29 @@ fn known_issue_released_edition_shows_hidden_directory_names_after_a_restore() {
     wait_until(|| get_status(&publisher)["own"]["missing"]["file_count"] != 2);
     wait_until_complete(&publisher);
     let listing = show_collection(&stranger, edition["stable_link"].as_str().unwrap());
-    assert!(!listing.contains("Иванов"), "known issue: the edition shows the hidden name");
+    assert!(!listing.contains("Иванов"), "the edition shows the hidden name");
+    publisher.stop_process();
+    publisher.run(&PASSPHRASE);
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 1]);
+    publisher.expect_success(&["share", "add", "radio", "--directory-names"]);
+    wait_for_collection_state(&publisher, "released");
+}
+
+#[test]
+fn subdirectory_or_copy_that_is_shared_after_a_restore_withholds_no_released_edition() {
+    let [mut publisher, custodian] = start_line();
+    publisher.share_file("Иванов/2027/Эфир 1.mp3", b"first");
+    publisher.share_file("Иванов/Эфир 2.mp3", b"second");
+    publisher.expect_success(&CREATE_EDITION);
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 0]);
+    restore_backup(&mut publisher);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 3]);
+    publisher.write_file("radio/Иванов/2027/Эфир 1.mp3", b"first");
+    publisher.write_file("copies/Эфир 2.mp3", b"second");
+    publisher.expect_success(&["share", "add", "radio/Иванов/2027"]);
+    publisher.expect_success(&["share", "add", "copies", "--no-directory-names"]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 1]);
 }
 
 #[test]

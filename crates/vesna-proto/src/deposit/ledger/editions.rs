@@ -114,7 +114,12 @@ impl Ledger {
             || self.is_usable(new)
             || match old.get_state(self.released_serial) {
                 FileState::Waiting => {
-                    is_report_current && !was_released && !self.is_earlier_part(old, new)
+                    // The session reads it before any release, or else withdraws it.
+                    let is_deferred = old.is_unread_collection() && !old.must_be_withheld();
+                    is_report_current
+                        && !was_released
+                        && !is_deferred
+                        && !self.is_earlier_part(old, new)
                 }
                 FileState::Queued | FileState::Withheld | FileState::Released => false,
             }
@@ -135,14 +140,12 @@ impl Ledger {
     /// Returns whether `new` adds files to `old`, and takes back nothing that is still secret. Then
     /// `old` is released with its own files, or a publisher who deposits ahead would release none.
     fn is_earlier_part(&self, old: &Record, new: &Record) -> bool {
-        let (Some(old_members), Some(new_members)) = (&old.members, &new.members) else {
-            return false;
-        };
         if old.is_catalog() {
             // Its members are shards, which say nothing about the files that it lists.
             let is_later_recording = |record: &Record| {
                 record.is_recording()
-                    && record.rank.is_some()
+                    && (record.rank.is_some()
+                        || (record.origin.is_none() && !record.must_be_withheld()))
                     && record.serial.is_none_or(|serial| Some(serial) > old.serial)
             };
             return old.file.name == new.file.name
@@ -150,6 +153,12 @@ impl Ledger {
                 && old.removal_count == new.removal_count
                 && self.records.values().any(is_later_recording);
         }
+        let adopted_members = old.adopted_members.as_ref().filter(|_| !old.must_be_withheld());
+        let (Some(old_members), Some(new_members)) =
+            (old.members.as_ref().or(adopted_members), &new.members)
+        else {
+            return false;
+        };
         let (old_members, new_members) =
             (BTreeSet::from_iter(old_members), BTreeSet::from_iter(new_members));
         old.file.name == new.file.name
@@ -174,6 +183,10 @@ impl Record {
 
     pub(super) fn is_collection(&self) -> bool {
         self.get_kind() == FileKind::Collection
+    }
+
+    pub(super) fn is_unread_collection(&self) -> bool {
+        self.is_collection() && self.members.is_none() && self.adopted_members.is_none()
     }
 
     pub(super) fn is_redirect(&self) -> bool {

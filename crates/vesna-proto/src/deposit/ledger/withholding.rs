@@ -15,19 +15,28 @@ impl Ledger {
         let released_serial = self.peak_released_serial.max(self.released_serial);
         for hash in self.select_hashes(Record::is_collection) {
             let edition = &self.records[&hash];
+            let directory = edition.origin.as_ref().and_then(FileOrigin::get_directory);
+            let content = edition.adopted_content.as_ref().unwrap_or(&edition.content);
             let states = match &edition.members {
                 // The list of a fetched collection is public already.
                 Some(members) if members.is_empty() => Some(Vec::new()),
                 _ if edition.rank.is_some() && edition.was_released(released_serial) => {
                     Some(Vec::new())
                 }
-                _ => storage.examine_members(
-                    edition.origin.as_ref().and_then(FileOrigin::get_directory),
-                    edition.adopted_content.as_ref().unwrap_or(&edition.content),
-                    |hash| self.records.get(hash)?.origin.as_ref()?.get_path(),
-                ),
+                _ => storage.examine_members(directory, content, |hash| {
+                    self.records.get(hash)?.origin.as_ref()?.get_path()
+                }),
             };
-            self.records.entry(hash).and_modify(|record| record.member_states = states);
+            let has_verified_paths = edition.rank.is_none()
+                && edition.former_serial.is_some()
+                && !edition.is_hidden
+                && storage.verify_member_paths(directory, content, |hash| {
+                    let record = self.records.get(hash);
+                    record.is_some_and(|record| record.is_deleted && !record.must_be_withheld())
+                });
+            self.records.entry(hash).and_modify(|record| {
+                (record.member_states, record.has_verified_paths) = (states, has_verified_paths);
+            });
         }
     }
 
@@ -64,39 +73,64 @@ impl Ledger {
         }
     }
 
-    /// Returns a waiting or superseded collection whose content is unknown, except `skipped_hashes`.
+    /// Returns a collection whose content is unknown, except `skipped_hashes`. The waiting ones are
+    /// first, and then the superseded ones.
     pub(in crate::deposit) fn find_unread_collection(
         &self,
         skipped_hashes: &BTreeSet<ContentHash>,
     ) -> Option<&FileInfo> {
         let contents = self.records.values().filter_map(|record| record.adopted_content.as_ref());
         let total_len: u64 = contents.map(|content| content.len() as u64).sum();
-        let unread = self.records.values().find(|record| {
+        let unread = self.records.values().filter(|record| {
             record.members.is_none()
                 && record.adopted_content.is_none()
                 && record.is_collection()
                 && match record.get_state(self.released_serial) {
-                    FileState::Waiting => true,
-                    FileState::Released => record.successor.is_some(),
-                    FileState::Queued | FileState::Withheld => false,
+                    FileState::Waiting | FileState::Released => true,
+                    FileState::Withheld => record.former_serial.is_some(),
+                    FileState::Queued => false,
                 }
-                && !record.must_be_withheld()
+                && !record.is_hidden
                 && total_len + record.file.size <= MAX_ADOPTED_CONTENT_LEN
                 && !skipped_hashes.contains(&record.file.hash)
         });
-        unread.map(|record| &record.file)
+        let get_priority = |record: &&Record| {
+            (
+                record.get_state(self.released_serial) == FileState::Waiting,
+                record.successor.is_some(),
+            )
+        };
+        unread.max_by_key(get_priority).map(|record| &record.file)
     }
 
     pub(in crate::deposit) fn set_adopted_content(&mut self, hash: ContentHash, content: Vec<u8>) {
         self.records.entry(hash).and_modify(|record| record.adopted_content = Some(content));
     }
 
+    pub(in crate::deposit) fn parse_adopted_collections(
+        &mut self,
+        storage: &impl PublisherStorage,
+    ) {
+        for record in self.records.values_mut() {
+            if let (Some(content), None) = (&record.adopted_content, &record.adopted_members) {
+                record.adopted_members = storage.parse_members(content);
+            }
+        }
+    }
+
     /// Hides the adopted collections that could not be read, and may have a recording's former name.
+    /// Withdraws those that wait and are superseded, since the successor may take back a member.
     pub(in crate::deposit) fn hide_unread_collections(&mut self) {
         let released_serial = self.peak_released_serial.max(self.released_serial);
         let mut hashes = self.list_adopted_after(released_serial, Record::has_unsent_rename);
         hashes.retain(|hash| self.records[hash].member_states.is_none());
         self.hide_files(&hashes);
+        let superseded_hashes = self.select_hashes(|record| {
+            record.is_unread_collection()
+                && record.successor.is_some()
+                && record.get_state(released_serial) == FileState::Waiting
+        });
+        superseded_hashes.iter().for_each(|hash| self.withdraw_record(hash));
     }
 
     /// Withholds each collection with a serial above `max_released_serial` that has a retracted
@@ -143,14 +177,17 @@ impl Ledger {
                     && (has_withheld_member(edition)
                         || self.has_retracted_path(edition, released_serial)))
         });
+        // An adopted edition that waits may name a withheld file, so its withholding never ends.
+        let is_reversible =
+            |edition: &Record| edition.members.is_some() || edition.was_released(released_serial);
         let changed_hashes = self.select_hashes(|edition| match edition.names_withdrawn_file {
             true => !has_withheld_member(edition) && has_published_paths(edition),
-            false => edition.members.is_some() && retracted_hashes.contains(&edition.file.hash),
+            false => is_reversible(edition) && retracted_hashes.contains(&edition.file.hash),
         });
         let mut adopted_hashes =
             self.list_adopted_after(max_released_serial, Record::must_be_withheld);
         adopted_hashes
-            .extend(retracted_hashes.iter().filter(|hash| self.records[hash].members.is_none()));
+            .extend(retracted_hashes.iter().filter(|hash| !is_reversible(&self.records[hash])));
         self.hide_files(&adopted_hashes);
         for hash in changed_hashes {
             self.records.entry(hash).and_modify(|record| record.names_withdrawn_file ^= true);

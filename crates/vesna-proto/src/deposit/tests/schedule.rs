@@ -337,3 +337,20 @@ fn known_issue_custodian_that_counts_editions_halves_the_daily_releases() {
     let offered = run_at(&mut testbed, 36 * HOUR_S as i64);
     assert!(offered.starts_with("a b"), "known issue: an edition takes the day's release");
 }
+
+#[test]
+fn adopted_edition_that_waits_is_released_unless_its_successor_takes_back_a_member() {
+    for (names, expected) in [(&["a", "b"][..], format!("a {EDITION}")), (&["b"], "a".into())] {
+        let mut testbed = deposit_embargoed(&["a"]);
+        testbed.add_edition(&["a"], 1);
+        testbed.run_until_idle();
+        testbed.publisher.disk.ledger = Default::default();
+        testbed.add_file("b", 1);
+        testbed.add_edition(names, 2);
+        for _ in 0..2 {
+            testbed.restart_publisher();
+            testbed.run_until_idle();
+        }
+        assert_eq!(run_at(&mut testbed, 12 * HOUR_S as i64), expected);
+    }
+}

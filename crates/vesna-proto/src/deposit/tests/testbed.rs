@@ -230,6 +230,10 @@ impl PublisherStorage for Disk {
         )
     }
 
+    fn parse_members(&self, content: &[u8]) -> Option<Vec<Member>> {
+        self.members.get(&ContentHash::from_content(content)).cloned()
+    }
+
     fn is_successor(
         &self,
         (new, _): (&FileInfo, Option<&FileOrigin>),

@@ -1,5 +1,6 @@
 //! Decides whether the user still publishes the path under which a collection names a file.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use vesna_proto::ContentHash;
@@ -23,6 +24,26 @@ impl Library {
         Some(Collection::parse(content).ok()?.members.iter().map(examine_member).collect())
     }
 
+    /// Implements [`vesna_proto::deposit::PublisherStorage::verify_member_paths`].
+    pub(crate) fn verify_member_paths(
+        &self,
+        root: Option<&Path>,
+        content: &[u8],
+        is_deleted: impl Fn(&ContentHash) -> bool,
+    ) -> bool {
+        let Ok(Collection { members, .. }) = Collection::parse(content) else { return false };
+        let (deleted, others): (Vec<_>, Vec<_>) =
+            members.iter().partition(|member| is_deleted(&member.hash));
+        let directories: HashSet<_> =
+            others.iter().flat_map(|member| Path::new(&member.path).ancestors().skip(1)).collect();
+        let is_present = |member: &&CollectionMember| {
+            let paths = self.list_offered_paths(root, &member.hash);
+            paths.iter().any(|path| self.is_published_as(path, member) && path.is_file())
+        };
+        let mut parents = deleted.iter().filter_map(|member| Path::new(&member.path).parent());
+        parents.all(|parent| directories.contains(parent)) && others.iter().all(is_present)
+    }
+
     /// Returns the path of `member` below `root`. Only the index has the bytes of a decoded name.
     pub(super) fn locate_member(&self, root: &Path, member: &CollectionMember) -> PathBuf {
         let table = self.index.table.read();
@@ -43,15 +64,7 @@ impl Library {
         member: &CollectionMember,
         last_path: Option<&Path>,
     ) -> MemberPathState {
-        let has_member_names = |path: &Path| {
-            let mut names = path.iter().rev().map(decode_name);
-            member.path.rsplit('/').all(|name| names.next().as_deref() == Some(name))
-        };
-        let is_published = |path: &Path| {
-            has_member_names(path)
-                && self.find_directory_depth(path).is_some()
-                && !self.hides_directory_of(path, member)
-        };
+        let is_published = |path: &Path| self.is_published_as(path, member);
         let own_path = root.map(|root| self.locate_member(root, member));
         let offered_paths = self.list_offered_paths(root, &member.hash);
         if own_path.as_ref().is_some_and(|path| self.hides_directory_of(path, member)) {
@@ -64,11 +77,33 @@ impl Library {
             || own_path.is_some_and(|path| self.may_have_content(&path, &member.hash))
         {
             MemberPathState::Unknown
-        } else if offered_paths.iter().any(|path| has_member_names(path)) {
+        } else if root.is_none()
+            && offered_paths.iter().any(|path| self.has_hidden_name_of(path, member))
+        {
+            MemberPathState::Hidden
+        } else if offered_paths.iter().any(|path| has_member_names(path, member)) {
             MemberPathState::MovedAndHidden
         } else {
             MemberPathState::Renamed
         }
+    }
+
+    /// Returns whether `path` ends with the names of `member`, and a share sends all of those.
+    fn is_published_as(&self, path: &Path, member: &CollectionMember) -> bool {
+        has_member_names(path, member)
+            && self.find_directory_depth(path).is_some()
+            && !self.hides_directory_of(path, member)
+    }
+
+    /// Returns whether `path` has a directory name of `member`, in a share without directory names.
+    /// A share of a mere subdirectory sends fewer names too, but the user has hidden none.
+    fn has_hidden_name_of(&self, path: &Path, member: &CollectionMember) -> bool {
+        let is_member_name =
+            |name: String| member.path.rsplit('/').skip(1).any(|other| other == name);
+        let policy = self.get_policy();
+        self.hides_directory_of(path, member)
+            && policy.iter_shares(path).any(|index| !policy.shares()[index].directory_names)
+            && path.iter().rev().skip(1).map(decode_name).any(is_member_name)
     }
 
     /// Returns the paths below `root` that offer `hash` by name, or else those anywhere.
@@ -80,4 +115,9 @@ impl Library {
             .partition(|path| root.is_some_and(|root| path.starts_with(root)));
         if inner_paths.is_empty() { outer_paths } else { inner_paths }
     }
+}
+
+fn has_member_names(path: &Path, member: &CollectionMember) -> bool {
+    let mut names = path.iter().rev().map(decode_name);
+    member.path.rsplit('/').all(|name| names.next().as_deref() == Some(name))
 }
