@@ -1,4 +1,4 @@
-# A full deposit released an edition before its episodes (partly fixed)
+# A full deposit released an edition before its episodes
 
 **Found by** an independent test of scheduled releases.
 
@@ -7,10 +7,10 @@ nobody served and that were not due.
 
 **Cause.** The queue skipped the files that were too large, and kept the editions that name them.
 
-**Fix.** A new edition stays queued while one of its members does not fit. A catalog waits only for its shards, since the ledger does not
-know the recordings that it lists.
+**Fix.** A new edition stays queued while one of its members does not fit. After a refusal, the publisher reads its unreleased shards. One that
+lists a refused recording stays queued with its catalog, unless that edition withdraws a file or has a new key.
 
-**Cost.** One file that never fits keeps every later edition of its collection queued.
+**Cost.** One file that never fits keeps the later editions of its collection or catalog queued, even if others offer that file.
 
-**Test.** `deposit::tests::schedule::edition_waits_for_a_member_that_does_not_fit`.
-`known_issue_catalog_is_released_before_a_recording_that_exceeds_the_quota` shows the open case.
+**Tests.** `deposit::tests::schedule::edition_waits_for_a_member_that_does_not_fit`.
+`catalog_waits_for_a_recording_that_exceeds_the_quota` and `catalog_with_a_withdrawal_waits_for_no_recording` in `deposit_withdrawals`.

@@ -1,4 +1,4 @@
-# A smaller custodian released an edition before its episode (partly fixed)
+# A smaller custodian released an edition before its episode
 
 **Found by** an independent test of the fixes to deposits.
 
@@ -6,11 +6,10 @@
 
 **Cause.** Only an edition without a serial waited for its members, and this one had its serial from the former custodian.
 
-**Fix.** An edition with an unreleased serial waits too.
+**Fix.** An edition with an unreleased serial waits too, and so does one whose withholding ends. A second independent test shared one more
+small file, whose release passed that serial. So the ledger now records that a file did not fit, and counts it as unreleased until it is stored.
 
-**Cost.** None.
+**Cost.** One optional field in the ledger.
 
-**Test.** `deposit::tests::schedule::edition_that_was_stored_before_waits_for_a_member_that_does_not_fit`.
-
-An independent test of this fix shared one more small file. Its release moves `released_serial` past the edition's, which is then released
-without its episode. No test shows that yet.
+**Tests.** `edition_that_was_stored_before_waits_for_a_member_that_does_not_fit` and
+`release_of_a_later_file_does_not_include_an_edition_whose_member_does_not_fit` in `deposit::tests::schedule`.

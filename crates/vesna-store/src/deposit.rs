@@ -20,7 +20,7 @@ use vesna_proto::deposit::{
     FileKind, FileOrigin, Ledger, LibraryFile, Member, MemberPathState, Publisher,
     PublisherStorage, Removal, StoredFile,
 };
-use vesna_proto::mirror::CopyState;
+use vesna_proto::mirror::{CopyState, ShardSource};
 use vesna_proto::{CHUNK_LEN, ChunkSet, ContentHash, FileInfo};
 use zeroize::Zeroizing;
 
@@ -341,6 +341,11 @@ impl PublisherStorage for DepositStore {
 
     fn has_shard(&self, hash: &ContentHash) -> bool {
         self.sources.catalogs.has_shard(hash)
+    }
+
+    fn list_shard_files(&self, hash: &ContentHash) -> Option<Vec<ContentHash>> {
+        let shard = self.sources.catalogs.shards()?.read_shard(hash).ok()?;
+        Some(shard.files().iter().map(|file| file.hash).collect())
     }
 
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {

@@ -16,6 +16,7 @@ use crate::{ContentHash, FileInfo};
 
 mod editions;
 mod library;
+mod quota;
 mod withholding;
 
 /// How far a file has come.
@@ -168,6 +169,13 @@ struct Record {
     /// withhold this collection.
     #[serde(default, skip_serializing_if = "is_default")]
     exempt_hashes: BTreeSet<ContentHash>,
+    /// Whether it did not fit before its release, and has not been stored since. The release of a
+    /// later file may then pass its serial.
+    #[serde(default, skip_serializing_if = "is_default")]
+    was_blocked: bool,
+    /// The files of this ledger that a shard lists. They are read when a file does not fit.
+    #[serde(skip)]
+    listed_hashes: Option<Vec<ContentHash>>,
     /// Whether it is a shard that the library has kept for a superseded catalog.
     #[serde(skip)]
     is_retained: bool,
@@ -216,6 +224,8 @@ impl Record {
             needs_new_serial: false,
             exempt_serial: 0,
             exempt_hashes: BTreeSet::new(),
+            was_blocked: false,
+            listed_hashes: None,
             is_retained: false,
             adopted_content: None,
             adopted_members: None,
@@ -251,6 +261,11 @@ impl Record {
             || (self.rank.is_none()
                 && !self.has_verified_paths
                 && self.serial == Some(StoredFile::WITHHELD_SERIAL))
+    }
+
+    /// Returns whether the custodian withholds this file, and no longer has to.
+    fn is_returning(&self) -> bool {
+        self.serial == Some(StoredFile::WITHHELD_SERIAL) && !self.must_be_withheld()
     }
 
     fn is_missing(&self) -> bool {
@@ -553,7 +568,8 @@ impl Ledger {
             record.needs_new_serial &= stored.serial <= self.due_serial;
             record.former_serial = (record.get_release_serial().or(record.former_serial))
                 .filter(|&serial| serial <= self.peak_released_serial)
-                .filter(|_| stored.serial == StoredFile::WITHHELD_SERIAL);
+                .filter(|_| stored.serial == StoredFile::WITHHELD_SERIAL && !record.was_blocked);
+            record.was_blocked = false;
             (record.serial, record.digest) = (Some(stored.serial), Some(stored.compute_digest()));
         }
     }
@@ -569,35 +585,24 @@ impl Ledger {
     /// Returns the files to withhold and to rename, and then those below `size_limit` to send: the
     /// one that was started, those that were stored before, the backlog, and the others. A new
     /// edition waits for its members, since it would otherwise be released before them.
-    pub(super) fn build_queue(&self, size_limit: u64) -> VecDeque<ContentHash> {
-        let is_refused = |record: &Record| {
-            record.digest.is_none() && record.can_be_sent() && record.file.size >= size_limit
-        };
-        let released_serial = self.peak_released_serial.max(self.released_serial);
-        let has_refused_member = |record: &Record| {
-            record.digest.is_none()
-                && (record.serial.is_none() || record.get_release_serial() > Some(released_serial))
-                && record.iter_members().filter_map(|hash| self.records.get(hash)).any(is_refused)
-        };
-        // A redirect invalidates the released editions, so it waits for their successors.
-        let is_redirect_blocked = (self.records.values())
-            .filter(|record| record.is_collection())
-            .filter_map(|record| self.records.get(&record.successor?))
-            .any(|successor| successor.rank.is_some() && has_refused_member(successor));
-        let is_blocked = |record: &Record| {
-            has_refused_member(record)
-                || (is_redirect_blocked && record.serial.is_none() && record.is_redirect())
-        };
+    pub(super) fn build_queue(&mut self, size_limit: u64) -> VecDeque<ContentHash> {
+        let blocked_hashes = self.block_files(size_limit);
         let is_queued = |record: &&Record| match record.digest {
+            _ if blocked_hashes.contains(&record.file.hash) => false,
             Some(digest) => digest != self.to_stored(record).compute_digest(),
-            None => record.can_be_sent() && !is_refused(record) && !is_blocked(record),
+            None => record.can_be_sent(),
         };
         let mut records: Vec<_> = self.records.values().filter(is_queued).collect();
         records.sort_by_key(|record| {
             let is_started = self.started_hash == Some(record.file.hash);
             let serial = record.serial.unwrap_or(u64::MAX);
+            // The custodian has yet to accept the members of an edition whose withholding ends.
+            let has_unsent_member = record.is_returning()
+                && record.former_serial.is_none()
+                && (record.iter_members().filter_map(|hash| self.records.get(hash)))
+                    .any(|member| member.digest.is_none());
             (
-                record.digest.is_none(),
+                record.digest.is_none() || has_unsent_member,
                 !record.must_be_withheld(),
                 !is_started,
                 serial,

@@ -473,6 +473,9 @@ impl Publisher {
         if std::mem::take(&mut self.session.needs_reading) {
             self.is_library_changed = true;
         }
+        if self.session.queue.is_none() && self.session.refused_size.is_some() {
+            self.ledger.read_shards(storage);
+        }
         let (is_settled, is_entry) = (!self.is_library_changed, self.is_custodian_entry());
         let request = (self.session.poll_withdrawal(&self.ledger))
             .or_else(|| self.build_read_request()?.ok())

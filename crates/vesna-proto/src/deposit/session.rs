@@ -38,7 +38,7 @@ pub(super) struct Session {
     /// The adopted collections that the custodian has failed to send.
     unreadable_hashes: BTreeSet<ContentHash>,
     /// The size from which files do not fit.
-    refused_size: Option<u64>,
+    pub(super) refused_size: Option<u64>,
     pub(super) transfer: Option<Transfer>,
     requested_serial: u64,
     /// Whether the ledger knows that the queue is empty.

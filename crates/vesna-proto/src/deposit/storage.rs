@@ -332,6 +332,11 @@ pub trait PublisherStorage {
         false
     }
 
+    /// Returns the hashes of the files that the shard `hash` lists, if it can be read.
+    fn list_shard_files(&self, _hash: &ContentHash) -> Option<Vec<ContentHash>> {
+        None
+    }
+
     /// Returns the verified, encoded chunk `index` of a file, unless the library has lost the file.
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>>;
 }

@@ -752,8 +752,7 @@ fn known_issue_disk_from_before_the_request_serves_the_library() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the catalog is released first")]
-fn known_issue_catalog_is_released_before_a_recording_that_exceeds_the_quota() {
+fn catalog_waits_for_a_recording_that_exceeds_the_quota() {
     let [maintainer, custodian] = &start_line();
     maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
     start_deposit(maintainer, custodian);
@@ -774,7 +773,29 @@ fn known_issue_catalog_is_released_before_a_recording_that_exceeds_the_quota() {
     let mut hashes = list_released_hashes();
     assert!(!hashes.contains(&json!(hash)));
     hashes.retain(|hash| *hash != marker_hash);
-    assert_eq!(hashes, old_hashes, "known issue: the catalog is released first");
+    assert_eq!(hashes, old_hashes, "the catalog is released first");
+    custodian.expect_success(&["deposit", "accept", "previous", "--quota-gb", "1"]);
+    wait_for_deposit(maintainer, "complete", [0, 0, 4, 0]);
+}
+
+#[test]
+fn catalog_with_a_withdrawal_waits_for_no_recording() {
+    let [maintainer, custodian] = &start_line();
+    maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
+    let withdrawn_hash = maintainer.share_file("Эфир 1.mp3", b"first");
+    maintainer.expect_success(&["catalog", "add", &withdrawn_hash]);
+    start_deposit(maintainer, custodian);
+    wait_for_deposit(maintainer, "complete", [0, 0, 3, 0]);
+    custodian.expect_success(&["deposit", "accept", "previous", "--quota-gb", "0.001"]);
+    let hash = maintainer.share_file("Эфир 2.mp3", &generate_content(2_000_000));
+    maintainer.expect_success(&["catalog", "add", &hash]);
+    maintainer.expect_success(&["catalog", "remove", &withdrawn_hash]);
+    maintainer.expect_success(&["deposit", "release"]);
+    let edition = maintainer.query_json(&["catalog", "list"]).remove(0);
+    wait_until(|| {
+        let files = maintainer.query_json(&["deposit", "files"]);
+        files.iter().any(|file| file["hash"] == edition["hash"] && file["state"] == "released")
+    });
 }
 
 #[test]

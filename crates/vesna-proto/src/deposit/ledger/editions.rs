@@ -193,7 +193,7 @@ impl Record {
         self.get_kind() == FileKind::Statement && self.file.name.ends_with(".vesna-redirect")
     }
 
-    fn is_catalog(&self) -> bool {
+    pub(super) fn is_catalog(&self) -> bool {
         self.get_kind() == FileKind::Catalog
     }
 
@@ -201,7 +201,7 @@ impl Record {
         !matches!(self.get_kind(), FileKind::Recording | FileKind::Shard)
     }
 
-    fn get_kind(&self) -> FileKind {
+    pub(super) fn get_kind(&self) -> FileKind {
         match self.origin.as_ref().and_then(FileOrigin::get_path) {
             Some(_) => FileKind::Recording,
             None => FileKind::from_name(&self.file.name),

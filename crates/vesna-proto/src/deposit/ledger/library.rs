@@ -59,8 +59,8 @@ impl Ledger {
         let max_serial =
             max_released_serial.max(self.released_serial).max(self.peak_released_serial);
         for record in self.records.values_mut().filter(|record| record.is_deleted) {
-            let is_unreleased =
-                record.get_release_serial().is_some_and(|serial| serial > max_serial);
+            let is_unreleased = record.was_blocked
+                || record.get_release_serial().is_some_and(|serial| serial > max_serial);
             if is_unreleased && !std::mem::replace(&mut record.is_withheld, true) {
                 self.needs_save = true;
             }

@@ -239,7 +239,7 @@ impl Record {
 
     pub(super) fn was_released(&self, released_serial: u64) -> bool {
         let serial = self.get_release_serial().or(self.former_serial);
-        serial.is_some_and(|serial| serial <= released_serial)
+        !self.was_blocked && serial.is_some_and(|serial| serial <= released_serial)
     }
 
     /// Returns whether this is an unlisted collection with a directory name that the user has hidden.

@@ -354,3 +354,32 @@ fn adopted_edition_that_waits_is_released_unless_its_successor_takes_back_a_memb
         assert_eq!(run_at(&mut testbed, 12 * HOUR_S as i64), expected);
     }
 }
+
+#[test]
+fn release_of_a_later_file_does_not_include_an_edition_whose_member_does_not_fit() {
+    for is_deleted in [false, true] {
+        let mut testbed = deposit_embargoed(&["a"]);
+        testbed.add_file("large", 30);
+        testbed.add_edition(&["a", "large"], 1);
+        testbed.run_until_idle();
+        testbed.accept_deposit(10 * crate::CHUNK_LEN as u64);
+        testbed.custodian.disk.copies.clear();
+        testbed.restart_custodian();
+        testbed.add_file("b", 1);
+        testbed.run_until_idle();
+        assert_eq!(run_at(&mut testbed, 12 * HOUR_S as i64), "a");
+        assert_eq!(run_at(&mut testbed, 36 * HOUR_S as i64), "a b");
+        testbed.restart_publisher();
+        assert_eq!(run_at(&mut testbed, 37 * HOUR_S as i64), "a b");
+        if is_deleted {
+            testbed.change_library().deleted_names.insert("large".into());
+            assert_eq!(run_at(&mut testbed, 38 * HOUR_S as i64), "a b");
+            testbed.change_library().deleted_names.clear();
+            testbed.run_until_idle();
+            assert_eq!(run_at(&mut testbed, 60 * HOUR_S as i64), "a b");
+        }
+        testbed.accept_deposit(AMPLE_QUOTA);
+        testbed.run_until_idle();
+        assert_eq!(run_at(&mut testbed, 84 * HOUR_S as i64), format!("a b large {EDITION}"));
+    }
+}
