@@ -25,7 +25,7 @@ const MAX_GROWTH: u16 = 8;
 const MAX_PACKET_COUNT: u16 = 256;
 
 /// Under a rate limit, a probe has at most this many seconds of that limit.
-const MAX_LIMITED_DURATION: f64 = 0.1;
+pub(super) const MAX_LIMITED_DURATION: f64 = 0.1;
 
 /// A rate that has grown by this factor since its last probe is measured again, since the probe
 /// was too low, and a new one is quicker than more growth.
@@ -98,6 +98,18 @@ impl ProbeSender {
         let probe = Probe { probe_index: self.next_index, packet_count };
         self.pending = Some((probe, stamp, packet_len));
         probe
+    }
+
+    /// Ends the measurement without a result if less than a quarter of a long probe has arrived.
+    /// Returns whether it did.
+    pub(crate) fn discard_dropped_probe(&mut self, report: ProbeReport) -> bool {
+        let dropped = self.pending.take_if(|(probe, ..)| {
+            probe.probe_index == report.probe_index
+                && probe.packet_count > FIRST_PACKET_COUNT
+                && report.packet_count < probe.packet_count / 4
+        });
+        self.next_packet_count.take_if(|_| dropped.is_some());
+        dropped.is_some()
     }
 
     pub(crate) fn handle_report(

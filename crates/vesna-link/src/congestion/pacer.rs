@@ -2,10 +2,16 @@
 
 use std::time::{Duration, Instant};
 
+use vesna_proto::MAX_MESSAGE_LEN;
+
 use crate::timing::MAX_PRIORITY_BACKLOG;
 
 /// How much unused time is made up later, so that a late wake-up costs no throughput.
 const MAX_CREDIT: f64 = 0.003;
+
+/// The backlog is at most one message and this many seconds of the rate. More was sent at a higher
+/// rate, or as a probe, and a policer has dropped it. Draining it would stop every lane for up to 40 s.
+const MAX_BACKLOG_DURATION: f64 = 0.5;
 
 /// Bulk leaves in bursts of this many seconds of the rate: one wake-up each. Slow lines have deep
 /// buffers; fast ones may hold only 20 ms.
@@ -44,12 +50,18 @@ impl Pacer {
         let elapsed = now.saturating_duration_since(self.update_time).as_secs_f64();
         // Credit fills the modem beyond the backlog, so a lead replaces it.
         let credit = (MAX_CREDIT - lead.target).max(0.0);
-        self.backlog = (self.backlog - elapsed * self.rate).max(-credit * rate);
+        let max_backlog = MAX_BACKLOG_DURATION * rate + MAX_MESSAGE_LEN as f64;
+        self.backlog = (self.backlog - elapsed * self.rate).max(-credit * rate).min(max_backlog);
         (self.rate, self.update_time, self.lead) = (rate, now, lead);
     }
 
     pub(crate) fn charge(&mut self, len: usize) {
         self.backlog += len as f64;
+    }
+
+    /// Reduces the backlog to at most `duration_s` of the rate.
+    pub(super) fn truncate_backlog(&mut self, duration_s: f64) {
+        self.backlog = self.backlog.min(duration_s * self.rate);
     }
 
     /// Returns the bytes of bulk that may leave now.

@@ -216,6 +216,20 @@ impl Path {
         )
     }
 
+    /// See [`ProbeSender::discard_dropped_probe`].
+    pub(crate) fn discard_dropped_probe(
+        &mut self,
+        report: ProbeReport,
+        uplink: &mut Uplink,
+    ) -> bool {
+        let is_dropped = self.probe_sender.discard_dropped_probe(report);
+        if is_dropped {
+            self.remaining_probe_count = 0;
+            uplink.finish_probe();
+        }
+        is_dropped
+    }
+
     pub(crate) fn handle_probe_report(
         &mut self,
         report: ProbeReport,

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use vesna_proto::LinkId;
 
-use super::capacity_probe::{ProbeResult, REMEASURE_GROWTH};
+use super::capacity_probe::{MAX_LIMITED_DURATION, ProbeResult, REMEASURE_GROWTH};
 use super::handshakes::HandshakeBudget;
 use super::pacer::{Lead, Pacer};
 use super::path::Path;
@@ -232,11 +232,18 @@ impl Uplink {
         self.measured_capacity = self.controller.get_capacity();
     }
 
+    /// Records that the probe has left the modem. The remaining backlog keeps the owner's limit.
+    pub(super) fn finish_probe(&mut self) {
+        self.is_probe_pending = false;
+        self.pacer.truncate_backlog(MAX_LIMITED_DURATION);
+    }
+
     pub(crate) fn handle_probe_result(&mut self, result: Option<ProbeResult>) {
         self.is_probe_pending = false;
         let Some(ProbeResult { rate, is_final, received_len, has_overflow }) = result else {
             return;
         };
+        self.finish_probe();
         self.buffer_len =
             if has_overflow { received_len } else { self.buffer_len.max(received_len) };
         let (capacity, peak) = (self.controller.get_capacity(), self.controller.get_peak());

@@ -172,7 +172,6 @@ impl Peer {
         let Some(connection) = &mut self.connection else { return Ok(()) };
         connection.receive_tcp(now, socket, context);
         connection.advance(now, context)?;
-        self.schedule.is_udp_throttled = connection.is_udp_throttled();
         let mut advertised = None;
         while let Some(signal) = connection.session.signals.pop_front() {
             match signal {
@@ -184,8 +183,9 @@ impl Peer {
                     }
                     advertised = Some(own);
                 }
-                Signal::ProbeReport(report) => connection.handle_probe_report(report, context),
+                Signal::ProbeReport(report) => connection.handle_probe_report(now, report, context),
                 Signal::RateLimit(rate) => connection.path.set_friend_limit(rate),
+                Signal::UdpThrottled(is_throttled) => connection.is_friend_throttled = is_throttled,
                 Signal::StreamLimit(limit) => {
                     if let Some(group) = connection.session.carrier.as_tcp() {
                         (group.friend_limit, context.is_iteration_due) = (limit, true);
@@ -193,6 +193,7 @@ impl Peer {
                 }
             }
         }
+        self.schedule.is_udp_throttled = connection.is_udp_throttled();
         if advertised.is_some() {
             self.learn_addresses(advertised, context);
         }

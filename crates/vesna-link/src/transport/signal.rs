@@ -21,6 +21,7 @@ const ADDRESSES: u8 = 1;
 const PROBE_REPORT: u8 = 2;
 const RATE_LIMIT: u8 = 3;
 const STREAM_LIMIT: u8 = 4;
+const UDP_THROTTLED: u8 = 5;
 
 const SECRET_OPTION: u8 = 0;
 const THROTTLED_OPTION: u8 = 1;
@@ -40,6 +41,8 @@ pub(crate) enum Signal {
     RateLimit(u32),
     /// How many TCP connections for bulk the sender allows on this link.
     StreamLimit(u8),
+    /// Whether the sender finds its UDP throttled. Only the receiver may be able to dial TCP.
+    UdpThrottled(bool),
 }
 
 /// The fields up to `instance`, then a list of options: kind (1 byte), length (2), value.
@@ -98,6 +101,9 @@ impl Signal {
                 output.extend(report.gap_nanos.to_be_bytes());
             }
             Self::StreamLimit(count) => output.extend([STREAM_LIMIT, *count]),
+            Self::UdpThrottled(is_throttled) => {
+                output.extend([UDP_THROTTLED, u8::from(*is_throttled)])
+            }
             Self::RateLimit(rate) => {
                 output.push(RATE_LIMIT);
                 output.extend(rate.to_be_bytes());
@@ -125,6 +131,7 @@ impl Signal {
             }),
             RATE_LIMIT => Self::RateLimit(reader.read_u32()?),
             STREAM_LIMIT => Self::StreamLimit(reader.read_u8()?),
+            UDP_THROTTLED => Self::UdpThrottled(reader.read_u8()? != 0),
             _ => return Ok(None),
         }))
     }

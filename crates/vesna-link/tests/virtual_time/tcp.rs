@@ -313,6 +313,54 @@ fn throttled_udp_moves_to_tcp_and_returns_when_it_is_free() {
 }
 
 #[test]
+fn receiver_behind_a_nat_dials_tcp_for_a_throttled_sender() {
+    let mut network = create_network(16, &[]);
+    network.nodes[1].nat_mappings = Some(Vec::new());
+    let ends = network.add_friendship(0, 1);
+    network.run_for(3.0);
+    network.policed_rate = Some(16e3);
+    network.get_friend(ends[0]).bulk_count = 1000;
+    network.run_for(20.0);
+    assert_transport(&mut network, ends, Tcp, 2);
+}
+
+#[test]
+fn policer_does_not_stop_searches_behind_dropped_probes_and_bulk() {
+    for seed in 0..8 {
+        let mut network = Network::new(seed, &[Line::FIBER; 2]);
+        network.policed_rate = Some(16e3);
+        let ends = network.add_friendship(0, 1);
+        network.run_for(1.0);
+        (network.nodes[0].search_len, network.get_friend(ends[0]).bulk_count) = (30, 1000);
+        for index in 0..8 {
+            network.run_for(8.0);
+            let delays = std::mem::take(&mut network.get_friend(ends[1]).search_delays);
+            assert!(!delays.is_empty(), "no search in period {index} of seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn head_of_a_policed_probe_does_not_raise_the_rate() {
+    let mut network = Network::new(17, &[Line::FAST_FIBER; 2]);
+    network.policed_rate = Some(16e3);
+    let ends = network.add_friendship(0, 1);
+    (network.nodes[0].search_len, network.get_friend(ends[0]).bulk_count) = (30, 1000);
+    network.run_for(30.0);
+    // The controller's own growth overshoots to 300 kB/s, and a probe's head measures 12 MB/s.
+    for second in 0..120 {
+        let start_bytes = network.nodes[0].links.get_stats().sent_bytes;
+        network.run_for(1.0);
+        let sent_bytes = network.nodes[0].links.get_stats().sent_bytes - start_bytes;
+        assert!(sent_bytes < 1_000_000, "{sent_bytes} bytes in second {second}");
+    }
+
+    network.policed_rate = None;
+    network.run_for(40.0);
+    assert_eq!(network.get_friend(ends[1]).received_bulk_len, 1000 * 17_000);
+}
+
+#[test]
 fn busy_home_lines_stay_on_udp() {
     for line in [Line::SLOW_ADSL, Line::MOBILE] {
         let mut star = Star::new(14, line, &[Line::CABLE; 9]);

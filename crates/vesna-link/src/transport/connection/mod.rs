@@ -15,7 +15,7 @@ use black_hole::BlackHoleDetector;
 use liveness::Liveness;
 use peak_rate::PeakRate;
 pub(crate) use send::MAX_SEND_QUOTA;
-use throttling::ThrottleDetector;
+use throttling::{MAX_THROTTLED_RATE, ThrottleDetector};
 
 use super::carrier::Carrier;
 use super::quic::endpoint::AckCounters;
@@ -39,6 +39,9 @@ const TIMER_LAG: Duration = Duration::from_millis(50);
 /// repeated, and the best result counts.
 const TCP_PROBE_REPEAT_COUNT: u8 = 3;
 
+/// The pause after a probe that a policer has dropped. Each one displaces a second of messages.
+const POLICED_PROBE_INTERVAL: Duration = Duration::from_secs(30);
+
 pub(crate) struct Connection {
     pub(crate) link: LinkId,
     pub(crate) session: Session,
@@ -58,11 +61,15 @@ pub(crate) struct Connection {
     has_input: bool,
     liveness: Liveness,
     throttling: ThrottleDetector,
+    /// The friend's last [`Signal::UdpThrottled`].
+    pub(crate) is_friend_throttled: bool,
     /// Absent on TCP, and if the friend cannot reassemble split datagrams.
     black_hole: Option<BlackHoleDetector>,
     /// When the link came up, or bulk last moved on it in either direction.
     last_bulk_time: Instant,
     repeated_probe_count: u8,
+    /// No probe leaves before this time.
+    next_probe_time: Instant,
     last_send_time: Instant,
     /// When the last packet without bulk left, and whether bulk has left since.
     last_priority_time: Instant,
@@ -105,8 +112,10 @@ impl Connection {
             has_input: true,
             liveness: Liveness::new(now),
             throttling: ThrottleDetector::new(now),
+            is_friend_throttled: false,
             last_bulk_time: now,
             repeated_probe_count: 0,
+            next_probe_time: now,
             last_send_time: now,
             last_priority_time: now,
             is_sample_needed: false,
@@ -244,7 +253,12 @@ impl Connection {
         if self.liveness.is_expired(now) || self.session.carrier.is_closed() {
             return Err(OfflineReason::NoReply);
         }
+        let was_throttled = self.throttling.is_throttled();
         self.throttling.advance(now, &self.counters, self.path.get_line_rate(&context.uplink));
+        if self.throttling.is_throttled() != was_throttled && self.get_transport() == Transport::Udp
+        {
+            self.session.push_signal(&Signal::UdpThrottled(!was_throttled));
+        }
         if let Some(detector) = &mut self.black_hole {
             let has_counted_losses = !detector.is_length_suspect(&self.counters);
             let is_splitting = detector.advance(now, self.counters);
@@ -272,7 +286,20 @@ impl Connection {
             .fold(self.liveness.get_timeout(), Instant::min)
     }
 
-    pub(crate) fn handle_probe_report(&mut self, report: ProbeReport, context: &mut Context) {
+    pub(crate) fn handle_probe_report(
+        &mut self,
+        now: Instant,
+        report: ProbeReport,
+        context: &mut Context,
+    ) {
+        // A policer passes the head of a probe at the rate of the line, which the link cannot use.
+        if self.get_transport() == Transport::Udp
+            && self.path.get_line_rate(&context.uplink) < MAX_THROTTLED_RATE
+            && self.path.discard_dropped_probe(report, &mut context.uplink)
+        {
+            self.next_probe_time = now + POLICED_PROBE_INTERVAL;
+            return;
+        }
         self.path.handle_probe_report(report, &self.session.delays, &mut context.uplink);
         if self.get_transport() == Transport::Tcp
             && !self.path.is_probe_pending()
@@ -292,7 +319,8 @@ impl Connection {
     }
 
     pub(crate) fn is_udp_throttled(&self) -> bool {
-        self.get_transport() == Transport::Udp && self.throttling.is_throttled()
+        self.get_transport() == Transport::Udp
+            && (self.throttling.is_throttled() || self.is_friend_throttled)
     }
 
     /// Returns whether the link has carried a message lately.

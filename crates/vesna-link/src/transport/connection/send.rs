@@ -175,6 +175,7 @@ impl Connection {
             && self.session.carrier.is_probe_ready()
             && self.observed_address.is_some()
             && self.is_active(now)
+            && now >= self.next_probe_time
     }
 
     pub(crate) fn send_probe(

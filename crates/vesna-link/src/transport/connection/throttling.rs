@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use crate::transport::quic::endpoint::AckCounters;
 
 /// In bytes per second: 560 kbit/s, below the 800 of a slow ADSL uplink.
-const MAX_THROTTLED_RATE: f64 = 70e3;
+pub(super) const MAX_THROTTLED_RATE: f64 = 70e3;
 
 const WINDOW: Duration = Duration::from_secs(2);
 

@@ -182,7 +182,9 @@ impl Network {
                 pipes: [from_dialer, to_dialer],
             });
             let source = SocketAddr::new(self.nodes[dialer].socket.address.ip(), 60_000);
-            if let Some(listener) = self.find_node(destination) {
+            if let Some(listener) = self.find_node(destination)
+                && self.nodes[listener].nat_mappings.is_none()
+            {
                 self.nodes[listener].socket.incoming.push_back((end, source));
             }
         }
