@@ -14,7 +14,7 @@ Under a limit, dials and their answers are a debt that the pacer pays at half of
 longer count as traffic. The same case now sends 35 kbit/s, and finds the file.
 
 Cost: under a low limit, many offline friends are dialed less often than every 20 s. Nothing changes without a limit. TCP's own handshakes
-are still not counted.
+are still not charged to the limit.
 
 ## Test
 

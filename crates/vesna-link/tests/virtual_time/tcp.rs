@@ -379,22 +379,29 @@ fn busy_home_lines_stay_on_udp() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the count of traffic omits the handshakes of TCP")]
-fn known_issue_count_of_traffic_omits_the_handshakes_of_tcp() {
+fn count_of_traffic_includes_the_handshakes_of_tcp() {
     let (mut network, ends) = connect_pair(15, &BOTH_WAYS);
     network.run_for(30.0);
     let count_bytes = |network: &Network| {
         let pipes = network.tcp_connections.iter().flat_map(|connection| &connection.pipes);
-        let stats = network.nodes[0].links.get_stats();
+        let [first, second] = [0, 1].map(|node| {
+            let stats = network.nodes[node].links.get_stats();
+            stats.sent_bytes + stats.received_bytes
+        });
         let carried_len: usize = pipes.map(|pipe| pipe.lock().unwrap().capture.len()).sum();
-        [stats.sent_bytes + stats.received_bytes, carried_len as u64]
+        [first, second, carried_len as u64]
     };
     let start = count_bytes(&network);
     network.get_friend(ends[0]).outbox.push_back((Lane::Bulk, vec![0; 100]));
     network.run_for(0.5);
     let end = count_bytes(&network);
-    assert!(
-        end[0] - start[0] >= end[1] - start[1],
-        "known issue: the count of traffic omits the handshakes of TCP"
-    );
+    let carried_len = end[2] - start[2];
+    for node in 0..2 {
+        // The pipes carry no IP or TCP headers.
+        let counted_len = end[node] - start[node];
+        assert!(
+            (carried_len..carried_len * 5 / 4).contains(&counted_len),
+            "{counted_len} of {carried_len}"
+        );
+    }
 }

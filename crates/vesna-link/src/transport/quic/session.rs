@@ -122,6 +122,12 @@ impl Session {
         let Carrier::Tcp(group) = &mut self.carrier else { return Vec::new() };
         let (inputs, has_more) = group.receive(now);
         context.is_iteration_due |= has_more;
+        for traffic in group.take_handshake_traffic() {
+            self.sent_bytes += traffic.sent_len as u64;
+            context.stats.sent_bytes += traffic.sent_len as u64;
+            self.received_tcp_bytes += traffic.received_len as u64;
+            context.stats.received_bytes += traffic.received_len as u64;
+        }
         for datagram in inputs.iter().flatten() {
             let ip_len = self.carrier.count_ip_bytes(datagram.len()) as u64;
             self.received_tcp_bytes += ip_len;

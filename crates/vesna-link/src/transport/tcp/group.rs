@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use rand::Rng;
 
 use super::listener::UnclaimedStream;
-use super::stream::{Route, TlsStream};
+use super::stream::{HandshakeTraffic, Route, TlsStream};
 use super::tls::OuterTls;
 use super::token::Token;
 use crate::io::socket::Socket;
@@ -180,6 +180,11 @@ impl StreamGroup {
             stream.take_datagrams()
         };
         (self.streams.iter_mut().map(read_stream).collect(), has_more)
+    }
+
+    /// Returns the traffic of each stream's handshakes since the last call.
+    pub(crate) fn take_handshake_traffic(&mut self) -> impl Iterator<Item = HandshakeTraffic> {
+        self.streams.iter_mut().map(|stream| std::mem::take(&mut stream.handshake_traffic))
     }
 
     /// Sends `datagram`, and returns the IP bytes that this takes.

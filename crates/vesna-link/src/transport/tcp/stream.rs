@@ -30,6 +30,19 @@ const MAX_READ_LEN: usize = 256 << 10;
 const RECORD_OVERHEAD: usize = 22;
 const MAX_SEGMENT_LEN: usize = 1448;
 
+/// The segments without data that each end sends to open and close a connection.
+const CONTROL_SEGMENT_COUNT: usize = 4;
+
+/// A dialer's `ChangeCipherSpec` and `Finished`, which may share a write or a read with datagrams.
+const LAST_FLIGHT_LEN: usize = 80;
+
+/// The IP bytes of TCP's and TLS's handshakes.
+#[derive(Default)]
+pub(crate) struct HandshakeTraffic {
+    pub(crate) sent_len: usize,
+    pub(crate) received_len: usize,
+}
+
 /// Where a stream leads, and who dialed it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Route {
@@ -50,6 +63,8 @@ pub(super) struct TlsStream {
     /// Since when the stream has been unable to take more data.
     blocked_time: Option<Instant>,
     is_closed: bool,
+    /// What has not been added to the count of traffic yet.
+    pub(super) handshake_traffic: HandshakeTraffic,
 }
 
 impl Route {
@@ -63,8 +78,16 @@ impl Route {
 
     /// Returns the IP bytes that a datagram of `len` bytes takes, without TCP's acknowledgments.
     pub(crate) fn count_ip_bytes(&self, len: usize) -> usize {
-        let len = PREFIX_LEN + len + RECORD_OVERHEAD;
-        len + len.div_ceil(MAX_SEGMENT_LEN) * if self.get_next_hop().is_ipv4() { 52 } else { 72 }
+        self.count_segment_bytes(PREFIX_LEN + len + RECORD_OVERHEAD)
+    }
+
+    /// Returns the IP bytes of the segments for `len` bytes of a stream.
+    fn count_segment_bytes(&self, len: usize) -> usize {
+        len + len.div_ceil(MAX_SEGMENT_LEN) * self.get_header_len()
+    }
+
+    fn get_header_len(&self) -> usize {
+        if self.get_next_hop().is_ipv4() { 52 } else { 72 }
     }
 }
 
@@ -79,6 +102,8 @@ impl TlsStream {
         let io = socket.connect_tcp(route.get_next_hop())?;
         let (client, hello) = tls.create_client(route.get_next_hop().ip(), token, rng)?;
         let mut stream = Self::new(now, route, io, client.into(), hello);
+        // The SYN leaves whether or not the connection succeeds.
+        stream.handshake_traffic.sent_len = stream.route.get_header_len();
         stream.advance(now);
         Ok(stream)
     }
@@ -87,7 +112,10 @@ impl TlsStream {
     pub(super) fn accept(now: Instant, stream: UnclaimedStream, tls: &OuterTls) -> Option<Self> {
         let server = tls.create_server(&stream.hello).ok()?;
         let route = Route::Accepted(stream.source);
-        Some(Self::new(now, route, stream.io, server.into(), Vec::new()))
+        let mut accepted = Self::new(now, route, stream.io, server.into(), Vec::new());
+        accepted.handshake_traffic.received_len =
+            accepted.route.count_segment_bytes(stream.hello.len());
+        Some(accepted)
     }
 
     fn new(
@@ -104,7 +132,17 @@ impl TlsStream {
             Route::Proxied { target, .. } => Some(SocksHandshake::new(target)),
         };
         let (input, blocked_time) = (Vec::new(), Some(now));
-        Self { route, io, socks, unsent_hello, tls, input, blocked_time, is_closed: false }
+        Self {
+            route,
+            io,
+            socks,
+            unsent_hello,
+            tls,
+            input,
+            blocked_time,
+            is_closed: false,
+            handshake_traffic: HandshakeTraffic::default(),
+        }
     }
 
     /// Returns whether the handshakes are complete, and the stream is still open.
@@ -172,14 +210,20 @@ impl TlsStream {
         while !self.unsent_hello.is_empty() {
             let len = self.io.write(&self.unsent_hello)?;
             self.unsent_hello = self.unsent_hello.split_off(len);
+            self.handshake_traffic.sent_len += self.route.count_segment_bytes(len);
         }
         let mut read_len = 0;
         while read_len < MAX_READ_LEN {
-            match self.tls.read_tls(&mut self.io)? {
-                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                len => read_len += len,
+            let len = self.tls.read_tls(&mut self.io)?;
+            if len == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
             }
+            read_len += len;
+            let was_handshaking = self.tls.is_handshaking();
             let state = self.tls.process_new_packets().map_err(io::Error::other)?;
+            if was_handshaking {
+                self.record_handshake_read(len);
+            }
             let start = self.input.len();
             self.input.resize(start + state.plaintext_bytes_to_read(), 0);
             self.tls.reader().read_exact(&mut self.input[start..])?;
@@ -187,12 +231,29 @@ impl TlsStream {
         Ok(())
     }
 
+    /// Counts a read of `len` bytes, and the parts of a fixed length if it has ended the handshake.
+    fn record_handshake_read(&mut self, len: usize) {
+        let HandshakeTraffic { sent_len, received_len } = &mut self.handshake_traffic;
+        let is_dialer = !matches!(self.route, Route::Accepted(_));
+        if is_dialer {
+            *received_len += self.route.count_segment_bytes(len);
+        }
+        if !self.tls.is_handshaking() {
+            let control_len = CONTROL_SEGMENT_COUNT * self.route.get_header_len();
+            *sent_len += control_len;
+            *received_len += control_len;
+            *if is_dialer { sent_len } else { received_len } +=
+                self.route.count_segment_bytes(LAST_FLIGHT_LEN);
+        }
+    }
+
     fn flush(&mut self, now: Instant) {
         while self.socks.is_none() && self.tls.wants_write() {
             let result = self.tls.write_tls(&mut self.io);
             self.record_result(&result);
-            if !result.is_ok_and(|len| len > 0) {
-                break;
+            let Ok(len @ 1..) = result else { break };
+            if self.tls.is_handshaking() {
+                self.handshake_traffic.sent_len += self.route.count_segment_bytes(len);
             }
             self.blocked_time = self.blocked_time.filter(|_| self.tls.is_handshaking());
         }
