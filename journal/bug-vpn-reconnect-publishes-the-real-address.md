@@ -15,8 +15,7 @@ route has been seen, its absence publishes no interface.
 
 Reading the interfaces again before each signal was rejected: in a short outage the signal is queued, and delivered afterwards.
 
-Cost: a friend on TCP learns no private address behind a NAT. An invite has no link to judge by, so one that is made while the default
-route is on the physical interface has that address.
+Cost: a friend on TCP learns no private address behind a NAT. [Invites](bug-invite-names-the-address-behind-a-dropped-vpn.md) were fixed later.
 
 ## Test
 

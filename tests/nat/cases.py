@@ -486,6 +486,32 @@ def start_vpn(host: Host) -> None:
     )
 
 
+def test_invite_has_a_new_interface_only_once_it_carries_a_link(network: Network) -> None:
+    anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
+    # `eth0` is the VPN. No packet passes `eth1`, as under a kill switch.
+    anna.configure(
+        "address add 198.18.0.2/24 dev eth0",
+        "tuntap add eth1 mode tun",
+        "link set eth1 up",
+        "address add 192.0.2.77/24 dev eth1",
+        "address add 10.1.0.2/24 dev eth1",
+        "route replace default dev eth1",
+    )
+    anna.start()
+    vera.start()
+    anna.configure("route replace default via 192.168.1.1")
+    make_friends(vera, anna)
+    vpn_address = f"198.18.0.2:{PORT}"
+    assert vpn_address in list_invite_addresses(anna, "boris")
+    anna.configure("route replace default dev eth1")
+    assert list_invite_addresses(anna, "dina") == [f"10.1.0.2:{PORT}"]
+    vera.stop()
+    wait_until(lambda: not anna.get_friend(vera)["online"], "the link is down")
+    assert list_invite_addresses(anna, "egor") == [f"10.1.0.2:{PORT}"]
+    anna.configure("route replace default via 192.168.1.1")
+    assert vpn_address in list_invite_addresses(anna, "gleb")
+
+
 def test_invite_after_the_loss_of_the_default_route_is_private_or_refused(network: Network) -> None:
     anna = network.add_home_host("anna")
     anna.configure("address add 192.0.2.77/24 dev eth0")

@@ -121,10 +121,14 @@ impl Reachability {
         Ok(())
     }
 
-    /// Returns the addresses for an invite, the most useful first.
+    /// Returns the node's addresses, the most useful first.
     pub(crate) fn list_own_addresses(&self, links: &Links) -> Vec<Address> {
+        self.prepend_advertised_addresses(links.get_own_addresses())
+    }
+
+    fn prepend_advertised_addresses(&self, others: Vec<SocketAddr>) -> Vec<Address> {
         let mut addresses = self.advertised_addresses.clone();
-        for address in links.get_own_addresses().into_iter().map(Address::Ip) {
+        for address in others.into_iter().map(Address::Ip) {
             if !addresses.contains(&address) {
                 addresses.push(address);
             }
@@ -132,9 +136,9 @@ impl Reachability {
         addresses
     }
 
-    /// Returns [`Self::list_own_addresses`], which may be empty only with a proxy.
+    /// Returns the addresses for an invite, which may be empty only with a proxy.
     pub(crate) fn list_invite_addresses(&self, links: &Links) -> Result<Vec<Address>, Error> {
-        let addresses = self.list_own_addresses(links);
+        let addresses = self.prepend_advertised_addresses(links.list_invite_addresses());
         if addresses.is_empty() && !self.has_proxy {
             return Err(FriendError::NoOwnAddress.into());
         }

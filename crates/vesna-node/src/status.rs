@@ -12,7 +12,7 @@ use crate::{CircuitBreak, FriendSummary, QuotaState};
 pub struct Status {
     /// The address of the UDP socket and of the TCP listener.
     pub listen: SocketAddr,
-    /// The addresses that an invite would name.
+    /// The addresses that an invite can name.
     pub addresses: Vec<String>,
     /// The state of the router's port mapping.
     pub port_mapping: PortMapping,

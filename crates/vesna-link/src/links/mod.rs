@@ -46,6 +46,8 @@ pub struct Links {
     local_addresses: Vec<SocketAddr>,
     /// `None` if the socket is bound to one address, or a proxy is set.
     interface_addresses: Option<Vec<InterfaceAddress>>,
+    /// The interfaces that last carried a link to the internet, or those from before the first link.
+    confirmed_interface_names: Vec<String>,
     mapped_address: Option<SocketAddr>,
     trusted_links: Vec<LinkId>,
     paused_links: Vec<LinkId>,
@@ -93,6 +95,7 @@ impl Links {
             has_onion_service: false,
             local_addresses: Vec::new(),
             interface_addresses: None,
+            confirmed_interface_names: Vec::new(),
             mapped_address: None,
             trusted_links: Vec::new(),
             paused_links: Vec::new(),
@@ -194,6 +197,7 @@ impl Links {
     pub fn set_interface_addresses(&mut self, addresses: Option<Vec<InterfaceAddress>>) {
         self.context.is_topology_changed |= addresses != self.interface_addresses;
         self.interface_addresses = addresses;
+        self.confirm_interfaces();
         let addresses = self.interface_addresses.as_deref().unwrap_or_default();
         for connection in self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()) {
             let local_ip = &mut connection.session.local_ip;

@@ -7,6 +7,38 @@ use crate::friend::own_addresses::{InterfaceAddress, Observation, is_private, se
 use crate::transport::connection::Connection;
 
 impl Links {
+    /// Returns those of [`Self::get_own_addresses`] that an invite may have.
+    ///
+    /// An interface that has replaced that of the links may be the one that a VPN hid. Its public
+    /// addresses are left out until [`Self::set_interface_addresses`] finds a link to the internet there.
+    pub fn list_invite_addresses(&self) -> Vec<SocketAddr> {
+        let is_confirmed =
+            |name: &str| self.confirmed_interface_names.iter().any(|other| other == name);
+        let confirmed = self.select_own_addresses(&self.list_observations(), None, is_confirmed);
+        let mut addresses = self.get_own_addresses();
+        addresses.retain(|address| is_private(address) || confirmed.contains(address));
+        addresses
+    }
+
+    /// Updates `confirmed_interface_names`, unless no interface qualifies now.
+    pub(super) fn confirm_interfaces(&mut self) {
+        let connections = self.peers.iter().filter_map(|peer| peer.connection.as_deref());
+        let has_had_link = self.context.stats.down_count > 0 || connections.clone().count() > 0;
+        let has_remote_link = |own: &InterfaceAddress| {
+            connections.clone().any(|connection| {
+                let observed_ip = connection.observed_address.map(|address| address.ip());
+                let local_ip =
+                    connection.arrival_ip.or(connection.report_arrival_ip).or(observed_ip);
+                local_ip == Some(own.address.ip()) && self.is_remote(connection)
+            })
+        };
+        let confirmed = self.iter_interfaces().filter(|own| !has_had_link || has_remote_link(own));
+        let names = Vec::from_iter(confirmed.map(|own| own.interface_name.clone()));
+        if !names.is_empty() {
+            self.confirmed_interface_names = names;
+        }
+    }
+
     /// `recipient_view` is as for [`select_addresses`]. `is_published` selects interfaces by name.
     pub(super) fn select_own_addresses(
         &self,
@@ -42,10 +74,9 @@ impl Links {
         let addresses = self.iter_interfaces().filter(|own| own.interface_name == name);
         let is_interface_private =
             addresses.map(|own| &own.address).chain(&self.mapped_address).all(is_private);
-        let is_remote = |peer: SocketAddr| !is_private(&peer) && !self.is_public_neighbor(peer);
         self.peers.iter().filter_map(|peer| peer.connection.as_deref()).any(|connection| {
             self.find_interface_name(connection) == Some(name)
-                && (is_interface_private || connection.get_address().is_some_and(is_remote))
+                && (is_interface_private || self.is_remote(connection))
         })
     }
 
@@ -68,6 +99,12 @@ impl Links {
             };
         let connections = self.peers.iter().filter_map(|peer| peer.connection.as_deref());
         connections.filter_map(get_observation).collect()
+    }
+
+    fn is_remote(&self, connection: &Connection) -> bool {
+        connection
+            .get_address()
+            .is_some_and(|peer| !is_private(&peer) && !self.is_public_neighbor(peer))
     }
 
     fn is_public_neighbor(&self, peer: SocketAddr) -> bool {

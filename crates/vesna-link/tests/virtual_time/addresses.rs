@@ -62,8 +62,7 @@ fn known_issue_entry_that_is_the_only_friend_online_chooses_the_address_in_a_bea
 }
 
 #[test]
-#[should_panic(expected = "known issue: an invite has an interface that carries no link")]
-fn known_issue_invite_made_while_a_vpn_is_down_has_the_hidden_interface() {
+fn invite_made_while_a_vpn_is_down_omits_the_hidden_interface() {
     let (mut network, _) = create_star(0, 1);
     let hidden_address = SocketAddr::from(([203, 0, 113, 77], 4710));
     network.cuts = vec![(0, 1), (1, 0)];
@@ -75,8 +74,22 @@ fn known_issue_invite_made_while_a_vpn_is_down_has_the_hidden_interface() {
     network.nodes[0].links.set_interface_addresses(Some(vec![interface]));
     network.run_for(20.0);
     assert!(
-        !network.nodes[0].links.get_own_addresses().contains(&hidden_address),
-        "known issue: an invite has an interface that carries no link"
+        !network.nodes[0].links.list_invite_addresses().contains(&hidden_address),
+        "an invite has an interface that carries no link"
+    );
+}
+
+/// The same input comes from a server whose friends are offline, whose invite needs the address.
+#[test]
+#[should_panic(expected = "known issue: an invite has the interface that a VPN will hide")]
+fn known_issue_invite_made_before_a_vpn_is_first_up_has_the_hidden_interface() {
+    let mut network = Network::new(1, &[CLEAN_LINE]);
+    let address = SocketAddr::from(([203, 0, 113, 77], 4710));
+    let interface = InterfaceAddress { interface_name: "eth0".into(), address, prefix_len: None };
+    network.nodes[0].links.set_interface_addresses(Some(vec![interface]));
+    assert!(
+        !network.nodes[0].links.list_invite_addresses().contains(&address),
+        "known issue: an invite has the interface that a VPN will hide"
     );
 }
 

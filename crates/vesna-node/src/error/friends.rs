@@ -41,8 +41,9 @@ pub(crate) enum FriendError {
     #[error("this invite is from the friend {name:?}; remove that friend to use it")]
     InviteFromFriend { name: String },
     #[error(
-        "the default route is gone, so an invite would have no address; reconnect the network or \
-         the VPN, or set `advertised_addresses`"
+        "the default route is gone or has moved to an interface that no friend has used, so an \
+         invite would have no address; reconnect the network or the VPN, or set \
+         `advertised_addresses`"
     )]
     NoOwnAddress,
     #[error("{}", InviteError::NotACode)]

@@ -81,7 +81,7 @@ export const FRIENDS = {
   "error.several_invites":
     "The text has more than one invite. Copy only the newest one from this friend.",
   "error.no_own_address":
-    "The network is disconnected, so an invite would have no address. Reconnect it or your VPN.",
+    "The network is disconnected or has changed, so an invite would have no address. Reconnect it or your VPN, or wait until a friend is online.",
   "error.own_invite": "This is your own invite. Give it to your friend.",
   "friends.onlineRate": "Online, sends up to {rate}",
   "friends.notRelaying": "Online. They pass nothing on, so they cannot be your entry.",
