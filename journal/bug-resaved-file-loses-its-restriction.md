@@ -15,10 +15,9 @@ read without a quiet period, so that its entry outlasts a stop. One below 4 KiB 
 
 **Cost.** One new kind of mark. An unrelated file that meets those conditions waits for `share accept`. Those small files and vacated paths are
 kept in memory only, so an editor's second step is missed if the node stops before it and within 10 s of the first. An edit that changes the
-inode, the name and the directory at once is still offered.
+inode, the name and the directory at once is [recognized by its audio](bug-edited-copy-of-a-withdrawn-file-is-offered.md).
 
 **Test.** `resaved_withdrawn_file_needs_a_review_in_another_directory`, `resaved_download_needs_a_review_under_its_name_or_in_its_directory`
 and `withdrawn_copy_stays_withheld_through_edits_in_its_quiet_period` in `withdrawals.rs`. Before, each listed the edit as offered.
 So did `withdrawn_file_stays_withheld_if_the_node_stops_between_two_saves`.
-`known_issue_withdrawn_file_is_resaved_under_another_name_in_another_directory` and
-`known_issue_node_stops_between_two_saves_of_a_withdrawn_file_below_4_kib` show what is open.
+`known_issue_node_stops_between_two_saves_of_a_withdrawn_file_below_4_kib` shows what is open.

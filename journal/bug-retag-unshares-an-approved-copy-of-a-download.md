@@ -1,4 +1,4 @@
-# A retag unshared an approved copy of a download (partly fixed)
+# A retag unshared an approved copy of a download
 
 **Found by** an independent test of 6f22137.
 
@@ -6,11 +6,12 @@
 
 **Cause.** The grant left the mark on the download's own file identifier, which restricted that file's next content.
 
-**Fix.** A grant for a copy also removes that mark from the unaltered downloads of its content.
+**Failed attempt.** The grant removed that mark. An independent test showed that the approval then outlasted the copy, as in fb2d487: a
+later copy of the retagged download was offered without a command.
 
-**Cost.** One pass over the download records for each approved copy.
+**Fix.** The download keeps its mark, and the approval passes from the approved file to each of its own edits.
 
-**Test.** `edited_downloads::approved_copy_stays_offered_after_it_and_its_download_are_retagged`.
+**Cost.** One mark for each edit of an approved file. A later copy with exactly an approved content is offered.
 
-An independent test of this fix showed a further cost, which fb2d487 has too: the approval outlasts the copy, so a later retagged copy of
-the download is offered without a command. No test shows that yet.
+**Test.** `approved_copy_stays_offered_after_it_and_its_download_are_retagged` and `approval_of_a_deleted_copy_offers_no_retagged_copy` in
+`edited_downloads.rs`. Before, the second listed the later copy as offered.

@@ -47,6 +47,8 @@ mod scan;
 mod schedule;
 mod serving;
 mod shares;
+mod similarity;
+mod sketch;
 mod stamp_checker;
 mod suspected_directories;
 mod tags;

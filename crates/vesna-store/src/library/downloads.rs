@@ -316,8 +316,8 @@ impl Library {
                         && !self.may_replace_edit(&directory, &path, content)
                 },
             );
+        let entry = Entry::new(path.as_os_str().into(), hash, stamp);
         if is_new {
-            let entry = Entry::new(path.as_os_str().into(), hash, stamp);
             self.index.commit_download(entry.clone(), tree_path)?;
             if stamp.has_stored_tree() && !self.index.get_tree_path(&hash).exists() {
                 self.suspend_entry(&entry, State::Unverified);
@@ -333,6 +333,7 @@ impl Library {
             // A scan that has not seen the file would expire the grant.
             self.schedule.restart_scan(|_| {});
         }
+        self.try_storing_sketch(&entry);
         self.index.flush()
     }
 

@@ -8,13 +8,14 @@ use vesna_proto::ContentHash;
 
 use super::entry::Stamp;
 
-const CONTENT_TAG: u8 = b'c';
+pub(super) const CONTENT_TAG: u8 = b'c';
 const DIRECTORY_ID_HINT_TAG: u8 = b'j';
 const FILE_ID_TAG: u8 = b'i';
 const FILE_ID_HINT_TAG: u8 = b'h';
 const MEMBER_TAG: u8 = b'm';
 const NAME_HINT_TAG: u8 = b'N';
 const PATH_TAG: u8 = b'p';
+pub(super) const SKETCH_TAG: u8 = b'K';
 const STATE_TAG: u8 = b's';
 
 /// A property of a file or of a directory.
@@ -67,6 +68,8 @@ pub(super) enum Subject<'a> {
     Identity(Stamp),
     /// See [`Stamp::state`].
     State(Stamp),
+    /// The state of a withdrawn file whose sketch is stored.
+    SketchedState(Stamp),
 }
 
 impl<'a> Subject<'a> {
@@ -177,6 +180,9 @@ impl FingerprintKey {
                 b'd',
                 <[u64; 3]>::from(stamp.identity()).map(u64::to_le_bytes).as_flattened(),
             ),
+            Subject::SketchedState(stamp) => {
+                compute(STATE_TAG, &self.compute_fingerprint(Subject::State(stamp)).0)
+            }
             Subject::State(stamp) => {
                 let ((size, modified_ns, file_id), changed_ns) = stamp.state();
                 let fields = [size, modified_ns, file_id, changed_ns].map(u64::to_le_bytes);

@@ -12,12 +12,14 @@ use vesna_proto::tree::TreeBuilder;
 use vesna_proto::{CHUNK_LEN, ContentHash};
 
 use super::entry::{Entry, Record};
+use super::fingerprint::Subject;
 use super::index::Index;
 use super::job::{Job, Work};
 use super::log::MAX_BATCH_LEN;
 use super::open::open_regular_file;
 use super::reader::OpenFile;
 use super::report::Reporter;
+use super::sketch::MIN_SKETCHED_LEN;
 use crate::directory::generate_bytes;
 use crate::tree_file::TreeFile;
 
@@ -134,16 +136,29 @@ impl Hashing<'_> {
         let Work::Withdraw(id) = job.work else { return Ok(()) };
         let file = open_regular_file(job.path())?;
         let hash = self.hash_file(&file, job, None, buffer)?;
-        if self.index.table.read().find_by_hash(&hash).any(|slot| slot.reason.is_none()) {
+        // The user may have approved a copy of a file that lacks only its sketch.
+        let is_marked = self.index.restrictions.read().has_mark(id, Subject::State(job.stamp));
+        if !is_marked
+            && self.index.table.read().find_by_hash(&hash).any(|slot| slot.reason.is_none())
+        {
             self.reporter.request_retry();
         }
+        let is_cancelled = || self.is_cancelled.load(Ordering::Relaxed);
         self.index.update_restrictions(&job.path, Some(hash), |restrictions| {
             // The user may have named the file again while it was hashed.
-            if !self.is_cancelled.load(Ordering::Relaxed) {
+            if !is_marked && !is_cancelled() {
                 restrictions.withdraw_content(id, hash, job.stamp);
             }
         });
-        job.check_stamp(&file)
+        job.check_stamp(&file)?;
+        if job.stamp.size >= MIN_SKETCHED_LEN && !is_cancelled() {
+            self.index
+                .store_sketch(&Entry::new(job.path.clone(), hash, job.stamp), is_cancelled)?;
+            self.index.update_restrictions(&job.path, None, |restrictions| {
+                restrictions.add_mark(id, Subject::SketchedState(job.stamp));
+            });
+        }
+        Ok(())
     }
 
     /// Returns the new entry for a file whose sample and tags agree with its old entry.
@@ -173,6 +188,10 @@ impl Hashing<'_> {
         if let Some(temporary_path) = temporary_path {
             self.index.install_tree(&temporary_path, &hash)?;
         }
+        let is_cancelled = || self.is_cancelled.load(Ordering::Relaxed);
+        let similar_id = self.index.check_similarity(job, &file, hash, is_cancelled)?;
+        let related_withdrawal = job.related_withdrawal.or(similar_id);
+        let job = Job { path: job.path.clone(), related_withdrawal, ..*job };
         Ok(job.describe_file(&file, hash, self.index))
     }
 

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use super::entry::FileState;
@@ -42,6 +43,9 @@ const CLOSE_INTERVAL: Duration = Duration::from_secs(10);
 /// The time between checks of the downloads, whose directories are not watched.
 const DOWNLOAD_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
+/// For how long one poll reads restricted files that lack a sketch, as after an upgrade.
+const SKETCH_TIME_SLICE: Duration = Duration::from_secs(1);
+
 /// What the indexer thread remembers between scans.
 struct Indexer<'a> {
     library: &'a Library,
@@ -50,6 +54,8 @@ struct Indexer<'a> {
     predecessors: Predecessors,
     /// The postponed files that are known to be no copies of withheld content.
     checked_states: HashSet<FileState>,
+    /// The entries whose restrictions lacked a sketch at the end of the last scan.
+    unsketched_paths: Vec<Arc<OsStr>>,
     /// The file table's revision at the last [`Event::LibraryChanged`].
     revision: u64,
     earliest_at: Instant,
@@ -65,6 +71,7 @@ impl Library {
             writers: Writers::default(),
             predecessors: Predecessors::default(),
             checked_states: HashSet::new(),
+            unsketched_paths: Vec::new(),
             revision: self.index.table.read().revision(),
             earliest_at: Instant::now(),
             periodic_at: Instant::now(),
@@ -78,7 +85,7 @@ impl Library {
             match task {
                 Task::Scan(policy) => _ = indexer.run_scan(&policy),
                 Task::Poll if indexer.watcher.has_target_moved() => self.schedule.report_change(),
-                Task::Poll => {}
+                Task::Poll => indexer.store_sketches(),
             }
             // After a failure, the resolutions stay in memory for the next task.
             let _ = self.save_resolutions();
@@ -122,6 +129,7 @@ impl Indexer<'_> {
         let is_collected = self.collect_garbage();
         self.announce_changes();
         schedule.update_shares(|control| reporter.finish(control))?;
+        self.unsketched_paths = index.list_unsketched_paths();
 
         let periodic_pause = (walk_duration * PERIODIC_PAUSE_FACTOR).min(6 * WATCHED_SCAN_INTERVAL);
         let pause = if needs_retry || reporter.needs_retry() || !is_collected {
@@ -134,6 +142,20 @@ impl Indexer<'_> {
         self.earliest_at = started_at + walk_duration * (1 + NOTIFIED_PAUSE_FACTOR);
         self.periodic_at = Instant::now() + pause;
         Some(())
+    }
+
+    fn store_sketches(&mut self) {
+        let (library, started_at) = (self.library, Instant::now());
+        while started_at.elapsed() < SKETCH_TIME_SLICE
+            && !library.schedule.is_cancelled.load(Ordering::Relaxed)
+            && let Some(path) = self.unsketched_paths.pop()
+        {
+            library.index.get_entry(&path).inspect(|entry| library.try_storing_sketch(entry));
+            if self.unsketched_paths.is_empty() {
+                // After a failure, the sketches stay queued for the end of the next scan.
+                let _ = library.index.flush();
+            }
+        }
     }
 
     fn take_unfinished_jobs(

@@ -26,7 +26,7 @@ pub(super) struct Job {
     pub(super) work: Work,
     /// Whether no entry has its size and its modification time.
     pub(super) is_new_content: bool,
-    /// The withdrawal because of which its directory may be private.
+    /// The restriction because of which the file or its directory may be private.
     pub(super) related_withdrawal: Option<DecisionId>,
 }
 
@@ -112,11 +112,14 @@ impl Job {
     pub(super) fn describe_file(&self, file: &File, hash: ContentHash, index: &Index) -> Entry {
         let entry = Entry::new(self.path.clone(), hash, self.stamp);
         let entry = Entry { directory_depth: self.directory_depth, ..entry };
+        let previous = index.get_entry(&self.path);
         // The tag parser reads a stranger's file only when the user shares it.
-        if self.share_index.is_none() || index.restrictions.read().is_unshared_download(&entry) {
+        if self.share_index.is_none()
+            || index.restrictions.read().is_unshared_download(&entry, previous.as_ref())
+        {
             return entry;
         }
-        let previous = index.get_entry(&self.path).filter(|previous| previous.hash() == hash);
+        let previous = previous.filter(|previous| previous.hash() == hash);
         // The mark keeps the file withheld when it leaves its directory.
         let unreviewed = Subject::UnreviewedContent(hash);
         let is_restricted =

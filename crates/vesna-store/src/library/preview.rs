@@ -21,6 +21,7 @@ use super::paths::{resolve_path, serialize_path_lossily};
 use super::policy::{Policy, ShareRule};
 use super::private_directories::PrivateDirectories;
 use super::restrictions::Restrictions;
+use super::sketch::Sketch;
 use super::walk::{Item, walk_tree};
 use super::{Disclosure, Library, Omission, OmissionReason, ShareOptions, rules, tags};
 use crate::Error;
@@ -214,7 +215,8 @@ impl Preview {
             None => {
                 let may_be_private = directories.find_withdrawal(path).is_some()
                     || (previous.is_none_or(|old| old.stamp.version() != stamp.version())
-                        && directories.find_by_hint(path, stamp).is_some());
+                        && (directories.find_by_hint(path, stamp).is_some()
+                            || is_similar_to_restricted(path, stamp, previous, restrictions)?));
                 if may_be_private {
                     restrictions.remove_implied_grant(stamp);
                 }
@@ -252,6 +254,23 @@ impl Preview {
         let (path, copy_group) = (path.to_owned(), None);
         Some(PreviewFile { path, name, directory, size, tags, disclosures, file_id, copy_group })
     }
+}
+
+/// Returns whether the unread file at `path` needs a review as an edit, or `None` if it cannot be
+/// read. The files of a new share are left to the scan, since that may be a whole library.
+fn is_similar_to_restricted(
+    path: &Path,
+    stamp: Stamp,
+    previous: Option<&Entry>,
+    restrictions: &Restrictions,
+) -> Option<bool> {
+    if !restrictions.has_sketches() || restrictions.has_grant(stamp) {
+        return Some(false);
+    }
+    let file = open_regular_file(path).ok()?;
+    let sketch = Sketch::from_file(&file, stamp.size, restrictions.key(), || false).ok()?;
+    let is_approved = previous.is_some_and(|entry| restrictions.is_approved_edit(sketch, entry));
+    Some(!is_approved && restrictions.find_similar_restriction(sketch).is_some())
 }
 
 fn build_omission(path: PathBuf, reason: OmissionReason, file: Option<PreviewFile>) -> PreviewItem {

@@ -12,6 +12,7 @@ mod edits;
 mod expiry;
 mod log;
 mod record_extension;
+mod sketches;
 mod tombstones;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -351,18 +352,21 @@ impl Restrictions {
     pub(super) fn find_reason(&self, entry: &Entry) -> Option<OmissionReason> {
         let decisions = self.find_decisions(Subject::Content(entry.hash()));
         let has_verdict = |verdict| decisions.iter().any(|&(_, found)| found == verdict);
-        let is_download = self.get_download(&entry.path).is_some_and(|record| !record.is_shared);
         if has_verdict(Verdict::Withdrawn) {
             Some(OmissionReason::WithdrawnCopy)
         } else if has_verdict(Verdict::Changed) {
             Some(OmissionReason::Changed)
-        } else if is_download || has_verdict(Verdict::Downloaded) {
+        } else if self.has_unshared_record(&entry.path) || has_verdict(Verdict::Downloaded) {
             Some(OmissionReason::Download)
         } else if entry.needs_review && !has_verdict(Verdict::Accepted) {
             Some(OmissionReason::Unreviewed)
         } else {
             None
         }
+    }
+
+    fn has_unshared_record(&self, path: &OsStr) -> bool {
+        self.get_download(path).is_some_and(|record| !record.is_shared)
     }
 
     /// Returns the download at the canonical `path`.

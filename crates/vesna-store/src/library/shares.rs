@@ -167,6 +167,7 @@ impl Library {
             entry.path().starts_with(&target)
                 || entry.stamp.file_id().is_some_and(|id| moved_ids.contains(&id))
         };
+        let target_entry = self.index.get_entry(target.as_os_str());
         let mut transaction = self.begin_transaction();
         let mut removed_paths = HashSet::new();
         let (mut removal, mut hashes) = (ShareRemoval::default(), HashSet::new());
@@ -209,6 +210,14 @@ impl Library {
         removal.copy_count = removal.copies.len() as u64;
         removal.withdrawn_copy_count = old_copy_count.saturating_sub(removal.copies.len()) as u64;
         removal.copies.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+        drop(transaction);
+        // No scan finds a withdrawn file outside all shares.
+        let is_in_share = self.get_policy().iter_shares(&target).next().is_some();
+        if let Some(entry) = target_entry.filter(|_| !is_in_share) {
+            self.try_storing_sketch(&entry);
+            // After a failure, the sketch stays queued for the end of the next scan.
+            let _ = self.index.flush();
+        }
         Ok(removal)
     }
 

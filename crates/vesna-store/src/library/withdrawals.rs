@@ -18,6 +18,7 @@ use super::policy::{Policy, Rule};
 use super::private_directories::{PrivateDirectories, read_parent_id, read_sample};
 use super::restrictions::{DecisionId, Restrictions, Verdict};
 use super::scan::Scan;
+use super::sketch::MIN_SKETCHED_LEN;
 use super::suspected_directories::{follow_directories, migrate_identifiers, read_directory_hint};
 use super::{Library, OmissionReason, rules};
 
@@ -48,7 +49,7 @@ impl Withdrawal {
         Self { path: path.into(), stamp, share_index, files: files.collect() }
     }
 
-    /// Marks the current path and identifier, and adds a job for each file that is not hashed yet.
+    /// Marks the current path and identifier, and adds a job for each file that is not read yet.
     fn update_marks(
         &self,
         policy: &Policy,
@@ -75,7 +76,9 @@ impl Withdrawal {
                     restrictions.add_mark(id, member);
                     restrictions.add_mark(id, Subject::Sample(&sample));
                 }
-                if !is_hashed {
+                let is_sketched = stamp.size < MIN_SKETCHED_LEN
+                    || restrictions.has_mark(id, Subject::SketchedState(stamp));
+                if !(is_hashed && is_sketched) {
                     let job = Job::new(path, stamp, Some(self.share_index), 0);
                     jobs.push(Job { work: Work::Withdraw(id), is_new_content: false, ..job });
                 }
@@ -251,7 +254,8 @@ impl Library {
         let shares = policy.shares().iter().map(|share| Subject::Share(&share.path));
         let mut name_counts = NameCounts::default();
         let withdrawals = scan.withdrawals.iter().flat_map(|withdrawal| {
-            let states = withdrawal.files.iter().map(|&(_, stamp)| Subject::State(stamp));
+            let states = (withdrawal.files.iter())
+                .flat_map(|&(_, stamp)| [Subject::State(stamp), Subject::SketchedState(stamp)]);
             let stamps = withdrawal.files.iter().map(|&(_, stamp)| stamp).chain([withdrawal.stamp]);
             (Subject::iter_identifiers(&withdrawal.path, withdrawal.stamp.file_id()).chain(states))
                 .chain(stamps.filter_map(|stamp| stamp.file_id_hint().map(Subject::FileIdHint)))
@@ -265,10 +269,19 @@ impl Library {
             (subjects.into_iter().chain(stamp.file_id().map(Subject::FileId)))
                 .chain(Subject::from_suspected_file(stamp))
         });
+        // The approval of a copy leaves only the mark on the identifier of its download.
+        let downloads = restrictions.list_downloads().into_iter().flat_map(|(_, record)| {
+            record
+                .extension
+                .file_id
+                .filter(|_| !record.is_shared)
+                .into_iter()
+                .chain([record.content])
+        });
         let contents = self.index.iter_entries().map(|entry| Subject::Content(entry.hash()));
         (shares.chain(withdrawals).chain(directories).chain(unread_files).chain(contents))
             .map(|subject| restrictions.compute_fingerprint(subject))
-            .chain(restrictions.list_downloads().into_iter().map(|(_, record)| record.content))
+            .chain(downloads)
             .filter(|&fingerprint| restrictions.is_marked(fingerprint))
             .collect()
     }

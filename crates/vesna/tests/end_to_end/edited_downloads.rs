@@ -6,7 +6,7 @@ use crate::downloads::list_downloads;
 use crate::edition_files::{DIRECTORY, FIRST_EDITION, fetch_first_edition};
 use crate::harness::{TestNode, wait_until};
 use crate::privacy::list_public_names;
-use crate::withdrawals::{append_tag, rename_path};
+use crate::withdrawals::{append_tag, rename_path, replace_file};
 
 /// Returns a node that has downloaded a collection and shares `radio/own.mp3`, and an episode's path.
 fn start_listener() -> (TestNode, String) {
@@ -93,5 +93,20 @@ fn approved_copy_stays_offered_after_it_and_its_download_are_retagged() {
         for _ in 0..3 {
             assert_eq!(scan_share(&node), ["/copy.mp3", "/own.mp3"]);
         }
+    }
+}
+
+#[test]
+fn approval_of_a_deleted_copy_offers_no_retagged_copy() {
+    for edit_file in [append_tag, replace_file] {
+        let (node, path) = start_listener();
+        node.write_file("radio/copy.mp3", &node.read_file(&path));
+        node.expect_success(&["share", "add", "--downloads", "radio"]);
+        fs::remove_file(node.resolve_path("radio/copy.mp3")).unwrap();
+        scan_share(&node);
+        edit_file(&node, &path);
+        scan_share(&node);
+        node.write_file("radio/later.mp3", &node.read_file(&path));
+        assert_eq!(scan_share(&node), ["/own.mp3"]);
     }
 }

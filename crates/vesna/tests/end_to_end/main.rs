@@ -54,6 +54,8 @@ mod settings;
 mod shared_editions;
 mod sharing;
 mod signed_directory;
+#[cfg(unix)]
+mod similar_files;
 #[cfg(target_os = "linux")]
 mod terminal;
 mod upgrade;

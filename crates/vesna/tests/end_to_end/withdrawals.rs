@@ -10,7 +10,7 @@ use crate::privacy::{TAGGED_MP3, list_public_names};
 
 /// Starts a node that offers `radio/public/song.mp3`, and has withdrawn `path`, which is or holds
 /// `radio/private/witness.mp3`.
-fn start_with_withdrawal(path: &str) -> TestNode {
+pub(crate) fn start_with_withdrawal(path: &str) -> TestNode {
     let node = TestNode::start();
     node.write_file("radio/public/song.mp3", b"song");
     node.write_file("radio/private/witness.mp3", &generate_content(200_000));
@@ -31,7 +31,7 @@ pub(crate) fn append_tag(node: &TestNode, path: &str) {
 
 /// Scans `radio`, checks the result against the preview, and returns the offered names.
 #[track_caller]
-fn share_and_list(node: &TestNode, options: &[&str]) -> Vec<String> {
+pub(crate) fn share_and_list(node: &TestNode, options: &[&str]) -> Vec<String> {
     let preview = node.query_json(&[&["share", "preview", "radio"], options].concat());
     node.expect_success(&[&["share", "add", "radio"], options].concat());
     let names = list_public_names(node);
@@ -479,7 +479,7 @@ fn check_stop_between_two_saves(mut node: TestNode) {
 
 #[test]
 #[should_panic(expected = "known issue: an edit that overwrites an offered file is offered")]
-fn known_issue_edit_of_a_withdrawn_file_overwrites_an_offered_file_in_place() {
+fn known_issue_edit_of_a_withdrawn_file_below_1_kib_overwrites_an_offered_file() {
     let mut node = TestNode::start();
     node.share_file("song.mp3", b"song");
     node.share_file("memo.mp3", b"memo");
@@ -494,14 +494,13 @@ fn known_issue_edit_of_a_withdrawn_file_overwrites_an_offered_file_in_place() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an edit with a new inode, name and directory is offered")]
-fn known_issue_withdrawn_file_is_resaved_under_another_name_in_another_directory() {
+fn resaved_withdrawn_file_needs_a_review_under_another_name_in_another_directory() {
     let mut node = start_with_withdrawal("radio/private/witness.mp3");
     resave_file(&mut node, "radio/private/witness.mp3", "radio/public/edited.mp3");
     assert_eq!(
         share_and_list(&node, &[]),
         ["public/song.mp3"],
-        "known issue: an edit with a new inode, name and directory is offered"
+        "an edit with a new inode, name and directory is offered"
     );
 }
 
@@ -526,14 +525,13 @@ fn restore_keeps_directory_names_hidden_and_offers_only_recordings() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a copy that was edited outside the shares is offered")]
-fn known_issue_copy_of_a_withdrawn_file_is_edited_outside_the_shares() {
+fn copy_of_a_withdrawn_file_needs_a_review_after_an_edit_outside_the_shares() {
     let node = start_with_withdrawal("radio/private");
     node.write_file("desk.mp3", &node.read_file("radio/private/witness.mp3"));
     append_tag(&node, "desk.mp3");
     rename_path(&node, "desk.mp3", "radio/public/copy.mp3");
     let is_offered = share_and_list(&node, &[]).len() > 1;
-    assert!(!is_offered, "known issue: a copy that was edited outside the shares is offered");
+    assert!(!is_offered, "a copy that was edited outside the shares is offered");
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! Updates the restrictions when the content of a file becomes known.
 
+use std::collections::BTreeSet;
+
 use vesna_proto::ContentHash;
 
 use super::{DecisionId, DownloadRecord, Grant, Restrictions, Verdict};
+use crate::library::OmissionReason;
 use crate::library::entry::{Entry, Stamp};
 use crate::library::fingerprint::Subject;
-use crate::library::{OmissionReason, Presence};
 
 impl Verdict {
     fn is_restriction(self) -> bool {
@@ -62,17 +64,6 @@ impl Restrictions {
         }
     }
 
-    /// Reverts [`Self::mark_downloaded_file`] for the unaltered downloads of `hash`.
-    fn unmark_downloaded_files(&mut self, id: DecisionId, hash: ContentHash) {
-        let content = self.compute_fingerprint(Subject::Content(hash));
-        let file_ids = (self.downloads.values())
-            .filter(|record| record.content == content && record.presence != Presence::Altered)
-            .filter_map(|record| record.extension.file_id);
-        for file_id in Vec::from_iter(file_ids) {
-            self.set_mark(id, file_id, false);
-        }
-    }
-
     /// Records that `entry` is withheld for a review, if it is.
     pub(in crate::library) fn remember_unreviewed(&mut self, entry: &Entry) {
         let content = Subject::UnreviewedContent(entry.hash());
@@ -113,6 +104,15 @@ impl Restrictions {
         self.mark_edited_content(hash, entry.stamp);
         let previous = previous.filter(|previous| previous.hash() != hash);
         let mut ids = self.find_inherited(entry.stamp, previous);
+        // An approval follows the edits of the approved file, but not those of its download.
+        for id in self.find_approved_downloads(previous) {
+            if self.has_unshared_record(&entry.path) {
+                ids.push(id);
+            } else {
+                self.remove_mark(id, Subject::Content(hash));
+                self.add_mark(id, Subject::OriginalContent(hash));
+            }
+        }
         // An ordinary edit gives a file a new modification time.
         if let Some(previous) = previous
             && previous.stamp.version() == entry.stamp.version()
@@ -165,9 +165,6 @@ impl Restrictions {
             for (id, verdict) in Vec::from_iter(decisions) {
                 if grant.overrides_decision(id, verdict) {
                     subjects.clone().for_each(|subject| self.remove_mark(id, subject));
-                    if verdict == Verdict::Downloaded && self.get_download(&entry.path).is_none() {
-                        self.unmark_downloaded_files(id, hash);
-                    }
                     // A copy that keeps its mark must not withdraw the content again.
                     if matches!(verdict, Verdict::Withdrawn | Verdict::Downloaded) {
                         self.add_mark(id, Subject::OriginalContent(hash));
@@ -242,9 +239,24 @@ impl Restrictions {
         !self.find_grants(stamp).is_empty()
     }
 
-    /// Returns whether `entry` is a download that the user has not asked to share.
-    pub(in crate::library) fn is_unshared_download(&self, entry: &Entry) -> bool {
+    /// Returns the decisions on the downloads of whose content the user has approved `entry`.
+    fn find_approved_downloads(&self, entry: Option<&Entry>) -> BTreeSet<DecisionId> {
+        self.find_ids(
+            Verdict::Downloaded,
+            entry.map(|entry| Subject::OriginalContent(entry.hash())),
+        )
+    }
+
+    /// Returns whether `entry`, which replaces `previous`, is a download that the user has not
+    /// asked to share.
+    pub(in crate::library) fn is_unshared_download(
+        &self,
+        entry: &Entry,
+        previous: Option<&Entry>,
+    ) -> bool {
         self.find_reason(entry) == Some(OmissionReason::Download)
+            && (self.has_unshared_record(&entry.path)
+                || self.find_approved_downloads(previous).is_empty())
             && !self.find_grants(entry.stamp).iter().any(|(_, grant)| grant.shares_download())
     }
 }

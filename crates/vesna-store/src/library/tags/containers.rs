@@ -3,11 +3,14 @@
 //!
 //! A downloaded file is a stranger's, so no length in it decides an allocation or a loop's end.
 
+mod audio_range;
+
 use std::fs::File;
 
 use encoding_rs::UTF_16LE;
 use positioned_io::ReadAt;
 
+pub(in crate::library) use self::audio_range::find_audio_range;
 use super::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED};
 
 /// The first bytes of a file. Those of ASF begin a GUID, as do the IDs of its objects.

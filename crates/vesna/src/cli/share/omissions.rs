@@ -19,9 +19,9 @@ pub(super) fn describe_reason(reason: OmissionReason) -> &'static str {
             "changed or damaged (`vesna share accept` offers the new content)"
         }
         OmissionReason::Unreviewed => {
-            "new, with a location, comment, name, picture or unchecked metadata, or beside only \
-             files that you left out (`vesna share preview` shows it, and `vesna share accept` \
-             offers it)"
+            "new, with a location, comment, name, picture or unchecked metadata, or similar to or \
+             beside files that are left out (`vesna share preview` shows it, and \
+             `vesna share accept` offers it)"
         }
         OmissionReason::WithdrawnCopy => {
             "a copy of a file that you left out (`vesna share add FILE` offers it)"

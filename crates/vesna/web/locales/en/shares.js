@@ -82,7 +82,7 @@ export const SHARES = {
 
   "omission.changed": "Changed or damaged",
   "omission.unreviewed":
-    "New or edited. It may belong with files that you left out, or has a location, comment, name, picture or unchecked metadata in a version that you have not accepted",
+    "New or edited. It may belong with files that you left out, resembles one of them or a download, or has a location, comment, name, picture or unchecked metadata in a version that you have not accepted",
   "omission.withdrawn_copy": "A copy of a file that you left out",
   "omission.disk_absent": "On a disk that is not connected",
   "omission.data_disk_full": "No space on Vesna’s disk to index it",

@@ -1,0 +1,189 @@
+//! A MinHash sketch of a file's audio, which recognizes it after a retag or a short cut.
+//!
+//! A rolling hash assigns each window of 64 bytes to a bucket, which keeps its smallest hash. Two
+//! files agree in a bucket with the probability that a distinct window of either is in both. So
+//! silence has no weight, and a common jingle has only that of its length.
+
+use std::fs::File;
+use std::io;
+
+use positioned_io::ReadAt;
+
+use super::fingerprint::FingerprintKey;
+use super::tags;
+
+/// Shorter content may be only a header, which unrelated files have too.
+pub(super) const MIN_SKETCHED_LEN: u64 = 1024;
+
+/// Bounds the time for one file. This is 25 minutes of uncompressed CD audio.
+const MAX_SKETCHED_LEN: u64 = 256 << 20;
+
+const BUFFER_LEN: u64 = 64 << 10;
+const BUCKET_COUNT: usize = 32;
+
+/// Unrelated files reach this with a probability of 1e-14, and two with 30% in common with 1e-6.
+const MIN_MATCHING_BUCKET_COUNT: u32 = 23;
+
+/// Three bit planes of 4 bytes, each with one bit of every bucket's smallest hash.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Sketch(pub(super) [u8; 12]);
+
+impl Sketch {
+    /// The sketch of content with too few distinct windows. It is similar to none.
+    const EMPTY: Self = Self([0; 12]);
+
+    /// Reads `file`, which has `size`. Fails once `is_cancelled` returns true.
+    pub(super) fn from_file(
+        file: &File,
+        size: u64,
+        key: FingerprintKey,
+        is_cancelled: impl Fn() -> bool,
+    ) -> io::Result<Self> {
+        let range = tags::find_audio_range(file, size);
+        let (mut offset, end) = (range.start, range.end.min(range.start + MAX_SKETCHED_LEN));
+        if end - offset < MIN_SKETCHED_LEN {
+            return Ok(Self::EMPTY);
+        }
+        let mut table = [[0; 8]; 256];
+        let mut output = blake3::Hasher::new_keyed(&key.0).update(b"sketch").finalize_xof();
+        output.fill(table.as_flattened_mut());
+        let table = table.map(u64::from_le_bytes);
+
+        let (mut minima, mut largest_minimum) = ([u64::MAX; BUCKET_COUNT], u64::MAX);
+        let (mut buffer, mut hash) = (Vec::new(), 0_u64);
+        while offset < end {
+            if is_cancelled() {
+                return Err(io::ErrorKind::Interrupted.into());
+            }
+            buffer.resize((end - offset).min(BUFFER_LEN) as usize, 0);
+            file.read_exact_at(offset, &mut buffer)?;
+            offset += buffer.len() as u64;
+            for &byte in &buffer {
+                hash = (hash << 1).wrapping_add(table[usize::from(byte)]);
+                let index = (hash >> 32) as usize % BUCKET_COUNT;
+                if hash < largest_minimum && hash < minima[index] {
+                    minima[index] = hash;
+                    largest_minimum = minima.into_iter().fold(0, u64::max);
+                }
+            }
+        }
+        Ok(Self::from_minima(minima))
+    }
+
+    fn from_minima(minima: [u64; BUCKET_COUNT]) -> Self {
+        // The mean of the minima is inversely proportional to the distinct windows in a bucket.
+        let mean: u64 = minima.iter().map(|minimum| minimum / BUCKET_COUNT as u64).sum();
+        if mean > u64::MAX / (MIN_SKETCHED_LEN / 2) * BUCKET_COUNT as u64 {
+            return Self::EMPTY;
+        }
+        // The lower bits select the bucket, and the higher ones of a minimum may all be 0.
+        let planes = [37, 38, 39].map(|bit_index| {
+            let bits = minima.iter().map(|minimum| (minimum >> bit_index) as u32 & 1);
+            bits.fold(0, |plane, bit| plane << 1 | bit).to_le_bytes()
+        });
+        Self(std::array::from_fn(|index| planes.as_flattened()[index]))
+    }
+
+    /// Returns whether about two thirds or more of each of the two contents are in the other.
+    pub(super) fn is_similar_to(self, other: Self) -> bool {
+        let planes = self.0.as_chunks().0.iter().zip(other.0.as_chunks().0);
+        let differences = planes.fold(0, |bits, (&left, &right)| {
+            bits | (u32::from_le_bytes(left) ^ u32::from_le_bytes(right))
+        });
+        differences.count_zeros() >= MIN_MATCHING_BUCKET_COUNT
+            && ![self, other].contains(&Self::EMPTY)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    fn generate_content(seed: u8, len: usize) -> Vec<u8> {
+        let mut content = vec![0; len];
+        blake3::Hasher::new().update(&[seed]).finalize_xof().fill(&mut content);
+        content
+    }
+
+    /// Returns under how many of 20 keys the two contents are similar.
+    fn count_matches(left: &[u8], right: &[u8]) -> usize {
+        let files = [left, right].map(|content| {
+            let mut file = tempfile::tempfile().unwrap();
+            file.write_all(content).unwrap();
+            (file, content.len() as u64)
+        });
+        let is_match = |&seed: &u8| {
+            let [left, right] = files.each_ref().map(|(file, size)| {
+                Sketch::from_file(file, *size, FingerprintKey([seed; 32]), || false).unwrap()
+            });
+            left.is_similar_to(right)
+        };
+        (0..20).filter(is_match).count()
+    }
+
+    #[test]
+    fn short_cuts_and_insertions_keep_content_similar() {
+        let (audio, tag) = (generate_content(0, 200_000), generate_content(1, 5001));
+        for parts in [[&tag, &audio[..]], [&audio, &tag], [&audio[..90_000], &audio[100_001..]]] {
+            assert_eq!(count_matches(&audio, &parts.concat()), 20);
+        }
+        assert_eq!(count_matches(&audio[..1024], &audio[..1050]), 20);
+    }
+
+    #[test]
+    fn common_jingle_or_silence_makes_no_content_similar() {
+        let (jingle, silence) = (generate_content(0, 60_000), vec![0; 1 << 20]);
+        let [first, second] = [1, 2].map(|seed| {
+            [&jingle[..], &silence, &jingle, &generate_content(seed, 140_000), &jingle].concat()
+        });
+        assert_eq!(count_matches(&first, &second), 0);
+        assert_eq!(count_matches(&first, &jingle), 0);
+        assert_eq!(count_matches(&first, &silence), 0);
+        assert_eq!(count_matches(&silence[1..], &silence), 0);
+    }
+
+    #[test]
+    fn cover_picture_has_no_weight() {
+        const LEN: u32 = 255 * 200;
+        let containers: [fn(&[u8], &[u8]) -> Vec<u8>; 9] = [
+            |cover, audio| [b"ID3\x04\0\0\0\x03\x0e\x38", cover, audio].concat(),
+            |cover, audio| {
+                [audio, cover, b"APETAGEX\0\0\0\0", &(LEN + 32).to_le_bytes(), &[0; 16]].concat()
+            },
+            |cover, audio| [b"fLaC\x86", &LEN.to_be_bytes()[1..], cover, audio].concat(),
+            |cover, audio| [&b"OggS"[..], &[0; 22], &[200], &[255; 200], cover, audio].concat(),
+            |cover, audio| {
+                let len = (LEN + 8).to_be_bytes();
+                [b"\0\0\0\x08ftyp", &len[..], b"moov", cover, b"\0\0\x10\x08mdat", audio].concat()
+            },
+            |cover, audio| {
+                let len = LEN.to_le_bytes();
+                [b"RIFF\0\0\0\0WAVEdata\0\x10\0\0", audio, b"id3 ", &len, cover].concat()
+            },
+            |cover, audio| {
+                let len = LEN.to_be_bytes();
+                [b"FORM\0\0\0\0AIFFSSND\0\0\x10\0", audio, b"ID3 ", &len, cover].concat()
+            },
+            |cover, audio| {
+                let len = u64::from(LEN + 24).to_le_bytes();
+                [&b"\x30\x26\xb2\x75"[..], &[0; 12], &len, cover, audio].concat()
+            },
+            |cover, audio| {
+                let header = b"\x1a\x45\xdf\xa3\x80\x18\x53\x80\x67\x3f\xff\xff\x19\x41\xa4\x69";
+                [&header[..], b"\x20\xc7\x38", cover, b"\x1f\x43\xb6\x75\x50\0", audio].concat()
+            },
+        ];
+        let covers = [0, 1].map(|seed| generate_content(seed, LEN as usize));
+        let audios = [2, 3].map(|seed| generate_content(seed, 4096));
+        for (index, build_file) in containers.into_iter().enumerate() {
+            let file = build_file(&covers[0], &audios[0]);
+            assert_eq!(count_matches(&file, &build_file(&covers[1], &audios[0])), 20, "{index}");
+            assert_eq!(count_matches(&file, &build_file(&covers[0], &audios[1])), 0, "{index}");
+            for len in (0..40).chain([2000]) {
+                assert_eq!(count_matches(&file[..len], &audios[1]), 0, "{index} {len}");
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Locates the audio in a file, without the tags and their pictures.
+
+use std::fs::File;
+use std::ops::Range;
+
+use positioned_io::ReadAt;
+
+use super::{
+    ASF_SIGNATURE, Element, MATROSKA_SEGMENT, MATROSKA_SIGNATURE, MAX_ELEMENT_COUNT, ParseHeader,
+    RIFF_HEADER_LEN, parse_aiff_header, parse_big_endian, parse_riff_header, take_integer,
+};
+
+const MATROSKA_CLUSTER: u64 = 0x1f43_b675;
+
+/// The distances from an APE tag's footer to the end of the file, without and with an ID3v1 tag.
+const APE_FOOTER_DISTANCES: [u64; 2] = [32, 32 + 128];
+
+/// Returns the offsets of the audio in `file`, which has `size`. That is the whole file if its
+/// format is unknown or its lengths are invalid.
+pub(in crate::library) fn find_audio_range(file: &File, size: u64) -> Range<u64> {
+    let start = find_id3_end(file).unwrap_or(0);
+    let range = find_payload(file, start)
+        .unwrap_or_else(|| start..find_ape_start(file, size).unwrap_or(size));
+    Some(range.start..range.end.min(size)).filter(|range| !range.is_empty()).unwrap_or(0..size)
+}
+
+fn read_array<const LEN: usize>(file: &File, offset: u64) -> Option<[u8; LEN]> {
+    let mut bytes = [0; LEN];
+    file.read_exact_at(offset, &mut bytes).ok().map(|()| bytes)
+}
+
+fn find_id3_end(file: &File) -> Option<u64> {
+    let header = read_array::<10>(file, 0).filter(|header| header.starts_with(b"ID3"))?;
+    Some(10 + header[6..].iter().fold(0, |len, &byte| len << 7 | u64::from(byte & 0x7f)))
+}
+
+fn find_ape_start(file: &File, size: u64) -> Option<u64> {
+    APE_FOOTER_DISTANCES.into_iter().find_map(|distance| {
+        let offset = size.checked_sub(distance)?;
+        let footer =
+            read_array::<32>(file, offset).filter(|bytes| bytes.starts_with(b"APETAGEX"))?;
+        (offset + 32).checked_sub(take_integer(&mut &footer[12..], 4)?)
+    })
+}
+
+/// Returns the offsets of the audio in the container at `start`. Its end may exceed the file's.
+fn find_payload(file: &File, start: u64) -> Option<Range<u64>> {
+    let (header, root) = (read_array::<24>(file, start)?, Element::from_file(file, start));
+    let find_chunk = |parse_header: ParseHeader, id: u64| {
+        root.skip_bytes(RIFF_HEADER_LEN).iter_children(parse_header).find(|chunk| chunk.id == id)
+    };
+    let payload = match header.first_chunk()? {
+        b"RIFF" => find_chunk(parse_riff_header, u32::from_le_bytes(*b"data").into())?,
+        b"FORM" => find_chunk(parse_aiff_header, parse_big_endian(b"SSND"))?,
+        b"OggS" => return Some(skip_ogg_headers(file, start)..u64::MAX),
+        b"fLaC" => {
+            let mut blocks = root.skip_bytes(4).iter_children(|bytes| {
+                Some((take_integer(bytes, 1)?, parse_big_endian(bytes.split_off(..3)?)))
+            });
+            // The highest bit of the type marks the last block of metadata.
+            return Some(blocks.find(|block| block.id >= 0x80)?.end..u64::MAX);
+        }
+        ASF_SIGNATURE => {
+            return Some(start.checked_add(take_integer(&mut &header[16..], 8)?)?..u64::MAX);
+        }
+        MATROSKA_SIGNATURE => {
+            let segment = root.iter_matroska_children(MATROSKA_SEGMENT).next()?;
+            return Some(segment.iter_matroska_children(MATROSKA_CLUSTER).next()?.start..u64::MAX);
+        }
+        _ if header[4..].starts_with(b"ftyp") => {
+            let mut boxes = root.iter_boxes(b"mdat");
+            let (first, is_fragmented) = (boxes.next()?, boxes.next().is_some());
+            Element { end: if is_fragmented { u64::MAX } else { first.end }, ..first }
+        }
+        _ => return None,
+    };
+    Some(payload.start..payload.end)
+}
+
+/// Returns the offset of the first page from `start` on whose granule position is positive.
+fn skip_ogg_headers(file: &File, start: u64) -> u64 {
+    let skip_page = |&offset: &u64| {
+        let page = read_array::<{ 27 + 255 }>(file, offset)?;
+        let segment_lens = &page[27..][..page[26].into()];
+        let len: u64 = segment_lens.iter().map(|&len| 1 + u64::from(len)).sum();
+        let granule_position = i64::from_le_bytes(*page[6..].first_chunk()?);
+        (page.starts_with(b"OggS") && granule_position <= 0).then_some(offset + 27 + len)
+    };
+    std::iter::successors(Some(start), skip_page).take(MAX_ELEMENT_COUNT).last().unwrap_or(start)
+}
