@@ -3,6 +3,7 @@
 mod containers;
 mod disclosures;
 mod libraries;
+mod shadowed;
 
 use std::ffi::OsStr;
 use std::fs::File;
@@ -47,14 +48,18 @@ struct RawTags {
 }
 
 impl Field {
-    /// Recognizes the keys of ID3, Vorbis comments, APE, Matroska, ASF and RIFF.
+    /// Recognizes the keys of ID3, Vorbis comments, APE, Matroska, ASF, RIFF and MP4.
     fn from_key(key: &str) -> Option<Self> {
         match key.to_ascii_uppercase().replace(['_', ' '], "").trim_start_matches("WM/") {
-            "TITLE" | "TIT2" | "TT2" | "INAM" => Some(Self::Title),
+            "TITLE" | "TIT2" | "TT2" | "INAM" | "©NAM" | "TITL" => Some(Self::Title),
             "ARTIST" | "TPE1" | "TP1" | "IART" | "AUTHOR" => Some(Self::Artist),
-            "ALBUMARTIST" | "TPE2" | "TP2" => Some(Self::Artist),
-            "ALBUM" | "ALBUMTITLE" | "TALB" | "TAL" | "IPRD" => Some(Self::Album),
+            "ALBUMARTIST" | "TPE2" | "TP2" | "©ART" | "AART" | "PERF" => Some(Self::Artist),
+            "ALBUM" | "ALBUMTITLE" | "TALB" | "TAL" | "IPRD" | "©ALB" | "ALBM" => {
+                Some(Self::Album)
+            }
             "DATE" | "DATERECORDED" | "YEAR" | "TDRC" | "TYER" | "TYE" | "ICRD" => Some(Self::Date),
+            "COM.APPLE.QUICKTIME.TITLE" => Some(Self::Title),
+            "COM.APPLE.QUICKTIME.ARTIST" => Some(Self::Artist),
             "TDAT" | "TDA" => Some(Self::DayAndMonth),
             key => DisclosureKind::from_key(key).map(Self::Disclosure),
         }
@@ -64,7 +69,9 @@ impl Field {
 /// Returns the tags of `file`, if it is in a known audio format and has any, and its disclosures.
 pub(crate) fn read_metadata(file: &File, path: &Path) -> (Option<Box<Tags>>, Vec<Disclosure>) {
     let raw_tags = read_raw_tags(file, path);
-    (raw_tags.as_ref().and_then(decode_tags), disclosures::read_disclosures(file, path, raw_tags))
+    let tags = raw_tags.as_ref().and_then(decode_tags);
+    let disclosures = disclosures::read_disclosures(file, path, raw_tags, tags.as_deref());
+    (tags, disclosures)
 }
 
 fn decode_tags(raw_tags: &RawTags) -> Option<Box<Tags>> {
@@ -136,6 +143,10 @@ fn read_raw_tags(file: &File, path: &Path) -> Option<RawTags> {
 }
 
 impl RawTags {
+    fn from_set(set: TagSet) -> Option<Self> {
+        (!set.is_empty()).then(|| Self { sets: vec![set], duration_s: 0.0 })
+    }
+
     fn merge(mut self, other: Self) -> Self {
         self.sets.extend(other.sets);
         let duration_s = if self.duration_s > 0.0 { self.duration_s } else { other.duration_s };

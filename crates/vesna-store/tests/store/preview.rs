@@ -40,14 +40,17 @@ fn comments_locations_encoders_and_pictures_are_flagged() {
     let (files, _) = preview_share(&fixture, "share", options);
     let (location, comment, encoder) =
         ((Location, "+55.755"), (Comment, "Записал Иван"), (Encoder, "Lav"));
-    assert_eq!(files.len(), 17);
+    assert_eq!(files.len(), 25);
     for PreviewFile { name, disclosures, .. } in files {
         let expected: &[_] = match name.split_once('.').unwrap() {
             ("clean", _) => &[],
             ("full", "wav") => &[comment, encoder],
             ("full", _) => &[location, comment, encoder],
             ("picture", "flac") => &[(Picture, ""), (Encoder, "ffmpeg")],
-            ("picture", _) => &[(Picture, "")],
+            ("video", "ogg" | "webm") => &[(Picture, ""), encoder],
+            ("3gpp", _) => &[(Comment, "Kitchen"), (Owner, "Ivan; Olga")],
+            ("quicktime", _) => &[(Owner, "Ivan")],
+            ("picture" | "video", _) => &[(Picture, "")],
             ("keys", _) => &[location, (Encoder, "iPhone")],
             ("bext", _) => &[(Comment, "Кухня"), (Owner, "ZOOM H1")],
             _ => &[(Unchecked, "")],

@@ -4,6 +4,7 @@
 //! A downloaded file is a stranger's, so no length in it decides an allocation or a loop's end.
 
 mod audio_range;
+mod streams;
 
 use std::fs::File;
 
@@ -11,6 +12,8 @@ use encoding_rs::UTF_16LE;
 use positioned_io::ReadAt;
 
 pub(in crate::library) use self::audio_range::find_audio_range;
+use self::audio_range::{find_ape_start, read_array};
+pub(super) use self::streams::list_extra_streams;
 use super::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED};
 
 /// The first bytes of a file. Those of ASF begin a GUID, as do the IDs of its objects.
@@ -27,6 +30,9 @@ const ASF_HEADER_LEN: u64 = 30;
 const ASF_FILE_PROPERTIES: u64 = 0x8cab_dca1;
 const ASF_DESCRIPTION: u64 = 0x75b2_2633;
 const ASF_EXTENDED_DESCRIPTION: u64 = 0xd2d0_a440;
+const ASF_HEADER_EXTENSION: u64 = 0x5fbf_03b5;
+const ASF_METADATA: u64 = 0xc5f8_cbea;
+const ASF_METADATA_LIBRARY: u64 = 0x4423_1c94;
 const ASF_DATA: u64 = 0x75b2_2636;
 
 const MATROSKA_SEGMENT: u64 = 0x1853_8067;
@@ -104,14 +110,82 @@ impl<'a> Element<'a> {
     }
 }
 
-pub(super) fn read_asf(file: &File) -> Option<RawTags> {
-    let parse_header: ParseHeader = |bytes| {
-        let id = take_integer(&mut bytes.split_off(..16)?, 4)?;
-        Some((id, take_integer(bytes, 8)?.checked_sub(24)?))
+struct OggPage<'a> {
+    /// Whether it starts its stream.
+    is_first: bool,
+    /// It is positive once the audio has started.
+    granule_position: i64,
+    serial: u32,
+    body: Element<'a>,
+}
+
+fn iter_ogg_pages(file: &File, start: u64) -> impl Iterator<Item = OggPage<'_>> {
+    let read_page = move |offset| {
+        let header = read_array::<27>(file, offset).filter(|header| header.starts_with(b"OggS"))?;
+        let start = offset + 27 + u64::from(header[26]);
+        let segment_lens = Element { file, id: 0, start: offset + 27, end: start }.read_body()?;
+        let end = start + segment_lens.into_iter().map(u64::from).sum::<u64>();
+        Some(OggPage {
+            is_first: header[5] & 2 != 0,
+            granule_position: i64::from_le_bytes(*header[6..].first_chunk()?),
+            serial: u32::from_le_bytes(*header[14..].first_chunk()?),
+            body: Element { file, id: 0, start, end },
+        })
     };
+    std::iter::successors(read_page(start), move |page| read_page(page.body.end))
+        .take(MAX_ELEMENT_COUNT)
+}
+
+/// Reads an APEv2 tag, of which lofty drops the items that it has no name for.
+pub(super) fn read_ape_tag(file: &File) -> Option<RawTags> {
+    let end = file.metadata().ok()?.len();
+    let body = Element { file, id: 0, start: find_ape_start(file, end)?, end }.read_body()?;
+    let mut rest = &body[..];
+    let read_item = || {
+        let (len, _flags) = (take_integer(&mut rest, 4)?, take_integer(&mut rest, 4)?);
+        let key = std::ffi::CStr::from_bytes_until_nul(rest).ok()?.to_bytes();
+        rest = &rest[key.len() + 1..];
+        // A picture may exceed `MAX_ELEMENT_LEN`.
+        let value = rest.split_off(..rest.len().min(len as usize))?;
+        Some(Field::from_key(&convert_bytes(key)).map(|field| (field, convert_bytes(value))))
+    };
+    RawTags::from_set(std::iter::from_fn(read_item).take(u8::MAX.into()).flatten().collect())
+}
+
+fn parse_asf_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
+    let id = take_integer(&mut bytes.split_off(..16)?, 4)?;
+    Some((id, take_integer(bytes, 8)?.checked_sub(24)?))
+}
+
+fn iter_asf_objects(file: &File) -> impl Iterator<Item = Element<'_>> {
+    let objects = Element::from_file(file, ASF_HEADER_LEN).iter_children(parse_asf_header);
+    objects.take_while(|object| object.id != ASF_DATA)
+}
+
+/// Reads the attributes that exceed 64 KiB, are repeated, or belong to one stream or language.
+pub(super) fn read_asf_extension(file: &File) -> Option<RawTags> {
+    // The ID holds the length of the name, and above that the type. Type 0 is text.
+    let parse_header: ParseHeader = |bytes| {
+        let id = take_integer(bytes, 8)? >> 32;
+        Some((id, (id & 0xffff) + take_integer(bytes, 4)?))
+    };
+    let read_attribute = |attribute: Element<'_>| {
+        let value = attribute.skip_bytes(attribute.id & 0xffff);
+        let name = Element { end: value.start, ..attribute }.read_body()?;
+        let field = Field::from_key(&decode_utf16(&name))?;
+        let bytes = if attribute.id >> 16 == 0 { value.read_body()? } else { Vec::new() };
+        Some((field, decode_utf16(&bytes)))
+    };
+    let extension = iter_asf_objects(file).find(|object| object.id == ASF_HEADER_EXTENSION)?;
+    let attributes = (extension.skip_bytes(22).iter_children(parse_asf_header))
+        .filter(|object| matches!(object.id, ASF_METADATA | ASF_METADATA_LIBRARY))
+        .flat_map(|object| object.skip_bytes(2).iter_children(parse_header));
+    RawTags::from_set(attributes.take(u8::MAX.into()).filter_map(read_attribute).collect())
+}
+
+pub(super) fn read_asf(file: &File) -> Option<RawTags> {
     let (mut set, mut duration_s) = (TagSet::new(), 0.0);
-    let objects = Element::from_file(file, ASF_HEADER_LEN).iter_children(parse_header);
-    let objects: Vec<_> = objects.take_while(|object| object.id != ASF_DATA).collect();
+    let objects = Vec::from_iter(iter_asf_objects(file));
     let read_object = |id| objects.iter().find(|object| object.id == id)?.read_body();
     if let Some(body) = read_object(ASF_FILE_PROPERTIES) {
         let read_field = |offset| take_integer(&mut body.get(offset..)?, 8);
@@ -208,6 +282,11 @@ pub(super) fn read_riff_info(file: &File) -> Option<RawTags> {
     Some(RawTags { sets: vec![set], duration_s: 0.0 })
 }
 
+pub(super) fn has_id3_chunk(file: &File) -> bool {
+    let mut chunks = Element::from_file(file, RIFF_HEADER_LEN).iter_children(parse_riff_header);
+    chunks.any(|chunk| chunk.id.to_le_bytes()[..4].eq_ignore_ascii_case(b"ID3 "))
+}
+
 fn parse_riff_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
     Some((take_integer(bytes, 4)?, take_integer(bytes, 4)?.next_multiple_of(2)))
 }
@@ -249,7 +328,7 @@ pub(super) fn list_embedded_objects(file: &File) -> Option<RawTags> {
         }
     };
     let set: TagSet = names.into_iter().map(|name| (UNCHECKED, name.into())).collect();
-    (!set.is_empty()).then(|| RawTags { sets: vec![set], duration_s: 0.0 })
+    RawTags::from_set(set)
 }
 
 fn parse_aiff_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
@@ -267,11 +346,12 @@ pub(super) fn read_mp4_user_data(file: &File) -> Option<RawTags> {
             Field::Disclosure(DisclosureKind::Location),
             parse_location(&child.read_body()?)?,
         )),
-        // A length and a language come before the text.
-        name => Some((
-            Field::from_key(&convert_bytes(name))?,
-            convert_bytes(child.read_body()?.get(4..)?),
-        )),
+        name => {
+            // A language follows QuickTime's length, or 3GPP's version and flags.
+            let header_len = if name[0] == 0xa9 { 4 } else { 6 };
+            let field = Field::from_key(&convert_bytes(name))?;
+            Some((field, convert_bytes(child.read_body()?.get(header_len..)?)))
+        }
     };
     let fields =
         user_data().flat_map(|data| data.iter_children(parse_box_header).take(u8::MAX.into()));

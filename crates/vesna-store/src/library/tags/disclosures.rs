@@ -8,17 +8,34 @@ use std::path::Path;
 
 use positioned_io::ReadAt;
 use serde::{Deserialize, Serialize};
+use vesna_proto::Tags;
 
-use super::{Field, RawTags, containers, is_blank, libraries};
+use super::shadowed::ShownText;
+use super::{Field, RawTags, UNCHECKED, containers, is_blank, libraries};
 use crate::library::rules;
 use crate::panic::confine_panic;
 
 /// The longest text that is shown, in bytes.
 const MAX_TEXT_LEN: usize = 300;
 
-/// The offset, the signature and the name of each format in which cameras, recorders and editors
-/// store a location or an author unasked.
-const METADATA_FORMATS: &[(usize, &[u8], &str)] = &[
+/// The offset of a signature, the signature and the name.
+type Format = (usize, &'static [u8], &'static str);
+
+/// The formats with metadata that have a parser.
+const PARSED_FORMATS: &[Format] = &[
+    (4, b"ftyp", "MPEG-4"),
+    (0, b"RIFF", "RIFF"),
+    (0, b"FORM", "AIFF"),
+    (0, b"ID3", "ID3"),
+    (0, b"OggS", "Ogg"),
+    (0, b"fLaC", "FLAC"),
+    (0, containers::ASF_SIGNATURE, "ASF"),
+    (0, containers::MATROSKA_SIGNATURE, "Matroska"),
+];
+
+/// The formats without a parser in which cameras, recorders and editors store a location or an
+/// author unasked.
+const UNPARSED_FORMATS: &[Format] = &[
     (0, b"\xff\xd8\xff", "JPEG"),
     (0, b"\x89PNG", "PNG"),
     (0, b"II*\0", "TIFF"),
@@ -27,18 +44,14 @@ const METADATA_FORMATS: &[(usize, &[u8], &str)] = &[
     (0, b"{\\rtf", "RTF"),
     (0, b"PK\x03\x04", "ZIP"),
     (0, b"\xd0\xcf\x11\xe0", "Microsoft Office"),
-    (4, b"ftyp", "MPEG-4"),
-    (0, b"RIFF", "RIFF"),
     (0, b"RF64", "RF64"),
     (0, b"riff\x2e\x91", "Wave64"),
     (0, b"caff\0", "CAF"),
     (0, b".RMF", "RealMedia"),
-    (0, b"ID3", "ID3"),
-    (0, b"OggS", "Ogg"),
-    (0, b"fLaC", "FLAC"),
-    (0, containers::ASF_SIGNATURE, "ASF"),
-    (0, containers::MATROSKA_SIGNATURE, "Matroska"),
 ];
+
+/// MPEG audio, and the other streams that have only a tag at their end.
+const STREAM_SIGNATURES: &[&[u8]] = &[b"\xff", b"MAC ", b"MPCK", b"MP+", b"wvpk"];
 
 /// A piece of metadata that could identify the user.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,7 +79,7 @@ pub enum DisclosureKind {
     Location,
     /// A comment, a description or lyrics.
     Comment,
-    /// The name of whoever recorded, encoded or bought it.
+    /// The name of whoever recorded, composed, encoded, owns or bought it.
     Owner,
     /// An embedded picture.
     Picture,
@@ -88,7 +101,9 @@ impl DisclosureKind {
             "TENC" | "TEN" | "TOWN" | "©ENC" | "©AUT" | "OWNR" | "APID" | "IENG" | "ITCH" => {
                 Self::Owner
             }
-            "USLT" | "ULT" | "©LYR" => Self::Comment,
+            "USLT" | "ULT" | "©LYR" | "DSCP" | "LDES" | "SYNOPSIS" => Self::Comment,
+            "TCOP" | "TCR" | "CPRT" | "©CPY" | "ICOP" | "AUTH" => Self::Owner,
+            "TCOM" | "TCM" | "©WRT" | "©COM" | "IMUS" => Self::Owner,
             "GEOB" | "GEO" | "SYLT" | "SLT" | "XMP" => Self::Unchecked,
             "COVR" => Self::Picture,
             "TSSE" | "TSS" | "©TOO" | "©SWR" | "©MAK" | "©MOD" | "ISFT" => Self::Encoder,
@@ -96,7 +111,16 @@ impl DisclosureKind {
                 Self::Location
             }
             _ if contains_any(&["COMMENT", "DESCRIPTION", "LYRICS"]) => Self::Comment,
-            _ if contains_any(&["ENCODEDBY", "OWNER", "ENGINEER", "CONTACT", ".AUTHOR"]) => {
+            _ if contains_any(&[
+                "ENCODEDBY",
+                "OWNER",
+                "ENGINEER",
+                "CONTACT",
+                ".AUTHOR",
+                "COPYRIGHT",
+                "COMPOSER",
+            ]) =>
+            {
                 Self::Owner
             }
             _ if contains_any(&["PICTURE", "COVERART"]) => Self::Picture,
@@ -121,16 +145,20 @@ pub(super) fn read_disclosures(
     file: &File,
     path: &Path,
     raw_tags: Option<RawTags>,
+    tags: Option<&Tags>,
 ) -> Vec<Disclosure> {
     use DisclosureKind::*;
 
-    let Some(raw_tags) = add_skipped_fields(file, raw_tags).filter(|_| rules::is_recording(path))
+    let shown_text = ShownText::new(raw_tags.as_ref(), tags);
+    let Some(mut raw_tags) = add_skipped_fields(file, raw_tags)
+        .filter(|raw_tags| rules::is_recording(path) && is_format_known(file, raw_tags))
     else {
         return vec![Disclosure {
             kind: Unchecked,
             text: find_format(file).unwrap_or_default().into(),
         }];
     };
+    shown_text.flag_other_values(&mut raw_tags);
     let describe_kind = |kind| {
         let field = Field::Disclosure(kind);
         let pairs = raw_tags.sets.iter().flatten().filter(|pair| pair.0 == field);
@@ -155,10 +183,25 @@ pub(super) fn read_disclosures(
         .collect()
 }
 
-/// Returns the name of the entry of [`METADATA_FORMATS`] that matches `file`.
+/// Returns the name of the [`Format`] that matches `file`.
 fn find_format(file: &File) -> Option<&'static str> {
+    match_format(file, PARSED_FORMATS).or_else(|| match_format(file, UNPARSED_FORMATS))
+}
+
+/// Returns whether `raw_tags` come from the right parser. lofty takes any file for MPEG audio
+/// that has something like a frame header near its start.
+fn is_format_known(file: &File, raw_tags: &RawTags) -> bool {
+    let is_stream =
+        |header: [u8; 8]| STREAM_SIGNATURES.iter().any(|start| header.starts_with(start));
+    match_format(file, UNPARSED_FORMATS).is_none()
+        && (raw_tags.sets.iter().any(|set| !set.is_empty())
+            || match_format(file, PARSED_FORMATS).is_some()
+            || read_header(file).is_some_and(is_stream))
+}
+
+fn match_format(file: &File, formats: &[Format]) -> Option<&'static str> {
     let header = read_header(file)?;
-    METADATA_FORMATS.iter().find_map(|&(offset, signature, name)| {
+    formats.iter().find_map(|&(offset, signature, name)| {
         header[offset..].starts_with(signature).then_some(name)
     })
 }
@@ -176,13 +219,33 @@ fn add_skipped_fields(file: &File, raw_tags: Option<RawTags>) -> Option<RawTags>
         [b'f', b'L', b'a', b'C', ..] => {
             confine_panic(|| libraries::read_with_symphonia(file)).flatten()
         }
+        header if header.starts_with(containers::ASF_SIGNATURE) => {
+            containers::read_asf_extension(file)
+        }
         _ => None,
     };
     // Without `raw_tags`, lofty has already failed to parse the file.
-    let skipped_fields =
-        raw_tags.as_ref().and_then(|_| confine_panic(|| libraries::read_skipped_fields(file))?);
-    [raw_tags, unnamed_fields, skipped_fields, containers::list_embedded_objects(file)]
-        .into_iter()
-        .flatten()
-        .reduce(RawTags::merge)
+    let skipped_fields = raw_tags.as_ref().and_then(|_| {
+        confine_panic(|| libraries::read_skipped_fields(file))
+            .flatten()
+            .or_else(|| RawTags::from_set(vec![(UNCHECKED, find_unparsed_tag(file)?.into())]))
+    });
+    let results =
+        [raw_tags, unnamed_fields, skipped_fields, containers::list_embedded_objects(file)];
+    let raw_tags = results.into_iter().flatten().reduce(RawTags::merge)?;
+    let others = [containers::read_ape_tag(file), containers::list_extra_streams(file)];
+    Some(others.into_iter().flatten().fold(raw_tags, RawTags::merge))
+}
+
+/// Returns the name of the tag of `file` that no other parser reads whole if lofty fails.
+fn find_unparsed_tag(file: &File) -> Option<&'static str> {
+    let mut codec = [0; 5];
+    match find_format(file)? {
+        "ID3" => Some("ID3"),
+        "RIFF" => containers::has_id3_chunk(file).then_some("ID3"),
+        // lofty never reads Ogg FLAC, and Symphonia does.
+        "Ogg" if file.read_exact_at(28, &mut codec).is_ok() && codec == *b"\x7fFLAC" => None,
+        "ASF" | "Matroska" => None,
+        name => Some(name),
+    }
 }

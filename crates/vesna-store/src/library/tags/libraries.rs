@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
-use lofty::config::ParseOptions;
+use lofty::config::{ParseOptions, ParsingMode};
 use lofty::file::{AudioFile, TaggedFile, TaggedFileExt};
 use lofty::id3::v2::{Frame, Id3v2Tag};
 use lofty::probe::Probe;
@@ -16,6 +16,9 @@ use super::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED};
 /// The most seeks that parsing one file may make, which take about a millisecond from the page
 /// cache. The parser would otherwise search all of a damaged file for audio frames, at 100 MB/s.
 const MAX_SEEK_COUNT: u64 = 1024;
+
+/// The longest gap between an ID3 tag and the audio with which the tag is still checked.
+const MAX_PADDING_LEN: usize = 64 << 10;
 
 /// Players put volume levels and GUIDs into private ID3 frames. A longer one may hold text, as XMP.
 const MAX_IGNORED_PRIVATE_LEN: usize = 16;
@@ -38,7 +41,11 @@ pub(super) fn read_with_symphonia(file: &File) -> Option<RawTags> {
     revisions.extend(metadata.current().cloned());
     let convert_revision = |revision: &MetadataRevision| {
         let track_tags = revision.per_track.iter().flat_map(|track| &track.metadata.tags);
-        revision.media.tags.iter().chain(track_tags).flat_map(convert_symphonia_tag).collect()
+        let track_pictures = revision.per_track.iter().flat_map(|track| &track.metadata.visuals);
+        let pictures = (revision.media.visuals.iter().chain(track_pictures))
+            .map(|_| (Field::Disclosure(DisclosureKind::Picture), String::new()));
+        let tags = revision.media.tags.iter().chain(track_tags).flat_map(convert_symphonia_tag);
+        tags.chain(pictures).collect()
     };
     Some(RawTags { sets: revisions.iter().map(convert_revision).collect(), duration_s })
 }
@@ -87,9 +94,11 @@ fn convert_lofty_item(item: &TagItem) -> Option<(Field, String)> {
         ItemKey::Comment | ItemKey::Description | ItemKey::Lyrics | ItemKey::UnsyncLyrics => {
             Field::Disclosure(DisclosureKind::Comment)
         }
-        ItemKey::EncodedBy | ItemKey::FileOwner | ItemKey::Engineer => {
-            Field::Disclosure(DisclosureKind::Owner)
-        }
+        ItemKey::EncodedBy
+        | ItemKey::FileOwner
+        | ItemKey::Engineer
+        | ItemKey::CopyrightMessage
+        | ItemKey::Composer => Field::Disclosure(DisclosureKind::Owner),
         ItemKey::EncoderSoftware | ItemKey::EncoderSettings => {
             Field::Disclosure(DisclosureKind::Encoder)
         }
@@ -101,7 +110,8 @@ fn convert_lofty_item(item: &TagItem) -> Option<(Field, String)> {
 /// Returns one empty value for each embedded picture, and the user-defined fields and embedded
 /// objects of ID3, which Symphonia does not read from AAC, WAV or AIFF.
 pub(super) fn read_skipped_fields(file: &File) -> Option<RawTags> {
-    let mut audio = parse_audio(file, ParseOptions::new().read_properties(false), MAX_SEEK_COUNT)?;
+    let options = ParseOptions::new().read_properties(false).max_junk_bytes(MAX_PADDING_LEN);
+    let mut audio = parse_audio(file, options, MAX_SEEK_COUNT)?;
     let pictures = audio.tags().iter().flat_map(|tag| tag.pictures());
     let mut set: TagSet =
         pictures.map(|_| (Field::Disclosure(DisclosureKind::Picture), String::new())).collect();
@@ -123,9 +133,12 @@ pub(super) fn read_skipped_fields(file: &File) -> Option<RawTags> {
 
 fn parse_audio(file: &File, options: ParseOptions, max_seek_count: u64) -> Option<TaggedFile> {
     let mut file = SeekLimitedFile { file, remaining_seek_count: max_seek_count };
-    file.rewind().ok()?;
-    let probe = Probe::new(BufReader::new(&mut file)).options(options);
-    let audio = probe.guess_file_type().ok()?.read().ok()?;
+    // Only the relaxed mode skips a date that is not in ISO format.
+    let audio = [ParsingMode::BestAttempt, ParsingMode::Relaxed].into_iter().find_map(|mode| {
+        file.rewind().ok()?;
+        let probe = Probe::new(BufReader::new(&mut file)).options({ options }.parsing_mode(mode));
+        probe.guess_file_type().ok()?.read().ok()
+    })?;
     // The parser ignores some errors, and then returns a wrong duration.
     (file.remaining_seek_count > 0).then_some(audio)
 }

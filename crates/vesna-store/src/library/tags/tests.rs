@@ -201,3 +201,93 @@ fn xmp_and_lyrics_outside_the_tags_need_a_review() {
         assert!(needs_review(&[content, &trailer].concat()), "{trailer:?}");
     }
 }
+
+/// Returns the disclosures of `content` other than its encoder.
+fn list_flags(content: &[u8]) -> Vec<(DisclosureKind, String)> {
+    let mut file = tempfile::tempfile().unwrap();
+    file.write_all(content).unwrap();
+    let disclosures = read_metadata(&file, Path::new("a.mp3")).1.into_iter();
+    let flags = disclosures.filter(|disclosure| disclosure.kind != DisclosureKind::Encoder);
+    flags.map(|Disclosure { kind, text }| (kind, text)).collect()
+}
+
+#[track_caller]
+fn check_flag(content: &[u8], kind: DisclosureKind, text: &str) {
+    assert_eq!(list_flags(content), [(kind, text.into())]);
+}
+
+fn build_ape_tag(key: &str, value: &str) -> Vec<u8> {
+    let value_len = (value.len() as u64).to_le_bytes();
+    let item = [&value_len, key.as_bytes(), b"\0", value.as_bytes()].concat();
+    let len = (item.len() as u32 + 32).to_le_bytes();
+    [&item[..], b"APETAGEX\xd0\x07\0\0", &len, &[1], &[0; 15]].concat()
+}
+
+fn build_id3v1(artist: &[u8]) -> Vec<u8> {
+    let mut tag = [b"TAG", &[0; 30][..], &artist[..artist.len().min(30)]].concat();
+    tag.resize(128, 0);
+    tag
+}
+
+#[test]
+fn bad_frame_hides_no_picture_or_comment() {
+    let (date, picture) =
+        (("TYER", &b"\x0009.01.1987"[..]), ("APIC", &b"\0image/png\0\x03\0\x89PNG"[..]));
+    check_flag(&build_mp3(&[date, picture]), DisclosureKind::Picture, "");
+    let convert_to_wav = |mp3: Vec<u8>| build_wav(b"id3 ", &mp3[..10 + usize::from(mp3[9])]);
+    let wav = convert_to_wav(build_mp3(&[date, ("COMM", b"\0eng\0Ivan")]));
+    check_flag(&wav, DisclosureKind::Comment, "Ivan");
+    assert!(!needs_review(&build_mp3(&[date])));
+
+    let object = ("PRIV", &b"XMP\0<x:xmpmeta>Ivan</x:xmpmeta>"[..]);
+    let mp3 = build_mp3(&[("TALB", b"\x09no such encoding"), object]);
+    assert!(needs_review(&mp3) && needs_review(&convert_to_wav(mp3)));
+}
+
+#[test]
+fn copyright_composer_and_ape_location_are_flagged() {
+    for id in ["TCOP", "TCOM"] {
+        check_flag(&build_mp3(&[(id, b"\0Ivan")]), DisclosureKind::Owner, "Ivan");
+    }
+    let append_item =
+        |key| [build_mp3(&[("TIT2", b"\0Cloud")]), build_ape_tag(key, "Minsk")].concat();
+    check_flag(&append_item("Record Location"), DisclosureKind::Location, "Minsk");
+    assert_eq!(list_flags(&append_item("MP3GAIN_MINMAX")), []);
+}
+
+#[test]
+fn artist_in_a_second_tag_is_flagged_unless_it_is_the_shown_one() {
+    let artist = "Вечерний разговор о Пражской весне";
+    let mp3 = build_mp3(&[("TPE1", &encode_frame(artist, WINDOWS_1251))]);
+    for name in ["Ivan Petrov", "Иван Петров"] {
+        for tag in [build_ape_tag("Artist", name), build_id3v1(&WINDOWS_1251.encode(name).0)] {
+            check_flag(&[&mp3[..], &tag].concat(), DisclosureKind::Owner, name);
+        }
+    }
+    let copies = [WINDOWS_1251, KOI8_R, IBM866, UTF_8]
+        .map(|encoding| build_id3v1(&encoding.encode(artist).0));
+    for tag in copies.into_iter().chain([build_id3v1(b"???? ??"), build_ape_tag("Artist", artist)])
+    {
+        assert_eq!(list_flags(&[&mp3[..], &tag].concat()), []);
+    }
+    for sample in SAMPLES {
+        assert_eq!(list_flags(sample), []);
+    }
+}
+
+#[test]
+fn joined_recording_with_its_own_tags_is_unchecked() {
+    let mp3 = include_bytes!("../../../tests/samples/disclosures/clean.mp3");
+    check_flag(&[&mp3[..], &build_mp3(&[])].concat(), DisclosureKind::Unchecked, "ID3");
+    let opus = include_bytes!("../../../tests/samples/disclosures/full.opus");
+    check_flag(&[SAMPLES[2], opus].concat(), DisclosureKind::Unchecked, "Ogg");
+}
+
+#[test]
+fn mpeg_frames_in_another_format_do_not_make_it_checked() {
+    let frames = &build_mp3(&[])[10..];
+    for (signature, name) in [(&b"RF64"[..], "RF64"), (b"caff\0", "CAF"), (b"#!AMR\n", "")] {
+        check_flag(&[signature, frames].concat(), DisclosureKind::Unchecked, name);
+    }
+    assert_eq!(list_flags(frames), []);
+}

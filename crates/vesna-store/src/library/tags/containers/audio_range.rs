@@ -6,8 +6,8 @@ use std::ops::Range;
 use positioned_io::ReadAt;
 
 use super::{
-    ASF_SIGNATURE, Element, MATROSKA_SEGMENT, MATROSKA_SIGNATURE, MAX_ELEMENT_COUNT, ParseHeader,
-    RIFF_HEADER_LEN, parse_aiff_header, parse_big_endian, parse_riff_header, take_integer,
+    ASF_SIGNATURE, Element, MATROSKA_SEGMENT, MATROSKA_SIGNATURE, ParseHeader, RIFF_HEADER_LEN,
+    iter_ogg_pages, parse_aiff_header, parse_big_endian, parse_riff_header, take_integer,
 };
 
 const MATROSKA_CLUSTER: u64 = 0x1f43_b675;
@@ -24,17 +24,17 @@ pub(in crate::library) fn find_audio_range(file: &File, size: u64) -> Range<u64>
     Some(range.start..range.end.min(size)).filter(|range| !range.is_empty()).unwrap_or(0..size)
 }
 
-fn read_array<const LEN: usize>(file: &File, offset: u64) -> Option<[u8; LEN]> {
+pub(super) fn read_array<const LEN: usize>(file: &File, offset: u64) -> Option<[u8; LEN]> {
     let mut bytes = [0; LEN];
     file.read_exact_at(offset, &mut bytes).ok().map(|()| bytes)
 }
 
-fn find_id3_end(file: &File) -> Option<u64> {
+pub(super) fn find_id3_end(file: &File) -> Option<u64> {
     let header = read_array::<10>(file, 0).filter(|header| header.starts_with(b"ID3"))?;
     Some(10 + header[6..].iter().fold(0, |len, &byte| len << 7 | u64::from(byte & 0x7f)))
 }
 
-fn find_ape_start(file: &File, size: u64) -> Option<u64> {
+pub(super) fn find_ape_start(file: &File, size: u64) -> Option<u64> {
     APE_FOOTER_DISTANCES.into_iter().find_map(|distance| {
         let offset = size.checked_sub(distance)?;
         let footer =
@@ -52,7 +52,10 @@ fn find_payload(file: &File, start: u64) -> Option<Range<u64>> {
     let payload = match header.first_chunk()? {
         b"RIFF" => find_chunk(parse_riff_header, u32::from_le_bytes(*b"data").into())?,
         b"FORM" => find_chunk(parse_aiff_header, parse_big_endian(b"SSND"))?,
-        b"OggS" => return Some(skip_ogg_headers(file, start)..u64::MAX),
+        b"OggS" => {
+            let headers = iter_ogg_pages(file, start).take_while(|page| page.granule_position <= 0);
+            return Some(headers.last()?.body.end..u64::MAX);
+        }
         b"fLaC" => {
             let mut blocks = root.skip_bytes(4).iter_children(|bytes| {
                 Some((take_integer(bytes, 1)?, parse_big_endian(bytes.split_off(..3)?)))
@@ -75,16 +78,4 @@ fn find_payload(file: &File, start: u64) -> Option<Range<u64>> {
         _ => return None,
     };
     Some(payload.start..payload.end)
-}
-
-/// Returns the offset of the first page from `start` on whose granule position is positive.
-fn skip_ogg_headers(file: &File, start: u64) -> u64 {
-    let skip_page = |&offset: &u64| {
-        let page = read_array::<{ 27 + 255 }>(file, offset)?;
-        let segment_lens = &page[27..][..page[26].into()];
-        let len: u64 = segment_lens.iter().map(|&len| 1 + u64::from(len)).sum();
-        let granule_position = i64::from_le_bytes(*page[6..].first_chunk()?);
-        (page.starts_with(b"OggS") && granule_position <= 0).then_some(offset + 27 + len)
-    };
-    std::iter::successors(Some(start), skip_page).take(MAX_ELEMENT_COUNT).last().unwrap_or(start)
 }

@@ -1,0 +1,90 @@
+//! What a file holds besides its first audio stream: video, or a joined recording with its own tags.
+
+use std::fs::File;
+
+use super::audio_range::{find_id3_end, read_array};
+use super::{
+    ASF_SIGNATURE, Element, MATROSKA_SEGMENT, MATROSKA_SIGNATURE, iter_asf_objects, iter_ogg_pages,
+    parse_big_endian,
+};
+use crate::library::tags::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED};
+
+const ASF_STREAM_PROPERTIES: u64 = 0xb7dc_0791;
+
+/// The starts of the GUIDs of video, JFIF and degradable JPEG streams.
+const ASF_VISUAL_TYPES: [u32; 3] = [0xbc19_efc0, 0xb61b_e100, 0x3590_7de0];
+
+const MATROSKA_TRACKS: u64 = 0x1654_ae6b;
+const MATROSKA_TRACK: u64 = 0xae;
+const MATROSKA_VIDEO: u64 = 0xe0;
+
+const OGG_VIDEO_SIGNATURES: [&[u8; 5]; 3] = [b"\x80theo", b"OVP80", b"BBCD\0"];
+const MAX_OGG_PAGE_LEN: u64 = 27 + 255 + 255 * 255;
+
+/// Returns a picture for a video track, as which a conversion keeps a cover, and an unchecked
+/// object for a joined recording.
+pub(in crate::library::tags) fn list_extra_streams(file: &File) -> Option<RawTags> {
+    let mut set = TagSet::new();
+    if has_video_track(file) == Some(true) {
+        set.push((Field::Disclosure(DisclosureKind::Picture), String::new()));
+    }
+    if has_chained_ogg_stream(file) == Some(true) {
+        set.push((UNCHECKED, "Ogg".into()));
+    }
+    if has_joined_id3_tag(file) == Some(true) {
+        set.push((UNCHECKED, "ID3".into()));
+    }
+    RawTags::from_set(set)
+}
+
+fn has_video_track(file: &File) -> Option<bool> {
+    let (header, root) = (read_array::<8>(file, 0)?, Element::from_file(file, 0));
+    Some(match header.first_chunk()? {
+        b"OggS" => iter_ogg_pages(file, 0).take_while(|page| page.is_first).any(|page| {
+            read_array(file, page.body.start).is_some_and(|id| OGG_VIDEO_SIGNATURES.contains(&&id))
+        }),
+        ASF_SIGNATURE => (iter_asf_objects(file))
+            .filter(|object| object.id == ASF_STREAM_PROPERTIES)
+            .filter_map(|object| read_array(file, object.start))
+            .any(|kind| ASF_VISUAL_TYPES.contains(&u32::from_le_bytes(kind))),
+        MATROSKA_SIGNATURE => {
+            let segment = root.iter_matroska_children(MATROSKA_SEGMENT).next()?;
+            let tracks = segment.iter_matroska_children(MATROSKA_TRACKS).next()?;
+            (tracks.iter_matroska_children(MATROSKA_TRACK).take(u8::MAX.into()))
+                .any(|track| track.iter_matroska_children(MATROSKA_VIDEO).next().is_some())
+        }
+        _ if header.ends_with(b"ftyp") => {
+            let read_kind = |track: Element<'_>| {
+                let handler = track.iter_boxes(b"mdia").next()?.iter_boxes(b"hdlr").next()?;
+                read_array(file, handler.start + 8)
+            };
+            let tracks = root.iter_boxes(b"moov").next()?.iter_boxes(b"trak");
+            tracks.take(u8::MAX.into()).filter_map(read_kind).any(|kind| kind == *b"vide")
+        }
+        _ => false,
+    })
+}
+
+/// Returns whether the last page belongs to none of the streams with which the file starts.
+fn has_chained_ogg_stream(file: &File) -> Option<bool> {
+    let first_pages = iter_ogg_pages(file, 0).take_while(|page| page.is_first);
+    let serials = Vec::from_iter(first_pages.map(|page| page.serial));
+    serials.first()?;
+    let end = file.metadata().ok()?.len();
+    let start = end.saturating_sub(MAX_OGG_PAGE_LEN);
+    let tail = Element { end, ..Element::from_file(file, start) }.read_body()?;
+    let index = tail.windows(5).rposition(|window| window == b"OggS\0")?;
+    Some(!serials.contains(&iter_ogg_pages(file, start + index as u64).next()?.serial))
+}
+
+/// Returns whether a tag follows the audio that the Xing header of an MP3 file announces.
+fn has_joined_id3_tag(file: &File) -> Option<bool> {
+    let start = find_id3_end(file).unwrap_or(0);
+    let frame = read_array::<64>(file, start).filter(|frame| frame[0] == 0xff)?;
+    // The name, the flags for the two counts, the count of frames and that of bytes.
+    let header = (frame.windows(16))
+        .find(|header| matches!(&header[..4], b"Xing" | b"Info") && header[7] & 3 == 3)?;
+    let end = start + parse_big_endian(&header[12..]);
+    // The first part may end in an ID3v1 tag.
+    Some([end, end + 128].into_iter().any(|offset| read_array(file, offset) == Some(*b"ID3")))
+}
