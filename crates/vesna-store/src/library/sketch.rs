@@ -146,8 +146,9 @@ mod tests {
 
     #[test]
     fn cover_picture_has_no_weight() {
+        type BuildFile = fn(&[u8], &[u8]) -> Vec<u8>;
         const LEN: u32 = 255 * 200;
-        let containers: [fn(&[u8], &[u8]) -> Vec<u8>; 9] = [
+        let containers: [BuildFile; 9] = [
             |cover, audio| [b"ID3\x04\0\0\0\x03\x0e\x38", cover, audio].concat(),
             |cover, audio| {
                 [audio, cover, b"APETAGEX\0\0\0\0", &(LEN + 32).to_le_bytes(), &[0; 16]].concat()
