@@ -5,7 +5,7 @@
 tests+=(reported_bytes_survive_a_power_loss download_is_not_saved_below_an_unmounted_disk
     full_destination_blocks_no_other encrypted_downloads_leave_space_for_their_copies
     import_from_a_deposit_waits_for_space directory_that_was_copied_back_to_exfat_is_wiped
-    known_issue_newer_original_that_has_replaced_a_download_on_exfat_is_deleted)
+    newer_original_that_has_replaced_a_download_on_exfat_is_kept)
 
 test_reported_bytes_survive_a_power_loss() {
     mount_image progress 128M
@@ -122,18 +122,19 @@ fetch_to_exfat() {
 
 test_directory_that_was_copied_back_to_exfat_is_wiped() {
     fetch_to_exfat recopied
-    mv recopied-disk/radio recopied-backup && cp --recursive recopied-backup recopied-disk/radio
+    mv recopied-disk/radio recopied-backup
+    cp --recursive --preserve=timestamps recopied-backup recopied-disk/radio
     run_quietly recopied wipe --yes --downloads || fail "the wipe failed: $(<output)"
     [[ ! -e recopied-disk/radio ]] || fail "the download remains"
     umount recopied-disk
 }
 
-# Expected to fail: it passes only while the wipe deletes the original.
-test_known_issue_newer_original_that_has_replaced_a_download_on_exfat_is_deleted() {
+test_newer_original_that_has_replaced_a_download_on_exfat_is_kept() {
     fetch_to_exfat overwritten
     echo overwritten >overwritten-disk/own.ogg
     mv overwritten-disk/own.ogg overwritten-disk/radio/a.ogg
     run_quietly overwritten wipe --yes --downloads || true
-    [[ ! -e overwritten-disk/radio/a.ogg ]] || fail "the known issue is fixed: the original is kept"
+    [[ -e overwritten-disk/radio/a.ogg ]] || fail "the original is deleted"
+    grep -qF "a.ogg (it may be your own file)" output || fail "the original is not named"
     umount overwritten-disk
 }

@@ -75,7 +75,7 @@ impl SaveAttempt<'_> {
         if !self.copy_and_verify(&content, io::sink()).add_context("read", source)? {
             return Err(Error::ContentMismatch);
         }
-        // A directory that is newer than its download counts as a restored copy.
+        // A directory that is newer than a download is not the one in which that was saved.
         let _ = content.set_modified(SystemTime::now());
         content.sync_all().add_context("flush", source)?;
         drop(content);

@@ -85,15 +85,15 @@ impl Origin {
         }
     }
 
-    /// Returns whether `path`, with `stamp` and the downloaded content, may be the user's original.
-    pub(super) fn is_unknown(self, path: &Path, stamp: Stamp, key: FingerprintKey) -> bool {
+    /// Returns whether the file with `stamp` and the downloaded content may be the user's original.
+    pub(super) fn is_unknown(self, stamp: Stamp, key: FingerprintKey) -> bool {
         match self {
             Self::Found => false,
             Self::Unknown => true,
             Self::Duplicate(_, identity) => {
                 key.compute_fingerprint(Subject::Identity(stamp)) != identity
             }
-            _ => is_other_file(path, stamp, self.get_version(), key),
+            _ => is_other_file(stamp, self.get_version(), key),
         }
     }
 }
@@ -670,7 +670,7 @@ impl DownloadRecord {
     /// Returns whether the file at `path` may be the user's original, although this is a download.
     pub(super) fn is_origin_unknown(&self, path: &OsStr, key: FingerprintKey) -> bool {
         let path = Path::new(path);
-        Stamp::read(path).is_some_and(|stamp| self.resolve_origin().is_unknown(path, stamp, key))
+        Stamp::read(path).is_some_and(|stamp| self.resolve_origin().is_unknown(stamp, key))
     }
 
     /// Returns `origin`, unless 12702c6 has found the file. That release stored only the end of the

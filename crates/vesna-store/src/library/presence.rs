@@ -243,7 +243,7 @@ impl Library {
             self.index.restrictions.read().compute_fingerprint(Subject::Identity(stamp))
         });
         // Format version 1 has no version, so the unchanged file provides it.
-        let mut origin = match (record.origin, stamp) {
+        let origin = match (record.origin, stamp) {
             (Origin::Created(id), Some(stamp))
                 if presence == Presence::Present && identity == record.identity =>
             {
@@ -258,11 +258,6 @@ impl Library {
         if let Some(stamp) = stamp {
             let key = self.index.restrictions.read().key();
             extension.file_id = key.hash_file_id(stamp);
-            if let Origin::Verified(.., version) | Origin::Versioned(_, version) = &mut origin
-                && presence == Presence::Present
-            {
-                version.adopt_copy(Path::new(path), stamp, key);
-            }
         }
         (!is_expired).then(|| DownloadRecord {
             origin,

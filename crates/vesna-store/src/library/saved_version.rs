@@ -1,9 +1,8 @@
 //! Tells a restored download from another file that has the same content.
 //!
-//! A copy of a download has the modification time of that download, or else was written into a
-//! later copy of its directory. Any other file may be the user's original.
+//! A copy of a download has the modification time of that download. Any other file may be the user's
+//! original, since no metadata tells that from a copy that was made without its times.
 
-use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
@@ -21,9 +20,6 @@ const FINE_TOLERANCE_NS: i64 = SECOND_NS / 100;
 const TIME_ZONE_STEP_NS: i64 = 15 * 60 * SECOND_NS;
 const MAX_TIME_ZONE_SHIFT_NS: i64 = 26 * 3600 * SECOND_NS;
 
-/// How long after its last write a copying program may still rename a file or set its mode.
-const MAX_COPY_DELAY_NS: i64 = 2 * SECOND_NS;
-
 /// 2027-01-01, before the first release.
 const FIRST_RELEASE_UNIX_S: u64 = 1_798_761_600;
 
@@ -39,22 +35,11 @@ impl SavedVersion {
         let identity = key.compute_fingerprint(Subject::Identity(stamp));
         Self { modified_ns: stamp.version().1, identity }
     }
-
-    /// Takes the identifier of the file at `path` with `stamp`, if that is a later copy of the
-    /// download. Its next rename destroys the evidence for that.
-    pub(super) fn adopt_copy(&mut self, path: &Path, stamp: Stamp, key: FingerprintKey) {
-        if is_later(stamp.version().1 as i64, self.modified_ns as i64)
-            && !is_other_file(path, stamp, Some(*self), key)
-        {
-            *self = Self::new(stamp.with_modified_ns(self.modified_ns), key);
-        }
-    }
 }
 
-/// Returns whether the file at `path` with `stamp` is neither a download with `version` nor a
-/// restored copy of that. A download without a `version` is from any earlier release.
+/// Returns whether the file with `stamp` is neither a download with `version` nor a copy with its
+/// modification time. A download without a `version` is from any earlier release.
 pub(super) fn is_other_file(
-    path: &Path,
     stamp: Stamp,
     version: Option<SavedVersion>,
     key: FingerprintKey,
@@ -62,18 +47,7 @@ pub(super) fn is_other_file(
     let Some(version) = version else { return predates_first_release(stamp) };
     let (modified_ns, saved_ns) = (stamp.version().1 as i64, version.modified_ns as i64);
     SavedVersion::new(stamp.with_modified_ns(version.modified_ns), key) != version
-        && (is_earlier(modified_ns, saved_ns)
-            || (is_later(modified_ns, saved_ns) && !is_in_copied_directory(path, stamp, saved_ns)))
-}
-
-/// Returns whether the file with `stamp` was written at `path` and not moved there, and its
-/// directory was created after `saved_ns` or has no creation time.
-fn is_in_copied_directory(path: &Path, stamp: Stamp, saved_ns: i64) -> bool {
-    let ((_, modified_ns, _), changed_ns) = stamp.state();
-    let created = path.parent().and_then(|parent| parent.metadata().ok()?.created().ok());
-    let created = created.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    (changed_ns as i64).saturating_sub(modified_ns as i64) <= MAX_COPY_DELAY_NS
-        && created.is_none_or(|time| time.as_nanos() as i64 > saved_ns + get_resolution(saved_ns))
+        && (is_earlier(modified_ns, saved_ns) || is_later(modified_ns, saved_ns))
 }
 
 /// Returns the greatest rounding error that `time_ns` can have, in nanoseconds.

@@ -226,10 +226,12 @@ fn copied_directory_is_wiped_except_for_a_file_that_was_moved_into_it() {
         node.expect_success(&["get", &create_link(name, name.as_bytes()), "-o", "usb/"]);
     }
     node.stop_process();
+    let time = node.resolve_path("usb/copied.mp3").metadata().unwrap().modified().unwrap();
     fs::remove_dir_all(node.resolve_path("usb")).unwrap();
     node.write_file("private/moved.mp3", b"moved.mp3");
     std::thread::sleep(Duration::from_secs(3));
     node.write_file("usb/copied.mp3", b"copied.mp3");
+    set_modified_time(&node, "usb/copied.mp3", time);
     move_file(&node, "private/moved.mp3", "usb/moved.mp3");
     let (status, stderr) = run_command(&node, WIPE);
     assert_eq!(read_directory(node.resolve_path("usb")), to_map(&[("moved.mp3", "moved.mp3")]));
@@ -248,11 +250,10 @@ fn newer_unshared_original_that_has_replaced_a_download_is_kept() {
     assert!(is_kept, "a newer original that replaces a download is deleted");
 }
 
-/// The file has the change time of an original that was moved into the directory.
+/// The file has the metadata of an original whose directory has replaced that of the download.
 #[test]
-#[cfg(unix)]
 #[should_panic(expected = "known issue: the wipe keeps a restored download")]
-fn known_issue_wipe_keeps_a_restored_download_whose_mode_was_set_later() {
+fn known_issue_wipe_keeps_a_download_that_was_restored_without_its_times() {
     let [mut node, source] = start_line();
     source.share_file("talk.mp3", b"talk");
     node.expect_success(&["get", &create_link("talk.mp3", b"talk"), "-o", "usb/"]);
@@ -260,9 +261,7 @@ fn known_issue_wipe_keeps_a_restored_download_whose_mode_was_set_later() {
     fs::remove_dir_all(node.resolve_path("usb")).unwrap();
     std::thread::sleep(Duration::from_secs(3));
     node.write_file("usb/talk.mp3", b"talk");
-    std::thread::sleep(Duration::from_secs(3));
     let path = node.resolve_path("usb/talk.mp3");
-    fs::set_permissions(&path, path.metadata().unwrap().permissions()).unwrap();
     run_command(&node, WIPE);
     assert!(!path.exists(), "known issue: the wipe keeps a restored download");
 }

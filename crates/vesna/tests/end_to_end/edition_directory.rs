@@ -1,7 +1,7 @@
 //! A signed collection whose directory the user has deleted or renamed.
 
 use std::fs;
-use std::time::Duration;
+use std::process::Command;
 
 use crate::download_identity::{read_directory, to_map};
 use crate::downloads::list_downloads;
@@ -293,15 +293,11 @@ fn wipe_deletes_restored_episodes_that_an_edition_has_moved() {
     let [mut listener, publisher] = start_line();
     listener.expect_success(&["get", &publish_edition(&publisher, FIRST_EDITION), "-o", "usb/"]);
     listener.stop_process();
-    fs::remove_dir_all(listener.resolve_path("usb/News")).unwrap();
-    // Both delays exceed the tolerances for file times.
-    std::thread::sleep(Duration::from_secs(3));
-    for (name, content) in FIRST_EDITION {
-        listener.write_file(&format!("usb/News/{name}"), content.as_bytes());
-    }
+    let [directory, backup] = ["usb/News", "backup"].map(|path| listener.resolve_path(path));
+    fs::rename(&directory, &backup).unwrap();
+    assert!(Command::new("cp").arg("-Rp").args([backup, directory]).status().unwrap().success());
     listener.run(&[]);
     listener.wait_for_friends();
-    std::thread::sleep(Duration::from_secs(3));
     let link = publish_edition(&publisher, &[("renamed.mp3", "take 2"), FIRST_EDITION[2]]);
     listener.expect_success(&["get", &link, "-o", "usb/"]);
     listener.expect_success(&["wipe", "--yes", "--downloads"]);

@@ -89,15 +89,25 @@ fn requests_after_a_restore_have_distinct_ids() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the wipe reports success")]
-fn known_issue_wipe_forgets_a_moved_download_that_was_fetched_again() {
+fn wipe_counts_a_moved_download_that_was_fetched_again() {
     let [node, holder] = start_line();
     download_file(&node, &holder, "a.mp3");
     node.write_file("elsewhere/note.txt", b"note");
     fs::rename(node.resolve_path("saved/a.mp3"), node.resolve_path("elsewhere/a.mp3")).unwrap();
     download_file(&node, &holder, "a.mp3");
-    let output = node.build_command(&WIPE).output().unwrap();
-    assert!(!output.status.success(), "known issue: the wipe reports success");
+    expect_incomplete_wipe(&node, "Not found: 1 download");
+}
+
+#[test]
+fn wipe_deletes_both_copies_of_a_download_that_has_returned_after_it_was_fetched_again() {
+    let [node, holder] = start_line();
+    download_file(&node, &holder, "a.mp3");
+    fs::rename(node.resolve_path("saved/a.mp3"), node.resolve_path("a.mp3")).unwrap();
+    download_file(&node, &holder, "a.mp3");
+    download_file(&node, &holder, "a.mp3");
+    fs::rename(node.resolve_path("a.mp3"), node.resolve_path("saved/b.mp3")).unwrap();
+    node.expect_success(&WIPE);
+    assert_eq!(list_saved_names(&node), [""; 0]);
 }
 
 #[test]
@@ -127,8 +137,7 @@ fn known_issue_wipe_misses_later_downloads_after_a_restore_of_a_stopped_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the own file is deleted")]
-fn known_issue_own_file_in_a_newer_directory_that_replaces_a_download_is_deleted() {
+fn own_file_in_a_newer_directory_that_replaces_a_download_is_kept() {
     let [mut node, holder] = start_line();
     download_file(&node, &holder, "a.mp3");
     node.stop_process();
@@ -137,8 +146,8 @@ fn known_issue_own_file_in_a_newer_directory_that_replaces_a_download_is_deleted
     node.write_file("private/a.mp3", b"a.mp3");
     fs::remove_dir_all(node.resolve_path("saved")).unwrap();
     fs::rename(node.resolve_path("private"), node.resolve_path("saved")).unwrap();
-    node.build_command(&WIPE).output().unwrap();
-    assert!(node.resolve_path("saved/a.mp3").exists(), "known issue: the own file is deleted");
+    expect_incomplete_wipe(&node, "a.mp3 (it may be your own file)");
+    assert!(node.resolve_path("saved/a.mp3").exists(), "the own file is deleted");
 }
 
 #[test]

@@ -151,14 +151,17 @@ impl Tombstone {
 impl Restrictions {
     /// Gives the canonical `path` a tombstone if its `record` is not stored, and otherwise none.
     /// A download of other content that had `path` keeps a tombstone. So does one that is saved
-    /// again after its output directory has vanished, since that may have been renamed.
+    /// again after its file has vanished, since that may have been moved.
     pub(super) fn update_tombstone(&mut self, path: &OsStr, record: Option<&DownloadRecord>) {
         let fingerprint = self.compute_fingerprint(Subject::from_path(path));
         let previous = (self.get_download(path).filter(|previous| previous.has_created_file()))
             .map(|previous| Tombstone::new(path, previous))
             .or_else(|| self.tombstones.get(&fingerprint).cloned());
-        let is_saved_again = self.get_download(path).zip(record).is_some_and(|(old, new)| {
-            old.presence == Presence::DiskAbsent && new.identity.is_none()
+        let is_saved_again = record.is_some_and(|new| {
+            let is_disk_absent = |old: &DownloadRecord| old.presence == Presence::DiskAbsent;
+            new.identity.is_none()
+                && (matches!(new.origin, Origin::Intended(_))
+                    || self.get_download(path).is_some_and(is_disk_absent))
         });
         if let Some((previous, record)) = previous.zip(record)
             && (is_saved_again
@@ -323,7 +326,7 @@ impl Tombstones {
                 .map(|content| ExpectedContent { key: self.key, content, verified_state: None });
             let file = SavedFile { path: path.clone(), size, directory_count };
             let is_own = evidence.is_own();
-            let is_origin_unknown = evidence.to_origin().is_unknown(&path, stamp, self.key);
+            let is_origin_unknown = evidence.to_origin().is_unknown(stamp, self.key);
             Some((
                 path,
                 (
