@@ -1,15 +1,15 @@
-# The wipe succeeded while the disk of `partial/` was absent (partly fixed)
+# The wipe succeeded while the disk of `partial/` was absent
 
 **Found by** an independent test of the operator's tools.
 
 **Symptom.** An unfinished download stayed in plaintext on the unmounted disk, and the status was 0.
 
-**Cause.** A directory that could not be listed counted as empty.
+**Cause.** A directory that could not be listed, and an empty mount point, counted as empty.
 
 **Fix.** The wipe names the target of each linked subdirectory that it cannot list, and each temporary copy in an absent directory, and
-exits with status 1. A subdirectory that is itself an empty mount point still looks like an empty directory.
+exits with status 1. The node also marks each subdirectory that is a mount point, at its start and every 2 s, and the wipe names a marked
+one that is none now. A bind mount from the same file system is not noticed.
 
-**Cost.** None.
+**Cost.** An empty file `NAME.mounted.vesna`. The wipe also names a disk that was removed for good.
 
-**Test.** `wipe::wipe_names_a_subdirectory_on_an_absent_disk`.
-`known_issue_wipe_ignores_a_subdirectory_that_is_an_empty_mount_point` shows the open case.
+**Test.** `wipe::wipe_names_a_subdirectory_on_an_absent_disk`, and `wipe_names_an_unmounted_subdirectory` in tests/disk.

@@ -316,7 +316,12 @@ impl Downloads {
         }
         let selection = request.selection.as_deref().unwrap_or(&Selection::All);
         let labels = listing.members.iter().map(|member| &member.label);
-        if let Some(path) = selection.find_unmatched_path(labels) {
+        // One command's unknown path must not fail the others. Each checks its own selection.
+        let serves_other_command = request.is_selection_merged
+            && (request.other_selection.is_some()
+                || labels.clone().any(|label| selection.contains(label)));
+        if let Some(path) = selection.find_unmatched_path(labels).filter(|_| !serves_other_command)
+        {
             return Err(DownloadFailure::UnknownMember { path: path.to_owned() });
         }
         let is_new = |member: &&Member| {

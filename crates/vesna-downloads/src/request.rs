@@ -109,6 +109,9 @@ pub(crate) struct Request {
     /// What another command has selected, while `selection` has paths.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) other_selection: Option<Box<Selection>>,
+    /// Whether `selection` and `other_selection` combine the different choices of several commands.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub(crate) is_selection_merged: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) fallbacks: Vec<EditionFallback>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -191,6 +194,7 @@ impl Request {
             completion_count: 0,
             selection: None,
             other_selection: None,
+            is_selection_merged: false,
             fallbacks: Vec::new(),
             collection: None,
             member_of: None,

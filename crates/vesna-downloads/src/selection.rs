@@ -161,6 +161,8 @@ impl Request {
     pub(crate) fn add_selection(&mut self, selection: Option<Selection>) {
         let is_pending = self.state == DownloadState::Running
             && (self.collection.is_none() || self.selection.is_some());
+        self.is_selection_merged = is_pending
+            && (self.is_selection_merged || self.selection.as_deref() != selection.as_ref());
         if !is_pending {
             return (self.selection, self.other_selection) = (selection.map(Box::new), None);
         }

@@ -14,6 +14,7 @@ mod passphrase;
 mod shared_document;
 mod temporary;
 mod wipe;
+mod wipe_markers;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -37,6 +38,7 @@ pub use self::passphrase::{
 };
 pub(crate) use self::shared_document::SharedDocument;
 pub use self::wipe::{destroy_keys, discard_volatile_state, list_unreachable_paths, wipe};
+pub use self::wipe_markers::has_unrecorded_downloads;
 use crate::atomic_file::{WriteMode, write_file};
 use crate::error::IoResultExt;
 use crate::{Error, platform};
@@ -152,6 +154,7 @@ impl DataDirectory {
         end_creation(path);
         encrypt::resolve_interrupted(path)?;
         let directory = Self::new(path, passphrase::unlock(path, passphrase)?, lock_file)?;
+        directory.mark_mount_points();
         temporary::delete_recorded_files(path);
         encrypt::encrypt_old_partials(&directory);
         Ok(directory)

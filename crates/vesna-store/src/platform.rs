@@ -92,6 +92,13 @@ pub(crate) fn get_device_and_inode(metadata: &Metadata) -> (u64, u64) {
     }
 }
 
+/// Returns whether the canonical `path` is on another device than its parent.
+pub(crate) fn is_mount_point(path: &Path) -> bool {
+    let read_device = |path: &Path| Some(get_device_and_inode(&fs::metadata(path).ok()?).0);
+    let devices = read_device(path).zip(path.parent().and_then(read_device));
+    devices.is_some_and(|(device, parent_device)| device != parent_device)
+}
+
 /// Returns the bytes that a file, which may be sparse, takes on its disk.
 pub(crate) fn get_allocated_len(metadata: &Metadata) -> u64 {
     cfg_select! {

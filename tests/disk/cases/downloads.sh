@@ -5,7 +5,7 @@
 tests+=(reported_bytes_survive_a_power_loss download_is_not_saved_below_an_unmounted_disk
     full_destination_blocks_no_other encrypted_downloads_leave_space_for_their_copies
     import_from_a_deposit_waits_for_space directory_that_was_copied_back_to_exfat_is_wiped
-    newer_original_that_has_replaced_a_download_on_exfat_is_kept)
+    newer_original_that_has_replaced_a_download_on_exfat_is_kept wipe_names_an_unmounted_subdirectory)
 
 test_reported_bytes_survive_a_power_loss() {
     mount_image progress 128M
@@ -137,4 +137,17 @@ test_newer_original_that_has_replaced_a_download_on_exfat_is_kept() {
     [[ -e overwritten-disk/radio/a.ogg ]] || fail "the original is deleted"
     grep -qF "a.ogg (it may be your own file)" output || fail "the original is not named"
     umount overwritten-disk
+}
+
+test_wipe_names_an_unmounted_subdirectory() {
+    create_downloader unmounted
+    mkdir -p unmounted/data/{partial,trees}
+    mount -t tmpfs tmpfs unmounted/data/partial && mount -t tmpfs tmpfs unmounted/data/trees
+    run_quietly unmounted stop
+    kill_node unmounted
+    umount unmounted/data/partial
+    if run_quietly unmounted wipe --yes; then fail "the wipe ignores the unmounted disk"; fi
+    grep -qF "data/partial (its disk" output || fail "the unmounted disk is not named"
+    if grep -qF data/trees output; then fail "the mounted disk is named"; fi
+    umount unmounted/data/trees
 }

@@ -5,6 +5,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use super::lock::{self, LOCK_FILE, LockFile};
+use super::wipe_markers::is_disk_unmounted;
 use super::{
     DEPOSIT_DIRECTORY, IRREPLACEABLE, PASSPHRASE, REQUESTS, SUBDIRECTORIES, build_file_path,
     encrypt, is_initialized, list_content_files, list_files, temporary,
@@ -59,9 +60,14 @@ pub fn wipe(path: &Path) -> Result<(), Error> {
 /// Returns the directories and files on absent disks that [`wipe`] cannot delete for `path`.
 pub fn list_unreachable_paths(path: &Path) -> Vec<PathBuf> {
     let deposits = fs::read_dir(path.join(DEPOSIT_DIRECTORY)).into_iter().flatten().flatten();
-    (SUBDIRECTORIES.iter().map(|name| path.join(name)).chain(deposits.map(|entry| entry.path())))
-        .filter(|directory| fs::read_dir(directory).is_err())
-        .filter_map(|link| Some(link.parent()?.join(fs::read_link(&link).ok()?)))
+    let subdirectories =
+        SUBDIRECTORIES.map(|name| (path.join(name), is_disk_unmounted(path, name)));
+    (subdirectories.into_iter().chain(deposits.map(|entry| (entry.path(), false))))
+        .filter(|(directory, is_unmounted)| *is_unmounted || fs::read_dir(directory).is_err())
+        .filter_map(|(directory, is_unmounted)| match fs::read_link(&directory) {
+            Ok(target) => Some(directory.parent()?.join(target)),
+            Err(_) => is_unmounted.then_some(directory),
+        })
         .chain(temporary::list_unreachable_files(path))
         .collect()
 }

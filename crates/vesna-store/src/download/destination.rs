@@ -11,6 +11,7 @@ use walkdir::WalkDir;
 use super::directories::Directories;
 use super::name;
 use crate::error::{IoResultExt, is_disk_full};
+use crate::platform::is_mount_point;
 use crate::{DataDirectory, Error, Library, platform};
 
 /// What an output path names.
@@ -157,7 +158,16 @@ impl Output {
     /// but those of the collection. Otherwise it may be a directory of the user's.
     pub fn is_directory_renamed(rename: &DirectoryRename) -> bool {
         let mut entries = WalkDir::new(&rename.directory).into_iter().flatten();
+        let is_newer_than_file = |directory: &Path, path: &Path| {
+            let created = directory.metadata().and_then(|metadata| metadata.created()).ok()?;
+            Some(created > path.metadata().and_then(|metadata| metadata.modified()).ok()?)
+        };
         Self::is_directory_deleted(&rename.old_directory, rename.mount_point.as_deref())
+            // The directory in which a file was saved is older than that file.
+            && rename.trashed_files.iter().all(|(trashed_directory, path)| {
+                is_newer_than_file(trashed_directory, path) == Some(true)
+                    && is_newer_than_file(&rename.directory, path) == Some(false)
+            })
             && entries.all(|entry| {
                 entry.file_type().is_dir()
                     || entry.file_name().as_encoded_bytes().starts_with(b".")
@@ -166,13 +176,6 @@ impl Output {
                     || rename.paths.contains(entry.path())
             })
     }
-}
-
-fn is_mount_point(path: &Path) -> bool {
-    let read_device =
-        |path: &Path| Some(platform::get_device_and_inode(&fs::metadata(path).ok()?).0);
-    let devices = read_device(path).zip(path.parent().and_then(read_device));
-    devices.is_some_and(|(device, parent_device)| device != parent_device)
 }
 
 /// Fails if `directory` is at or below `mount_point`, and no disk is mounted there.

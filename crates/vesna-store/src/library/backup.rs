@@ -20,6 +20,9 @@ use crate::{DataDirectory, DetachedDocument, DocumentFormat, Error};
 pub struct LibraryBackup {
     restrictions: Option<RestrictionBackup>,
     statements: StatementBackup,
+    /// Whether `restrictions` has every download until the restore, and not only until the backup.
+    #[serde(skip)]
+    has_all_downloads: bool,
 }
 
 impl LibraryBackup {
@@ -40,11 +43,15 @@ impl LibraryBackup {
         Ok(Self {
             restrictions: document.map(decode).transpose()?.flatten(),
             statements: StatementBackup::read(data_directory, passphrase)?,
+            has_all_downloads: false,
         })
     }
 
     /// Takes the downloads of `current`, which describes the node that the restore replaces.
     pub fn merge_downloads(&mut self, current: Self) {
+        let is_same_node = (self.restrictions.as_ref().zip(current.restrictions.as_ref()))
+            .is_none_or(|(stored, current)| stored.has_same_key(current));
+        self.has_all_downloads = current.has_all_downloads && is_same_node;
         match (&mut self.restrictions, current.restrictions) {
             (Some(restrictions), Some(current)) => restrictions.merge_downloads(current),
             (None, current) => self.restrictions = current,
@@ -54,6 +61,9 @@ impl LibraryBackup {
 
     /// Stores it durably in `directory`, which has no library yet.
     pub fn restore(&self, directory: &DataDirectory) -> Result<(), Error> {
+        if !self.has_all_downloads {
+            directory.mark_unrecorded_downloads().add_context("write in", directory.path())?;
+        }
         if let Some(backup) = &self.restrictions {
             let now_unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
             let restrictions = RwLock::new(Restrictions::from_backup(backup, now_unix_s));
@@ -65,10 +75,11 @@ impl LibraryBackup {
 }
 
 impl super::Library {
-    /// Returns the argument for [`LibraryBackup::merge_downloads`]. It does not read the disk.
+    /// Returns the argument for [`LibraryBackup::merge_downloads`].
     pub fn export_downloads(&self) -> LibraryBackup {
         let restrictions = Some(self.index.restrictions.read().to_download_backup());
-        LibraryBackup { restrictions, ..LibraryBackup::default() }
+        let has_all_downloads = !crate::has_unrecorded_downloads(self.index.directory.path());
+        LibraryBackup { restrictions, has_all_downloads, ..LibraryBackup::default() }
     }
 }
 

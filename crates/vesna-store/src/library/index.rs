@@ -334,6 +334,7 @@ fn load_restrictions(
     }
     if are_expected {
         tracing::warn!("the record of what was left out is lost, so all shares are removed");
+        directory.mark_unrecorded_downloads().add_context("write in", directory.path())?;
         *rules = Rules::default();
         rules.save(directory)?;
     }

@@ -87,6 +87,7 @@ impl Library {
                 Task::Poll if indexer.watcher.has_target_moved() => self.schedule.report_change(),
                 Task::Poll => indexer.store_sketches(),
             }
+            self.index.directory.mark_mount_points();
             // After a failure, the resolutions stay in memory for the next task.
             let _ = self.save_resolutions();
             if closed_at.elapsed() >= CLOSE_INTERVAL {
@@ -98,6 +99,7 @@ impl Library {
                 checked_at = Instant::now();
             }
         }
+        self.index.directory.mark_mount_points();
         // A name that the user has withdrawn, deleted or retagged must not outlast a quick shutdown.
         self.schedule.lock().is_purge_requested = true;
         indexer.collect_garbage();

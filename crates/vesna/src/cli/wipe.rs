@@ -116,6 +116,11 @@ fn print_remainder(report: &WipeReport) -> Result<()> {
             "Not found: {downloads} that you moved or deleted. Check the trash and other directories."
         ));
     }
+    if report.has_unrecorded_downloads {
+        print_notice(
+            "Not recorded: any downloads between your backup and its restore, or before the loss of restrictions.vesna. Check the directories in which you saved files.",
+        );
+    }
     if let Some(directory) = &report.remaining_directory {
         print_notice(format_args!("Files remain in the download directory {directory}"));
     }
@@ -123,6 +128,7 @@ fn print_remainder(report: &WipeReport) -> Result<()> {
     ensure!(report.remaining_files.is_empty(), "wiped, but {count} must be deleted by hand");
     let count = format_count(report.missing_count, "download");
     ensure!(report.missing_count == 0, "wiped, but {count} may remain in another directory");
+    ensure!(!report.has_unrecorded_downloads, "wiped, but unrecorded downloads may remain");
     Ok(())
 }
 

@@ -22,6 +22,8 @@ pub struct WipeReport {
     pub own_files: Vec<String>,
     /// The downloads that were not found. They may be in the trash or in another directory.
     pub missing_count: u64,
+    /// Whether a restore or a loss of the records may have left downloads that the wipe does not know.
+    pub has_unrecorded_downloads: bool,
     /// The download directory, if it still has any file.
     pub remaining_directory: Option<String>,
 }
@@ -39,6 +41,7 @@ pub(crate) struct DownloadRecords {
     documents: Option<(DetachedDownloads, Option<DetachedDocument>)>,
     data_directory: PathBuf,
     download_directory: Option<PathBuf>,
+    has_unrecorded_downloads: bool,
 }
 
 impl DownloadRecords {
@@ -48,6 +51,7 @@ impl DownloadRecords {
         let list = DetachedDocument::read(data_directory, vesna_node::REQUESTS).ok();
         Self {
             documents: records.zip(list),
+            has_unrecorded_downloads: vesna_store::has_unrecorded_downloads(data_directory),
             data_directory: data_directory.canonicalize().unwrap_or(data_directory.to_owned()),
             download_directory: config::load(data_directory)
                 .ok()
@@ -113,6 +117,7 @@ impl DownloadRecords {
             remaining_files,
             own_files: own_files.iter().map(|own| own.file.path.display().to_string()).collect(),
             missing_count: list.missing_count,
+            has_unrecorded_downloads: self.has_unrecorded_downloads,
             ..self.clean_up_directory()
         }
     }

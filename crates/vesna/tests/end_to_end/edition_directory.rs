@@ -355,10 +355,33 @@ fn edition_moves_no_episode_that_the_user_has_taken_out_of_the_directory() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a moved collection is listed with its old path")]
-fn known_issue_collection_that_has_a_new_parent_is_listed_with_its_old_path() {
+fn collection_that_has_a_new_parent_is_listed_with_its_new_path() {
     let [listener, _publisher] = &fetch_first_edition(FIRST_EDITION);
     move_path(listener, "News", "Podcasts/News");
     let is_present = fs::exists(list_downloads(listener)[0]["path"].as_str().unwrap()).unwrap();
-    assert!(is_present, "known issue: a moved collection is listed with its old path");
+    assert!(is_present, "a moved collection is listed with its old path");
+}
+
+#[test]
+fn rename_is_followed_after_a_subdirectory_of_the_user_was_trashed() {
+    let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..2]);
+    let link = publish_edition(publisher, FIRST_EDITION);
+    move_path(listener, "News/01.mp3", "News/Heard/01.mp3");
+    move_path(listener, "News/Heard", ".Trash-1000/files/Heard");
+    move_path(listener, "News", "Evening");
+    listener.expect_success(&["get", &link]);
+    let directory = listener.resolve_path("data/downloads/Evening");
+    assert_eq!(read_directory(directory), to_map(&FIRST_EDITION[1..]));
+    assert!(!listener.resolve_path(DIRECTORY).exists());
+}
+
+#[test]
+fn directory_with_one_episode_of_a_renamed_and_trashed_collection_gets_no_edition() {
+    let [listener, publisher] = &start_line();
+    fs::create_dir_all(listener.resolve_path("data/downloads/Favourites")).unwrap();
+    listener.expect_success(&["get", &publish_edition(publisher, &FIRST_EDITION[..2])]);
+    move_path(listener, "News/02.mp3", "Favourites/02.mp3");
+    move_path(listener, "News", ".Trash-1000/files/Heard");
+    listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
+    assert!(!listener.resolve_path("data/downloads/Favourites/03.mp3").exists());
 }

@@ -99,3 +99,21 @@ fn interrupted_lookup_starts_no_download() {
     });
     assert!(list_downloads(&listener).is_empty());
 }
+
+#[test]
+fn unknown_path_fails_only_the_get_that_has_selected_it() {
+    let [listener, mut publisher] = start_line();
+    let link = publish_edition(&publisher, FIRST_EDITION);
+    publisher.stop_process();
+    let mut command = listener.build_command(&["get", &link, "--wait", "--only", "dropped.mp3"]);
+    let process = command.stderr(Stdio::piped()).spawn().unwrap();
+    wait_until(|| list_downloads(&listener).len() == 1);
+    let request = json!({ "hash": link, "members": ["01.mp3"] });
+    connect_client(&listener).post::<Value>("downloads", &request).unwrap();
+    publisher.run(&[]);
+    let output = process.wait_with_output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && stderr.contains("dropped.mp3"), "{stderr}");
+    assert_eq!(list_downloads(&listener)[0]["state"], "completed");
+    assert_directory(&listener, &FIRST_EDITION[..1]);
+}

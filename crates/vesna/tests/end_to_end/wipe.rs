@@ -4,13 +4,14 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::PathBuf;
 use std::process::Command;
 use std::thread;
 
 use serde_json::json;
+use vesna::api::Endpoint;
 
 use crate::backup::{PASSPHRASE, export_to_new_home, import_and_run};
-use crate::deposits::{start_deposit, wait_for_deposit};
 use crate::downloads::{connect_client, list_downloads};
 use crate::harness::{TestNode, send_signal, start_line, wait_until};
 use crate::operator::restore_from_page;
@@ -62,6 +63,17 @@ fn restore_of_a_running_node_keeps_its_later_downloads_for_the_wipe() {
     restore_from_page(&node, &copy, json!({})).unwrap();
     node.expect_success(&WIPE);
     assert_eq!(list_saved_names(&node), [""; 0]);
+}
+
+#[test]
+fn wipe_fails_after_a_restore_that_lacks_the_later_records() {
+    let node = TestNode::start();
+    let mut copy = export_to_new_home(&node);
+    drop(node);
+    import_and_run(&mut copy);
+    // The restore of a running node adds no record that the first restore lacked.
+    restore_from_page(&copy, &copy, json!({})).unwrap();
+    expect_incomplete_wipe(&copy, "unrecorded downloads may remain");
 }
 
 #[test]
@@ -131,7 +143,7 @@ fn known_issue_wipe_misses_later_downloads_after_a_restore_of_a_stopped_node() {
     fs::remove_dir_all(node.resolve_path("data")).unwrap();
     import_and_run(&mut node);
     node.wait_for_indexing();
-    node.expect_success(&WIPE);
+    expect_incomplete_wipe(&node, "unrecorded downloads may remain");
     assert!(!node.resolve_path("saved/earlier.mp3").exists());
     assert_eq!(list_saved_names(&node), [""; 0], "known issue: the later download remains");
 }
@@ -162,31 +174,33 @@ fn wipe_names_a_subdirectory_on_an_absent_disk() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: the wipe reports success")]
-fn known_issue_wipe_ignores_a_subdirectory_that_is_an_empty_mount_point() {
-    let [publisher, mut node] = start_line();
-    publisher.share_file("a.mp3", b"a");
-    start_deposit(&publisher, &node);
-    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
-    node.stop_process();
-    // An unmount leaves an empty directory at the path.
-    fs::rename(node.resolve_path("data/deposits"), node.resolve_path("disk")).unwrap();
-    fs::create_dir(node.resolve_path("data/deposits")).unwrap();
-    let output = node.build_command(&WIPE).output().unwrap();
-    assert!(!output.status.success(), "known issue: the wipe reports success");
-}
-
-#[test]
-fn wipe_outlasts_one_interruption_and_its_terminal() {
+/// Returns a stopped, encrypted node with a download, whose [`PASSPHRASE`] file is an empty pipe.
+fn create_node_with_passphrase_pipe() -> (TestNode, PathBuf) {
     let [mut node, holder] = start_line();
     download_file(&node, &holder, "a.mp3");
     node.stop_process();
     node.write_file("new.txt", b"five words of a passphrase\n");
     node.expect_success(&["passphrase", "--new-passphrase-file", "new.txt"]);
-    // The wipe waits at this pipe, after it has destroyed the keys.
     let pipe_path = node.resolve_path(PASSPHRASE[1]);
     assert!(Command::new("mkfifo").arg(&pipe_path).status().unwrap().success());
+    (node, pipe_path)
+}
+
+#[test]
+#[should_panic(expected = "known issue: the download remains")]
+fn known_issue_wipe_during_the_start_of_an_encrypted_node_deletes_no_download() {
+    let (node, _) = create_node_with_passphrase_pipe();
+    let mut process = node.build_command(&["run"]).args(PASSPHRASE).spawn().unwrap();
+    wait_until(|| Endpoint::read(&node.resolve_path("data")).is_ok());
+    expect_incomplete_wipe(&node, "no download is deleted");
+    process.wait().unwrap();
+    assert_eq!(list_saved_names(&node), [""; 0], "known issue: the download remains");
+}
+
+#[test]
+fn wipe_outlasts_one_interruption_and_its_terminal() {
+    // The wipe waits at this pipe, after it has destroyed the keys.
+    let (node, pipe_path) = create_node_with_passphrase_pipe();
     let mut process = node.build_command(&WIPE).args(PASSPHRASE).spawn().unwrap();
     wait_until(|| !node.resolve_path("data/identity.vesna").exists());
     for name in ["INT", "HUP"] {

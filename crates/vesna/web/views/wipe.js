@@ -12,6 +12,7 @@ import { createPathList } from "./path-list.js";
  * @property {{ path: string, reason: string }[]} remaining_files
  * @property {string[]} own_files
  * @property {number} missing_count
+ * @property {boolean} has_unrecorded_downloads
  * @property {string | null} remaining_directory
  */
 
@@ -47,7 +48,7 @@ export function openWipeDialog({ canDeleteDownloads }) {
  * @param {boolean} hasDeletedDownloads
  */
 function createReport(
-  { remaining_files, own_files, missing_count, remaining_directory },
+  { remaining_files, own_files, missing_count, has_unrecorded_downloads, remaining_directory },
   hasDeletedDownloads,
 ) {
   const listPaths = (/** @type {boolean} */ isDiskAbsent) =>
@@ -69,6 +70,7 @@ function createReport(
     missing_count > 0
       ? [createNotice(translate("wipe.missingFiles", { count: missing_count }))]
       : [];
+  if (has_unrecorded_downloads) warnings.push(createNotice(translate("wipe.unrecordedFiles")));
   gate.querySelector("h1")?.after(...notes, ...lists, ...warnings);
   return gate;
 }

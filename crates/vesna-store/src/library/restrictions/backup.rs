@@ -17,9 +17,13 @@ pub(in crate::library) struct RestrictionBackup {
 }
 
 impl RestrictionBackup {
+    pub(in crate::library) fn has_same_key(&self, other: &Self) -> bool {
+        self.key == other.key
+    }
+
     /// Takes the downloads of `current`. Under another key, a wipe can only count them as missing.
     pub(in crate::library) fn merge_downloads(&mut self, current: Self) {
-        if self.key == current.key {
+        if self.has_same_key(&current) {
             self.downloads.clear();
         }
         self.downloads.extend(current.downloads);

@@ -95,7 +95,9 @@ impl<'a> Watcher<'a> {
             }
             let watched = &self.downloads[&id];
             if let Some(mut result) = self.get_result(watched) {
-                if let Some(selection) = item.members.as_ref().filter(|_| id != requested_id) {
+                if let Some(selection @ Selection::Paths(_)) = &item.members
+                    && watched.download.collection.is_some()
+                {
                     result = result.and_then(|()| self.check_selection(id, selection));
                 }
                 return Ok(Some((watched.download.clone(), result)));
@@ -134,7 +136,7 @@ impl<'a> Watcher<'a> {
             size,
         }));
         selection.find_unmatched_path(labels.iter()).map_or(Ok(()), |path| {
-            Err(anyhow!("a newer edition has replaced this one, and {path:?} was not saved"))
+            Err(anyhow!("{path:?} was not saved: the newest opened edition does not list it, or its download was removed"))
         })
     }
 

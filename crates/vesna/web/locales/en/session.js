@@ -54,6 +54,8 @@ export const SESSION = {
   "wipe.ownFiles": "You had these files before you requested them, so they were kept:",
   "wipe.missingFiles":
     "Downloads that you moved or deleted, and that were not found: {count}. Check the trash and your other folders.",
+  "wipe.unrecordedFiles":
+    "Vesna does not know what you downloaded between your backup and its restore, or before its records were lost. Check the folders in which you saved files.",
   "wipe.remainingDirectory": "Files remain in the download folder:",
   "wipe.confirm": "Destroy",
   "error.passphrases_differ": "The two passphrases differ.",
