@@ -16,6 +16,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::CopyState;
+use crate::deposit::FileKind;
 use crate::terms::{cut_text, list_fields};
 use crate::wire::{DecodeError, Reader};
 use crate::{ContentHash, FileInfo, MAX_FILE_SIZE, Tags};
@@ -252,4 +253,10 @@ fn read_file(reader: &mut Reader<'_>) -> Result<FileInfo, DecodeError> {
 
 fn check_limit<T: Ord>(value: T, limit: T, field: &'static str) -> Result<T, DecodeError> {
     if value <= limit { Ok(value) } else { Err(DecodeError::InvalidField(field)) }
+}
+
+/// Returns the title tag that identifies the stable link of `file`, if that is a collection's edition.
+pub(super) fn get_link_tag(file: &FileInfo) -> Option<&str> {
+    let is_collection = FileKind::from_name(&file.name) == FileKind::Collection;
+    Some(&*file.tags.title).filter(|tag| is_collection && !tag.is_empty())
 }

@@ -6,7 +6,9 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
-use super::catalog::{Fingerprint, MAX_ENTRY_COUNT, MAX_SHARD_COUNT, ShardEntry, ShardIndex};
+use super::catalog::{
+    Fingerprint, MAX_ENTRY_COUNT, MAX_SHARD_COUNT, ShardEntry, ShardIndex, get_link_tag,
+};
 use super::placement::PRIORITY_DIVISOR;
 use super::{Catalog, CopyState, Shard};
 use crate::{ContentHash, FileInfo};
@@ -19,6 +21,9 @@ const MAX_PLANNED_SHARD_COUNT: u64 = 70_000;
 
 /// Replaces [`MIN_PLANNED_SHARD_COUNT`] for priority shards, so that about ten fill their share.
 const MIN_PRIORITY_SHARD_COUNT: u64 = 10 * PRIORITY_DIVISOR;
+
+/// The entries that a shard leaves free for the successors of each edition in it.
+const RESERVED_ENTRY_COUNT: usize = 2;
 
 /// The stored shards of a catalog.
 pub trait ShardSource {
@@ -44,6 +49,8 @@ pub struct CatalogEditor {
     /// The ordinary shard of each file, and whether the file is listed there or withdrawn.
     locations: BTreeMap<Fingerprint, (ShardIndex, bool)>,
     priority_locations: BTreeMap<Fingerprint, ShardIndex>,
+    /// The ordinary shard with the editions of each stable link, by its title tag.
+    link_locations: BTreeMap<String, ShardIndex>,
     /// The newest ordinary shard and the newest priority shard.
     last_indexes: [Option<ShardIndex>; 2],
     /// The newest [list of withdrawals](ShardEntry::is_withdrawal_list). No list expires.
@@ -88,6 +95,7 @@ impl CatalogEditor {
             totals: CatalogTotals::default(),
             locations: BTreeMap::new(),
             priority_locations: BTreeMap::new(),
+            link_locations: BTreeMap::new(),
             last_indexes: [None; 2],
             withdrawal_index: None,
             changed: BTreeMap::new(),
@@ -134,7 +142,7 @@ impl CatalogEditor {
             let index = match self.locations.get(&fingerprint) {
                 Some((_, true)) => continue,
                 Some(&(index, false)) => index,
-                None => self.find_open_shard(source, false)?,
+                None => self.select_shard(source, &file)?,
             };
             // Otherwise a withdrawal would count again if the file's slot is dropped.
             for &list_index in &list_indexes {
@@ -303,6 +311,7 @@ impl CatalogEditor {
             }
         }
         self.priority_locations.retain(|_, index| self.catalog.get_entry(*index).is_some());
+        self.link_locations.retain(|_, index| self.catalog.get_entry(*index).is_some());
         for last_index in &mut self.last_indexes {
             last_index.take_if(|index| self.catalog.get_entry(*index).is_none());
         }
@@ -310,8 +319,24 @@ impl CatalogEditor {
 
     fn record_listed(&mut self, file: &FileInfo, index: ShardIndex) {
         self.locations.insert((&file.hash).into(), (index, true));
+        self.link_locations.extend(get_link_tag(file).map(|tag| (tag.to_owned(), index)));
         self.totals.file_count += 1;
         self.totals.total_size += file.size;
+    }
+
+    /// Returns the ordinary shard for the new `file`. An edition joins its predecessors, so that their
+    /// mirrors learn of it, and keep those until they have copied it.
+    fn select_shard(
+        &mut self,
+        source: &dyn ShardSource,
+        file: &FileInfo,
+    ) -> io::Result<ShardIndex> {
+        if let Some(&index) = get_link_tag(file).and_then(|tag| self.link_locations.get(tag))
+            && self.edit_shard(source, index)?.count_entries() < MAX_ENTRY_COUNT
+        {
+            return Ok(index);
+        }
+        self.find_open_shard(source, false)
     }
 
     /// Returns the newest shard of a kind, or a new one if that is full.
@@ -327,7 +352,11 @@ impl CatalogEditor {
             SHARD_BYTES.clamp(nominal_bytes / MAX_PLANNED_SHARD_COUNT, nominal_bytes / min_count);
         if let Some(index) = self.last_indexes[usize::from(is_priority)] {
             let shard = self.edit_shard(source, index)?;
-            if shard.count_entries() < MAX_ENTRY_COUNT && shard.sum_file_footprints() < full_bytes {
+            let reserved_count =
+                RESERVED_ENTRY_COUNT * shard.files.iter().filter_map(get_link_tag).count();
+            if shard.count_entries() + reserved_count < MAX_ENTRY_COUNT
+                && shard.sum_file_footprints() < full_bytes
+            {
                 return Ok(index);
             }
         }

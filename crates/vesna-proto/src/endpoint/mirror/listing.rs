@@ -6,14 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Poll, ready};
 
-use super::catalog::{Fingerprint, ShardEntry};
+use super::catalog::{Fingerprint, ShardEntry, get_link_tag};
 use super::omission::has_same_signer;
 use super::placement::Placement;
 use super::queue::CopyClass;
 use super::{
     Catalog, CopyState, MirrorState, MirrorStorage, Publication, Shard, Space, StoredCopy,
 };
-use crate::deposit::FileKind;
 use crate::{ContentHash, FileInfo};
 
 /// A mirror's copies at one time.
@@ -87,11 +86,8 @@ impl Listing {
     pub(super) fn collect_unserved_links(&self, copies: &Copies) -> BTreeSet<&str> {
         let mut links = BTreeMap::<_, bool>::new();
         for ListedFile { file, .. } in self.files.values() {
-            if FileKind::from_name(&file.name) == FileKind::Collection
-                && !file.tags.title.is_empty()
-            {
-                *links.entry(file.tags.title.as_str()).or_default() |=
-                    has_complete_copy(copies, file);
+            if let Some(tag) = get_link_tag(file) {
+                *links.entry(tag).or_default() |= has_complete_copy(copies, file);
             }
         }
         links.into_iter().filter(|(_, has_copy)| !has_copy).map(|(link, _)| link).collect()
@@ -237,10 +233,17 @@ impl ListingReader {
         let get_shard = |entry: &ShardEntry| self.shards.get(&entry.hash)?.as_ref();
         let previous = std::mem::take(&mut state.shards);
         listing.is_complete = true;
+        let offered = copies.values().filter(|copy| copy.state == CopyState::Offered);
+        let offered_links =
+            BTreeSet::from_iter(offered.filter_map(|copy| get_link_tag(&copy.file)));
+        let has_any_version = |file: &FileInfo| {
+            copies.contains_key(&file.hash)
+                || get_link_tag(file).is_some_and(|tag| offered_links.contains(tag))
+        };
         for (rank, (index, newest)) in listing.placement.shards.clone().into_iter().enumerate() {
             // After a change of catalogs, the same index has other files.
             if let Some(shard) = get_shard(&newest).filter(|_| listing.placement.is_retained(rank))
-                && !shard.files.iter().any(|file| copies.contains_key(&file.hash))
+                && !shard.files.iter().any(has_any_version)
             {
                 listing.withdrawals.extend(&shard.withdrawals);
                 state.former_shards.insert(index, Some(newest.hash));

@@ -73,8 +73,7 @@ fn describe_edition(number: u32) -> FileInfo {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the only edition is hidden")]
-fn known_issue_mirror_without_the_newer_shards_hides_the_only_edition() {
+fn mirror_without_the_newer_shards_keeps_an_edition_until_it_has_copied_the_next() {
     let [old, new] = [0, 1].map(describe_edition);
     let mut testbed = Testbed { signer: "first", ..Testbed::new(100, 100) };
     testbed.editor.add_files(&testbed.catalog, vec![old.clone()]).unwrap();
@@ -82,13 +81,22 @@ fn known_issue_mirror_without_the_newer_shards_hides_the_only_edition() {
     testbed.run_for(HOUR);
     change_planned_count(&mut testbed, 100_000);
     testbed.add_files(3..500);
-    testbed.editor.add_files(&testbed.catalog, vec![new]).unwrap();
+    testbed.unavailable.insert(new.hash);
+    testbed.editor.add_files(&testbed.catalog, vec![new.clone()]).unwrap();
     testbed.editor.remove_file(&testbed.catalog, &old.hash, false).unwrap();
     testbed.publish_edition();
     testbed.run_for(HOUR);
-    assert!(
-        testbed.storage.find_offered(&old.hash).is_some(),
-        "known issue: the only edition is hidden"
+    assert!(testbed.storage.find_offered(&old.hash).is_some(), "the only edition is hidden");
+    testbed.restart_mirror();
+    testbed.run_for(GRACE_PERIOD + DAY);
+    assert_eq!(testbed.storage.find_offered(&old.hash), Some(&old));
+    testbed.unavailable.clear();
+    // The files `3..500` have filled the mirror.
+    testbed.storage.quota_bytes *= 10;
+    testbed.run_for(DAY);
+    assert_eq!(
+        [old.hash, new.hash].map(|hash| testbed.storage.find_offered(&hash)),
+        [None, Some(&new)]
     );
 }
 
