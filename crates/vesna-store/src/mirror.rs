@@ -3,7 +3,9 @@
 //! They are in a [`CopyStore`], whose key is a document of the data directory. The event loop reads
 //! only what is in memory, and one thread does all writing, in order.
 
-use std::collections::HashMap;
+mod buffers;
+
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -18,6 +20,7 @@ use vesna_proto::mirror::{
 use vesna_proto::{ContentHash, FileInfo, Resume, WriteError, WriteStatus};
 use zeroize::Zeroizing;
 
+use self::buffers::{Buffer, MetadataBuffers};
 use crate::chunk_io::{ChunkSink, ChunkWriter};
 use crate::deposit::OpenDeposits;
 use crate::directory::{MIRROR_DIRECTORY, MIRROR_KEY, build_file_path, generate_bytes};
@@ -110,6 +113,7 @@ struct Cache {
     load_failure: Option<String>,
     /// The contents that were asked for. `None` is a failure.
     contents: HashMap<ContentHash, Poll<Option<Vec<u8>>>>,
+    buffers: MetadataBuffers,
 }
 
 impl Mirror {
@@ -160,7 +164,7 @@ impl Mirror {
     }
 
     /// Measures the free space again, and loads the copies unless that has succeeded. It also
-    /// verifies some copies, and repeats a write of the state that has failed.
+    /// verifies some copies, and repeats the writes of the state and the metadata that have failed.
     pub(crate) fn check_disk(&mut self) {
         if self.quota_bytes > 0 {
             self.submit_job(|shared| {
@@ -169,6 +173,8 @@ impl Mirror {
                 result?;
                 // `save_state` has logged the failure.
                 let _ = shared.write_state();
+                // The next check tries again.
+                let _ = shared.write_buffers();
                 Ok(())
             });
         }
@@ -234,14 +240,19 @@ impl Mirror {
         None
     }
 
+    fn find_buffered_chunks(&self, hash: &ContentHash) -> Option<Resume> {
+        self.shared.cache.lock().buffers.find_unwritten(hash).map(Buffer::to_resume)
+    }
+
     fn poll_content(&mut self, hash: ContentHash) -> Poll<Option<Vec<u8>>> {
         let previous = self.shared.cache.lock().contents.insert(hash, Poll::Pending);
         match &previous {
             Some(Poll::Ready(_)) => drop(self.shared.cache.lock().contents.remove(&hash)),
             Some(Poll::Pending) => {}
             None => self.submit_job(move |shared| {
-                let content =
-                    shared.get_copies().and_then(|copies| copies.read_content(&hash).ok());
+                let content = shared
+                    .read_buffer(&hash)
+                    .or_else(|| shared.get_copies()?.read_content(&hash).ok());
                 shared.cache.lock().contents.insert(hash, Poll::Ready(content));
                 Ok(())
             }),
@@ -333,6 +344,53 @@ impl SharedMirror {
         Ok(())
     }
 
+    fn read_buffer(&self, hash: &ContentHash) -> Option<Vec<u8>> {
+        self.cache.lock().buffers.find_unwritten(hash)?.to_content()
+    }
+
+    /// Completes the copy of `description` in memory, and returns whether it is metadata with all of
+    /// its chunks. `read_local` returns the content, if it does not come from the network.
+    fn commit_buffer(
+        &self,
+        description: CopyDescription,
+        read_local: impl FnOnce() -> Option<Vec<u8>>,
+    ) -> bool {
+        let FileInfo { hash, size, .. } = description.file;
+        let has_buffer = self.cache.lock().buffers.open_buffer(&hash, size).is_some();
+        let content = has_buffer.then(read_local).flatten();
+        let mut cache = self.cache.lock();
+        let Some(buffer) = cache.buffers.open_buffer(&hash, size) else { return false };
+        if let Some(content) = content {
+            buffer.set_content(&content);
+        }
+        buffer.has_failed_write = true;
+        buffer.description = buffer.is_complete().then_some(description);
+        buffer.is_complete()
+    }
+
+    /// Moves the copies that are complete in memory to the disk.
+    fn write_buffers(&self) -> io::Result<()> {
+        let descriptions = self.cache.lock().buffers.list_committed();
+        for (hash, description) in descriptions {
+            let Some((copies, content)) = self.get_copies().zip(self.read_buffer(&hash)) else {
+                continue;
+            };
+            self.check_free_space()?;
+            copies.write_content(&content)?;
+            copies.commit_copies(&[description])?;
+            self.cache.lock().buffers.remove_buffer(&hash);
+        }
+        Ok(())
+    }
+
+    /// Fails if the capacity has fallen since a copy started, since the user's files come first.
+    fn check_free_space(&self) -> io::Result<()> {
+        match self.measure_free_space() < RESERVED_SPACE / 2 {
+            true => Err(io::ErrorKind::StorageFull.into()),
+            false => Ok(()),
+        }
+    }
+
     fn flush_changes(&self) -> Result<(), Error> {
         let Some(copies) = self.get_copies() else { return Ok(()) };
         // The deletions go first, since they free a full disk.
@@ -368,16 +426,20 @@ impl ChunkSink for Arc<SharedMirror> {
         index: u32,
         encoded_chunk: &[u8],
     ) -> io::Result<()> {
-        // The capacity has fallen since this copy started, and the user's files come first.
-        if self.measure_free_space() < RESERVED_SPACE / 2 {
-            return Err(io::ErrorKind::StorageFull.into());
+        if let Some(buffer) = self.cache.lock().buffers.open_buffer(hash, size) {
+            buffer.insert_chunk(index, encoded_chunk);
+            if buffer.has_failed_write {
+                return Ok(());
+            }
         }
-        self.get_copies().ok_or(io::ErrorKind::NotFound)?.write_chunk(
-            hash,
-            size,
-            index,
-            encoded_chunk,
-        )
+        let copies = self.get_copies().ok_or(io::ErrorKind::NotFound)?;
+        let result = self
+            .check_free_space()
+            .and_then(|()| copies.write_chunk(hash, size, index, encoded_chunk));
+        result.or_else(|error| {
+            self.cache.lock().buffers.open_buffer(hash, size).ok_or(error)?.has_failed_write = true;
+            Ok(())
+        })
     }
 }
 
@@ -409,6 +471,13 @@ impl MirrorStorage for Mirror {
         self.generation = generation;
     }
 
+    fn set_metadata_hashes(&mut self, hashes: BTreeSet<ContentHash>) {
+        self.submit_job(|shared| {
+            shared.cache.lock().buffers.set_hashes(hashes);
+            Ok(())
+        });
+    }
+
     fn load_state(&self) -> Option<MirrorState> {
         self.shared.cache.lock().state.clone()
     }
@@ -422,7 +491,10 @@ impl MirrorStorage for Mirror {
     }
 
     fn list_copies(&self) -> Vec<StoredCopy> {
+        let buffered = self.shared.cache.lock().buffers.list_committed();
         (self.shared.get_copies().into_iter().flat_map(|copies| copies.list_copies()))
+            .filter(|copy| !buffered.contains_key(&copy.file.hash))
+            .chain(buffered.values().cloned())
             .map(|CopyDescription { file, state, owner_data, is_damaged, .. }| StoredCopy {
                 file,
                 state,
@@ -433,11 +505,16 @@ impl MirrorStorage for Mirror {
     }
 
     fn get_state(&self, hash: &ContentHash) -> Option<CopyState> {
-        Some(self.shared.get_copies()?.get_description(hash)?.state)
+        let buffered = (self.shared.cache.lock().buffers.find_unwritten(hash))
+            .and_then(|buffer| buffer.description.clone());
+        Some(buffered.or_else(|| self.shared.get_copies()?.get_description(hash))?.state)
     }
 
     fn count_partial_chunks(&self, hash: &ContentHash) -> u32 {
-        self.shared.get_copies().map_or(0, |copies| copies.count_partial_chunks(hash))
+        match self.find_buffered_chunks(hash) {
+            Some(resume) => resume.verified.len(),
+            None => self.shared.get_copies().map_or(0, |copies| copies.count_partial_chunks(hash)),
+        }
     }
 
     fn start_copy(&mut self, hash: ContentHash, size: u64) -> Option<Resume> {
@@ -449,7 +526,11 @@ impl MirrorStorage for Mirror {
             return self.start_import(hash, size, move |copies| copies.import_copy(&deposit, hash));
         }
         if self.has_custodian || !self.own_catalogs.has_part(&hash) {
-            return self.shared.get_copies()?.start_copy(hash, size);
+            let stored = self.shared.get_copies()?.start_copy(hash, size)?;
+            return match self.find_buffered_chunks(&hash).filter(|buffered| buffered.size == size) {
+                Some(buffered) => (buffered.verified.count_absent() > 0).then_some(buffered),
+                None => Some(stored),
+            };
         }
         let own_catalogs = self.own_catalogs.clone();
         self.update_copies(move |copies| {
@@ -475,20 +556,34 @@ impl MirrorStorage for Mirror {
 
     fn commit_copy(&mut self, file: FileInfo, is_offered: bool) {
         let state = if is_offered { CopyState::Offered } else { CopyState::Hidden };
-        let generation = self.generation;
+        let (generation, hash, shared) = (self.generation, file.hash, self.shared.clone());
+        let (own_catalogs, deposits) = (self.own_catalogs.clone(), self.deposits.clone());
+        let read_local = move || {
+            own_catalogs
+                .read_part(&hash)
+                .or_else(|| deposits.find_released(&hash)?.read_content(&hash).ok())
+        };
         self.update_copies(move |copies| {
             let complete = (copies.get_description(&file.hash))
                 .filter(|copy| copy.state != CopyState::Partial || copy.is_damaged);
             let owner_data = complete.map_or(generation, |copy| copy.owner_data);
-            copies.commit_copies(&[CopyDescription {
-                owner_data,
-                ..CopyDescription::new(file, state)
-            }])
+            let description = CopyDescription { owner_data, ..CopyDescription::new(file, state) };
+            let result = copies.commit_copies(std::slice::from_ref(&description));
+            if copies.get_description(&hash).is_some_and(|copy| copy.state != CopyState::Partial) {
+                shared.cache.lock().buffers.remove_buffer(&hash);
+            } else if shared.commit_buffer(description, read_local) {
+                return Ok(());
+            }
+            result
         });
     }
 
     fn delete_copy(&mut self, &hash: &ContentHash) {
-        self.update_copies(move |copies| copies.delete_copy(&hash));
+        let shared = self.shared.clone();
+        self.update_copies(move |copies| {
+            shared.cache.lock().buffers.remove_buffer(&hash);
+            copies.delete_copy(&hash)
+        });
     }
 
     fn poll_catalog(&mut self, hash: &ContentHash) -> Poll<Option<Catalog>> {

@@ -502,8 +502,7 @@ fn known_issue_key_of_an_added_link_lists_a_file_under_a_false_name_first() {
 
 #[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "the withdrawn file is offered")]
-fn known_issue_read_only_mirror_offers_a_withdrawn_file() {
+fn read_only_mirror_hides_a_withdrawn_file_and_stores_the_edition_later() {
     let [maintainer, mut mirror] = start_line();
     mirror.stop_process();
     mirror.run_with_faulty_disk();
@@ -522,4 +521,18 @@ fn known_issue_read_only_mirror_offers_a_withdrawn_file() {
         status["hidden_count"] == 1 || status["failed_count"] != failed_count
     });
     assert!(search_names(&maintainer).is_empty(), "the withdrawn file is offered");
+
+    let count_written_files = || {
+        let entries = fs::read_dir(mirror.resolve_path("data/mirror")).unwrap().flatten();
+        entries.filter(|entry| entry.metadata().is_ok_and(|metadata| metadata.len() > 0)).count()
+    };
+    // Memory has the edition and the changed shard, which equals the list of withdrawals.
+    let expected_count = count_written_files() + 2;
+    wait_for_mirror(&mirror, "missing_count", 0);
+    drop(maintainer);
+    mirror.set_writes_failing(false);
+    wait_until(|| count_written_files() == expected_count);
+    mirror.stop_process();
+    mirror.run(&[]);
+    wait_for_mirror(&mirror, "hidden_count", 1);
 }

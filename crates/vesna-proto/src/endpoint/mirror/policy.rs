@@ -406,6 +406,7 @@ impl Policy {
             state.repair.start_round(state.uptime, catalog, &listing.placement, environment.rng);
         }
         storage.save_state(state);
+        storage.set_metadata_hashes(listing.metadata.keys().copied().collect());
 
         if space.quota_bytes > self.space.quota_bytes {
             queue.retry_all();

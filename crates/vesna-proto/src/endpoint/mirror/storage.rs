@@ -1,5 +1,6 @@
 //! The interface through which the protocol reads and writes a mirror's copies.
 
+use std::collections::BTreeSet;
 use std::task::Poll;
 
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,10 @@ pub trait MirrorStorage {
 
     /// Sets the [generation](StoredCopy::generation) of the copies that are completed from now on.
     fn set_generation(&mut self, generation: u64);
+
+    /// Sets the `hashes` of the editions and shards that are needed. If the disk refuses one of
+    /// those, its copy is completed in memory, so that the catalog's withdrawals still apply.
+    fn set_metadata_hashes(&mut self, _hashes: BTreeSet<ContentHash>) {}
 
     /// Returns the state that was last saved, if there is one.
     fn load_state(&self) -> Option<MirrorState>;
