@@ -27,6 +27,9 @@ pub struct Account {
     /// The `max_release_unix_s` that a clock which was far behind it has replaced by its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     discarded_release_unix_s: Option<u64>,
+    /// `next_release_unix_s` before and after the last jump of the clock that skipped a release.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_jump_unix_s: Option<(u64, u64)>,
     /// The last serial of a batch that is decided, and whose files may not all be offered yet.
     #[serde(default)]
     pub(super) due_serial: Option<u64>,
@@ -54,6 +57,7 @@ impl Account {
             next_release_unix_s: u64::MAX,
             max_release_unix_s: 0,
             discarded_release_unix_s: None,
+            last_jump_unix_s: None,
             due_serial: None,
             next_batch: None,
             deferred_batch: None,
@@ -64,7 +68,7 @@ impl Account {
     pub fn skip_missed_releases(&mut self) {
         self.max_release_unix_s = self.get_max_release_time();
         self.next_release_unix_s = u64::MAX;
-        (self.next_batch, self.deferred_batch) = (None, None);
+        (self.next_batch, self.deferred_batch, self.last_jump_unix_s) = (None, None, None);
     }
 
     /// Replaces the schedule, whose first release is after `unix_s` and after every earlier reading.
@@ -72,7 +76,7 @@ impl Account {
         let reached_unix_s =
             self.get_max_release_time().saturating_sub(self.schedule.get_period_s());
         self.max_release_unix_s = schedule.get_next_time(reached_unix_s.max(unix_s));
-        self.next_batch = None;
+        (self.next_batch, self.last_jump_unix_s) = (None, None);
         (self.schedule, self.next_release_unix_s) = (schedule, schedule.get_next_time(unix_s));
     }
 
@@ -93,12 +97,33 @@ impl Account {
         let next_unix_s = self.schedule.get_next_time(unix_s);
         if next_unix_s != self.next_release_unix_s {
             self.max_release_unix_s = self.get_max_release_time();
+            let period_s = self.schedule.get_period_s();
+            if self.is_release_due(unix_s) && self.max_release_unix_s + period_s < next_unix_s {
+                self.last_jump_unix_s = Some((self.max_release_unix_s, next_unix_s));
+            } else if let Some(start_unix_s) = self.find_reverted_jump(next_unix_s) {
+                // The jump has released the batch of `start_unix_s`, and none of the later times.
+                self.discarded_release_unix_s = Some(self.max_release_unix_s);
+                (self.max_release_unix_s, self.last_jump_unix_s) = (start_unix_s + period_s, None);
+            }
             // Otherwise releases would stop for the `MAX_CLOCK_LAG_S` before that time.
             if self.is_release_due(unix_s) && unix_s < self.max_release_unix_s {
                 self.discarded_release_unix_s = Some(std::mem::take(&mut self.max_release_unix_s));
             }
             self.next_release_unix_s = next_unix_s;
         }
+    }
+
+    /// Returns the start of the last jump, if the change to `next_unix_s` reverts it to within one
+    /// period, and returns to the release times that it skipped.
+    fn find_reverted_jump(&self, next_unix_s: u64) -> Option<u64> {
+        let ((start_unix_s, end_unix_s), period_s) =
+            (self.last_jump_unix_s?, self.schedule.get_period_s());
+        let lag_s = self.max_release_unix_s.checked_sub(next_unix_s)?;
+        let is_reverted = next_unix_s < self.next_release_unix_s
+            && (start_unix_s..end_unix_s - period_s).contains(&next_unix_s)
+            && lag_s.abs_diff(end_unix_s - start_unix_s) <= period_s
+            && lag_s <= MAX_CLOCK_LAG_S;
+        is_reverted.then_some(start_unix_s)
     }
 
     fn get_max_release_time(&self) -> u64 {

@@ -71,12 +71,30 @@ fn clock_that_was_months_ahead_stops_no_later_release() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: releases pause")]
-fn known_issue_clock_that_was_up_to_30_days_ahead_pauses_releases() {
+fn correction_of_a_clock_that_was_up_to_30_days_ahead_resumes_releases() {
     let mut testbed = deposit_embargoed(&["a", "b"]);
     let day_s = DAY_S as i64;
     assert_eq!([run_at(&mut testbed, 20 * day_s), run_at(&mut testbed, 0)], ["a", "a"]);
-    assert_eq!(run_at(&mut testbed, 2 * day_s), "a b", "known issue: releases pause");
+    assert_eq!(run_at(&mut testbed, 2 * day_s), "a b", "releases pause");
+}
+
+#[test]
+fn clock_that_alternates_across_an_absence_releases_one_batch() {
+    let mut testbed = deposit_embargoed(&["a", "b", "c"]);
+    for (day, expected) in
+        [(20, "a"), (0, "a"), (1, "a"), (20, "a"), (0, "a"), (2, "a"), (20, "a"), (21, "a b")]
+    {
+        testbed.restart_custodian();
+        assert_eq!(run_at(&mut testbed, day * DAY_S as i64), expected, "day {day}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: releases pause")]
+fn known_issue_clock_that_is_corrected_after_days_offline_pauses_releases() {
+    let mut testbed = deposit_embargoed(&["a", "b"]);
+    let offered = [20, 5, 7].map(|day| run_at(&mut testbed, day * DAY_S as i64));
+    assert_eq!(offered, ["a", "a", "a b"], "known issue: releases pause");
 }
 
 #[test]
