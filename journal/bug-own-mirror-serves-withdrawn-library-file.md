@@ -1,4 +1,4 @@
-# A node's mirror served a file that its user had withdrawn (partly fixed)
+# A node's mirror served a file that its user had withdrawn
 
 **Found by:** an independent test of recent fixes. After `share remove` of a listed file that nobody else had, the node still served it.
 
@@ -7,7 +7,9 @@
 **Fix.** That import is reverted, so no job of the mirror reads a shared recording either. Cost: a
 [milder bug](bug-mirror-never-copies-own-library.md) is open again.
 
-**Open.** As in fb2d487, a copy that the mirror fetched from another holder stays offered, and `share remove` does not mention it.
+A copy that the mirror fetched from another holder stays offered. `share remove` omitted it from the remaining copies, and now reports it,
+in the page and the API too. Purging it unasked was rejected: it may be the archive's last copy, and its disappearance would link the mirror to
+the library.
 
 **Tests.** `own_mirror_does_not_offer_a_withdrawn_file_of_the_library` and
-`known_issue_share_removal_does_not_mention_the_copy_in_the_own_mirror` in `end_to_end/mirror_faults.rs`.
+`share_removal_reports_the_copy_in_the_own_mirror` in `end_to_end/mirror_faults.rs`.

@@ -244,3 +244,21 @@ test("all other copies of a removed share can be withdrawn with it", async (cont
   await holderPage.getByRole("dialog").waitFor({ state: "detached" });
   assert.equal((await holder.sendRequest("GET", "library")).total_count, 0);
 });
+
+test("removing a share reports the copies that the mirror still offers", async (context) => {
+  const holder = await TestNode.create();
+  context.after(() => holder.destroy());
+  const directory = join(holder.homeDirectory, "Mirrored");
+  await mkdir(directory);
+  await writeFile(join(directory, "1.mp3"), "episode");
+  await holder.runCommand("share", "add", directory);
+  const holderPage = await openPage(holder);
+  const hash = "ab".repeat(32);
+  const json = { copy_count: 0, withdrawn_copy_count: 0, mirror_hashes: [hash], is_saved: true };
+  await holderPage.route("**/api/shares/remove", (route) => route.fulfill({ json }));
+  await openView(holderPage, "library");
+  await clickButton(findRow(holderPage, "Mirrored"), "Stop sharing");
+  await clickButton(holderPage.getByRole("dialog"), "Stop sharing");
+  await holderPage.getByText(`vesna mirror purge ${hash}`).waitFor();
+  await checkLayout(holderPage, "mirror-copies");
+});

@@ -15,6 +15,21 @@ impl Handle {
         self.call(Command::Mirror, |mirror, context| Ok(mirror.get_status(context)))
     }
 
+    /// Returns those of `hashes` that the mirror offers.
+    pub fn find_mirror_copies(&self, mut hashes: Vec<ContentHash>) -> Reply<Vec<ContentHash>> {
+        self.call(Command::Mirror, |_, context| {
+            let store = context.protocol.storage();
+            hashes.retain(|hash| {
+                !store.has_custodian()
+                    && store
+                        .mirror_storage()
+                        .get_state(hash)
+                        .is_some_and(|state| state.is_offered())
+            });
+            Ok(hashes)
+        })
+    }
+
     /// Resolves `link`, and lets the mirror follow it. It is followed even if no holder is online.
     pub fn follow_catalog(&self, link: StableLink) -> Reply<()> {
         self.run_procedure(|handle| {

@@ -1,6 +1,6 @@
 //! The commands that change what is offered.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -53,6 +53,12 @@ pub struct ShareRemoval {
     pub copies: Vec<LocalFile>,
     /// The number of files elsewhere that have the same content, and were withdrawn with it.
     pub withdrawn_copy_count: u64,
+    /// The contents of the files at or below the path.
+    #[serde(skip)]
+    pub hashes: BTreeSet<ContentHash>,
+    /// Those of `hashes` that the node's mirror still offers. The library leaves it empty.
+    #[serde(default)]
+    pub mirror_hashes: Vec<ContentHash>,
     /// Whether the removal survives a restart. If not, it is stored as soon as the disk allows.
     pub is_saved: bool,
 }
@@ -175,6 +181,7 @@ impl Library {
         self.index.visit_slots(&[], |slot, _| {
             if is_target(&slot.entry) {
                 removed_paths.insert(slot.entry.path.clone());
+                removal.hashes.insert(slot.entry.hash());
                 has_entries |= slot.is_download || policy.is_shared(slot.entry.path());
                 if self.resolve_offer(slot.current_offer()) != Offer::None {
                     removal.file_count += 1;
@@ -240,6 +247,7 @@ impl Library {
             removal.file_count += other.file_count;
             removal.withdrawn_copy_count += other.withdrawn_copy_count;
             removal.is_saved &= other.is_saved;
+            removal.hashes.extend(&other.hashes);
             removal
                 .copies
                 .retain(|copy| !(copy.path.starts_with(&namesake) || other.copies.contains(copy)));

@@ -128,6 +128,8 @@ async fn remove_share(app: App, Input(request): Input<PathRequest>) -> JsonResul
     app.node.check_share_removal(path.clone()).await?;
     let mut removal = app.node.remove_share(path).await?;
     removal.is_saved &= app.node.save_deposit_removals().await.is_ok();
+    removal.mirror_hashes =
+        app.node.find_mirror_copies(removal.hashes.iter().copied().collect()).await?;
     Ok(Json(removal))
 }
 

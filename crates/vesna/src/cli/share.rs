@@ -282,6 +282,11 @@ fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
             .iter()
             .for_each(|copy| print_notice(format_args!("  {}", copy.path.display())));
     }
+    for hash in &removal.mirror_hashes {
+        print_notice(format_args!(
+            "Your mirror still offers a copy; `vesna mirror purge {hash}` deletes it."
+        ));
+    }
     super::deposit::print_custodian_notice(client, WITHDRAWAL_NOTICE)?;
     ensure!(removal.is_saved, UNSAVED_ERROR);
     Ok(())

@@ -257,8 +257,7 @@ fn own_mirror_does_not_offer_a_withdrawn_file_of_the_library() {
 }
 
 #[test]
-#[should_panic(expected = "the copy is offered without a notice")]
-fn known_issue_share_removal_does_not_mention_the_copy_in_the_own_mirror() {
+fn share_removal_reports_the_copy_in_the_own_mirror() {
     let [maintainer, mirror] = start_line();
     let name = "Эфир 1.mp3";
     mirror_files(&maintainer, &mirror, &[name]);

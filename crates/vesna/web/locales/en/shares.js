@@ -40,6 +40,8 @@ export const SHARES = {
     one: "{count} other file has the same content, and is no longer shared either.",
     other: "{count} other files have the same content, and are no longer shared either.",
   },
+  "shares.mirrorCopies":
+    "Your mirror still offers the same content. To delete its copies, run: vesna mirror purge {hashes}",
   "shares.unsaved":
     "Sharing has stopped, but Vesna could not save that, so a restart would undo it. Free some space on its disk before you quit.",
   "shares.removeCopies": "Stop sharing these too",

@@ -107,11 +107,12 @@ export function confirmWithdrawal(paths) {
   showCollectionNotices();
 
   async function withdrawPath() {
-    /** @type {{ copy_count: number, copies: { path: string }[], withdrawn_copy_count: number, is_saved: boolean }} */
+    /** @type {{ copy_count: number, copies: { path: string }[], withdrawn_copy_count: number, mirror_hashes: string[], is_saved: boolean }} */
     const {
       copy_count: count,
       copies,
       withdrawn_copy_count,
+      mirror_hashes,
       is_saved,
     } = await sendRequest("POST", "/api/shares/remove", {
       path: select.value,
@@ -121,6 +122,8 @@ export function confirmWithdrawal(paths) {
       !is_saved && translate("shares.unsaved"),
       withdrawn_copy_count > 0 &&
         translate("shares.withdrawnCopies", { count: withdrawn_copy_count }),
+      mirror_hashes.length > 0 &&
+        translate("shares.mirrorCopies", { hashes: mirror_hashes.join(" ") }),
     ].flatMap((text) => (text ? createNotice(text) : []));
     if (count === 0) return notices.length > 0 ? dialog.show(...notices) : dialog.close();
     const list = createElement("ul", { className: "preview-list", tabIndex: 0 });
