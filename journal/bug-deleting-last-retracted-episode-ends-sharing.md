@@ -6,7 +6,12 @@
 
 **Cause.** No download is left that the user has added to the library, and that is the sign of consent.
 
-**Fix.** None was tried. The share alone [is no such sign](bug-edition-that-replaces-every-file-ends-sharing.md).
+**Failed attempt.** The collection stored the identifier of its shared directory when an edition dropped the last shared file. But Delete
+removes that empty directory, since its name is the title, so the next edition has a new one. A consent that covers any directory at that
+path would also share one that the user has deleted, which was a leak before. Deleting a last episode that is still listed ends the sharing
+too, on purpose.
+
+**Fix.** None. The share alone [is no such sign](bug-edition-that-replaces-every-file-ends-sharing.md).
 
 **Cost.** None.
 

@@ -14,4 +14,4 @@ edit of an unlisted file, since the publisher may have renamed and retagged that
 **Cost.** Such files need `share add --downloads`. If the edit has been deleted, a new fetch of the episode is offered like any other.
 
 **Test.** `shared_editions::original_of_an_edited_episode_is_not_offered`.
-`known_issue_next_edition_unshares_an_edited_episode` shows that the edit still leaves the share. A retag and a cut look alike.
+The edit still [leaves the share](bug-next-edition-unshares-an-edited-episode.md).

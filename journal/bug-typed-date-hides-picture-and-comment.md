@@ -11,4 +11,5 @@
 **Cost.** A new file with a damaged tag needs `share accept`. The tags of all files are read again once. Files that are offered already stay
 so.
 
-**Test.** `bad_frame_hides_no_picture_or_comment` in `tags/tests.rs`.
+**Test.** `bad_frame_hides_no_picture_or_comment` in `tags/tests.rs`. WAV, AIFF and AAC had lost their searchable tags for the same reason:
+`typed_date_does_not_drop_the_other_tags_of_wav`.

@@ -57,17 +57,19 @@ pub mod list {
 }
 
 /// The same for an `Option<PathBuf>`.
-pub(crate) mod optional {
+pub mod optional {
     use super::{Deserialize, Deserializer, PathBuf, Serialize, Serializer, StoredPath};
 
-    pub(crate) fn serialize<S: Serializer>(
+    /// Serializes `path` exactly.
+    pub fn serialize<S: Serializer>(
         path: &Option<PathBuf>,
         serializer: S,
     ) -> Result<S::Ok, S::Error> {
         path.as_deref().map(StoredPath::from).serialize(serializer)
     }
 
-    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
+    /// Reads what [`serialize`] has written.
+    pub fn deserialize<'de, D: Deserializer<'de>>(
         deserializer: D,
     ) -> Result<Option<PathBuf>, D::Error> {
         Ok(Option::<StoredPath>::deserialize(deserializer)?.map(Into::into))

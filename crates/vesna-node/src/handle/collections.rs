@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use zeroize::Zeroizing;
 
-use crate::error::check_path;
+use crate::error::check_absolute_path;
 use crate::{Announcement, Handle, KnownPublisher, OwnCollection, PublisherKey, Reply};
 
 impl Handle {
@@ -17,7 +17,7 @@ impl Handle {
     ) -> Reply<OwnCollection> {
         self.call_editions(move |editions, context, responder| {
             editions.run_job(context, move |library| {
-                responder.send(check_path(&path, "directory").and_then(|()| {
+                responder.send(check_absolute_path(&path, "directory").and_then(|()| {
                     Ok(library.create_collection(&path, title.as_deref(), is_signed)?)
                 }));
             });

@@ -139,6 +139,13 @@ pub enum FileOrigin {
         /// The path of the directory that it lists, if any.
         directory: Option<String>,
     },
+    /// As the collection of a directory whose path is not Unicode.
+    RawCollection {
+        /// The name under which it is offered.
+        name: String,
+        /// The path of the directory that it lists.
+        directory: OsString,
+    },
 }
 
 impl FileOrigin {
@@ -147,10 +154,19 @@ impl FileOrigin {
         path.to_str().map_or_else(|| Self::RawPath(path.into()), |text| Self::Path(text.into()))
     }
 
+    /// Returns the origin of the collection `name`, which lists `directory`.
+    pub fn from_collection(name: String, directory: Option<&Path>) -> Self {
+        match directory.map(|path| path.to_str().ok_or(path)).transpose() {
+            Ok(text) => Self::Collection { name, directory: text.map(Into::into) },
+            Err(path) => Self::RawCollection { name, directory: path.into() },
+        }
+    }
+
     /// Returns the directory that a collection lists.
     pub fn get_directory(&self) -> Option<&Path> {
         match self {
             Self::Collection { directory, .. } => directory.as_deref().map(Path::new),
+            Self::RawCollection { directory, .. } => Some(Path::new(directory)),
             Self::Path(_) | Self::RawPath(_) => None,
         }
     }
@@ -159,7 +175,7 @@ impl FileOrigin {
         match self {
             Self::Path(path) => Some(Path::new(path)),
             Self::RawPath(path) => Some(Path::new(path)),
-            Self::Collection { .. } => None,
+            Self::Collection { .. } | Self::RawCollection { .. } => None,
         }
     }
 }

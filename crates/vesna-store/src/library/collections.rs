@@ -41,6 +41,7 @@ const MAX_OMISSION_COUNT: usize = 10;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OwnCollection {
     /// The directory that it lists.
+    #[serde(serialize_with = "super::paths::serialize_path_lossily")]
     pub path: PathBuf,
     /// The title.
     pub title: String,
@@ -227,6 +228,10 @@ impl Library {
         let (state, is_fetched) = (offering.get_state(self), offering.record.is_fetched);
         let mut omissions = self.list_omissions(Some(&path), 0, usize::MAX).omissions;
         let root = &path;
+        for share in &self.schedule.lock().shares {
+            let unlisted = share.omissions.unlisted.values();
+            omissions.extend(unlisted.filter(|found| found.path.starts_with(root)).cloned());
+        }
         omissions.retain(|Omission { reason, path }| match reason {
             OmissionReason::Download => !is_fetched,
             OmissionReason::SymbolicLink => {

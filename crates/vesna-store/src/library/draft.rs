@@ -15,8 +15,9 @@ use super::policy::{Policy, Rules, ShareRule};
 use super::preview::PreviewedFiles;
 use super::restrictions::{DecisionId, Grant, Restrictions, Verdict};
 use super::suspected_directories::read_directory_hint;
-use super::walk::{Item, walk_tree};
+use super::walk::{Item, Walk, walk_tree};
 use super::{Library, ShareOptions, rules};
+use crate::platform;
 
 pub(super) struct Draft {
     pub(super) rules: Rules,
@@ -92,7 +93,17 @@ impl Draft {
         for id in self.restrictions.find_ids(Verdict::Withdrawn, suspected.clone()) {
             suspected.iter().for_each(|&subject| self.restrictions.remove_mark(id, subject));
         }
+        let link_stamp = (!ids.is_empty()).then(|| self.find_withdrawn_link(path)).flatten();
         for &id in &ids {
+            if let Some(stamp) = link_stamp
+                && let Some(file_id) = stamp.file_id()
+            {
+                self.restrictions.remove_mark(id, Subject::from_path(path));
+                self.restrictions.add_mark(id, Subject::SharedLink(path, file_id));
+                // Otherwise the next scan would withdraw the content through the other link.
+                self.restrictions.add_mark(id, Subject::State(stamp));
+                continue;
+            }
             subjects.iter().for_each(|&subject| self.restrictions.remove_mark(id, subject));
             (read_file_id_hint(path).into_iter().chain([Subject::Name(path)]))
                 .for_each(|subject| self.restrictions.remove_mark(id, subject));
@@ -103,6 +114,21 @@ impl Draft {
             }
         }
         ids
+    }
+
+    /// Returns the stamp of the file at `path`, if another hard link to it is itself withdrawn.
+    fn find_withdrawn_link(&self, path: &Path) -> Option<Stamp> {
+        let metadata = path.symlink_metadata().ok().filter(platform::has_hard_links)?;
+        let (file_id, policy) = (Stamp::new(&metadata).file_id()?, self.build_policy());
+        let mut items = (0..policy.shares().len()).flat_map(|index| Walk::new(&policy, index));
+        items.find_map(|item| match item {
+            Item::Withdrawn(other_path, stamp)
+                if other_path != path && stamp.file_id() == Some(file_id) =>
+            {
+                Some(stamp)
+            }
+            _ => None,
+        })
     }
 
     /// Makes `root` a share, unless one above it takes it as `options` ask.

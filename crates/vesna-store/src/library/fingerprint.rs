@@ -17,6 +17,7 @@ const NAME_HINT_TAG: u8 = b'N';
 const PATH_TAG: u8 = b'p';
 pub(super) const SKETCH_TAG: u8 = b'K';
 const STATE_TAG: u8 = b's';
+pub(super) const UNREAD_TAG: u8 = b'U';
 
 /// A property of a file or of a directory.
 #[derive(Clone, Copy)]
@@ -64,6 +65,12 @@ pub(super) enum Subject<'a> {
     /// The [`Stamp::file_id`] of a file that was downloaded, or withdrawn by itself or with its
     /// directory. It restricts each later content of that file, wherever that is found.
     WithdrawnFileId(u64),
+    /// The path and the [`Stamp::file_id`] of a hard link that is shared although another is withdrawn.
+    SharedLink(&'a Path, u64),
+    /// The [`Stamp::get_any_id`] of a withheld file that has no entry yet.
+    UnreadFile(u64),
+    /// The directory of such a file, and its index among those in that directory.
+    UnreadParent(&'a Path, u64),
     /// See [`Stamp::identity`].
     Identity(Stamp),
     /// See [`Stamp::state`].
@@ -109,6 +116,10 @@ impl Fingerprint {
         self.0[0] == NAME_HINT_TAG
     }
 
+    pub(super) fn is_unread(self) -> bool {
+        self.0[0] == UNREAD_TAG
+    }
+
     pub(super) fn is_content(self) -> bool {
         self.0[0] == CONTENT_TAG
     }
@@ -125,7 +136,7 @@ impl Fingerprint {
         self.0[0] == STATE_TAG
     }
 
-    /// Returns whether the subject is one of [`Subject::iter_identifiers`].
+    /// Returns whether the subject is one of [`Subject::iter_identifiers`], or a [`Subject::SharedLink`].
     pub(super) fn is_identifier(self) -> bool {
         matches!(self.0[0], PATH_TAG | FILE_ID_TAG)
     }
@@ -147,6 +158,10 @@ impl FingerprintKey {
             let mut fingerprint = [tag; 16];
             fingerprint[1..].copy_from_slice(&digest.as_bytes()[..15]);
             Fingerprint(fingerprint)
+        };
+        // No path has a null byte.
+        let encode_pair = |path: &Path, number: u64| {
+            [path.as_os_str().as_encoded_bytes(), &[0], &number.to_le_bytes()].concat()
         };
         match subject {
             Subject::Content(hash) => compute(CONTENT_TAG, &hash.0),
@@ -176,6 +191,9 @@ impl FingerprintKey {
             Subject::FileId(file_id) => compute(FILE_ID_TAG, &file_id.to_le_bytes()),
             Subject::FileIdHint(hint) => compute(FILE_ID_HINT_TAG, &hint.to_le_bytes()),
             Subject::WithdrawnFileId(file_id) => compute(b'w', &file_id.to_le_bytes()),
+            Subject::SharedLink(path, file_id) => compute(PATH_TAG, &encode_pair(path, file_id)),
+            Subject::UnreadFile(id) => compute(UNREAD_TAG, &id.to_le_bytes()),
+            Subject::UnreadParent(path, index) => compute(UNREAD_TAG, &encode_pair(path, index)),
             Subject::Identity(stamp) => compute(
                 b'd',
                 <[u64; 3]>::from(stamp.identity()).map(u64::to_le_bytes).as_flattened(),

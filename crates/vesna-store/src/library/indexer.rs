@@ -126,6 +126,7 @@ impl Indexer<'_> {
         schedule.update_shares(|control| reporter.start(control, &jobs))?;
         self.announce_changes();
         Hashing { index, is_cancelled: &schedule.is_cancelled, reporter: &reporter }.run_jobs(jobs);
+        self.predecessors.mark_short_files(index);
         // Another scan at once would not help with a download that this one could not read.
         self.library.update_presences();
         let is_collected = self.collect_garbage();

@@ -9,8 +9,9 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::paths::serialize_path_lossily;
+use super::rules;
 
-/// The most paths that are kept for one reason in one share. The rest are only counted.
+/// The most paths that are listed for one reason in one share.
 const MAX_LISTED_COUNT: u64 = 2000;
 
 /// Why a file, or a directory with all that is in it, is not offered.
@@ -80,15 +81,24 @@ pub struct OmissionPage {
 pub(super) struct Omissions {
     pub(super) counts: BTreeMap<OmissionReason, u64>,
     pub(super) listed: Vec<Omission>,
+    /// Of the others that a collection must report, one for each reason and directory, and each link.
+    pub(super) unlisted: BTreeMap<(OmissionReason, PathBuf), Omission>,
 }
 
 impl Omissions {
     pub(super) fn add(&mut self, path: &Path, reason: OmissionReason) {
         let count = self.counts.entry(reason).or_default();
         *count += 1;
-        if *count <= MAX_LISTED_COUNT {
-            self.listed.push(Omission { reason, path: path.to_owned() });
-        }
+        let build_omission = || Omission { reason, path: path.to_owned() };
+        let key = match reason {
+            _ if *count <= MAX_LISTED_COUNT => return self.listed.push(build_omission()),
+            OmissionReason::SymbolicLink if rules::is_recording(path) => path,
+            _ if reason < OmissionReason::Withdrawn || reason == OmissionReason::Download => {
+                path.parent().unwrap_or(path)
+            }
+            _ => return,
+        };
+        self.unlisted.entry((reason, key.to_owned())).or_insert_with(build_omission);
     }
 }
 

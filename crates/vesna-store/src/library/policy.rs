@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf, is_separator};
 
 use serde::{Deserialize, Serialize};
+use vesna_downloads::get_retracted_directory;
 
 use super::entry::{Entry, is_exact_id};
 use super::fingerprint::{Fingerprint, FingerprintKey, Subject};
@@ -129,10 +130,11 @@ impl Default for Rules {
 }
 
 impl Rules {
-    /// Sets [`ShareRule::has_withdrawal`] in the shares that contain `path`.
+    /// Sets [`ShareRule::has_withdrawal`] in the shares that contain `path`, or did before its retraction.
     pub(super) fn record_withdrawal(&mut self, path: &Path) {
         for share in &mut self.shares {
-            share.has_withdrawal |= path.starts_with(&share.path);
+            share.has_withdrawal |= path.starts_with(&share.path)
+                || path.starts_with(get_retracted_directory(&share.path));
         }
     }
 
@@ -162,7 +164,7 @@ pub(super) struct Policy {
     /// The lengths of the shares' paths, sorted.
     path_lens: Vec<usize>,
     key: FingerprintKey,
-    /// The withdrawn paths and file identifiers.
+    /// The withdrawn paths and file identifiers, and the hard links that are exempt from those.
     withdrawn: HashSet<Fingerprint>,
 }
 
@@ -236,6 +238,11 @@ impl Policy {
     /// Returns whether `subject`, a path or a file identifier, is itself withdrawn.
     pub(super) fn is_withdrawn(&self, subject: Subject<'_>) -> bool {
         self.has_withdrawals() && self.withdrawn.contains(&self.key.compute_fingerprint(subject))
+    }
+
+    /// See [`Subject::SharedLink`].
+    pub(super) fn is_shared_link(&self, path: &Path, file_id: u64) -> bool {
+        self.withdrawn.contains(&self.key.compute_fingerprint(Subject::SharedLink(path, file_id)))
     }
 
     /// Returns the rules at and above `path`, the deciding one first.

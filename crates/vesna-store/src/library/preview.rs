@@ -194,6 +194,9 @@ impl Preview {
             for item in walk_tree(&self.policy, &self.root) {
                 if let Item::File(path, stamp) = item {
                     directories.add_file(&path, stamp.size);
+                    if !self.entries.contains_key(path.as_os_str()) {
+                        directories.add_unindexed_file(&path, stamp);
+                    }
                 }
             }
         }
@@ -214,6 +217,7 @@ impl Preview {
             Some(entry) => entry.clone(),
             None => {
                 let may_be_private = directories.find_withdrawal(path).is_some()
+                    || (previous.is_none() && directories.is_in_copy_target(path, stamp))
                     || (previous.is_none_or(|old| old.stamp.version() != stamp.version())
                         && (directories.find_by_hint(path, stamp).is_some()
                             || is_similar_to_restricted(path, stamp, previous, restrictions)?));

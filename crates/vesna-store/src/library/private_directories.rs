@@ -24,6 +24,8 @@ pub(super) struct PrivateDirectories<'a> {
     candidates: HashMap<PathBuf, DecisionId>,
     /// The directories with an unrestricted file at any depth.
     public_directories: HashSet<PathBuf>,
+    /// The directories into which a withdrawn one is being copied, even if they offer files.
+    copy_targets: HashSet<PathBuf>,
 }
 
 impl<'a> PrivateDirectories<'a> {
@@ -33,6 +35,7 @@ impl<'a> PrivateDirectories<'a> {
             restrictions,
             candidates: HashMap::new(),
             public_directories: HashSet::new(),
+            copy_targets: HashSet::new(),
         }
     }
 
@@ -66,6 +69,26 @@ impl<'a> PrivateDirectories<'a> {
                 self.candidates.insert(directory.to_owned(), id);
             }
         }
+    }
+
+    /// Adds a file that has no entry. It has come with a withdrawn directory if it has the relative
+    /// path, the size and the sample of a member.
+    pub(super) fn add_unindexed_file(&mut self, path: &Path, stamp: Stamp) -> Option<()> {
+        let (size, depth) = (stamp.size, self.policy.iter_inner_directories(path).count());
+        let mut directories = path.ancestors().skip(1).take(depth + 1);
+        directories
+            .find_map(|directory| self.find_decision(Subject::Member { directory, path, size }))?;
+        self.find_decision(Subject::Sample(&read_sample(path, size)?))?;
+        let parent = path.parent().filter(|_| !self.restrictions.has_grant(stamp))?;
+        self.copy_targets.insert(parent.to_owned());
+        Some(())
+    }
+
+    /// Returns whether the file at `path`, which has no entry, has appeared together with a member
+    /// of a withdrawn directory.
+    pub(super) fn is_in_copy_target(&self, path: &Path, stamp: Stamp) -> bool {
+        path.parent().is_some_and(|parent| self.copy_targets.contains(parent))
+            && !self.restrictions.has_grant(stamp)
     }
 
     /// Returns the withdrawal because of which a new file at `path` needs a review.

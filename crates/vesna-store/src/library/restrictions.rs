@@ -278,6 +278,16 @@ impl Restrictions {
         }
     }
 
+    fn iter_marks(
+        &self,
+        prefix: &[u8],
+    ) -> impl Iterator<Item = (Fingerprint, DecisionId)> + use<'_> {
+        let [first, last] = [0, u8::MAX].map(|padding| {
+            Fingerprint(std::array::from_fn(|index| prefix.get(index).copied().unwrap_or(padding)))
+        });
+        self.marks.range((first, 0)..=(last, DecisionId::MAX)).copied()
+    }
+
     pub(super) fn has_mark(&self, id: DecisionId, subject: Subject<'_>) -> bool {
         self.marks.contains(&(self.compute_fingerprint(subject), id))
     }

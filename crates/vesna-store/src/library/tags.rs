@@ -21,6 +21,10 @@ use crate::panic::confine_panic;
 /// The longest tag that is kept, in bytes. A hit carries less, and memory is per file.
 const MAX_TAG_LEN: usize = 1024;
 
+/// How many values are searched for in a file, and in how many bytes at each of its ends.
+const MAX_SEARCHED_COUNT: usize = 8;
+const MAX_SEARCHED_LEN: u64 = 256 << 10;
+
 /// The numbers of non-ASCII bytes for which letter case is better evidence than the detector has.
 const SHORT_TEXT_LENS: std::ops::RangeInclusive<usize> = 2..=8;
 
@@ -69,17 +73,21 @@ impl Field {
 /// Returns the tags of `file`, if it is in a known audio format and has any, and its disclosures.
 pub(crate) fn read_metadata(file: &File, path: &Path) -> (Option<Box<Tags>>, Vec<Disclosure>) {
     let raw_tags = read_raw_tags(file, path);
-    let tags = raw_tags.as_ref().and_then(decode_tags);
+    let tags = raw_tags.as_ref().and_then(|raw_tags| decode_tags(file, raw_tags));
     let disclosures = disclosures::read_disclosures(file, path, raw_tags, tags.as_deref());
     (tags, disclosures)
 }
 
-fn decode_tags(raw_tags: &RawTags) -> Option<Box<Tags>> {
+fn decode_tags(file: &File, raw_tags: &RawTags) -> Option<Box<Tags>> {
     let fields = [Field::Title, Field::Artist, Field::Album, Field::Date, Field::DayAndMonth];
     let values = fields.map(|field| raw_tags.list_values(field));
+    // One value in a legacy encoding is evidence for the others.
+    let is_unicode =
+        (values.iter().flatten().filter(|text| !text.is_ascii()).take(MAX_SEARCHED_COUNT))
+            .all(|text| is_stored_as_unicode(file, text));
     let legacy_texts: Vec<_> = values.iter().flatten().filter_map(|text| to_bytes(text)).collect();
     let encoding = detect_encoding(&legacy_texts.join(&b' '));
-    let decode = |text: &str| match to_bytes(text) {
+    let decode = |text: &str| match to_bytes(text).filter(|_| !is_unicode) {
         Some(bytes) => encoding.decode_without_bom_handling(&bytes).0.into_owned(),
         None => text.to_owned(),
     };
@@ -88,6 +96,27 @@ fn decode_tags(raw_tags: &RawTags) -> Option<Box<Tags>> {
     let date = join_date(&date, &day_and_month).unwrap_or(date);
     let tags = Tags { title, artist, album, date, duration_s: raw_tags.duration_s.round() as u32 };
     (tags != Tags::default()).then(|| Box::new(tags))
+}
+
+/// Returns whether `text` needs no decoding. The parsers do not say which encoding a tag has
+/// declared, so `file` is searched for the text in UTF-8 and UTF-16.
+fn is_stored_as_unicode(file: &File, text: &str) -> bool {
+    let Some(bytes) = to_bytes(text) else { return true };
+    // A converter may have read UTF-8 or Cyrillic words as Latin-1, and stored those as Unicode.
+    let is_misread =
+        str::from_utf8(&bytes).is_ok() || bytes.split(u8::is_ascii).any(|run| run.len() >= 3);
+    let start = &text[..text.floor_char_boundary(MAX_TAG_LEN)];
+    let [little_endian, big_endian] = [u16::to_le_bytes, u16::to_be_bytes]
+        .map(|encode| Vec::from_iter(start.encode_utf16().flat_map(encode)));
+    let size = file.metadata().map_or(0, |metadata| metadata.len());
+    let has_text = |offset| {
+        let mut block = vec![0; size.min(MAX_SEARCHED_LEN) as usize];
+        file.read_exact_at(offset, &mut block).is_ok()
+            && [start.as_bytes(), &little_endian, &big_endian]
+                .into_iter()
+                .any(|encoded| block.windows(encoded.len()).any(|window| window == encoded))
+    };
+    !is_misread && [0, size.saturating_sub(MAX_SEARCHED_LEN)].into_iter().any(has_text)
 }
 
 /// Returns the ISO date of a `year` of four digits and a valid `DDMM`.

@@ -64,7 +64,10 @@ impl<'a> Walk<'a> {
             return Ok(Some(Item::Omitted(path.into(), reason)));
         }
         let stamp = Stamp::new(&entry.metadata()?);
-        let is_renamed = |file_id| self.policy.is_withdrawn(Subject::FileId(file_id));
+        let is_renamed = |file_id| {
+            self.policy.is_withdrawn(Subject::FileId(file_id))
+                && !self.policy.is_shared_link(path, file_id)
+        };
         Ok(if is_withdrawn || (entry.depth() > 0 && stamp.file_id().is_some_and(is_renamed)) {
             Some(Item::Withdrawn(path.into(), stamp))
         } else if entry.file_type().is_dir() {

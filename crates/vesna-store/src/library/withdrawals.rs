@@ -179,16 +179,32 @@ impl Library {
     /// Makes the files of `jobs` that are in [`PrivateDirectories`] wait for a review.
     fn require_reviews(&self, policy: &Policy, jobs: &mut [Job], restrictions: &mut Restrictions) {
         let mut directories = PrivateDirectories::new(policy, restrictions);
+        let is_unindexed =
+            |job: &&Job| job.is_new_content && self.index.get_entry(&job.path).is_none();
         if !jobs.is_empty() && policy.has_withdrawals() {
             self.index.iter_entries().for_each(|entry| directories.add_entry(&entry));
             for job in jobs.iter().filter(|job| !matches!(job.work, Work::Withdraw(_))) {
                 directories.add_file(job.path(), job.stamp.size);
             }
+            for job in jobs.iter().filter(is_unindexed) {
+                directories.add_unindexed_file(job.path(), job.stamp);
+            }
         }
+        let mut copied_jobs = Vec::new();
         for job in jobs.iter_mut() {
             let find_by_hint =
                 || job.is_new_content.then(|| directories.find_by_hint(job.path(), job.stamp))?;
             job.related_withdrawal = directories.find_withdrawal(job.path()).or_else(find_by_hint);
+            if job.related_withdrawal.is_none()
+                && directories.is_in_copy_target(job.path(), job.stamp)
+                && is_unindexed(&&*job)
+            {
+                copied_jobs.push(job);
+            }
+        }
+        // The mark outlasts this scan, after which the member has an entry.
+        for job in copied_jobs {
+            job.related_withdrawal = restrictions.suspect_file(job.stamp);
         }
         for job in jobs.iter().filter(|job| job.related_withdrawal.is_some()) {
             restrictions.remove_implied_grant(job.stamp);

@@ -16,6 +16,7 @@ use super::types::{NameRequest, PassphraseRequest, PathRequest};
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CollectionRequest {
+    #[serde(with = "vesna_store::path_format")]
     pub path: PathBuf,
     pub title: Option<String>,
     #[serde(default)]

@@ -130,7 +130,9 @@ pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format
                 print_metadata_notice(client, &progress.path)?;
                 super::deposit::print_serving_notice(client)?;
             }
-            check_excluded_links(&request)
+            check_excluded_links(&request)?;
+            let mut paths = [&request.path].into_iter().chain(&request.options.include);
+            paths.try_for_each(|path| omissions::check_named_file(client, path))
         }
         ShareCommand::Preview { share } => {
             preview::print_preview(client, &share.build_request()?, format)

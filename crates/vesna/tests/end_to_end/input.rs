@@ -8,8 +8,9 @@ use std::os::unix::fs::symlink;
 use serde_json::{Value, json};
 use ureq::http::Method;
 
+use crate::deposits::{get_status, start_deposit};
 use crate::downloads::connect_client;
-use crate::harness::{TestNode, start_line};
+use crate::harness::{TestNode, start_line, wait_until};
 
 fn list_offered_sizes(node: &TestNode) -> Vec<u64> {
     let files = node.query_json(&["share", "files"]);
@@ -111,9 +112,8 @@ fn file_with_a_legacy_name_is_withdrawn_by_either_spelling() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the path is refused")]
-fn known_issue_collection_create_refuses_a_directory_with_an_8_bit_path() {
-    let node = TestNode::start();
+fn collection_of_a_directory_with_an_8_bit_path_is_stored_and_deposited() {
+    let [mut node, custodian] = start_line();
     let path = node.resolve_path(OsStr::from_bytes(b"radio/\xc0\xf0\xf5\xe8\xe2"));
     fs::create_dir_all(&path).unwrap();
     fs::write(path.join("a.mp3"), b"a").unwrap();
@@ -121,7 +121,18 @@ fn known_issue_collection_create_refuses_a_directory_with_an_8_bit_path() {
     assert_eq!(list_offered_sizes(&node), [1]);
     let mut command = node.build_command(&["collection", "create", "--title", "Архив"]);
     let output = command.arg(path).output().unwrap();
-    assert!(output.status.success(), "known issue: the path is refused: {output:?}");
+    assert!(output.status.success(), "the path is refused: {output:?}");
+
+    start_deposit(&node, &custodian);
+    let count_stored_files = || get_status(&custodian)["stored"][0]["file_count"].clone();
+    wait_until(|| count_stored_files() == 2);
+    node.stop_process();
+    node.run(&[]);
+    let collection = node.query_json(&["collection", "list"]).remove(0);
+    let displayed_path = collection["path"].as_str().unwrap();
+    assert!(displayed_path.ends_with("radio/Архив"), "{collection}");
+    node.expect_success(&["collection", "remove", displayed_path]);
+    wait_until(|| count_stored_files() == 1);
 }
 
 #[test]

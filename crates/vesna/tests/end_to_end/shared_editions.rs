@@ -47,6 +47,16 @@ fn withdrawn_episode_does_not_return_after_it_was_deleted_and_fetched_again() {
 }
 
 #[test]
+fn episode_that_was_withdrawn_after_its_retraction_does_not_return() {
+    let [listener, publisher] = &share_first_edition();
+    listener.expect_success(&["get", &publish_edition(publisher, &FIRST_EDITION[..2])]);
+    listener.expect_success(&["share", "remove", &format!("{DIRECTORY} (retracted)/03.mp3")]);
+    listener.expect_success(&["download", "delete", &find_id(listener, "03.mp3")]);
+    listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
+    assert_eq!(scan_share(listener), ["01.mp3", "02.mp3"]);
+}
+
+#[test]
 fn episode_that_was_withdrawn_through_a_copy_does_not_return() {
     let [listener, publisher] = &share_first_edition();
     listener.write_file("other/copy.mp3", b"take 3");

@@ -78,8 +78,7 @@ fn withdrawn_file_stays_left_out_after_its_hard_link_is_added_and_it_is_renamed(
 }
 
 #[test]
-#[should_panic(expected = "known issue: the hard link is not offered")]
-fn known_issue_hard_link_to_a_withdrawn_file_cannot_be_shared() {
+fn hard_link_to_a_withdrawn_file_can_be_shared() {
     let mut node = start_with_withdrawal("radio/private/witness.mp3");
     let link = "radio/public/talk.mp3";
     fs::hard_link(node.resolve_path("radio/private/witness.mp3"), node.resolve_path(link)).unwrap();
@@ -90,7 +89,7 @@ fn known_issue_hard_link_to_a_withdrawn_file_cannot_be_shared() {
     assert_eq!(
         share_and_list(&node, &[]),
         ["public/song.mp3", "public/talk.mp3"],
-        "known issue: the hard link is not offered"
+        "the hard link is not offered"
     );
     node.expect_success(&["share", "remove", link]);
     assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"]);
@@ -455,12 +454,61 @@ fn withdrawn_file_stays_withheld_if_the_node_stops_between_two_saves() {
 }
 
 #[test]
-#[should_panic(expected = "the second save of an unread edit is offered")]
-fn known_issue_node_stops_between_two_saves_of_a_withdrawn_file_below_4_kib() {
+fn withdrawn_file_below_4_kib_stays_withheld_if_the_node_stops_between_two_saves() {
     let node = start_with_withdrawal("radio/private");
     node.write_file("radio/private/witness.mp3", b"names");
     node.expect_success(&["share", "add", "radio"]);
     check_stop_between_two_saves(node);
+}
+
+#[test]
+fn unread_edit_below_4_kib_withholds_no_other_file_after_a_restart() {
+    for is_read in [false, true] {
+        let mut node = start_with_withdrawal("radio/private");
+        node.write_file("radio/private/witness.mp3", b"names");
+        rename_path(&node, "radio/private/witness.mp3", "radio/public/1.mp3");
+        scan_shares(&node);
+        if is_read {
+            node.expect_success(&["share", "add", "radio"]);
+        }
+        node.stop_process();
+        node.write_file("radio/public/news.mp3", b"news");
+        node.run(&[]);
+        node.wait_for_indexing();
+        assert_eq!(share_and_list(&node, &[]), ["public/news.mp3", "public/song.mp3"]);
+    }
+}
+
+#[test]
+fn shared_hard_link_does_not_end_the_withdrawal_of_the_other() {
+    let (path, link) = ("radio/private/witness.mp3", "radio/public/talk.mp3");
+    let node = start_with_withdrawal(path);
+    fs::hard_link(node.resolve_path(path), node.resolve_path(link)).unwrap();
+    node.expect_success(&["share", "add", "radio", "--include", link]);
+    assert_eq!(list_public_names(&node), ["public/song.mp3", "public/talk.mp3"]);
+    rename_path(&node, path, "radio/renamed.mp3");
+    node.expect_success(&["share", "add", link]);
+    assert_eq!(share_and_list(&node, &[]), ["public/song.mp3", "public/talk.mp3"]);
+    node.expect_success(&["share", "add", "radio/renamed.mp3"]);
+    assert_eq!(share_and_list(&node, &[]).len(), 3);
+    node.expect_success(&["share", "remove", "radio/renamed.mp3"]);
+    assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"]);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn share_add_fails_for_a_named_file_that_is_not_offered() {
+    let (node, path) = (start_with_withdrawal("radio/private"), "radio/new.mp3");
+    node.write_file(path, b"first half");
+    let file = fs::File::options().append(true).open(node.resolve_path(path)).unwrap();
+    for arguments in [&[path][..], &["radio", "--include", path]] {
+        let output = node.build_command(&["share", "add"]).args(arguments).output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        assert!(String::from_utf8(output.stderr).unwrap().contains("is not offered: it is still"));
+    }
+    node.expect_success(&["share", "add", "radio"]);
+    drop(file);
+    node.expect_success(&["share", "add", path]);
 }
 
 fn check_stop_between_two_saves(mut node: TestNode) {
@@ -535,13 +583,36 @@ fn copy_of_a_withdrawn_file_needs_a_review_after_an_edit_outside_the_shares() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new file beside a withdrawn copy is offered")]
-fn known_issue_withdrawn_directory_is_copied_into_one_that_offers_files() {
+fn new_file_needs_a_review_if_it_is_copied_with_a_withdrawn_directory_into_a_public_one() {
+    let node = start_with_withdrawal("radio/private");
+    node.write_file("radio/public/second witness.mp3", b"never seen in the withdrawn directory");
+    node.write_file("radio/public/witness.mp3", &node.read_file("radio/private/witness.mp3"));
+    let is_offered = share_and_list(&node, &[]).len() > 1;
+    assert!(!is_offered, "a new file beside a withdrawn copy is offered");
+    node.write_file("radio/public/news.mp3", b"news");
+    assert_eq!(share_and_list(&node, &[]), ["public/news.mp3", "public/song.mp3"]);
+}
+
+#[test]
+fn copy_of_a_withdrawn_directory_withholds_no_edit_and_no_file_elsewhere() {
+    let node = start_with_withdrawal("radio/private");
+    node.write_file("radio/public/second witness.mp3", b"never seen in the withdrawn directory");
+    node.write_file("radio/news.mp3", b"news");
+    append_tag(&node, "radio/public/song.mp3");
+    node.write_file("radio/public/witness.mp3", &node.read_file("radio/private/witness.mp3"));
+    scan_shares(&node);
+    assert_eq!(share_and_list(&node, &[]), ["/news.mp3", "public/song.mp3"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a later file of the copy is offered")]
+fn known_issue_withdrawn_directory_is_copied_slowly_into_one_that_offers_files() {
     let node = start_with_withdrawal("radio/private");
     node.write_file("radio/public/witness.mp3", &node.read_file("radio/private/witness.mp3"));
+    scan_shares(&node);
     node.write_file("radio/public/second witness.mp3", b"never seen in the withdrawn directory");
     let is_offered = share_and_list(&node, &[]).len() > 1;
-    assert!(!is_offered, "known issue: a new file beside a withdrawn copy is offered");
+    assert!(!is_offered, "known issue: a later file of the copy is offered");
 }
 
 #[test]
@@ -563,4 +634,24 @@ fn known_issue_share_is_added_during_a_copy_from_another_machine() {
     let future = std::time::SystemTime::now() + crate::harness::WAIT_TIMEOUT;
     file.unwrap().set_modified(future).unwrap();
     assert!(share_and_list(&node, &[]).is_empty(), "known issue: a partly copied file is offered");
+}
+
+#[test]
+fn collection_create_reports_a_withheld_file_beyond_the_list_of_omissions() {
+    let (node, directories) = (TestNode::start(), ["radio/1", "radio/2"]);
+    for directory in directories {
+        node.write_file(&format!("{directory}/song.mp3"), directory.as_bytes());
+    }
+    node.expect_success(&["share", "add", "radio"]);
+    for index in 0..4000 {
+        node.write_file(&format!("radio/{}/{index}.mp3", 1 + index % 2), TAGGED_MP3);
+    }
+    node.expect_success(&["share", "add", "radio"]);
+    for directory in directories {
+        let mut command =
+            node.build_command(&["collection", "create", directory, "--title", "News"]);
+        let output = command.output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        assert!(String::from_utf8(output.stderr).unwrap().contains("is not in the collection"));
+    }
 }

@@ -140,7 +140,7 @@ impl Ledger {
             if record.content.is_empty() {
                 record.content = content.as_deref().unwrap_or_default().to_vec();
             }
-            record.members = matches!(origin, FileOrigin::Collection { .. }).then_some(members);
+            record.members = origin.get_path().is_none().then_some(members);
             (record.file, record.origin, record.rank) = (file, Some(origin), Some(rank));
             (record.file_id, record.successor, record.deleted_unix_s) = (file_id, None, None);
             (record.is_deleted, record.is_withheld, record.is_disk_absent) = (false, false, false);

@@ -111,9 +111,6 @@ impl Library {
         if self.get_policy().find_share(root).is_none() || !root.is_dir() {
             return Err(Error::CollectionNotInShare { path });
         }
-        if root.to_str().is_none() {
-            return Err(Error::ShareNotUnicode { path });
-        }
         let wait_until_indexed = || {
             while (self.schedule.lock().shares.iter())
                 .any(|share| root.starts_with(&share.root) && share.is_indexing())

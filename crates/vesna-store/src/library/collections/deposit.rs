@@ -30,10 +30,8 @@ impl Library {
                     listed.members = (files.map(|member| Member::new(member.hash, &member.path)))
                         .chain(shards.iter().map(|&hash| Member::new(hash, "")))
                         .collect();
-                    listed.origin = FileOrigin::Collection {
-                        name: served.file.name.clone(),
-                        directory: offering.path().map(|path| path.to_string_lossy().into()),
-                    };
+                    listed.origin =
+                        FileOrigin::from_collection(served.file.name.clone(), offering.path());
                 }
                 listed.content = Some(served.content.clone());
                 editions.push((listed, shards));

@@ -18,6 +18,7 @@ use crate::{Announcement, Collection, CollectionMember, Edition};
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Record {
     /// The directory of a collection.
+    #[serde(default, with = "crate::path_format::optional")]
     pub(super) path: Option<PathBuf>,
     pub(super) title: String,
     pub(super) file: FileInfo,

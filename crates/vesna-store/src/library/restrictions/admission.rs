@@ -7,7 +7,7 @@ use vesna_proto::ContentHash;
 use super::{DecisionId, DownloadRecord, Grant, Restrictions, Verdict};
 use crate::library::OmissionReason;
 use crate::library::entry::{Entry, Stamp};
-use crate::library::fingerprint::Subject;
+use crate::library::fingerprint::{Subject, UNREAD_TAG};
 
 impl Verdict {
     fn is_restriction(self) -> bool {
@@ -78,11 +78,23 @@ impl Restrictions {
         }
     }
 
-    /// Makes the unread file with `stamp` wait for a review.
-    pub(in crate::library) fn suspect_file(&mut self, stamp: Stamp) {
-        if let Some(subject) = Subject::from_suspected_file(stamp) {
+    /// Makes the unread file with `stamp` wait for a review, and returns that decision.
+    pub(in crate::library) fn suspect_file(&mut self, stamp: Stamp) -> Option<DecisionId> {
+        let (subject, id) = (Subject::from_suspected_file(stamp)?, self.get_or_create_review());
+        self.add_mark(id, subject);
+        Some(id)
+    }
+
+    /// Replaces the marks on every [`Subject::UnreadFile`] and [`Subject::UnreadParent`].
+    pub(in crate::library) fn set_unread_marks(&mut self, subjects: Vec<Subject<'_>>) {
+        let fingerprints: BTreeSet<_> =
+            subjects.into_iter().map(|subject| self.compute_fingerprint(subject)).collect();
+        for (fingerprint, id) in Vec::from_iter(self.iter_marks(&[UNREAD_TAG])) {
+            self.set_mark(id, fingerprint, fingerprints.contains(&fingerprint));
+        }
+        if !fingerprints.is_empty() {
             let id = self.get_or_create_review();
-            self.add_mark(id, subject);
+            fingerprints.into_iter().for_each(|fingerprint| self.set_mark(id, fingerprint, true));
         }
     }
 
@@ -147,8 +159,11 @@ impl Restrictions {
     /// Applies, once, what the user has allowed for the file of `entry` in its current state.
     pub(in crate::library) fn apply_grants(&mut self, entry: &Entry) {
         let (hash, stamp) = (entry.hash(), entry.stamp);
+        // The mark on the identifier of a shared hard link still withdraws the other links.
+        let granted_id = (stamp.file_id())
+            .filter(|&id| self.find_decisions(Subject::SharedLink(entry.path(), id)).is_empty());
         let subjects = ([Subject::Content(hash)].into_iter())
-            .chain(stamp.file_id().map(Subject::FileId))
+            .chain(granted_id.map(Subject::FileId))
             .chain(Subject::from_withdrawn_file(stamp));
         for grant in self.take_grants(stamp) {
             if self.is_accepted_by(grant, entry) {

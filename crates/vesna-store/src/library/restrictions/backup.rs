@@ -59,6 +59,7 @@ impl Restrictions {
                 )
                 && !(fingerprint.is_state()
                     || fingerprint.is_file_id()
+                    || fingerprint.is_unread()
                     || fingerprint.is_name_hint())
             {
                 let verdict = match verdict {

@@ -22,16 +22,6 @@ fn extract_sketch(Fingerprint([_, _, _, _, sketch @ ..]): Fingerprint) -> Sketch
 }
 
 impl Restrictions {
-    fn iter_marks(
-        &self,
-        prefix: &[u8],
-    ) -> impl Iterator<Item = (Fingerprint, DecisionId)> + use<'_> {
-        let [first, last] = [0, u8::MAX].map(|padding| {
-            Fingerprint(std::array::from_fn(|index| prefix.get(index).copied().unwrap_or(padding)))
-        });
-        self.marks.range((first, 0)..=(last, DecisionId::MAX)).copied()
-    }
-
     fn compute_sketch_prefix(&self, hash: ContentHash) -> Prefix {
         build_prefix(SKETCH_TAG, self.compute_fingerprint(Subject::Content(hash)))
     }

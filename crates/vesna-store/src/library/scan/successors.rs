@@ -12,6 +12,7 @@ use super::Scan;
 use crate::library::OmissionReason;
 use crate::library::entry::{Entry, Stamp};
 use crate::library::file_table::State;
+use crate::library::fingerprint::Subject;
 use crate::library::index::Index;
 use crate::library::job::Job;
 
@@ -28,11 +29,14 @@ pub(in crate::library) struct Predecessors {
     unread_files: HashMap<Arc<OsStr>, Stamp>,
     /// The paths that a withheld file has left, and when.
     vacated_paths: HashMap<Arc<OsStr>, Instant>,
+    /// Whether `unread_files` is known. Until then, only the marks of the last run are.
+    is_initialized: bool,
 }
 
 impl Predecessors {
     /// Returns the paths of the withheld files of `jobs` that `index` does not have. Only an entry
-    /// records such a file across a restart, so it is read without a quiet period.
+    /// records such a file across a restart, so it is read without a quiet period, unless it is
+    /// shorter than [`MIN_DISTINCT_SIZE`].
     pub(in crate::library) fn set_unread_files(
         &mut self,
         jobs: &[Job],
@@ -43,12 +47,31 @@ impl Predecessors {
                 && (job.related_withdrawal.is_some() || job.is_restricted_edit(index))
         };
         let files = jobs.iter().filter(is_withheld).map(|job| (job.path.clone(), job.stamp));
-        self.unread_files = files.collect();
+        (self.unread_files, self.is_initialized) = (files.collect(), true);
+        self.mark_short_files(index);
         (self.unread_files.iter())
             .filter(|(_, stamp)| stamp.size >= MIN_DISTINCT_SIZE)
             .map(|(path, _)| path.clone())
             .filter(|path| index.get_entry(path).is_none())
             .collect()
+    }
+
+    /// Records the short files that are still unread for the next run, without their content.
+    pub(in crate::library) fn mark_short_files(&mut self, index: &Index) {
+        self.remove_obsolete(index);
+        let (mut subjects, mut file_counts) = (Vec::new(), HashMap::new());
+        for (path, stamp) in self.unread_files.iter().filter(|file| file.1.size < MIN_DISTINCT_SIZE)
+        {
+            if let Some((parent, id)) = Path::new(path).parent().zip(stamp.get_any_id()) {
+                let file_count = file_counts.entry(parent).or_default();
+                subjects
+                    .extend([Subject::UnreadFile(id), Subject::UnreadParent(parent, *file_count)]);
+                *file_count += 1;
+            }
+        }
+        index.update_restrictions(OsStr::new(""), None, |restrictions| {
+            restrictions.set_unread_marks(subjects)
+        });
     }
 
     /// Removes the files that `index` has by now, and the paths whose timeout has passed.
@@ -93,7 +116,11 @@ impl Scan<'_> {
         let vacated_paths = &mut predecessors.vacated_paths;
         vacated_paths.extend(moved_entries.map(|entry| (entry.path.clone(), Instant::now())));
         vacated_paths.extend(files.iter().map(|(path, _)| (path.clone(), Instant::now())));
-        if vacated_paths.is_empty() {
+        let mut parents = match predecessors.is_initialized {
+            true => HashSet::new(),
+            false => self.list_vacated_parents(),
+        };
+        if vacated_paths.is_empty() && parents.is_empty() {
             return;
         }
 
@@ -103,7 +130,7 @@ impl Scan<'_> {
             .filter(|(_, stamp)| stamp.file_id().is_none_or(|id| !new_ids.contains(&id)))
             .map(|(path, stamp)| (Path::new(path), stamp))
             .filter(|(path, _)| Stamp::read(path).is_none());
-        let (mut parents, mut stamps_by_name) = (HashSet::new(), HashMap::<_, Vec<_>>::new());
+        let mut stamps_by_name = HashMap::<_, Vec<_>>::new();
         for (path, stamp) in vanished_files {
             parents.insert(path.parent());
             stamps_by_name.entry(path.file_name()).or_default().push(stamp);
@@ -117,10 +144,25 @@ impl Scan<'_> {
                 || (matches_vanished_file && !job.is_in_place_edit(self.index));
             if is_successor && !job.is_restricted_edit(self.index) {
                 self.index.update_restrictions(&job.path, None, |restrictions| {
-                    restrictions.suspect_file(job.stamp)
+                    restrictions.suspect_file(job.stamp);
                 });
             }
         }
+    }
+
+    /// Returns the directories of jobs that have lost a file of [`Predecessors::mark_short_files`].
+    fn list_vacated_parents(&self) -> HashSet<Option<&Path>> {
+        let restrictions = self.index.restrictions.read();
+        let is_marked = |subject| !restrictions.find_decisions(subject).is_empty();
+        let mut file_counts = HashMap::new();
+        for job in &self.jobs {
+            let was_unread = job.stamp.get_any_id().map(Subject::UnreadFile).is_some_and(is_marked);
+            *file_counts.entry(job.path().parent()).or_default() += u64::from(was_unread);
+        }
+        file_counts.retain(|parent, count| {
+            parent.is_some_and(|parent| is_marked(Subject::UnreadParent(parent, *count)))
+        });
+        file_counts.into_keys().collect()
     }
 
     /// Returns whether `entry` is withheld because it may be private, as may each edit of it.

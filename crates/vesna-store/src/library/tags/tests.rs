@@ -291,3 +291,22 @@ fn mpeg_frames_in_another_format_do_not_make_it_checked() {
     }
     assert_eq!(list_flags(frames), []);
 }
+
+#[test]
+fn typed_date_does_not_drop_the_other_tags_of_wav() {
+    let mp3 = build_mp3(&[("TYER", b"\x0009.01.1987"), ("TIT2", b"\0Cloud")]);
+    assert_eq!(parse_tags(&build_wav(b"id3 ", &mp3[..10 + usize::from(mp3[9])])).title, "Cloud");
+}
+
+#[test]
+fn unicode_tag_is_decoded_again_only_if_a_converter_has_misread_it() {
+    let titles = ["«Svoboda»", "Öö", "naïve", "£5"].map(|title| (title, title));
+    for (title, expected) in titles.into_iter().chain([("Ãàëè÷", "Галич"), ("CafÃ©", "Café")])
+    {
+        let utf_16 = Vec::from_iter(title.encode_utf16().flat_map(u16::to_le_bytes));
+        for frame in [[b"\x03", title.as_bytes()].concat(), [b"\x01\xff\xfe", &utf_16[..]].concat()]
+        {
+            assert_eq!(parse_tags(&build_mp3(&[("TIT2", &frame)])).title, expected);
+        }
+    }
+}

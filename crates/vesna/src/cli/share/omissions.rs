@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use vesna_node::{Omission, OmissionPage, OmissionReason};
 
 use crate::api::Client;
@@ -67,6 +67,16 @@ fn fetch_omissions(client: &Client, path: Option<&Path>) -> Result<Vec<Omission>
             return Ok(omissions);
         }
     }
+}
+
+/// Fails if `path`, which the user has asked to share, is a file that is left out.
+pub(super) fn check_named_file(client: &Client, path: &Path) -> Result<()> {
+    if path.is_file()
+        && let Some(Omission { reason, .. }) = fetch_omissions(client, Some(path))?.pop()
+    {
+        bail!("{path:?} is not offered: it is {}", describe_reason(reason));
+    }
+    Ok(())
 }
 
 pub(super) fn list_omissions(client: &Client, path: Option<&Path>, format: Format) -> Result<()> {
