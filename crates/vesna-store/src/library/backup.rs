@@ -31,7 +31,7 @@ impl LibraryBackup {
         let rules: Rules = read_document(data_directory, policy::FORMAT, passphrase)?;
         let decode = |document: DetachedDocument| {
             document.decode_with(passphrase, |content, cipher, path| {
-                match is_old_index(content, &path) {
+                match is_old_index(content, &path, &rules) {
                     true => Ok(None),
                     false => Ok(Some(
                         decode_restrictions(content, cipher, &path)?.0.into_backup(&rules.shares),

@@ -327,7 +327,7 @@ fn load_restrictions(
 ) -> Result<(Restrictions, Option<Extent>), Error> {
     let (path, are_expected) = (directory.get_file_path(RESTRICTIONS), rules.withdrawals.is_none());
     if let Some(content) = read_file(directory.path(), RESTRICTIONS)?
-        && (are_expected || !is_old_index(&content, &path))
+        && !is_old_index(&content, &path, rules)
     {
         let (restrictions, extent) = decode_restrictions(&content, directory.cipher(), &path)?;
         return Ok((restrictions, Some(extent)));

@@ -205,8 +205,10 @@ pub(super) fn migrate_list_of_paths(paths: Value) -> Option<Value> {
 }
 
 /// Returns whether the file of the restrictions, with `content`, is still a copy of the index.
-pub(super) fn is_old_index(content: &[u8], path: &Path) -> bool {
-    matches!(Format::INDEX.split_header(content, path), Ok((2, _))) || content.is_empty()
+/// Once `rules` has lost its withdrawals to that file, such content is damage.
+pub(super) fn is_old_index(content: &[u8], path: &Path, rules: &Rules) -> bool {
+    rules.withdrawals.is_some()
+        && (matches!(Format::INDEX.split_header(content, path), Ok((2, _))) || content.is_empty())
 }
 
 #[cfg(test)]

@@ -8,18 +8,29 @@ use super::Library;
 use super::downloads::Origin;
 use super::entry::{Stamp, find_absent_mount_point};
 use super::fingerprint::FingerprintKey;
+use super::migration::is_old_index;
+use super::policy::{self, Rules};
 use super::restrictions::{DownloadRecord, Restrictions, decode_restrictions};
 use super::saved_version::predates_first_release;
-use crate::directory::RESTRICTIONS;
+use crate::directory::{RESTRICTIONS, build_file_path};
 use crate::{DetachedDocument, Error, RecordedFile, RecordedFileList};
 
 /// The records of the downloads in memory, to be decoded after a wipe has destroyed their file.
-pub struct DetachedDownloads(Option<DetachedDocument>);
+pub struct DetachedDownloads {
+    restrictions: Option<DetachedDocument>,
+    /// They say whether `restrictions` must exist in the current format.
+    shares: Option<DetachedDocument>,
+    restrictions_path: PathBuf,
+}
 
 impl DetachedDownloads {
     /// Reads the records without the lock of `data_directory`.
     pub fn read(data_directory: &Path) -> Result<Self, Error> {
-        DetachedDocument::read(data_directory, RESTRICTIONS).map(Self)
+        Ok(Self {
+            restrictions: DetachedDocument::read(data_directory, RESTRICTIONS)?,
+            shares: DetachedDocument::read(data_directory, policy::FORMAT).ok().flatten(),
+            restrictions_path: build_file_path(data_directory, RESTRICTIONS),
+        })
     }
 
     /// Returns the saved files, or `None` if only an earlier release has run in the directory.
@@ -29,12 +40,22 @@ impl DetachedDownloads {
         passphrase: Option<&str>,
         found_paths: &[PathBuf],
     ) -> Result<Option<RecordedFileList>, Error> {
-        let Some(document) = &self.0 else { return Ok(None) };
+        let decode_rules = || -> Result<Rules, Error> {
+            self.shares
+                .as_ref()
+                .map_or_else(|| Ok(Rules::default()), |shares| shares.decode(passphrase))
+        };
+        let Some(document) = &self.restrictions else {
+            return match decode_rules()?.withdrawals {
+                Some(_) => Ok(None),
+                None => Err(Error::Damaged { path: self.restrictions_path.clone() }),
+            };
+        };
         document.decode_with(passphrase, |content, cipher, path| {
-            if super::migration::is_old_index(content, &path) {
-                return Ok(None);
-            }
-            let mut restrictions = decode_restrictions(content, cipher, &path)?.0;
+            let mut restrictions = match decode_restrictions(content, cipher, &path) {
+                Err(_) if is_old_index(content, &path, &decode_rules()?) => return Ok(None),
+                result => result?.0,
+            };
             found_paths.iter().for_each(|path| record_found_file(&mut restrictions, path));
             let list_files = prepare_file_list(&restrictions);
             Ok(Some(list_files()))

@@ -123,6 +123,40 @@ fn wipe_deletes_both_copies_of_a_download_that_has_returned_after_it_was_fetched
 }
 
 #[test]
+fn lost_records_fail_the_export_and_the_wipe() {
+    for (is_deleted, is_restarted) in [(false, false), (true, false), (true, true)] {
+        let [mut node, holder] = start_line();
+        node.share_file("own.mp3", b"own");
+        download_file(&node, &holder, "a.mp3");
+        node.expect_success(&["download", "cancel", "1"]);
+        node.stop_process();
+        node.write_file("data/restrictions.vesna", b"");
+        node.write_file(PASSPHRASE[1], b"five words of a passphrase");
+        let export = ["backup", "export", "backup", "--backup-passphrase-file", PASSPHRASE[1]];
+        node.expect_failure(&export, "restrictions.vesna");
+        if is_deleted {
+            for path in ["data/restrictions.vesna", "data/restrictions.required.vesna"] {
+                fs::remove_file(node.resolve_path(path)).unwrap();
+            }
+        }
+        if is_restarted {
+            node.run(&[]);
+        }
+        expect_incomplete_wipe(&node, "restrictions.vesna");
+    }
+}
+
+#[test]
+fn wipe_fails_with_the_empty_records_of_a_node_without_shares() {
+    let [mut node, holder] = start_line();
+    download_file(&node, &holder, "a.mp3");
+    node.expect_success(&["download", "cancel", "1"]);
+    node.stop_process();
+    node.write_file("data/restrictions.vesna", b"");
+    expect_incomplete_wipe(&node, "restrictions.vesna");
+}
+
+#[test]
 fn wipe_names_the_target_of_a_linked_configuration() {
     let node = TestNode::new();
     node.init(&[]);
