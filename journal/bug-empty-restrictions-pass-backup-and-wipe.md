@@ -10,6 +10,6 @@ stored in their own format.
 
 **Fix.** `is_old_index` takes the shares, for all three callers. The wipe also fails if the file and its marker were deleted.
 
-**Cost.** With such a file, the wipe deletes no listed download either, as with any other damage.
+**Cost.** With such a file, the wipe only names the listed downloads, as with any other damage.
 
 **Test.** `wipe::lost_records_fail_the_export_and_the_wipe` and `wipe_fails_with_the_empty_records_of_a_node_without_shares`.

@@ -5,14 +5,12 @@
 
 use std::path::Path;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use vesna_link::Identity;
 use vesna_proto::deposit::{Accounts, Choice};
 use vesna_proto::mirror::MirrorState;
 use vesna_store::{
-    ACCOUNTS, CUSTODIAN, DataDirectory, DetachedDocument, DocumentFormat, IDENTITY, LibraryBackup,
-    PUBLISHERS,
+    ACCOUNTS, CUSTODIAN, DataDirectory, DetachedDocument, IDENTITY, LibraryBackup, PUBLISHERS,
 };
 use zeroize::Zeroizing;
 
@@ -59,15 +57,17 @@ pub fn export_backup(
     backup_passphrase: &str,
     settings: Option<String>,
 ) -> Result<Vec<u8>, Error> {
-    let identity = read_document(data_directory, IDENTITY.into(), passphrase)?
+    let identity = DetachedDocument::load(data_directory, IDENTITY, passphrase)?
         .ok_or_else(|| vesna_store::Error::NotInitialized { path: data_directory.to_owned() })?;
-    let friends = read_document(data_directory, format::FORMAT, passphrase)?.unwrap_or_default();
-    let publishers = read_document(data_directory, PUBLISHERS, passphrase)?;
-    let custodian = read_document(data_directory, CUSTODIAN.into(), passphrase)?;
-    let accounts = read_document(data_directory, ACCOUNTS.into(), passphrase)?;
-    let mirror_catalog = read_document(data_directory, Document::Mirror.get_format(), passphrase)?;
+    let friends =
+        DetachedDocument::load(data_directory, format::FORMAT, passphrase)?.unwrap_or_default();
+    let publishers = DetachedDocument::load(data_directory, PUBLISHERS, passphrase)?;
+    let custodian = vesna_store::read_custodian_choice(data_directory, passphrase)?;
+    let accounts = DetachedDocument::load(data_directory, ACCOUNTS, passphrase)?;
+    let mirror_catalog =
+        DetachedDocument::load(data_directory, Document::Mirror.get_format(), passphrase)?;
     let mut usage: StoredUsage =
-        read_document(data_directory, Document::Usage.get_format(), passphrase)?
+        DetachedDocument::load(data_directory, Document::Usage.get_format(), passphrase)?
             .unwrap_or_default();
     usage.updated_at_unix_s = get_unix_time();
     let json = serde_json::to_vec(&Backup {
@@ -150,13 +150,4 @@ impl OpenedBackup {
         directory.save(IDENTITY, &identity)?;
         Ok(friends.records.len())
     }
-}
-
-fn read_document<T: DeserializeOwned>(
-    data_directory: &Path,
-    format: DocumentFormat,
-    passphrase: Option<&str>,
-) -> Result<Option<T>, vesna_store::Error> {
-    let document = DetachedDocument::read(data_directory, format)?;
-    document.map(|document| document.decode(passphrase)).transpose()
 }

@@ -27,7 +27,10 @@ use zeroize::Zeroizing;
 pub(crate) use self::sources::{OpenDeposits, Sources};
 use self::substitute::{Change, Retraction};
 use crate::directory::{ACCOUNTS, CUSTODIAN, DEPOSIT_DIRECTORY, generate_bytes};
-use crate::{Collection, CopyDescription, CopyStore, DataDirectory, Error, library, platform};
+use crate::{
+    Collection, CopyDescription, CopyStore, DataDirectory, DetachedDocument, Error, library,
+    platform,
+};
 
 /// The name of the document with a publisher's [`Ledger`].
 const LEDGER: &str = "ledger";
@@ -371,6 +374,22 @@ pub(crate) fn load_choice(directory: &DataDirectory) -> Result<Choice, Error> {
         return Ok(Choice::default());
     };
     directory.save_redundant(CHOICE_DOCUMENTS, choice).map(|()| choice.clone())
+}
+
+/// Returns the publisher's choice in the data directory at `path`, whose node may be running. It
+/// reads the documents from which a start would restore that.
+pub fn read_custodian_choice(
+    path: &Path,
+    passphrase: Option<&str>,
+) -> Result<Option<Choice>, Error> {
+    match CHOICE_DOCUMENTS.map(|name| DetachedDocument::load(path, name, passphrase)) {
+        [Ok(Some(choice)), _] | [_, Ok(Some(choice))] => Ok(Some(choice)),
+        [Err(error), _] | [_, Err(error)] => Err(error),
+        [Ok(None), Ok(None)] => match DetachedDocument::load::<Ledger>(path, LEDGER, passphrase) {
+            Err(Error::Damaged { .. }) => Ok(None),
+            result => Ok(result?.as_ref().and_then(Ledger::get_choice).cloned()),
+        },
+    }
 }
 
 /// Fails unless the disk of `store` can spare `needed_bytes`.

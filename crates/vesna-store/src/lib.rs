@@ -32,7 +32,7 @@ pub use collection::{
     Resolution, SigningKey, StableLink, describe_unsigned, provision_signing_key,
 };
 pub use copy_store::{CopyDescription, CopyStore, CopyUsage};
-pub use deposit::DepositStore;
+pub use deposit::{DepositStore, read_custodian_choice};
 pub use directory::{
     ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat,
     FRIENDS, IDENTITY, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS, SHARES,

@@ -183,6 +183,15 @@ impl DetachedDocument {
         Ok(content.map(|content| Self { directory: directory.into(), format, content, sealed_key }))
     }
 
+    /// Reads and decodes the document of `format`, if it was ever saved.
+    pub fn load<T: DeserializeOwned>(
+        directory: &Path,
+        format: impl Into<DocumentFormat>,
+        passphrase: Option<&str>,
+    ) -> Result<Option<T>, Error> {
+        Self::read(directory, format)?.map(|document| document.decode(passphrase)).transpose()
+    }
+
     /// Returns the document in its current version.
     pub fn decode<T: DeserializeOwned>(&self, passphrase: Option<&str>) -> Result<T, Error> {
         self.decode_with(passphrase, |content, cipher, path| {

@@ -88,6 +88,5 @@ pub(super) fn read_document<T: Default + DeserializeOwned>(
     format: DocumentFormat,
     passphrase: Option<&str>,
 ) -> Result<T, Error> {
-    let document = DetachedDocument::read(path, format)?;
-    document.map_or_else(|| Ok(T::default()), |document| document.decode(passphrase))
+    DetachedDocument::load(path, format, passphrase).map(Option::unwrap_or_default)
 }

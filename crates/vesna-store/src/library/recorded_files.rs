@@ -34,11 +34,11 @@ impl DetachedDownloads {
     }
 
     /// Returns the saved files, or `None` if only an earlier release has run in the directory.
-    /// `found_paths` are those of [`Library::record_found_files`].
+    /// `found_paths` are those of [`Library::record_found_files`], or `None` if any may be one.
     pub fn decode(
         &self,
         passphrase: Option<&str>,
-        found_paths: &[PathBuf],
+        found_paths: Option<&[PathBuf]>,
     ) -> Result<Option<RecordedFileList>, Error> {
         let decode_rules = || -> Result<Rules, Error> {
             self.shares
@@ -56,7 +56,12 @@ impl DetachedDownloads {
                 Err(_) if is_old_index(content, &path, &decode_rules()?) => return Ok(None),
                 result => result?.0,
             };
-            found_paths.iter().for_each(|path| record_found_file(&mut restrictions, path));
+            let records = restrictions.list_downloads();
+            let all_paths = Vec::from_iter(records.iter().map(|(path, _)| PathBuf::from(path)));
+            found_paths
+                .unwrap_or(&all_paths)
+                .iter()
+                .for_each(|path| record_found_file(&mut restrictions, path));
             let list_files = prepare_file_list(&restrictions);
             Ok(Some(list_files()))
         })

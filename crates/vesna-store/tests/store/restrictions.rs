@@ -216,7 +216,7 @@ fn record_of_a_download_follows_a_rename_and_outlasts_an_absent_disk_and_an_edit
     assert_eq!(fixture.wait_for_download_change(), (path.clone(), Presence::Altered));
 
     let detached = DetachedDownloads::read(&fixture.get_path("data")).unwrap();
-    let files = detached.decode(fixture.passphrase, &[]).unwrap().unwrap().files;
+    let files = detached.decode(fixture.passphrase, Some(&[])).unwrap().unwrap().files;
     assert_eq!(Vec::from_iter(files.into_iter().map(|recorded| recorded.file.path)), [path]);
 }
 

@@ -50,8 +50,13 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
     let wipe_result =
         end_process(data_directory).and_then(|()| wipe::delete_directory(data_directory));
     // A running node's list is newer than the stored one, and needs no passphrase.
-    let files = file_list.try_recv().ok().or_else(|| records.decode_files(None).ok());
-    let may_have_files = files.as_ref().is_none_or(|list| !list.files.is_empty());
+    let files = file_list
+        .try_recv()
+        .ok()
+        .map(|list| (list, None))
+        .or_else(|| records.decode_files(None).ok());
+    let may_have_files =
+        files.as_ref().is_none_or(|(list, damage)| !list.files.is_empty() || damage.is_some());
     let question = "The keys are destroyed. Delete the completed downloads too?";
     if !(arguments.downloads || (may_have_files && !arguments.yes && confirm_action(question)?)) {
         let remaining_files = wipe_result?;
@@ -61,11 +66,17 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
     let decode_files =
         || arguments.passphrase.unlock(|passphrase| records.decode_files(passphrase));
     let files = files.map_or_else(decode_files, Ok);
-    let mut report = records.delete_files(files.as_ref().unwrap_or(&RecordedFileList::default()));
+    let mut report =
+        records.delete_files(files.as_ref().map_or(&RecordedFileList::default(), |(list, _)| list));
     let wipe_result = wipe_result.map(|files| report.remaining_files.extend(files));
     wipe::remove_empty_directories(data_directory);
     let remainder_result = print_remainder(&report);
-    wipe_result.and(files.context("wiped, but no download is deleted")).and(remainder_result)?;
+    if let (_, Some(damage)) =
+        wipe_result.and(files.context("wiped, but no download is deleted"))?
+    {
+        bail!("wiped, but downloads may remain: {damage}");
+    }
+    remainder_result?;
     let downloads = format_count(report.deleted_count, "download");
     print_notice(format_args!("Wiped, and deleted {downloads}. Your own files are still on disk."));
     Ok(())

@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use vesna_node::StoredRequests;
 use vesna_store::{
-    DetachedDocument, DetachedDownloads, Error, RecordedFile, RecordedFileList, Relocation,
+    DetachedDocument, DetachedDownloads, Error, ErrorKind, RecordedFile, RecordedFileList,
+    Relocation,
 };
 
 use crate::{config, setup};
@@ -37,8 +38,9 @@ pub struct RemainingFile {
 
 /// What a data directory knows of its downloads. It is read before the wipe destroys it.
 pub(crate) struct DownloadRecords {
-    /// The list is needed if only an earlier release has run in the directory.
-    documents: Option<(DetachedDownloads, Option<DetachedDocument>)>,
+    records: Result<DetachedDownloads, Error>,
+    /// It is needed if only an earlier release has run in the directory.
+    list: Result<Option<DetachedDocument>, Error>,
     data_directory: PathBuf,
     download_directory: Option<PathBuf>,
     has_unrecorded_downloads: bool,
@@ -47,10 +49,9 @@ pub(crate) struct DownloadRecords {
 impl DownloadRecords {
     /// Nothing may prevent a wipe, so a failure shows only in [`Self::decode_files`].
     pub(crate) fn read(data_directory: &Path) -> Self {
-        let records = DetachedDownloads::read(data_directory).ok();
-        let list = DetachedDocument::read(data_directory, vesna_node::REQUESTS).ok();
         Self {
-            documents: records.zip(list),
+            records: DetachedDownloads::read(data_directory),
+            list: DetachedDocument::read(data_directory, vesna_node::REQUESTS),
             has_unrecorded_downloads: vesna_store::has_unrecorded_downloads(data_directory),
             data_directory: data_directory.canonicalize().unwrap_or(data_directory.to_owned()),
             download_directory: config::load(data_directory)
@@ -59,19 +60,25 @@ impl DownloadRecords {
         }
     }
 
-    /// Returns the downloaded files of a node that was not running.
-    pub(crate) fn decode_files(&self, passphrase: Option<&str>) -> Result<RecordedFileList, Error> {
-        let Some((records, list)) = &self.documents else {
-            return Err(Error::Damaged { path: self.data_directory.clone() });
-        };
-        let requests: Option<StoredRequests> =
-            list.as_ref().map(|list| list.decode(passphrase)).transpose()?;
-        let found_paths =
-            requests.as_ref().map(StoredRequests::list_found_paths).unwrap_or_default();
-        let file_list = records.decode(passphrase, &found_paths)?;
-        let is_from_earlier_release = file_list.is_none();
-        let mut file_list = file_list.unwrap_or_default();
-        if let Some(mut requests) = requests {
+    /// Returns the downloaded files of a node that was not running. If a document is unreadable, it
+    /// returns the files of the other, and the message of that error.
+    pub(crate) fn decode_files(
+        &self,
+        passphrase: Option<&str>,
+    ) -> Result<(RecordedFileList, Option<String>), Error> {
+        let requests = decode_document(&self.list, |list| {
+            list.as_ref().map(|list| list.decode::<StoredRequests>(passphrase)).transpose()
+        })?;
+        let found_paths = requests.as_ref().ok().map(|requests| {
+            requests.as_ref().map(StoredRequests::list_found_paths).unwrap_or_default()
+        });
+        let file_list = decode_document(&self.records, |records| {
+            records.decode(passphrase, found_paths.as_deref())
+        })?;
+        let damage = file_list.as_ref().err().or(requests.as_ref().err()).cloned();
+        let is_from_earlier_release = matches!(file_list, Ok(None));
+        let mut file_list = file_list.ok().flatten().unwrap_or_default();
+        if let Ok(Some(mut requests)) = requests {
             let files = &mut file_list.files;
             if let Some(relocation) = Relocation::from_requests(&requests, &self.data_directory) {
                 requests.replace_paths(|path| relocation.find_new_path(path));
@@ -92,7 +99,7 @@ impl DownloadRecords {
                 RecordedFile::examine(file.clone(), hash, is_from_earlier_release)
             }));
         }
-        Ok(file_list)
+        Ok((file_list, damage))
     }
 
     /// Deletes the files of `list`. A failure does not spare the others.
@@ -135,5 +142,18 @@ impl DownloadRecords {
         let directory = self.download_directory.as_ref().filter(has_files);
         let remaining_directory = directory.map(|path| path.display().to_string());
         WipeReport { remaining_directory, ..WipeReport::default() }
+    }
+}
+
+/// Returns what `decode` makes of `document`, or else the message of its error. Only an absent or
+/// wrong passphrase is a failure, since the caller can ask for that.
+fn decode_document<D, T>(
+    document: &Result<D, Error>,
+    decode: impl FnOnce(&D) -> Result<T, Error>,
+) -> Result<Result<T, String>, Error> {
+    match document.as_ref().map(decode) {
+        Ok(Err(error)) if error.kind() == ErrorKind::Passphrase => Err(error),
+        Ok(result) => Ok(result.map_err(|error| error.to_string())),
+        Err(error) => Ok(Err(error.to_string())),
     }
 }

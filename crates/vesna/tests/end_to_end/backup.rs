@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 use vesna::api::Client;
 
+use crate::deposits::{get_status, start_deposit, wait_for_deposit};
 use crate::harness::{TestNode, start_line, wait_until};
 
 pub(crate) const PASSPHRASE: [&str; 2] = ["--passphrase-file", "passphrase.txt"];
@@ -114,4 +115,21 @@ fn backup_keeps_the_port_and_the_proxy_but_no_absent_download_directory() {
     copy.expect_success(&[&["backup", "import", "backup"][..], &PASSPHRASE].concat());
     let restored = String::from_utf8(copy.read_file("data/config.toml")).unwrap();
     assert_eq!(restored, format!("{settings}download_directory = \"downloads\"\n"));
+}
+
+#[test]
+fn backup_has_the_custodian_that_a_start_would_restore() {
+    for lost_count in [3, 2, 1] {
+        let [mut publisher, custodian] = start_line();
+        publisher.share_file("a.mp3", b"a");
+        start_deposit(&publisher, &custodian);
+        wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+        publisher.stop_process();
+        for name in &["custodian", "custodian.required", "custodian-copy"][..lost_count] {
+            std::fs::remove_file(publisher.resolve_path(format!("data/{name}.vesna"))).unwrap();
+        }
+        let mut copy = export_to_new_home(&publisher);
+        import_and_run(&mut copy);
+        assert_eq!(get_status(&copy)["own"]["custodian"], "next");
+    }
 }

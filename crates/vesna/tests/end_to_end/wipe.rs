@@ -157,6 +157,22 @@ fn wipe_fails_with_the_empty_records_of_a_node_without_shares() {
 }
 
 #[test]
+fn wipe_deletes_or_names_the_downloads_that_the_intact_document_has() {
+    for (name, expected_message, expected_count) in
+        [("requests", "requests.vesna", 0), ("restrictions", "a.mp3 (it may be your own file)", 1)]
+    {
+        let [mut node, holder] = start_line();
+        node.write_file("saved/own.mp3", b"own.mp3");
+        ["own.mp3", "a.mp3"].iter().for_each(|name| download_file(&node, &holder, name));
+        node.stop_process();
+        node.write_file(&format!("data/{name}.vesna"), b"");
+        expect_incomplete_wipe(&node, expected_message);
+        assert!(node.resolve_path("saved/own.mp3").exists());
+        assert_eq!(list_saved_names(&node).len(), 1 + expected_count);
+    }
+}
+
+#[test]
 fn wipe_names_the_target_of_a_linked_configuration() {
     let node = TestNode::new();
     node.init(&[]);
