@@ -25,6 +25,9 @@ What stays open: a file that 12702c6 found within 10 to 50 minutes of its last w
 entry left the list under fb2d487. Keeping those would make the wipe leave every download of 12702c6. A wipe before the first start does not
 read the old index.
 
+An attempt gave every such record an unknown origin. It was not kept: Delete would refuse, and the wipe would leave, every recording that
+anyone has fetched with 12702c6.
+
 ## Cost
 
 A new variant in restrictions.vesna. A single download of 12702c6 that was requested again under fb2d487, and one that an earlier release
