@@ -4,10 +4,11 @@
 //! says which friend has that ID.
 
 mod covered;
+mod original;
 mod sources;
 mod substitute;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -25,7 +26,7 @@ use vesna_proto::{CHUNK_LEN, ChunkSet, ContentHash, FileInfo};
 use zeroize::Zeroizing;
 
 pub(crate) use self::sources::{OpenDeposits, Sources};
-use self::substitute::{Change, Retraction};
+use self::substitute::{Change, DirectoryKind, Retraction};
 use crate::directory::{ACCOUNTS, CUSTODIAN, DEPOSIT_DIRECTORY, generate_bytes};
 use crate::{
     Collection, CopyDescription, CopyStore, DataDirectory, DetachedDocument, Error, library,
@@ -51,13 +52,13 @@ const RESERVED_SPACE: u64 = 256 << 20;
 pub struct DepositStore {
     directory: DataDirectory,
     sources: Arc<Sources>,
-    /// The open deposits whose copies were loaded from a substitute.
-    loaded_substitute_ids: BTreeSet<DepositId>,
+    /// The directory from which the copies of each open deposit were loaded.
+    loaded_kinds: BTreeMap<DepositId, DirectoryKind>,
 }
 
 impl DepositStore {
     pub(crate) fn new(directory: DataDirectory, sources: Arc<Sources>) -> Self {
-        Self { directory, sources, loaded_substitute_ids: BTreeSet::new() }
+        Self { directory, sources, loaded_kinds: BTreeMap::new() }
     }
 
     /// Loads the state of both sides. `seed` must be secret and random.
@@ -85,13 +86,12 @@ impl DepositStore {
     /// Loads the copies of `id`, and offers them after the recorded retractions are applied.
     fn load_store(&mut self, id: DepositId) -> io::Result<()> {
         self.create_directory(id)?;
-        let is_substitute = self.is_substitute(id);
+        let kind = self.read_directory_kind(id);
         let store = Arc::new(CopyStore::new(self.get_path(id), &*self.load_key()?));
         store.load(&AtomicBool::new(false))?;
         let result = self.apply_retractions(id, &store);
         self.sources.deposits.0.write().insert(id, store);
-        self.loaded_substitute_ids.remove(&id);
-        self.loaded_substitute_ids.extend(is_substitute.then_some(id));
+        self.loaded_kinds.insert(id, kind);
         result
     }
 
@@ -147,8 +147,7 @@ impl CustodianStorage for DepositStore {
     }
 
     fn has_disk_changed(&self, id: DepositId) -> bool {
-        self.get_path(id).exists()
-            && self.is_substitute(id) != self.loaded_substitute_ids.contains(&id)
+        self.get_path(id).exists() && self.read_directory_kind(id) != self.get_loaded_kind(id)
     }
 
     fn may_lack_disk(&self, id: DepositId) -> bool {
@@ -244,6 +243,7 @@ impl CustodianStorage for DepositStore {
         self.sources.deposits.0.write().remove(&id);
         CopyStore::delete_directory(&self.get_path(id))?;
         self.erase_retractions(id)?;
+        self.erase_original_changes(id)?;
         self.unregister_substitute(id)?;
         // An absent disk leaves the directory empty too, so the accounts must agree.
         let accounts: Accounts =

@@ -13,7 +13,7 @@ use vesna_proto::{ContentHash, FileInfo};
 
 use super::substitute::{Change, Retraction, compute_fingerprint};
 use super::{DepositStore, convert_error};
-use crate::CopyDescription;
+use crate::{CopyDescription, CopyStore};
 
 const SUBSTITUTES: &str = "deposit-substitutes";
 
@@ -59,13 +59,18 @@ impl CoveredChanges {
         is_outdated.then_some(Retraction::Withhold)
     }
 
-    /// Records `change` of the file `hash`. `old_copy` is its complete copy on the mounted disk.
-    fn record_change(
+    pub(super) fn remove_file(&mut self, key: &[u8; 32], hash: &ContentHash) {
+        self.files.remove(&compute_fingerprint(key, hash));
+    }
+
+    /// Records `change` of the file `hash`, before it is made in `store`.
+    pub(super) fn record_change(
         &mut self,
         key: &[u8; 32],
         (hash, change): &(ContentHash, Change),
-        old_copy: Option<CopyDescription>,
+        store: &CopyStore,
     ) {
+        let old_copy = store.get_description(hash).filter(|copy| copy.state != CopyState::Partial);
         let fingerprint = compute_fingerprint(key, hash);
         let (prefix, recorded) = (get_prefix(&fingerprint), self.files.remove(&fingerprint));
         let old_serial = old_copy.as_ref().map(|copy| copy.owner_data);
@@ -107,9 +112,7 @@ impl DepositStore {
             if let Some(covered) = substitutes.get_mut(&id) {
                 let (key, covered) = (self.load_key()?, covered.get_or_insert_default());
                 for change in changes {
-                    let old_copy = self.find_store(id)?.get_description(&change.0);
-                    let old_copy = old_copy.filter(|copy| copy.state != CopyState::Partial);
-                    covered.record_change(&key, change, old_copy);
+                    covered.record_change(&key, change, &*self.find_store(id)?);
                 }
             }
             Ok(())

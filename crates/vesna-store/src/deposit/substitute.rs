@@ -20,7 +20,7 @@ use crate::{CopyDescription, CopyStore, platform};
 
 const RETRACTIONS: &str = "deposit-retractions";
 
-/// The age from which a substitute is an ordinary directory, and the record is erased.
+/// The age from which a substitute no longer counts as an absent disk, and the exact record is erased.
 const MAX_SUBSTITUTE_AGE: Duration = Duration::from_hours(30 * 24);
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -44,7 +44,35 @@ fn get_marker_path(directory: &Path) -> PathBuf {
     directory.join(format!("{}.substitute", ContentHash([0; 32])))
 }
 
+fn get_expired_marker_path(directory: &Path) -> PathBuf {
+    get_marker_path(directory).with_extension("expired")
+}
+
+/// Which of a deposit's directories is in use.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum DirectoryKind {
+    #[default]
+    Original,
+    Substitute,
+    /// A substitute that has reached [`MAX_SUBSTITUTE_AGE`].
+    Expired,
+}
+
 impl DepositStore {
+    pub(super) fn read_directory_kind(&self, id: DepositId) -> DirectoryKind {
+        if self.is_substitute(id) {
+            DirectoryKind::Substitute
+        } else if get_expired_marker_path(&self.get_path(id)).exists() {
+            DirectoryKind::Expired
+        } else {
+            DirectoryKind::Original
+        }
+    }
+
+    pub(super) fn get_loaded_kind(&self, id: DepositId) -> DirectoryKind {
+        self.loaded_kinds.get(&id).copied().unwrap_or_default()
+    }
+
     pub(super) fn is_substitute(&self, id: DepositId) -> bool {
         get_marker_path(&self.get_path(id)).exists()
     }
@@ -78,13 +106,17 @@ impl DepositStore {
         apply: impl FnOnce(&CopyStore) -> io::Result<()>,
     ) -> io::Result<()> {
         let (store, changes) = (self.find_store(id)?, Vec::from_iter(changes));
-        let covered_result = match self.is_substitute(id) {
-            true => Ok(()),
-            false => self.record_covered_changes(id, &changes),
-        };
-        apply(&store)?;
         // Until the next check, `store` has the index of a substitute that a mount has covered.
-        match self.is_substitute(id) || self.loaded_substitute_ids.contains(&id) {
+        let kinds @ [kind, _] = [self.read_directory_kind(id), self.get_loaded_kind(id)];
+        let mut covered_result = Ok(());
+        if kind == DirectoryKind::Original {
+            covered_result = self.record_covered_changes(id, &changes);
+        }
+        if kinds != [DirectoryKind::Original; 2] {
+            covered_result = self.record_original_changes(id, &changes).and(covered_result);
+        }
+        apply(&store)?;
+        match kinds.contains(&DirectoryKind::Substitute) {
             true => self.record_retractions(id, &changes).and(covered_result),
             false => covered_result,
         }
@@ -125,10 +157,17 @@ impl DepositStore {
         if !store.path().exists() {
             return Ok(());
         }
-        let is_substitute = self.is_substitute(id);
+        let is_substitute = self.read_directory_kind(id) != DirectoryKind::Original;
         let retractions = self.load_retractions()?.remove(&id).unwrap_or_default();
-        let covered_changes = self.load_covered_changes(id)?.filter(|_| is_substitute);
+        let covered_changes = match is_substitute {
+            true => self.load_covered_changes(id)?,
+            false => self.load_original_changes(id)?,
+        };
         if retractions.is_empty() && covered_changes.is_none() {
+            if !is_substitute {
+                // The next call tries again.
+                let _ = self.erase_original_changes(id);
+            }
             return Ok(());
         }
         let load_result = store.load_new_files();
@@ -152,7 +191,9 @@ impl DepositStore {
         deletion_result.and(store.commit_copies(&withheld))?;
         // While a record stays, an unreadable file gets it when it is loaded.
         if !is_substitute {
-            return load_result.and_then(|()| self.erase_retractions(id));
+            return load_result
+                .and_then(|()| self.erase_retractions(id))
+                .and_then(|()| self.erase_original_changes(id));
         }
         if covered_changes.is_some() {
             // The time below the mount does not count towards `MAX_SUBSTITUTE_AGE`.
@@ -162,16 +203,16 @@ impl DepositStore {
         Ok(())
     }
 
-    /// Makes the substitute of `id` an ordinary directory after [`MAX_SUBSTITUTE_AGE`].
+    /// Marks the substitute of `id` as expired after [`MAX_SUBSTITUTE_AGE`].
     pub(super) fn expire_substitute(&self, id: DepositId, store: &CopyStore) -> io::Result<()> {
         let path = get_marker_path(&self.get_path(id));
         if path.metadata()?.modified()?.elapsed().is_ok_and(|age| age > MAX_SUBSTITUTE_AGE)
             && self.load_covered_changes(id)?.is_none()
         {
             self.apply_retractions(id, store)?;
+            self.activate_original_changes(id)?;
             self.erase_retractions(id)?;
-            self.unregister_substitute(id)?;
-            fs::remove_file(path)?;
+            fs::rename(path, get_expired_marker_path(&self.get_path(id)))?;
         }
         Ok(())
     }

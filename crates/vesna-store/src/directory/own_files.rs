@@ -17,6 +17,7 @@ const FILE_NAMES: &[&str] = &[
     "custodian-copy",
     "deposit-key",
     "deposit-key-copy",
+    "deposit-originals",
     "deposit-retractions",
     "deposit-substitutes",
     "editions",

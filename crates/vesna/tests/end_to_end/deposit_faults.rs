@@ -595,3 +595,23 @@ fn edit_that_is_restored_while_the_deposit_disk_is_absent_applies_when_it_return
     stranger.wait_for_friends();
     assert!(search_names(&stranger).is_empty(), "the old version is served");
 }
+
+#[test]
+fn withdrawals_reach_both_directories_after_the_disk_was_absent_for_over_30_days() {
+    for has_disk_returned in [false, true] {
+        let [mut publisher, mut custodian] = start_line();
+        deposit_episodes(&publisher, &custodian);
+        swap_and_refill_deposit(&publisher, &mut custodian);
+        let id = get_status(&custodian)["stored"][0]["id"].take();
+        let directory = custodian.resolve_path("data/deposits").join(id.as_str().unwrap());
+        let marker_path = directory.join(format!("{}.substitute", "0".repeat(64)));
+        let creation_time = std::time::SystemTime::now() - std::time::Duration::from_hours(31 * 24);
+        fs::File::create(&marker_path).unwrap().set_modified(creation_time).unwrap();
+        wait_until(|| !marker_path.exists());
+        if has_disk_returned {
+            swap_and_refill_deposit(&publisher, &mut custodian);
+        }
+        let file_count = count_files_after_withdrawal_and_swap(&mut publisher, &mut custodian);
+        assert_eq!(file_count, 1, "has_disk_returned: {has_disk_returned}");
+    }
+}
