@@ -53,9 +53,9 @@ struct GenerationBudget {
 }
 
 impl Budget {
-    fn new(copies: &Copies, renames: &[Rename]) -> Self {
+    fn new<'a>(copies: impl Iterator<Item = &'a StoredCopy>, renames: &[Rename]) -> Self {
         let mut generations = BTreeMap::<u64, GenerationBudget>::new();
-        for copy in copies.values().filter(|copy| copy.is_signed_file()) {
+        for copy in copies.filter(|copy| copy.is_signed_file()) {
             generations.entry(copy.generation).or_default().stored_bytes +=
                 copy.compute_footprint();
         }
@@ -75,8 +75,13 @@ impl Budget {
         self.try_charge_generations(copy.generation, copy.compute_footprint())
     }
 
-    /// Charges only the limit for all copies.
+    /// Charges only the limit for all copies. A `copy` that is hidden already may exceed it, since
+    /// the limit falls when other copies are deleted.
     fn try_charge_total(&mut self, copy: &StoredCopy) -> bool {
+        if let Some(mut total) = self.0.last_entry().filter(|_| copy.state == CopyState::Hidden) {
+            total.get_mut().charged_bytes += copy.compute_footprint();
+            return true;
+        }
         let last_generation = self.0.keys().last().copied().unwrap_or_default();
         self.try_charge_generations(last_generation, copy.compute_footprint())
     }
@@ -106,7 +111,15 @@ impl RemovalState {
     ) {
         self.prune_renames(uptime, copies);
         let charged_hashes = BTreeSet::from_iter(self.renames.iter().filter_map(|rename| rename.3));
-        let mut budget = Budget::new(copies, &self.renames);
+        // This review deletes the expired copies.
+        let remaining = copies.values().filter(|copy| {
+            listing.contains(copy)
+                || self
+                    .expiring
+                    .get(&copy.file.hash)
+                    .is_none_or(|&since| uptime < since + GRACE_PERIOD)
+        });
+        let mut budget = Budget::new(remaining, &self.renames);
         if listing.is_complete {
             self.expire_unlisted(storage, uptime, copies, listing, &mut budget);
         }
@@ -179,7 +192,8 @@ impl RemovalState {
             .collect();
         unlisted.sort_by_cached_key(|&(hash, copy)| {
             let is_withdrawn = listing.withdrawals.contains(&hash.into());
-            (!is_withdrawn, !previous.contains_key(hash), copy.state.is_offered())
+            let is_offered = copy.state.is_offered();
+            (!is_withdrawn, is_withdrawn && is_offered, !previous.contains_key(hash), is_offered)
         });
         let unserved_links = listing.collect_unserved_links(copies);
         for (hash, copy) in unlisted {

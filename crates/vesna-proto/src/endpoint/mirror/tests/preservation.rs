@@ -364,3 +364,24 @@ fn known_issue_quota_of_the_planned_size_lacks_the_last_files_of_a_full_catalog(
         "known issue: a quota of the planned size is too small"
     );
 }
+
+#[test]
+fn hidden_withdrawn_file_is_not_offered_again_when_the_mirror_shrinks() {
+    // The limit is 2 of 40 files, and 1 of fewer.
+    for (is_purged, expected_counts) in [(false, &[2, 1][..]), (true, &[2])] {
+        let mut testbed = Testbed::with_copies(40);
+        testbed.remove_files(0..4, true);
+        testbed.run_for(HOUR);
+        if is_purged {
+            testbed.policy.purge_files(&mut testbed.storage, &[describe_file(39).hash]);
+        }
+        testbed.run_for(GRACE_PERIOD - DAY);
+        let mut offered_counts = Vec::new();
+        for _ in 0..72 {
+            testbed.run_for(HOUR);
+            offered_counts.push(testbed.count_offered(0..4));
+        }
+        offered_counts.dedup();
+        assert_eq!(offered_counts, expected_counts, "is_purged: {is_purged}");
+    }
+}
