@@ -83,7 +83,8 @@ pub(super) struct Discovery {
     delivered_at: Time,
     /// That of the next locator, unless it is for more speed.
     priority: Priority,
-    /// The locators since the last chunk that were sent without any route.
+    /// The locators since the last chunk that were sent without any route. One that a new link causes
+    /// within [`HIT_TIMEOUT`] of another does not count.
     failed_locator_count: u8,
     /// The locators of [`Priority::Continue`] since the last chunk.
     promoted_count: u8,
@@ -197,7 +198,8 @@ impl Discovery {
 
     /// A new link may reach a holder that earlier locators did not.
     pub(super) fn handle_link_up(&mut self, now: Time) {
-        if self.answer_deadline.is_some_and(|deadline| now < deadline)
+        // There is no deadline after a time without any link.
+        if self.answer_deadline.map_or(self.failed_locator_count > 0, |deadline| now < deadline)
             && !self.is_reported
             && !self.has_waited_for_link
         {
@@ -258,15 +260,15 @@ impl Discovery {
     }
 
     pub(super) fn record_locator(&mut self, now: Time, locator: &DueLocator) {
+        let is_counted = locator.state == SourceState::Empty
+            && (self.failed_locator_count == 0 || !self.is_awaiting_hits(now));
         (self.sent_at, self.is_locator_pending) = (Some(now), false);
         self.promoted_count += u8::from(locator.priority == Priority::Continue);
         if let SourceState::Slow { rate, .. } = locator.state {
             self.extra_count = self.count_extra(rate) + 1;
             self.extra_rate = self.extra_rate.max(rate);
         } else {
-            self.failed_locator_count = self
-                .failed_locator_count
-                .saturating_add((locator.state == SourceState::Empty).into());
+            self.failed_locator_count = self.failed_locator_count.saturating_add(is_counted.into());
             let silence = match locator.state {
                 SourceState::Broken => (now - self.silent_since).min(BREAK_TIMEOUT),
                 _ => Duration::ZERO,
@@ -282,11 +284,12 @@ impl Discovery {
 
     /// Returns the error to report, once, when enough locators have brought no usable source.
     pub(super) fn poll_error(&mut self, now: Time, state: SourceState) -> Option<DownloadError> {
-        let is_pending = self.sent_at.is_some_and(|sent_at| now - sent_at < HIT_TIMEOUT);
-        let failed_count = self.failed_locator_count.saturating_sub(is_pending.into());
+        let is_link_untried = self.priority != Priority::Repeat;
         if self.is_reported
             || state != SourceState::Empty
-            || failed_count < MAX_FAILED_LOCATOR_COUNT
+            || self.failed_locator_count < MAX_FAILED_LOCATOR_COUNT
+            || is_link_untried
+            || self.is_awaiting_hits(now)
         {
             return None;
         }
@@ -299,6 +302,10 @@ impl Discovery {
 
     pub(super) fn is_unavailable(&self) -> bool {
         self.is_reported
+    }
+
+    fn is_awaiting_hits(&self, now: Time) -> bool {
+        self.sent_at.is_some_and(|sent_at| now - sent_at < HIT_TIMEOUT)
     }
 
     /// Returns the locators that have brought no speed, given the current `rate`.

@@ -469,3 +469,32 @@ fn new_link_postpones_the_error_of_a_download_without_a_hit() {
     let waited_s = testbed.wait_until(40.0, |testbed| !list_errors(testbed).is_empty());
     assert!(waited_s >= 8.0, "{waited_s} s");
 }
+
+#[test]
+fn locators_of_entries_that_connect_together_count_as_one() {
+    let (mut testbed, hash) = (Testbed::new(1), create_hash(0));
+    testbed.start_download(hash);
+    for _ in 0..5 {
+        testbed.run_for(1.0);
+        testbed.downloads.handle_link_up(testbed.now());
+    }
+    let waited_s = testbed.wait_until(25.0, |testbed| is_not_found(testbed, hash));
+    assert!(waited_s >= 16.0, "{waited_s} s");
+}
+
+#[test]
+fn only_entry_that_returns_gets_time_for_its_locator() {
+    for (outage_count, min_wait_s) in [(1, 16.0), (2, 7.5)] {
+        let (mut testbed, hash) = (Testbed::new(1), create_hash(0));
+        testbed.start_download(hash);
+        for _ in 0..outage_count {
+            testbed.run_for(17.5);
+            testbed.downloader.resources.scheduler.remove_link(LINK);
+            testbed.run_for(10.0);
+            testbed.downloader.resources.scheduler.add_link(LINK, 0);
+            testbed.downloads.handle_link_up(testbed.now());
+        }
+        let waited_s = testbed.wait_until(26.0, |testbed| is_not_found(testbed, hash));
+        assert!(waited_s >= min_wait_s, "{waited_s} s after {outage_count} outages");
+    }
+}
