@@ -16,6 +16,10 @@ more than half of the connected friends. Observed IPv6 addresses are not used.
 An entry that is the only friend online, or a majority, still chooses the address in a beacon. Requiring more would strand a node with one
 reachable friend after a change of address, and a test of the address by the node itself can be forwarded by the liar.
 
+That was then tried: without the entry's exemption the known issue is gone, but `a_beacon_reconnects_friends_behind_nats_after_a_move` and
+seven cases of `tests/nat` fail, among them `test_two_nats_connect_through_a_beacon`. The node gets the same packets from an honest entry
+as from one that reports its own address and forwards from there, so no rule passes on only the honest report.
+
 Cost: a node behind an IPv6 NAT publishes no outside IPv6 address, nor does one whose friends each see another IP address.
 
 ## Test

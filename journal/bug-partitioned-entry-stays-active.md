@@ -11,6 +11,9 @@
 searcher, whose common friend is usually unique ([choosing entries](choosing-entries.md)). A lower threshold only moves the limit: without
 queries, both parts of the network look the same.
 
+Nor can the test's rates, 0 and 4, be taken as a partition. A standby entry tells a client that relays nothing only of large changes
+(`is_outdated` in `relay/clients.rs`), and a fall from 4 to 0 is none. So a whole network that has become quiet shows the same two numbers.
+
 **Cost.** None.
 
 **Test.** `known_issue_partitioned_entry_stays_active_in_a_quiet_network`.
