@@ -101,6 +101,12 @@ impl Uplink {
         self.controller.set_estimates(rate, rate);
     }
 
+    /// Undoes the cuts that throttled UDP may have caused, up to the rate of an unmeasured line.
+    pub(crate) fn restore_rate(&mut self) {
+        let (capacity, peak) = (self.controller.get_capacity(), self.controller.get_peak());
+        self.controller.set_estimates(capacity.max(peak.min(INITIAL_RATE)), peak);
+    }
+
     /// Returns whether every sample of this epoch so far shows a queue.
     pub(crate) fn is_queue_suspected(&self) -> bool {
         self.controller.is_queue_suspected()

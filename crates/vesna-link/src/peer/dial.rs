@@ -362,6 +362,9 @@ impl Peer {
         }
         let transport = session.carrier.get_transport();
         self.schedule.is_udp_throttled |= hello.is_udp_throttled;
+        if self.schedule.is_udp_throttled && transport == Transport::Tcp {
+            context.uplink.restore_rate();
+        }
         self.schedule.record_up(now, transport);
         self.connection =
             Some(Box::new(Connection::new(now, self.link, *session, hello.can_reassemble)));

@@ -325,6 +325,19 @@ fn receiver_behind_a_nat_dials_tcp_for_a_throttled_sender() {
 }
 
 #[test]
+fn move_to_tcp_restores_the_uplink_that_the_policer_has_cut() {
+    let (mut network, ends) = connect_pair(18, &[]);
+    network.policed_rate = Some(16e3);
+    network.get_friend(ends[0]).bulk_count = 1000;
+    let has_moved = (0..1000).any(|_| {
+        network.run_for(0.02);
+        get_transport(&network, ends[0]) == Some(Tcp)
+    });
+    let uplink_mbit = network.get_uplink_mbit(0);
+    assert!(has_moved && uplink_mbit > 0.7, "{uplink_mbit} Mbit/s");
+}
+
+#[test]
 fn policer_does_not_stop_searches_behind_dropped_probes_and_bulk() {
     for seed in 0..8 {
         let mut network = Network::new(seed, &[Line::FIBER; 2]);

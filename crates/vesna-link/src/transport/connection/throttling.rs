@@ -27,6 +27,9 @@ const SEVERE_SCORE: u8 = 5;
 /// [`MIN_SHARED_RATE`] count as any other low rate. Both follow each overflow of a shared downlink.
 const RECOVERY_PERIOD: Duration = Duration::from_secs(30);
 
+/// That does not apply if the lost bytes are over this many times the delivered ones.
+const MAX_SHARED_LOSS_FACTOR: u64 = 20;
+
 pub(super) struct ThrottleDetector {
     start_time: Instant,
     /// The acknowledged, the lost and the sent bytes at `start_time`.
@@ -53,12 +56,14 @@ impl ThrottleDetector {
             || (acked_bytes == 0 && sent_bytes >= MIN_LOST_BYTES);
         let delivered_rate = acked_bytes as f64 / (now - self.start_time).as_secs_f64();
         let is_severe = is_lossy || line_rate < MIN_SHARED_RATE;
+        let may_be_shared = now < self.recovery_end_time
+            && lost_bytes <= MAX_SHARED_LOSS_FACTOR * acked_bytes.max(MIN_LOST_BYTES);
         let score = match line_rate {
             _ if delivered_rate >= MAX_THROTTLED_RATE => {
                 self.recovery_end_time = now + RECOVERY_PERIOD;
                 0
             }
-            _ if is_severe && now >= self.recovery_end_time => self.score + SEVERE_SCORE,
+            _ if is_severe && !may_be_shared => self.score + SEVERE_SCORE,
             _ if is_severe => self.score + 1,
             ..MAX_THROTTLED_RATE => self.score + 1,
             _ => self.score.saturating_sub(1),
@@ -76,6 +81,20 @@ impl ThrottleDetector {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_nearly_total_loss_is_severe_just_after_a_fast_transfer() {
+        for (lost_bytes, expected) in [(32_000, false), (1_000_000, true)] {
+            let (start_time, mut counters) = (Instant::now(), AckCounters::default());
+            let mut detector = ThrottleDetector::new(start_time);
+            for index in 1..=5 {
+                counters.acked_bytes += if index == 1 { 2_000_000 } else { 32_000 };
+                counters.lost_bytes += lost_bytes;
+                detector.advance(start_time + WINDOW * index, &counters, 1e6);
+            }
+            assert_eq!(detector.is_throttled(), expected);
+        }
+    }
 
     #[test]
     fn windows_without_an_acknowledgment_count_as_lossy() {
