@@ -113,6 +113,7 @@ impl Download {
 
     /// Closes a circuit that adds little, and opens those by which the download gains.
     pub(super) fn update_circuits(&mut self, context: &mut Context<'_>, table: &mut CircuitTable) {
+        self.close_excess_circuits(context, table);
         self.close_negligible_circuit(context, table);
         while let Some((index, rate)) = self.choose_source(context, table) {
             let circuit = Circuit::new(context, self.sources.remove(index), rate);
@@ -189,6 +190,19 @@ impl Download {
     /// Returns whether the download has had no circuit yet.
     fn is_new(&self) -> bool {
         self.circuits.is_empty() && self.received_chunk_count == 0 && self.last_break.is_none()
+    }
+
+    /// Closes the slowest circuits if more trials have delivered than `max_circuit_count`.
+    fn close_excess_circuits(&mut self, context: &mut Context<'_>, table: &mut CircuitTable) {
+        while self.count_proven_circuits() > context.tuning.max_circuit_count
+            && let Some((index, _)) =
+                (self.circuits.iter().enumerate()).filter(|(_, circuit)| circuit.is_proven).min_by(
+                    |(_, a), (_, b)| a.controller.get_rate().total_cmp(&b.controller.get_rate()),
+                )
+        {
+            let source = self.close_circuit(context, table, index, None);
+            self.add_source(source);
+        }
     }
 
     /// Closes a circuit that adds little here, and whose weak hop may be all that others have.

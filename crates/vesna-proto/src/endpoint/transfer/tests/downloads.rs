@@ -498,3 +498,22 @@ fn only_entry_that_returns_gets_time_for_its_locator() {
         assert!(waited_s >= min_wait_s, "{waited_s} s after {outage_count} outages");
     }
 }
+
+#[test]
+fn trials_beyond_the_circuit_limit_close_once_they_deliver() {
+    let mut testbed = Testbed::new(1);
+    let file = testbed.share_file(1, 4000 * CHUNK_LEN);
+    (0..14).for_each(|_| add_source(&mut testbed, &file, 1e6));
+    testbed.is_delivered = |cell| cell.kind != Kind::Data;
+    testbed.start_download(file.hash);
+    testbed.wait_until(10.0, |testbed| testbed.downloads.count_circuits(Owner::User) == 14);
+    testbed.is_delivered = |_| true;
+    let mut counts = Vec::new();
+    while let Some(status) = testbed.downloads.get_status((Owner::User, file.hash)) {
+        counts.push(status.circuit_count);
+        assert!(counts.len() < 240, "{counts:?}");
+        testbed.run_for(0.25);
+    }
+    assert_eq!(counts.iter().max(), Some(&8), "{counts:?}");
+    assert_eq!(list_breaks(&testbed.downloader.resources.events), []);
+}
