@@ -350,6 +350,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a returned holder is not found within 30 s")]
+    fn known_issue_returned_holder_is_found_late_in_a_busy_network() {
+        let times = list_locator_times(7200, 1.0, |_| SourceState::Empty);
+        assert!(
+            times.windows(2).all(|pair| pair[1] - pair[0] < 30),
+            "known issue: a returned holder is not found within 30 s"
+        );
+    }
+
+    #[test]
     fn slow_download_repeats_locators_only_while_they_bring_speed() {
         let to_state = |rate| SourceState::Slow { rate, remaining_s: f32::MAX };
         assert_eq!(list_locator_times(180, 0.0, |_| to_state(5.0)).len(), 2);
