@@ -13,6 +13,8 @@ the route timed out with every link up. The file arrived 15 to 19 s late, over a
 
 **What stays open.** The same after a restart of the source. It would have to store through which friend it has lately answered, which a
 seized disk would show, or serve every fallback after each start, also one that it has never used. Neither was built for a delay of 13 s.
+The second would also leak: the endpoint knows only in memory which fallback was demoted because its identity was copied, so after a
+restart the thief's old routes would fetch files again.
 
 **Tests.** In the simulator's `reasons.rs`: `route_through_a_retired_fallback_works_after_that_has_restarted`, which saw a break before, and
 `known_issue_route_through_a_retired_fallback_times_out_after_a_restart_of_its_source`.
