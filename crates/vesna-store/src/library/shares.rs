@@ -18,7 +18,7 @@ use super::walk::{Item, walk_tree};
 use super::{Library, LocalFile, Offer, OmissionReason, ShareOptions, rules};
 use crate::{Error, IndexProgress};
 
-/// The most files for whose metadata a withdrawal waits. The next scan finds the others.
+/// The most consecutive unknown items for which a withdrawal waits. The next scan finds the others.
 const MAX_UNINDEXED_ITEM_COUNT: usize = 1000;
 
 /// A shared directory or file. The counts include the shares inside it.
@@ -268,7 +268,16 @@ impl Library {
             Item::File(path, stamp) => Some((path, stamp)),
             _ => None,
         };
-        walk_tree(&policy, path).take(MAX_UNINDEXED_ITEM_COUNT).filter_map(select_file).collect()
+        let mut indexed_ids = HashSet::new();
+        self.index.visit_slots(&[], |slot, _| indexed_ids.extend(slot.entry.stamp.file_id()));
+        let mut unknown_count = 0;
+        let is_within_limit = |item: &Item| {
+            let is_moved = matches!(item, Item::File(_, stamp)
+                if stamp.file_id().is_some_and(|id| indexed_ids.contains(&id)));
+            unknown_count = if is_moved { 0 } else { unknown_count + 1 };
+            unknown_count <= MAX_UNINDEXED_ITEM_COUNT
+        };
+        walk_tree(&policy, path).take_while(is_within_limit).filter_map(select_file).collect()
     }
 
     /// Returns whether a share takes the canonical `path`, and the user has not withdrawn `hash`.

@@ -828,3 +828,15 @@ fn new_custodian_offers_a_catalog_whose_successor_waits() {
     wait_for_deposit(maintainer, "complete", [0, 0, 4, 0]);
     wait_until(|| count_shards() == old_count - 1);
 }
+
+#[test]
+fn withdrawal_directly_after_a_rename_covers_over_1000_files() {
+    let [publisher] = &start_line();
+    for number in 0..1100_u32 {
+        publisher.write_file(&format!("radio/interviews/{number}.mp3"), &number.to_be_bytes());
+    }
+    publisher.expect_success(&["share", "add", "radio"]);
+    rename_path(publisher, "radio/interviews", "radio/private");
+    let removal = publisher.query_json(&["share", "remove", "radio/private"]).remove(0);
+    assert_eq!(removal["file_count"], 1100);
+}
