@@ -145,3 +145,13 @@ proptest! {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the deposit cuts")]
+fn known_issue_deposit_cuts_a_text_at_512_bytes() {
+    let (mut testbed, name) = (Testbed::start_deposit(), "Архив ".repeat(50) + "Довлатов");
+    testbed.add_file(&name, 1);
+    testbed.run_until_idle();
+    assert_eq!(testbed.get_progress().released.file_count, 1);
+    assert_eq!(testbed.list_offered(), name, "known issue: the deposit cuts the text");
+}

@@ -385,3 +385,16 @@ fn hidden_withdrawn_file_is_not_offered_again_when_the_mirror_shrinks() {
         assert_eq!(offered_counts, expected_counts, "is_purged: {is_purged}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the shard cuts")]
+fn known_issue_catalog_cuts_a_text_at_255_bytes() {
+    let file =
+        FileInfo { directory: "Архив/".repeat(25) + "Довлатов", ..describe_file(0) };
+    let mut testbed = Testbed::new(10, 10);
+    testbed.editor.add_files(&testbed.catalog, vec![file.clone()]).unwrap();
+    testbed.publish_edition();
+    testbed.run_for(HOUR);
+    let copy = testbed.storage.find_offered(&file.hash).unwrap();
+    assert_eq!(copy.directory, file.directory, "known issue: the shard cuts the directory");
+}
