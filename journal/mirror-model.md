@@ -1,6 +1,6 @@
 # The model of mirrors
 
-CI runs seeds 0 to 3 of `mirrors_and_catalogs_agree_with_the_model`, which cover the first eight faults of a mirror. Seed 4 covers the other two.
+CI runs seeds 0 to 4 of `mirrors_and_catalogs_agree_with_the_model`, which cover all ten faults of a mirror.
 An independent reading found that the model had become less strict, and its seed 15 failed at times.
 
 | Case | Result | Now |

@@ -5,7 +5,7 @@
 //!
 //! | Variable | Default | Meaning |
 //! | --- | --- | --- |
-//! | `MODEL_SEEDS` | `0..4` | One sequence runs for each seed. |
+//! | `MODEL_SEEDS` | `0..4`, or `0..5` for mirrors | One sequence runs for each seed. |
 //! | `MODEL_STEPS` | 60 | The length of a sequence |
 //! | `MODEL_ROUNDS` | 12 | The length of a sequence of [`deposits`] |
 //! | `MODEL_MIRROR_ROUNDS` | 2 | The length of a sequence of [`mirrors`] |
@@ -30,7 +30,7 @@ use self::steps::Sequence;
 use crate::catalogs::get_text;
 use crate::harness::{TestNode, WAIT_TIMEOUT};
 
-const THREAD_COUNT: usize = 4;
+const THREAD_COUNT: usize = 5;
 const PASSPHRASE: [&str; 2] = ["--passphrase-file", "passphrase.txt"];
 
 fn read_seeds() -> Option<Range<u64>> {
@@ -45,11 +45,13 @@ fn read_round_count() -> usize {
 
 /// Calls `run` with what `create` returns for each seed. `get_history` describes a failed sequence.
 fn run_sequences<T>(
+    default_seeds: Range<u64>,
     create: fn(u64) -> T,
     run: impl Fn(&mut T) + Sync,
     get_history: fn(&T) -> &[String],
 ) {
-    let (seeds, failed_seeds) = (Mutex::new(read_seeds().unwrap_or(0..4)), Mutex::new(Vec::new()));
+    let (seeds, failed_seeds) =
+        (Mutex::new(read_seeds().unwrap_or(default_seeds)), Mutex::new(Vec::new()));
     let run_seeds = || {
         for seed in std::iter::from_fn(|| seeds.lock().unwrap().next()) {
             let mut sequence = create(seed);
@@ -100,25 +102,25 @@ fn replace_by_backup(node: &mut TestNode, options: &mut &[&str]) {
 fn library_and_downloads_agree_with_the_model() {
     let step_count = env::var("MODEL_STEPS").map_or(60, |count| count.parse().unwrap());
     let run = |sequence: &mut Sequence| sequence.run_steps(step_count);
-    run_sequences(Sequence::new, run, |sequence| &sequence.history);
+    run_sequences(0..4, Sequence::new, run, |sequence| &sequence.history);
 }
 
 #[test]
 fn deposits_agree_with_the_model() {
     let run = |sequence: &mut DepositSequence| sequence.run_rounds(read_round_count());
-    run_sequences(DepositSequence::new, run, |sequence| &sequence.history);
+    run_sequences(0..4, DepositSequence::new, run, |sequence| &sequence.history);
 }
 
 #[cfg(target_os = "linux")]
 #[test]
 fn deposits_agree_with_the_model_under_shifted_clocks() {
     let run = |sequence: &mut DepositSequence| sequence.run_rounds_with_clocks(read_round_count());
-    run_sequences(DepositSequence::new, run, |sequence| &sequence.history);
+    run_sequences(0..4, DepositSequence::new, run, |sequence| &sequence.history);
 }
 
 #[test]
 fn mirrors_and_catalogs_agree_with_the_model() {
     let round_count = env::var("MODEL_MIRROR_ROUNDS").map_or(2, |count| count.parse().unwrap());
     let run = |sequence: &mut MirrorSequence| sequence.run_rounds(round_count);
-    run_sequences(MirrorSequence::new, run, |sequence| &sequence.history);
+    run_sequences(0..5, MirrorSequence::new, run, |sequence| &sequence.history);
 }
