@@ -1,15 +1,16 @@
-# `friend restore` hung a script that ran in a terminal
+# `friend restore` hung a script, and then skipped its question behind `runuser`
 
-**Found by** an independent test of the operator's tools.
+**Found by** two independent tests of the operator's tools and of the project's tests.
 
-**Symptom.** A restore script of release 0.2.0 waited for an answer.
+**Symptom.** A script that ran in a terminal waited at the new question of whether a restored friend stays an entry. After the first fix, a
+user who typed the command behind `runuser` or `timeout` was not asked, and a removed entry had its role again.
 
-**Cause.** The new question about an entry was asked whenever stdin and stderr were a terminal, which a script inherits.
+**Cause.** That fix asked only if the command led its process group, which tells no script from a wrapper.
 
-**Fix.** It is asked only if stdout is a terminal too and, on Unix, the command leads its process group, as it does under an interactive
-shell.
+**Fix.** The question is asked whenever stdin, stdout and stderr are a terminal, as for the other commands. The test of the process group is
+removed, since a leak is worse than a visible question.
 
-**Cost.** A command behind a wrapper that does not `exec` keeps the entry without a question, as in 0.2.0. On Windows, a script must
-redirect stdout or give `--json`.
+**Cost.** A script in a terminal needs `--json` or `</dev/null`; the changelog has the step.
 
-**Test.** `terminal::script_in_a_terminal_restores_a_friend_without_a_question`.
+**Test.** `restored_friend_is_an_entry_again_only_if_the_user_agrees`, now without job control again, and
+`script_that_reads_the_output_restores_a_friend_without_a_question`, which replaces a test of the process group.

@@ -35,6 +35,16 @@ test("a link in a message is downloaded under the link's name", async () => {
   assert.ok(RECORDING.equals(await readFile(join(anna.dataDirectory, "downloads", LINK_NAME))));
 });
 
+test("a year of pasted links is listed, and a text beyond the limit names that cause", async () => {
+  const page = await openPage(vera);
+  const links = Array.from({ length: 365 }, (_, index) => createLink(`${index}`.padStart(64, "a")));
+  const text = links.map(createMessage).join(" ");
+  await submitSearch(page, text);
+  await findRow(page, LINK_NAME).first().waitFor();
+  await submitSearch(page, text.repeat(12));
+  await page.getByText("That is too much for one step.").waitFor();
+});
+
 test("a link's name survives a reload while no holder has answered", async () => {
   const page = await openPage(vera, { link: createMessage(createLink("ab".repeat(32))) });
   await clickButton(findRow(page, LINK_NAME), "Download");

@@ -91,3 +91,14 @@ test("the next episode of a collection names the deleted one before it", async (
   const next = await downloader.sendRequest("GET", `downloads/${files[0].id}/next`);
   assert.deepEqual([next.download.id, next.gap], [files[2].id, { first: 2, last: 2 }]);
 });
+
+test("an episode with the extension weba is the next one", async () => {
+  const names = ["Saga 1.webm", "Saga 2.weba", "Saga 3.webm"];
+  await source.shareFiles(Object.fromEntries(names.map((name) => [name, name])));
+  for (const name of names) {
+    await downloader.sendRequest("POST", "downloads", { hash: await source.getHash(name), name });
+  }
+  const files = await Promise.all(names.map((name) => waitForCompletion(name)));
+  const next = await downloader.sendRequest("GET", `downloads/${files[0].id}/next`);
+  assert.deepEqual([next.download.id, next.gap], [files[1].id, null]);
+});

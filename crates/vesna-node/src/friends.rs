@@ -14,6 +14,7 @@ mod trust;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant, SystemTime};
 
+use unicode_normalization::UnicodeNormalization;
 use vesna_link::{Fingerprint, Identity};
 use vesna_proto::LinkId;
 
@@ -217,8 +218,9 @@ impl Friends {
     }
 
     pub(crate) fn remove_friend(&mut self, context: &mut Context, name: &str) -> Result<(), Error> {
-        self.find_state(name)?;
-        self.remove_records(context, |state| state.has_name(name));
+        // Two stored friends can have names that differ only in their Unicode normalization.
+        let name = self.find_state(name)?.record.name.to_lowercase();
+        self.remove_records(context, |state| state.record.name.to_lowercase() == name);
         self.sync_links(context);
         Ok(())
     }
@@ -246,7 +248,8 @@ impl Friends {
         let name = state.record.name.clone();
         self.check_instance(context, link);
         self.publish_friend(context, &name);
-        tracing::info!(online_friend_count = self.count_online_friends(), "a link changed");
+        // A service's log is stored, and by default must not hold the friends' online times.
+        tracing::debug!(online_friend_count = self.count_online_friends(), "a link changed");
     }
 
     /// Takes over a record that the link layer has changed. If its keys have changed, the caller
@@ -290,6 +293,7 @@ impl Friends {
         (self.states.iter().filter(|state| state.has_name(name)))
             .max_by_key(|state| {
                 (
+                    state.record.name.to_lowercase() == name.trim().to_lowercase(),
                     state.is_online,
                     state.is_established(),
                     !state.is_expired(),
@@ -315,6 +319,17 @@ impl Friends {
     }
 }
 
-pub(crate) fn is_same_name(stored_name: &str, typed_name: &str) -> bool {
-    stored_name.to_lowercase() == typed_name.trim().to_lowercase()
+/// Returns the friend that `name` names, preferring the exact spelling.
+pub fn find_named_friend<'a, T>(
+    friends: &'a [T],
+    name: &str,
+    get_name: fn(&T) -> &str,
+) -> Option<&'a T> {
+    let namesakes = friends.iter().filter(|friend| is_same_name(get_name(friend), name));
+    namesakes.min_by_key(|friend| get_name(friend).to_lowercase() != name.trim().to_lowercase())
+}
+
+/// Compares friends' names, without regard to letter case and Unicode normalization.
+fn is_same_name(stored_name: &str, typed_name: &str) -> bool {
+    stored_name.to_lowercase().nfc().eq(typed_name.trim().to_lowercase().nfc())
 }

@@ -46,7 +46,9 @@ pub use downloads::{CopyKind, DeleteOptions, DeletionPlan, OtherCopy, PlannedFil
 pub use editions::{EditionListing, FollowStatus, ListedFile, Resolved};
 pub use error::{Cause, Error, ErrorKind};
 pub use event::{CircuitBreak, Event, ShareProgress};
-pub use friends::{ConnectionProblem, EntryList, Friend, FriendName, FriendSummary, Invite};
+pub use friends::{
+    ConnectionProblem, EntryList, Friend, FriendName, FriendSummary, Invite, find_named_friend,
+};
 pub use handle::{FetchedCollection, Handle};
 pub use mirror::{FollowedCatalog, MirrorStatus};
 pub use node::{Node, check_listen_address, create_identity, init, wipe};

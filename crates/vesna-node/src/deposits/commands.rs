@@ -172,6 +172,6 @@ fn find_friend<'a>(
     friends: &'a [DepositFriend],
     name: &str,
 ) -> Result<&'a DepositFriend, FriendError> {
-    let friend = friends.iter().find(|friend| crate::friends::is_same_name(&friend.name, name));
+    let friend = crate::find_named_friend(friends, name, |friend| &friend.name);
     friend.ok_or_else(|| FriendError::UnknownFriend { name: name.trim().into() })
 }

@@ -22,7 +22,8 @@ const HITS_PER_FRIEND_PENALTY: u32 = 64;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Group {
     File(Label, u32),
-    Query(Label),
+    /// With whether the hits repeat a file, so that those never take the room of a first hit.
+    Query(Label, bool),
     All,
 }
 
@@ -71,7 +72,8 @@ impl HitQueue {
         Classification { class, duplicate_count, is_saturated, is_prioritized }: Classification,
         max_bytes: usize,
     ) -> u64 {
-        let groups = [Group::File(cell.label, cell.counter), Group::Query(cell.label), Group::All]
+        let query_group = Group::Query(cell.label, duplicate_count > 0);
+        let groups = [Group::File(cell.label, cell.counter), query_group, Group::All]
             .map(|group| (group, arrival, class));
         let [file_count, query_count, friend_count] =
             groups.map(|group| self.counts.get(&group).copied().unwrap_or(0));

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
 use zeroize::{Zeroize, Zeroizing};
 
 use super::resolution::MAX_KEY_COUNT;
@@ -204,7 +205,7 @@ impl Publishers {
         }
         self.document.update(|document| {
             let is_similar = |known: &&KnownPublisher| {
-                known.name == publisher.name || known.key == publisher.key
+                known.name.nfc().eq(publisher.name.nfc()) || known.key == publisher.key
             };
             match document.known.iter().find(is_similar).cloned() {
                 None => document.known.push(publisher.clone()),
@@ -221,6 +222,9 @@ impl Publishers {
     pub fn remove_known(&self, name: &str) -> Result<(), Error> {
         self.document.update(|document| {
             let index = (document.known.iter().position(|known| known.name == name.trim()))
+                .or_else(|| {
+                    document.known.iter().position(|known| known.name.nfc().eq(name.trim().nfc()))
+                })
                 .ok_or_else(|| PublisherError::UnknownPublisher { name: name.to_owned() })?;
             document.known.remove(index);
             Ok(())

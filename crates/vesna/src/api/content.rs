@@ -125,6 +125,7 @@ pub(super) fn find_media_type(path: impl AsRef<std::path::Path>) -> Option<&'sta
         Some("aac") => "audio/aac",
         Some("m4a" | "m4b") => "audio/mp4",
         Some("mp4" | "m4v") => "video/mp4",
+        Some("weba") => "audio/webm",
         Some("webm") => "video/webm",
         _ => return None,
     })

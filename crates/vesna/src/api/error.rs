@@ -32,6 +32,8 @@ pub struct ErrorBody {
 pub(super) enum RequestError {
     #[error("{detail}")]
     InvalidRequest { detail: String },
+    #[error("the request exceeds the limit on its size; send less at once")]
+    RequestTooLarge,
     #[error("{name} must be an absolute path, but is {path:?}")]
     PathNotAbsolute { name: String, path: String },
     #[error("{detail}")]
@@ -41,7 +43,9 @@ pub(super) enum RequestError {
 impl Cause for RequestError {
     fn kind(&self) -> ErrorKind {
         match self {
-            Self::InvalidRequest { .. } | Self::PathNotAbsolute { .. } => ErrorKind::InvalidInput,
+            Self::InvalidRequest { .. } | Self::RequestTooLarge | Self::PathNotAbsolute { .. } => {
+                ErrorKind::InvalidInput
+            }
             Self::SystemFailure { .. } => ErrorKind::Io,
         }
     }
@@ -57,7 +61,12 @@ pub(super) struct ApiError {
 impl ApiError {
     /// A fault of the client program. A fault that a user of the page can cause needs a [`Cause`].
     pub(super) fn new(status: StatusCode, message: impl ToString) -> Self {
-        Self { status, ..Self::invalid_input(message) }
+        match status {
+            StatusCode::PAYLOAD_TOO_LARGE => {
+                Self { status, ..RequestError::RequestTooLarge.into() }
+            }
+            _ => Self { status, ..Self::invalid_input(message) },
+        }
     }
 
     /// Like [`Self::new`], with the status 400.

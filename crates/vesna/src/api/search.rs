@@ -4,7 +4,7 @@
 use std::ops::Not;
 use std::time::Duration;
 
-use axum::extract::Path;
+use axum::extract::{DefaultBodyLimit, Path};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -44,10 +44,13 @@ pub struct LinkList {
     pub stable_links: Vec<StableLink>,
 }
 
+/// Holds some thousands of links.
+const MAX_PASTED_BODY_LEN: usize = 1 << 20;
+
 pub(super) fn build_router() -> AppRouter {
     Router::new()
         .route("/api/search", post(start_search))
-        .route("/api/links", post(find_links))
+        .route("/api/links", post(find_links).layer(DefaultBodyLimit::max(MAX_PASTED_BODY_LEN)))
         .route("/api/downloads/{id}/next", get(find_next_episode))
 }
 

@@ -1,6 +1,6 @@
 //! `friend invite`, `accept`, `list`, `verify`, `restore` and `remove`.
 
-use std::io::{self, IsTerminal, Read};
+use std::io::{self, IsTerminal};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -14,8 +14,8 @@ use vesna_node::{ConnectionProblem, Friend, FriendName, Transport};
 
 use super::entry::{ENTRY_NOTICE, describe_online_share, report_missing_entry};
 use super::output::{
-    Format, can_prompt, confirm_action, format_rate, is_typed_command, print_notice, prompt_answer,
-    prompt_paragraph,
+    Format, can_prompt, confirm_action, format_rate, is_interactive, print_notice, prompt_answer,
+    prompt_paragraph, read_input,
 };
 use crate::api::Client;
 use crate::api::types::{
@@ -146,8 +146,7 @@ fn accept_invite(
     format: Format,
 ) -> Result<()> {
     if code == "-" {
-        code = io::read_to_string(io::stdin().take(MAX_CODE_LEN))
-            .context("cannot read the code from stdin")?;
+        code = read_input(MAX_CODE_LEN).context("cannot read the code from stdin")?;
     } else if code.is_empty() && can_prompt() {
         code = prompt_paragraph("Paste the code, and end it with an empty line: ")?;
     }
@@ -201,7 +200,7 @@ fn verify_friend(client: &Client, mut request: VerifyRequest, format: Format) ->
 fn restore_friend(client: &Client, name: String, format: Format) -> Result<()> {
     let request = NameRequest { name };
     // The user may have removed this entry after the backup was made.
-    if is_typed_command()
+    if is_interactive()
         && format == Format::Text
         && let Some(Friend { name, is_entry: true, problem: Some(ConnectionProblem::Held), .. }) =
             find_friend(client, &request.name)?
@@ -216,8 +215,7 @@ fn restore_friend(client: &Client, name: String, format: Format) -> Result<()> {
 
 fn find_friend(client: &Client, name: &str) -> Result<Option<Friend>> {
     let FriendList { friends } = client.get("friends")?;
-    let name = name.trim().to_lowercase();
-    Ok(friends.into_iter().find(|friend| friend.name.to_lowercase() == name))
+    Ok(vesna_node::find_named_friend(&friends, name, |friend| &friend.name).cloned())
 }
 
 /// Asks whether the friend `name` is to be an entry. `None` keeps `is_entry`.

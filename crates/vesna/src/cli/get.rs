@@ -15,7 +15,7 @@ use vesna_node::{ContentHash, Download, Link, LinkError, SearchResult, Selection
 use self::watcher::Watcher;
 use super::download::{describe_name, describe_offer_time, list_edition_notices};
 use super::make_absolute;
-use super::output::{Format, format_count, prompt_text};
+use super::output::{Format, format_count, prompt_text, read_input};
 use super::search::{collect_results, parse_result_line};
 use crate::api::Client;
 use crate::api::types::{DownloadBatch, DownloadItem};
@@ -141,7 +141,7 @@ fn collect_items(mut arguments: Vec<String>) -> Result<Vec<DownloadItem>> {
     let mut items = Vec::new();
     for argument in arguments {
         match argument.as_str() {
-            STDIN_ARGUMENT => items.extend(parse_lines(&io::read_to_string(io::stdin())?)?),
+            STDIN_ARGUMENT => items.extend(parse_lines(&read_input(u64::MAX)?)?),
             _ => items.extend(find_items(&argument)?),
         }
     }

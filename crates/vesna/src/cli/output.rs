@@ -4,7 +4,7 @@
 //! character through that could start an escape sequence, forge a line or reorder the text.
 
 use std::fmt::{Display, Write as _};
-use std::io::{self, ErrorKind, IsTerminal, Write};
+use std::io::{self, BufRead, ErrorKind, IsTerminal, Read, Write};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -12,6 +12,9 @@ use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
 const SPINNER_INTERVAL: Duration = Duration::from_millis(200);
+
+/// In bytes. Linux silently discards what exceeds 4,095 in a line that can be edited.
+const MAX_TERMINAL_LINE_LEN: usize = 4000;
 
 /// The form of a command's results.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,44 +80,61 @@ pub(crate) fn is_interactive() -> bool {
     can_prompt() && io::stdout().is_terminal()
 }
 
-/// Like [`is_interactive`], but false in a script that runs in a terminal. Only an interactive shell
-/// gives each command its own process group.
-pub(crate) fn is_typed_command() -> bool {
-    let is_group_leader = cfg_select! {
-        unix => rustix::process::getpgrp() == rustix::process::getpid(),
-        _ => true,
-    };
-    is_interactive() && is_group_leader
-}
-
 /// Asks a question on stderr, and returns the line that is typed.
 pub(crate) fn prompt_line(question: &str) -> io::Result<String> {
+    Ok(decode_input(prompt_bytes(question)?)?.trim().to_owned())
+}
+
+fn prompt_bytes(question: &str) -> io::Result<Vec<u8>> {
     write!(io::stderr(), "{}", sanitize_text(question))?;
-    let mut answer = String::new();
-    io::stdin().read_line(&mut answer)?;
-    Ok(answer.trim().to_owned())
+    let mut line = Vec::new();
+    io::stdin().lock().read_until(b'\n', &mut line)?;
+    Ok(line)
+}
+
+/// Reads all that is pasted before it checks any of it.
+fn prompt_pasted_lines(question: &str) -> io::Result<String> {
+    let mut line = prompt_bytes(question)?;
+    line.pop_if(|last| *last == b'\n');
+    decode_input([line, read_pending_input()?].join(&b'\n'))
+}
+
+/// Returns the text on stdin up to its end, or its first `max_len` bytes.
+pub(crate) fn read_input(max_len: u64) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    io::stdin().take(max_len).read_to_end(&mut bytes)?;
+    decode_input(bytes)
+}
+
+fn decode_input(bytes: Vec<u8>) -> io::Result<String> {
+    let mut lines = bytes.split(|&byte| byte == b'\n');
+    if io::stdin().is_terminal() && lines.any(|line| line.len() > MAX_TERMINAL_LINE_LEN) {
+        return Err(io::Error::other(format!(
+            "a line exceeds {MAX_TERMINAL_LINE_LEN} bytes, so the terminal may have cut it; paste shorter lines, or redirect stdin from a file"
+        )));
+    }
+    String::from_utf8(bytes).map_err(|_| io::Error::other("the text on stdin is not in UTF-8"))
 }
 
 /// Asks a question on stderr, and returns the line that is typed, or all lines that are pasted.
 ///
 /// Pasted lines that are left unread would reach the shell, which runs and records them.
 pub(crate) fn prompt_text(question: &str) -> io::Result<String> {
-    let text = [prompt_line(question)?, read_pending_input()?].join("\n");
-    Ok(text.trim().to_owned())
+    Ok(prompt_pasted_lines(question)?.trim().to_owned())
 }
 
 /// Like [`prompt_text`], but goes on until the last line is an empty one.
 pub(crate) fn prompt_paragraph(question: &str) -> io::Result<String> {
-    let mut text = prompt_line(question)? + "\n" + &read_pending_input()?;
+    let mut text = prompt_pasted_lines(question)?;
     while !(text.ends_with('\n') && text.lines().next_back().unwrap_or_default().trim().is_empty())
     {
-        text += &(prompt_line("")? + "\n" + &read_pending_input()?);
+        text += &prompt_pasted_lines("")?;
     }
     Ok(text)
 }
 
 /// Returns what the terminal delivers until it pauses for 0.1 s, also an unfinished line.
-fn read_pending_input() -> io::Result<String> {
+fn read_pending_input() -> io::Result<Vec<u8>> {
     #[cfg(unix)]
     if io::stdin().is_terminal() {
         use rustix::termios::{
@@ -127,12 +147,14 @@ fn read_pending_input() -> io::Result<String> {
         unbuffered.special_codes[SpecialCodeIndex::VMIN] = 0;
         unbuffered.special_codes[SpecialCodeIndex::VTIME] = 1;
         tcsetattr(io::stdin(), OptionalActions::Now, &unbuffered)?;
-        let text = io::read_to_string(io::stdin());
+        let mut bytes = Vec::new();
+        let result = io::stdin().read_to_end(&mut bytes);
         tcsetattr(io::stdin(), OptionalActions::Now, &original)?;
         // A pending Ctrl-D is read as itself, or on Linux as a zero byte.
-        return Ok(text?.replace(['\0', '\u{4}'], ""));
+        bytes.retain(|byte| !matches!(byte, 0 | 4));
+        return result.map(|_| bytes);
     }
-    Ok(String::new())
+    Ok(Vec::new())
 }
 
 /// Asks a question whose default answer is no.

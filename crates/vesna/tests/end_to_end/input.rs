@@ -156,3 +156,18 @@ fn output_path_does_not_reach_the_data_directory_through_an_absent_one() {
         assert!(format!("{error:?}").contains("saving_among_keys"), "{path}: {error:?}");
     }
 }
+
+#[test]
+fn typed_name_matches_its_decomposed_form() {
+    let node = TestNode::start();
+    let (typed_name, decomposed_name) = ("Андрей", "Андреи\u{306}");
+    node.expect_success(&["friend", "invite", decomposed_name]);
+    node.expect_failure(&["friend", "invite", typed_name], typed_name);
+    node.expect_success(&["friend", "remove", typed_name]);
+    assert!(node.query_json(&["friend", "list"]).is_empty());
+
+    let key = vesna_store::SigningKey::from_seed(&[1; 32]).public_key().to_string();
+    node.expect_success(&["publisher", "add", decomposed_name, &key]);
+    node.expect_success(&["publisher", "remove", typed_name]);
+    assert!(node.query_json(&["publisher", "list"]).is_empty());
+}

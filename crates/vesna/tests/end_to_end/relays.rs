@@ -9,7 +9,7 @@ use std::thread;
 
 use vesna_proto::ContentHash;
 
-use crate::harness::{TestNode, generate_content, start_line};
+use crate::harness::{TestNode, generate_content, start_line, wait_until};
 
 fn get_counter(node: &TestNode, name: &str) -> u64 {
     node.query_json(&["status"])[0]["counters"][name].as_u64().unwrap()
@@ -66,6 +66,22 @@ fn assert_absent(node: &TestNode, paths: &[&str], secrets: &[&[u8]]) {
             assert!(!is_present, "{path:?} holds {:?}", String::from_utf8_lossy(secret));
         }
     }
+}
+
+#[test]
+fn default_log_has_no_online_times_of_friends() {
+    let [mut node, mut friend] = start_line();
+    node.stop_process();
+    node.run_with_stderr(&["--log-level", "info"], File::create(node.resolve_path("log")).unwrap());
+    node.wait_for_friends();
+    let read_log = || String::from_utf8(node.read_file("log")).unwrap();
+    wait_until(|| read_log().contains("the node is running"));
+    let expected = read_log();
+    friend.stop_process();
+    wait_until(|| node.query_json(&["friend", "list"])[0]["online"] == false);
+    friend.run(&[]);
+    node.wait_for_friends();
+    assert_eq!(read_log(), expected);
 }
 
 #[test]

@@ -7,13 +7,8 @@ use crate::harness::{TestNode, get_binary_path, start_line, wait_until};
 
 /// Runs `vesna ARGUMENTS` with `input` as pasted text. Returns what the shell would then read.
 fn run_in_terminal(node: &TestNode, arguments: &str, input: &str) -> String {
-    // An interactive shell has job control.
-    run_in_shell(node, "set -m", arguments, input)
-}
-
-fn run_in_shell(node: &TestNode, prologue: &str, arguments: &str, input: &str) -> String {
     let script = format!(
-        r#"{prologue}; "$VESNA" --data-dir data {arguments}; stty -icanon min 0 time 2; cat >unread-input"#
+        r#""$VESNA" --data-dir data {arguments}; stty -icanon min 0 time 2; cat >unread-input"#
     );
     // `script` of util-linux runs the command on a pseudoterminal.
     let mut process = Command::new("script")
@@ -50,6 +45,20 @@ fn pasted_message_is_read_whole_and_never_reaches_the_shell() {
 }
 
 #[test]
+fn line_that_the_terminal_has_cut_is_refused() {
+    let [node, holder] = start_line();
+    let hash = holder.share_file("first.mp3", b"first");
+    // One of the two cuts splits a character.
+    for padding in ["", " "] {
+        let message = format!("vesna:{hash} {padding}{}\nsecret\n", "я".repeat(3000));
+        assert_eq!(run_in_terminal(&node, "get 2>notices", &message), "");
+        let notices = String::from_utf8(node.read_file("notices")).unwrap();
+        assert!(notices.contains("the terminal may have cut it"), "{notices}");
+    }
+    assert!(node.query_json(&["download", "list"]).is_empty());
+}
+
+#[test]
 fn unknown_answer_makes_nobody_an_entry() {
     let [node, _friend] = start_line();
     run_in_terminal(&node, "friend verify next", "y\nNo.\nт\nn\n");
@@ -72,11 +81,11 @@ fn restored_friend_is_an_entry_again_only_if_the_user_agrees() {
 }
 
 #[test]
-fn script_in_a_terminal_restores_a_friend_without_a_question() {
+fn script_that_reads_the_output_restores_a_friend_without_a_question() {
     let [mut node, _next] = start_line();
     let mut copy = crate::backup::export_to_new_home(&node);
     node.kill();
     crate::backup::import_and_run(&mut copy);
-    assert_eq!(run_in_shell(&copy, "set +m", "friend restore next", "n\n"), "n\n");
+    assert_eq!(run_in_terminal(&copy, "friend restore next >output", "n\n"), "n\n");
     assert_ne!(copy.query_json(&["friend", "list"])[0]["problem"], "held");
 }

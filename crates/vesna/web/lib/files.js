@@ -8,6 +8,20 @@ export function decodeHex(text) {
 }
 
 /**
+ * Uses no string for each byte, which would exhaust the tab's memory for a large file.
+ * @param {Uint8Array} bytes
+ */
+export function encodeHex(bytes) {
+  const digits = new TextEncoder().encode("0123456789abcdef");
+  const text = new Uint8Array(2 * bytes.length);
+  bytes.forEach((byte, index) => {
+    text[2 * index] = digits[byte >> 4];
+    text[2 * index + 1] = digits[byte & 15];
+  });
+  return new TextDecoder().decode(text);
+}
+
+/**
  * @param {string} name
  * @param {BlobPart[]} parts
  */

@@ -5,7 +5,7 @@ import { createBox, createElement, setText } from "../lib/dom.js";
 import { formatClock } from "../lib/format.js";
 import { LANGUAGE, translate } from "../lib/i18n.js";
 import { createButton, createIconButton, createInput, setButtonLabel } from "../lib/widgets.js";
-import { describeGap, formatName } from "./file.js";
+import { formatName } from "./file.js";
 
 /** @import { Download } from "../lib/api.js" */
 /** @import { FileReference, Gap } from "./file.js" */
@@ -13,7 +13,7 @@ import { describeGap, formatName } from "./file.js";
 const SKIP_SECONDS = 15;
 const PLAYBACK_RATES = [0.75, 1, 1.25, 1.5, 2];
 /** The extensions that the node serves with a media type. */
-const PLAYABLE_NAME = /\.(aac|flac|m4a|m4b|m4v|mp3|mp4|oga|ogg|opus|wav|webm)$/i;
+const PLAYABLE_NAME = /\.(aac|flac|m4a|m4b|m4v|mp3|mp4|oga|ogg|opus|wav|weba|webm)$/i;
 
 /** A `video` element plays audio too. It is displayed only if the file has a picture. */
 const media = createElement("video", { hidden: true, disableRemotePlayback: true, controls: true });
@@ -107,7 +107,9 @@ async function playNextEpisode() {
     return;
   }
   loadFile(episode.download);
-  if (episode.gap) setText(alert, describeGap(episode.gap));
+  if (!episode.gap) return;
+  const { first, last } = episode.gap;
+  setText(alert, translate(first === last ? "player.gap" : "player.gapRange", { first, last }));
 }
 
 /**

@@ -2,6 +2,7 @@
 
 import { ApiError, sendRequest } from "../lib/api.js";
 import { createBox, createElement } from "../lib/dom.js";
+import { encodeHex } from "../lib/files.js";
 import { translate } from "../lib/i18n.js";
 import {
   Dialog,
@@ -13,8 +14,8 @@ import {
 } from "../lib/widgets.js";
 import { openWipeDialog } from "./wipe.js";
 
-/** In bytes. */
-const MAX_BACKUP_SIZE = 500_000;
+/** In bytes, as for `vesna backup import`. */
+const MAX_BACKUP_SIZE = 128 * 1024 * 1024;
 
 /**
  * @param {"locked" | "failed"} state
@@ -62,7 +63,7 @@ export function openRestoreDialog(onStart, { isReplacing = false, typedPassphras
         const bytes = new Uint8Array(await file.slice(0, MAX_BACKUP_SIZE).arrayBuffer());
         const backup = {
           name: file.name,
-          content: Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join(""),
+          content: encodeHex(bytes),
           new_passphrase: first.value || null,
           replace_identity: isReplacing,
           resume_mirror: resumeMirror.checked,

@@ -303,6 +303,20 @@ fn round_that_ends_during_a_pause_is_checked() {
     });
 }
 
+#[test]
+fn copies_of_popular_episodes_displace_no_rare_one_at_a_slow_relay() {
+    check_seeds(8, |rng| {
+        let ranges = std::iter::repeat_n(0..8, 14).chain([8..15, 15..22]);
+        let holdings = Vec::from_iter((3..).zip(ranges));
+        let holder_links = holdings.iter().map(|&(holder, _)| (2, holder));
+        let links = Vec::from_iter([(0, 1), (1, 2)].into_iter().chain(holder_links));
+        let mut scenario = build_holdings(rng, &links, &holdings);
+        scenario.lines[1].up_kbit = 1000.0;
+        let mut network = start_observed_network(rng, &scenario, |_| false);
+        assert_eq!(finish_search(&mut network), (22, Some(SearchState::Complete)));
+    });
+}
+
 /// Node 4 has the friends 2 and 3.
 const DIAMOND: [(NodeId, NodeId); 6] = [(0, 1), (1, 2), (1, 3), (2, 4), (3, 4), (1, 5)];
 

@@ -41,7 +41,7 @@ const MAX_HOLDER_COUNT: usize = 64;
 const MAX_COMMON_HIT_COUNT: usize = 10;
 
 /// The files in a sample from which the loss of one is likely enough to be checked for.
-const MIN_CHECKED_COUNT: usize = 24;
+pub(super) const MIN_CHECKED_COUNT: usize = 24;
 
 /// The files of holders with few matches that a page asks for again.
 const MAX_REPEATED_COUNT: usize = 24;

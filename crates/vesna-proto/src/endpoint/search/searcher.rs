@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::paging::Paging;
+use super::paging::{MIN_CHECKED_COUNT, Paging};
 use crate::endpoint::transfer::Source;
 use crate::endpoint::{Context, Path};
 use crate::rate::TokenBucket;
@@ -264,7 +264,10 @@ impl Searcher {
                         hit.file.hash,
                         hit.flags,
                     );
-                    if cell.marks.get_spare_rate() == 0.0 && has_spare_capacity(context) {
+                    // Among many copies, relays drop a rare file whose tag equals a popular one's.
+                    let may_lack_hits =
+                        cell.marks.get_spare_rate() == 0.0 || query.hits.len() >= MIN_CHECKED_COUNT;
+                    if may_lack_hits && has_spare_capacity(context) {
                         search.paging.mark_unreliable();
                     }
                     search.reopen_list(context, *id);

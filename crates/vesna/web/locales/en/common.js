@@ -25,6 +25,7 @@ export const COMMON = {
   "error.stopped": "Vesna does not answer. Check that it is running.",
   "error.panicked": "Vesna has stopped because of a fault in the program. Start it again.",
   "error.invalid_request": "Vesna did not understand this page. Reload it. Details: {detail}",
+  "error.request_too_large": "That is too much for one step. Try it in smaller parts.",
   "error.system_failure": "The operating system reported a failure: {detail}",
   "error.path_not_absolute":
     "“{path}” is not a full path. Start it from the root of the disk, or with ~/.",

@@ -114,6 +114,9 @@ export const DOWNLOADS = {
   "player.rewind": "Back 15 seconds",
   "player.forward": "Forward 15 seconds",
   "player.next": "Next episode",
+  "player.gap": "Episode {first} is missing, or in a format that the player lacks.",
+  "player.gapRange":
+    "Episodes {first} to {last} are missing, or in a format that the player lacks.",
   "player.nextUnfinished": "The next episode is not downloaded yet.",
   "player.position": "Position",
   "player.speed": "Speed",

@@ -25,6 +25,7 @@ export const COMMON = {
   "error.stopped": "Vesna не отвечает. Проверьте, что она запущена.",
   "error.panicked": "Vesna остановилась из-за ошибки в программе. Запустите её снова.",
   "error.invalid_request": "Vesna не поняла запрос страницы. Обновите её. Подробности: {detail}",
+  "error.request_too_large": "Это слишком много для одного раза. Попробуйте по частям.",
   "error.system_failure": "Операционная система сообщила об ошибке: {detail}",
   "error.path_not_absolute": "«{path}» — неполный путь. Начните его с корня диска или с ~/.",
   "error.path_not_unicode":

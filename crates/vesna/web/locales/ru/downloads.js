@@ -123,6 +123,8 @@ export const DOWNLOADS = {
   "player.rewind": "Назад на 15 секунд",
   "player.forward": "Вперёд на 15 секунд",
   "player.next": "Следующий выпуск",
+  "player.gap": "Выпуска {first} нет, или плеер не знает его формата.",
+  "player.gapRange": "Выпусков с {first} по {last} нет, или плеер не знает их формата.",
   "player.nextUnfinished": "Следующий выпуск ещё не скачан.",
   "player.position": "Позиция",
   "player.speed": "Скорость",
