@@ -93,7 +93,7 @@ test("the next episode of a collection names the deleted one before it", async (
 });
 
 test("an episode with the extension weba is the next one", async () => {
-  const names = ["Saga 1.webm", "Saga 2.weba", "Saga 3.webm"];
+  const names = ["Epic 1.webm", "Epic 2.weba", "Epic 3.webm"];
   await source.shareFiles(Object.fromEntries(names.map((name) => [name, name])));
   for (const name of names) {
     await downloader.sendRequest("POST", "downloads", { hash: await source.getHash(name), name });
