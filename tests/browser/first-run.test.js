@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
+import { KEY_REPEAT_INTERVAL_MS } from "../../crates/vesna/web/lib/repeated-input.js";
 import decodeQrCode from "jsqr";
 import {
   PHONE,
@@ -31,7 +32,11 @@ async function activateByKeyboard(page, name) {
     const focusedName = await page.evaluate(
       () => document.activeElement.ariaLabel ?? document.activeElement.textContent,
     );
-    if (focusedName === name) return page.keyboard.press("Enter");
+    if (focusedName === name) {
+      // An earlier Enter would count as a repetition of the one that has opened the dialog.
+      await page.waitForTimeout(2 * KEY_REPEAT_INTERVAL_MS);
+      return page.keyboard.press("Enter");
+    }
     await page.keyboard.press("Tab");
   }
   assert.fail(`Tab does not reach "${name}"`);

@@ -2,6 +2,7 @@
 
 import { logIn, sendRequest } from "./lib/api.js";
 import { setChildren } from "./lib/dom.js";
+import { installRepeatedInputFilter } from "./lib/repeated-input.js";
 
 function getLoginCode() {
   return new URLSearchParams(location.hash.slice(1)).get("login");
@@ -9,6 +10,8 @@ function getLoginCode() {
 
 // Pasting a login URL into an open tab changes only the fragment, which does not load the page.
 addEventListener("hashchange", () => getLoginCode() && location.reload());
+
+installRepeatedInputFilter();
 
 const code = getLoginCode();
 if (code) history.replaceState(null, "", "/");

@@ -100,8 +100,7 @@ export class DirectoryPicker {
       createIcon("directory"),
       sanitizeText(name),
     );
-    // The second click of a double click lands on an entry of the directory that the first opened.
-    button.onclick = (event) => event.detail < 2 && this.open(path);
+    button.onclick = () => this.open(path);
     return button;
   }
 }

@@ -98,12 +98,6 @@ class Preview {
     this.#dialog = dialog;
     this.#path = path;
     dialog.signal.addEventListener("abort", () => this.#controller.abort());
-    // A double click on the previous step's button must not confirm this step.
-    this.#submit.addEventListener(
-      "click",
-      (event) => event.detail > 1 && event.stopImmediatePropagation(),
-      true,
-    );
     this.#backButton = createButton("common.back", () => {
       this.#controller.abort();
       onBack();
