@@ -15,7 +15,7 @@ use vesna_node::Node;
 use super::mirror;
 use super::output::{can_prompt, print_notice};
 use super::passphrase::PassphraseSource;
-use crate::api::{Client, lock_data_directory};
+use crate::api::{Client, Endpoint, lock_data_directory};
 use crate::setup::{ListenRequest, choose_config, create_node};
 use crate::{autostart, config, daemon};
 
@@ -39,6 +39,9 @@ pub(super) struct RunArguments {
     /// What to log on stderr: off, error, warn, info, debug or trace
     #[arg(long, env = "VESNA_LOG_LEVEL", value_name = "LEVEL", default_value = "info")]
     log_level: LevelFilter,
+    /// Exit with status 0 if a node already runs in the data directory
+    #[arg(long)]
+    skip_if_running: bool,
     #[command(flatten)]
     passphrase: PassphraseSource,
 }
@@ -81,8 +84,13 @@ pub(super) fn init_node(
 
 pub(super) fn run_node(
     data_directory: &Path,
-    RunArguments { log_level, passphrase: source }: RunArguments,
+    RunArguments { log_level, skip_if_running, passphrase: source }: RunArguments,
 ) -> Result<()> {
+    // The directory's lock is no evidence of a node, since other commands hold it briefly.
+    if skip_if_running && Endpoint::read(data_directory).is_ok() {
+        print_notice("A node is already running.");
+        return Ok(());
+    }
     // Other crates' messages stay off at every level: they may name a friend's address.
     let filter = Targets::new().with_target("vesna", log_level);
     let logger = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_target(false);

@@ -38,6 +38,20 @@ fn each_missing_step_is_named() {
 }
 
 #[test]
+fn service_command_succeeds_if_a_node_already_runs() {
+    let unit = include_str!("../../../../packaging/vesna.service");
+    let command = unit.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/bin/vesna "));
+    let arguments: Vec<_> = command.unwrap().split(' ').collect();
+    let mut node = TestNode::start();
+    // The unit restarts after any status but 0.
+    node.expect_success(&arguments);
+    // A crash leaves the endpoint file behind, which must not prevent a start.
+    node.kill();
+    node.run(&arguments[1..]);
+    node.expect_success(&["status"]);
+}
+
+#[test]
 fn stop_ends_the_node_cleanly() {
     let mut node = TestNode::start();
     node.stop_process();
