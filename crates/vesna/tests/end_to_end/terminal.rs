@@ -12,7 +12,7 @@ fn run_in_terminal(node: &TestNode, arguments: &str, input: &str) -> String {
     );
     // `script` of util-linux runs the command on a pseudoterminal.
     let mut process = Command::new("script")
-        .args(["--quiet", "--command", &script, "/dev/null"])
+        .args(["--quiet", "--command", &script, "terminal-output"])
         .env("VESNA", get_binary_path())
         .env("SHELL", "/bin/sh")
         .current_dir(node.resolve_path(""))
@@ -56,6 +56,22 @@ fn line_that_the_terminal_has_cut_is_refused() {
         assert!(notices.contains("the terminal may have cut it"), "{notices}");
     }
     assert!(node.query_json(&["download", "list"]).is_empty());
+}
+
+#[test]
+fn share_question_shows_every_file_and_the_flagged_ones_last() {
+    let node = TestNode::start();
+    let audio = [&b"\xff\xfb\x90\0"[..], &[0; 413]].concat().repeat(8);
+    let comment = b"ID3\x03\0\0\0\0\0\x15COMM\0\0\0\x0b\0\0\0eng\0Secret";
+    for index in 0..12 {
+        node.write_file(&format!("radio/plain-{index}.mp3"), &audio);
+        node.write_file(&format!("radio/flagged-{index}.mp3"), &[comment, &audio[..]].concat());
+    }
+    run_in_terminal(&node, "share add radio", "n\n");
+    let output = String::from_utf8(node.read_file("terminal-output")).unwrap();
+    let counts = ["plain-", "flagged-", "Secret"].map(|text| output.matches(text).count());
+    assert_eq!(counts, [12; 3], "{output}");
+    assert!(output.rfind("plain-") < output.find("flagged-"), "{output}");
 }
 
 #[test]

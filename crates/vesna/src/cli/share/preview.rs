@@ -1,5 +1,6 @@
 //! Shows what others will get from a share.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
@@ -14,9 +15,6 @@ use crate::cli::output::{
     Format, ProgressDisplay, confirm_action, format_count, format_size, print_line, print_notice,
 };
 
-/// The most files that the question shows, of those without a warning and of those with one.
-const MAX_SHOWN_FILE_COUNT: usize = 10;
-
 #[derive(Default)]
 struct Summary {
     root: PathBuf,
@@ -24,9 +22,7 @@ struct Summary {
     size: u64,
     flagged_count: u64,
     kind_counts: BTreeMap<DisclosureKind, u64>,
-    plain_files: Vec<PreviewFile>,
-    /// The files that disclose something, in order of descending severity.
-    flagged_files: Vec<PreviewFile>,
+    files: Vec<PreviewFile>,
     omission_counts: BTreeMap<OmissionReason, u64>,
     omissions: Vec<Omission>,
 }
@@ -68,6 +64,7 @@ pub(super) fn confirm_share(client: &Client, request: &ShareRequest) -> Result<P
         Ok(())
     })?;
     drop(progress);
+    summary.sort_files();
     summary.print();
     let question =
         format!("Share {} with the whole network?", format_count(summary.file_count, "file"));
@@ -96,12 +93,15 @@ impl Summary {
         for disclosure in file.disclosures.iter().filter(|disclosure| is_warning(disclosure)) {
             *self.kind_counts.entry(disclosure.kind).or_default() += 1;
         }
-        let files = if is_flagged { &mut self.flagged_files } else { &mut self.plain_files };
-        files.push(file);
-        files.sort_by_cached_key(|file| {
-            (file.disclosures.first().map(|first| first.kind), file.path.clone())
+        self.files.push(file);
+    }
+
+    /// Sorts `files` by ascending severity, so that the flagged ones are next to the question.
+    fn sort_files(&mut self) {
+        self.files.sort_by_cached_key(|file| {
+            let warnings = file.disclosures.iter().filter(|disclosure| is_warning(disclosure));
+            (warnings.map(|warning| Reverse(warning.kind)).max(), file.path.clone())
         });
-        files.truncate(MAX_SHOWN_FILE_COUNT);
     }
 
     fn print(&self) {
@@ -110,13 +110,8 @@ impl Summary {
             "Others will get {files} ({size}) from {}, named as follows:",
             self.root.display()
         ));
-        let shown_files = self.flagged_files.iter().chain(&self.plain_files);
-        shown_files
-            .clone()
-            .flat_map(describe_file)
-            .for_each(|line| print_notice(format_args!("  {line}")));
-        if let rest @ 1.. = self.file_count - shown_files.count() as u64 {
-            print_notice(format_args!("  and {rest} more, which `vesna share preview` lists"));
+        for line in self.files.iter().flat_map(describe_file) {
+            print_notice(format_args!("  {line}"));
         }
         omissions::print_summary(
             &self.root,
