@@ -79,3 +79,24 @@ test("the card follows an eviction, and an emptied link is refused", async () =>
   // An idle mirror is polled every 60 s.
   await page.getByText(/3 copies in/).waitFor({ timeout: 45_000 });
 });
+
+test("a new catalog never gets more space than was agreed to for it", async () => {
+  await node.runCommand("mirror", "quota", "2");
+  const link = await node.runCommand("catalog", "create", "Second", "--planned-gb", "1");
+  const page = await openPage(node);
+  const quotasAtLookup = [];
+  await page.route("**/api/mirror/follow", async (route) => {
+    quotasAtLookup.push((await node.sendRequest("GET", "mirror")).quota_bytes);
+    await route.fulfill({ json: {} });
+  });
+  await openView(page, "settings");
+  await clickButton(page, "Change the space or the catalog");
+  await page.getByLabel("Link of the catalog").fill(link);
+  await page.getByLabel("Disk space, GB").fill("5000000");
+  await clickButton(page, "I agree");
+  await page.locator("dialog .error p").first().waitFor();
+  await page.getByLabel("Disk space, GB").fill("0.5");
+  await clickButton(page, "I agree");
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+  assert.deepEqual(quotasAtLookup, [5e8]);
+});

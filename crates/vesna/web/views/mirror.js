@@ -45,6 +45,8 @@ import {
 export const MIRROR_CHANGE_EVENT = "mirrorchange";
 
 const GIGABYTE = 1e9;
+/** The largest value that the node accepts. */
+const MAX_QUOTA_GIGABYTES = 1e6;
 const LOADING_INTERVAL_MS = 1000;
 const COPYING_INTERVAL_MS = 5000;
 /** The first-run steps poll too, for as long as the page is open. */
@@ -116,8 +118,13 @@ export function openMirrorDialog() {
       async onSubmit() {
         const gigabytes = parseQuota(quota.value);
         if (followedLink && !link.value.trim()) throw new ApiError("catalog_link_required");
-        if (link.value.trim() && link.value !== followedLink)
-          await sendRequest("POST", "/api/mirror/follow", { link: link.value });
+        const newLink = link.value;
+        if (newLink.trim() && newLink !== followedLink) {
+          // The node follows the link after a lookup of many seconds, even if the tab is closed by
+          // then. Neither catalog may get more space than the user has agreed to for it.
+          if (gigabytes < quotaGigabytes) await setQuota(gigabytes);
+          await sendRequest("POST", "/api/mirror/follow", { link: newLink });
+        }
         await setQuota(gigabytes, shareDownloads.checked || undefined);
         dialog.close();
       },
@@ -163,7 +170,8 @@ async function setQuota(gigabytes, shareDownloads) {
  */
 export function parseQuota(text) {
   const digits = normalizeDecimal(text.replace(/(gb|гб)\s*$/i, ""));
-  if (!(Number(digits) > 0)) throw new ApiError("invalid_quota");
+  if (!(Number(digits) > 0 && Number(digits) <= MAX_QUOTA_GIGABYTES))
+    throw new ApiError("invalid_quota");
   return Number(digits);
 }
 

@@ -40,7 +40,8 @@ export const MIRROR = {
     "Some may be the last copies of their recordings. If the catalog’s key may have been seized, keep them.",
   "mirror.guide": "Keep copies for others, if you accept the risk",
 
-  "error.invalid_quota": "The space must be a number of gigabytes above 0, such as 100 or 0.5.",
+  "error.invalid_quota":
+    "The space must be a number of gigabytes above 0 and up to a million, such as 100 or 0.5.",
   "error.not_a_catalog":
     "This is not the link of a catalog. Ask the archive for the link that mirrors follow.",
   "error.catalog_link_required":
