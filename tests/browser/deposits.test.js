@@ -13,7 +13,8 @@ import {
   openView,
   useBrowser,
 } from "./support/browser.js";
-import { createLine, createWave } from "./support/network.js";
+import { createHit } from "./support/mock-api.js";
+import { createLine, createWave, waitUntil } from "./support/network.js";
 
 const openPage = useBrowser();
 let publisher, custodian, page, custodianPage;
@@ -93,6 +94,60 @@ test("the old version of an edited recording is shown, saved and withdrawn", asy
   await clickButton(confirmation, ENGLISH["deposit.file.withdraw"]);
   await page.getByText(ENGLISH["deposit.file.missing"]).first().waitFor({ state: "hidden" });
   await confirmDialog(page, ENGLISH["common.close"]);
+});
+
+test("a file that goes missing while the dialog is open is not withdrawn", async () => {
+  const getMissingCount = async () =>
+    (await publisher.sendRequest("GET", "deposits")).own.missing.file_count;
+  const replaceRecording = async (name, durationSeconds, expectedCount) => {
+    await waitUntil(
+      "the deposit is complete",
+      async () => (await publisher.sendRequest("GET", "deposits")).own.state === "complete",
+    );
+    await publisher.shareFiles({ [name]: createWave(durationSeconds) });
+    await waitUntil("the file is missing", async () => (await getMissingCount()) === expectedCount);
+  };
+  const confirmWithdrawal = async () => {
+    const response = page.waitForResponse("**/api/deposits/own/missing");
+    await confirmDialog(page, ENGLISH["deposit.withdraw"]);
+    await response;
+  };
+  await replaceRecording("Эфир 2.wav", 4, 1);
+  await clickButton(page, ENGLISH["deposit.withdraw"]);
+  await page.getByRole("dialog").waitFor();
+  await replaceRecording("<b>Эфир 1.wav", 5, 2);
+  await confirmWithdrawal();
+  assert.equal(await getMissingCount(), 2);
+  await page.getByText(ENGLISH["error.missing_files_changed"]).waitFor();
+  await confirmDialog(page, ENGLISH["common.back"]);
+  await clickButton(page, ENGLISH["deposit.withdraw"]);
+  await confirmWithdrawal();
+  assert.equal(await getMissingCount(), 0);
+});
+
+test("the list shows the previous page after the last page's only file is withdrawn", async () => {
+  const files = Array.from({ length: 51 }, (_, index) =>
+    createHit(index, `${index}.mp3`, { state: "released", is_missing: true }),
+  );
+  const page = await openPage(publisher);
+  await page.route("**/api/deposits/own/files?*", (route) => {
+    const offset = Number(new URL(route.request().url()).searchParams.get("offset"));
+    return route.fulfill({
+      json: { total_count: files.length, files: files.slice(offset, offset + 50) },
+    });
+  });
+  await page.route("**/api/deposits/own/missing/*", (route) => {
+    files.pop();
+    return route.fulfill({ json: {} });
+  });
+  await openView(page, "library");
+  await clickButton(page, ENGLISH["deposit.files"]);
+  await confirmDialog(page, ENGLISH["pager.next"]);
+  await clickButton(findRow(page, "50.mp3"), ENGLISH["deposit.file.withdraw"]);
+  await clickButton(page.locator("dialog form"), ENGLISH["deposit.file.withdraw"]);
+  await page.locator("dialog .pager").waitFor({ state: "hidden" });
+  await findRow(page, "50.mp3").waitFor({ state: "detached" });
+  assert.equal(await page.locator("dialog .row").count(), 50);
 });
 
 test("a deleted deposit is reported, and only the user makes the node serve", async () => {

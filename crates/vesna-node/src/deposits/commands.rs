@@ -1,5 +1,6 @@
 //! The user's decisions about deposits.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
@@ -69,6 +70,17 @@ impl DepositWorker {
             (Ok(0), Some(hash)) => Err(DepositError::FileNotMissing { hash }.into()),
             (result, _) => result.map(drop).or(Err(DepositError::WithdrawalNotSaved.into())),
         }
+    }
+
+    /// Withdraws all missing files, unless one of them is not in `confirmed_hashes`.
+    pub(crate) fn withdraw_confirmed_files(
+        &mut self,
+        confirmed_hashes: &BTreeSet<ContentHash>,
+    ) -> Result<(), Error> {
+        self.check_custodian()?;
+        (self.deposits.publisher.withdraw_confirmed_files(&mut self.store, confirmed_hashes))
+            .ok_or(DepositError::MissingFilesChanged)?
+            .or(Err(DepositError::WithdrawalNotSaved.into()))
     }
 
     /// Replies with the content of chunk `index` of the deposited file `hash`.

@@ -36,6 +36,8 @@ pub(crate) enum DepositError {
          you have with `vesna share remove`"
     )]
     FileNotMissing { hash: ContentHash },
+    #[error("a missing file is not in confirmed_hashes, so nothing was withdrawn")]
+    MissingFilesChanged,
     #[error(
         "the withdrawal cannot be stored, because the disk of the data directory is full or fails; \
          a restart undoes it, unless the custodian or the disk confirms it first"
@@ -79,6 +81,7 @@ impl Cause for DepositError {
             | Self::CustodianOutdated
             | Self::DepositHasMissingFiles { .. }
             | Self::DepositListLost
+            | Self::MissingFilesChanged
             | Self::DepositNeedsMirror
             | Self::MirrorHasDeposits => ErrorKind::Conflict,
         }

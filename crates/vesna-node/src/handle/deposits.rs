@@ -1,5 +1,6 @@
 //! The commands on deposits. Each change replies with the new status.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use crate::command::Command;
@@ -45,6 +46,14 @@ impl Handle {
     /// Withdraws the deposited file `hash`, which the library no longer has, or else all such files.
     pub fn withdraw_missing_files(&self, hash: Option<ContentHash>) -> Reply<DepositStatus> {
         self.change_deposits(move |worker, _| worker.withdraw_missing_files(hash))
+    }
+
+    /// Withdraws all missing files, unless one of them is not in `confirmed_hashes`.
+    pub fn withdraw_confirmed_files(
+        &self,
+        confirmed_hashes: BTreeSet<ContentHash>,
+    ) -> Reply<DepositStatus> {
+        self.change_deposits(move |worker, _| worker.withdraw_confirmed_files(&confirmed_hashes))
     }
 
     /// Returns the verified content of chunk `index` of the deposited file `hash`, from the custodian.

@@ -275,6 +275,20 @@ impl Publisher {
         self.save_now(storage).map(|()| count)
     }
 
+    /// Like [`Self::withdraw_missing_files`] for all missing files, but returns `None` and withdraws
+    /// nothing if one of them is not in `confirmed_hashes`.
+    pub fn withdraw_confirmed_files(
+        &mut self,
+        storage: &mut impl PublisherStorage,
+        confirmed_hashes: &BTreeSet<ContentHash>,
+    ) -> Option<io::Result<()>> {
+        self.read_library(storage);
+        self.ledger.select_missing_hashes().is_subset(confirmed_hashes).then(|| {
+            self.ledger.withdraw_missing(None);
+            self.save_now(storage)
+        })
+    }
+
     /// Applies what the user has removed from the library, and returns when that is durable.
     pub fn save_removals(&mut self, storage: &mut impl PublisherStorage) -> io::Result<()> {
         self.read_library(storage);

@@ -10,7 +10,7 @@ use vesna_node::{
 };
 
 use super::error::ApiError;
-use super::routes::{App, AppRouter, Input, JsonResult};
+use super::routes::{App, AppRouter, Input, JsonResult, LIST_BODY_LIMIT};
 
 /// The longest body of a request to add files, in bytes.
 pub const MAX_ADDITION_LEN: usize = 32 << 20;
@@ -58,7 +58,7 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/catalogs", get(list_catalogs))
         .route("/api/catalogs/create", post(create_catalog))
         .route("/api/catalogs/add", post(add_files).layer(DefaultBodyLimit::max(MAX_ADDITION_LEN)))
-        .route("/api/catalogs/remove", post(remove_files))
+        .route("/api/catalogs/remove", post(remove_files).layer(LIST_BODY_LIMIT))
         .route("/api/catalogs/restore", post(restore_catalog))
 }
 

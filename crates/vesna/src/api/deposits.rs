@@ -1,13 +1,15 @@
 //! The routes of the node's own deposit, and of those that it stores for friends.
 #![expect(missing_docs, reason = "docs/api.md describes the fields")]
 
+use std::collections::BTreeSet;
+
 use axum::extract::{Path, Query};
 use axum::routing::{delete, get, post, put};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use vesna_node::{ContentHash, DepositPage, DepositStatus, ReleaseSchedule, gigabytes};
 
-use super::routes::{App, AppRouter, Input, JsonResult};
+use super::routes::{App, AppRouter, Input, JsonResult, LIST_BODY_LIMIT};
 use super::types::NameRequest;
 
 #[derive(Serialize, Deserialize)]
@@ -30,6 +32,12 @@ struct PageQuery {
     limit: Option<usize>,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WithdrawalRequest {
+    confirmed_hashes: Option<BTreeSet<ContentHash>>,
+}
+
 type StatusResult = JsonResult<DepositStatus>;
 
 pub(super) fn build_router() -> AppRouter {
@@ -38,8 +46,8 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/deposits/own", put(request_deposit).delete(stop_deposit))
         .route("/api/deposits/own/files", get(list_files))
         .route("/api/deposits/own/files/{hash}/chunks/{index}", get(recover_chunk))
-        .route("/api/deposits/own/missing", delete(withdraw_missing_files))
-        .route("/api/deposits/own/missing/{hash}", delete(withdraw_missing_files))
+        .route("/api/deposits/own/missing", delete(withdraw_missing_files).layer(LIST_BODY_LIMIT))
+        .route("/api/deposits/own/missing/{hash}", delete(withdraw_missing_file))
         .route("/api/deposits/own/padding", delete(stop_padding))
         .route("/api/deposits/own/release", post(release_deposit))
         .route("/api/deposits/own/schedule", put(set_schedule))
@@ -71,8 +79,18 @@ async fn recover_chunk(
     Ok(Json(RecoveredChunk { content: app.node.recover_deposited_chunk(hash, index).await? }))
 }
 
-async fn withdraw_missing_files(app: App, hash: Option<Path<ContentHash>>) -> StatusResult {
-    Ok(Json(app.node.withdraw_missing_files(hash.map(|Path(hash)| hash)).await?))
+async fn withdraw_missing_file(app: App, Path(hash): Path<ContentHash>) -> StatusResult {
+    Ok(Json(app.node.withdraw_missing_files(Some(hash)).await?))
+}
+
+async fn withdraw_missing_files(
+    app: App,
+    Input(request): Input<Option<WithdrawalRequest>>,
+) -> StatusResult {
+    Ok(Json(match request.and_then(|request| request.confirmed_hashes) {
+        Some(hashes) => app.node.withdraw_confirmed_files(hashes).await?,
+        None => app.node.withdraw_missing_files(None).await?,
+    }))
 }
 
 async fn stop_padding(app: App) -> StatusResult {

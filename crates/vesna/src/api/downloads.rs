@@ -17,7 +17,9 @@ use vesna_node::{
 use super::error::ApiError;
 use super::follows::resolve_stable_links;
 use super::replacement::start_with_fallbacks;
-use super::routes::{App, AppRouter, Input, JsonResult, resolve_path, stream_list};
+use super::routes::{
+    App, AppRouter, Input, JsonResult, LIST_BODY_LIMIT, resolve_path, stream_list,
+};
 
 /// The longest body of a route for many downloads, in bytes: 20,000 items of 800 bytes.
 const MAX_BATCH_BODY_LEN: usize = 16 << 20;
@@ -123,7 +125,7 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/downloads/copies", post(plan_deletion))
         .layer(DefaultBodyLimit::max(MAX_BATCH_BODY_LEN));
     Router::new()
-        .route("/api/downloads", get(list_downloads).post(start_download))
+        .route("/api/downloads", get(list_downloads).post(start_download).layer(LIST_BODY_LIMIT))
         .route("/api/downloads/find", post(find_downloads))
         .route("/api/downloads/{id}", get(get_download).delete(cancel_download))
         .route("/api/downloads/{id}/pause", post(pause_download))

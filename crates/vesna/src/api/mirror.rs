@@ -6,7 +6,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use vesna_node::{ContentHash, Link, MirrorStatus};
 
-use super::routes::{App, AppRouter, Input, JsonResult};
+use super::routes::{App, AppRouter, Input, JsonResult, LIST_BODY_LIMIT};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -29,7 +29,7 @@ pub(super) fn build_router() -> AppRouter {
     Router::new()
         .route("/api/mirror", get(get_mirror_status))
         .route("/api/mirror/follow", post(follow_catalog))
-        .route("/api/mirror/purge", post(purge_copies))
+        .route("/api/mirror/purge", post(purge_copies).layer(LIST_BODY_LIMIT))
         .route("/api/mirror/purge-unlisted", post(purge_unlisted_copies))
 }
 

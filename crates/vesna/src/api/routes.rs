@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::body::{Body, Bytes};
-use axum::extract::{FromRequest, Request, State};
+use axum::extract::{DefaultBodyLimit, FromRequest, Request, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
@@ -19,6 +19,9 @@ use vesna_node::{Handle, Node};
 use super::error::{ApiError, RequestError};
 use super::guard::Guard;
 use crate::paths::expand_home;
+
+/// The body limit of a route that takes a list: 200,000 paths of 1,300 bytes, or 4 million hashes.
+pub(super) const LIST_BODY_LIMIT: DefaultBodyLimit = DefaultBodyLimit::max(256 << 20);
 
 /// What the handlers share.
 pub(super) struct AppState {

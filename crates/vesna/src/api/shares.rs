@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use vesna_node::{LibraryPage, OmissionPage, Share, ShareOptions, ShareRemoval};
 
 use super::error::ApiError;
-use super::routes::{App, AppRouter, Input, JsonResult, resolve_path, stream_lines};
+use super::routes::{
+    App, AppRouter, Input, JsonResult, LIST_BODY_LIMIT, resolve_path, stream_lines,
+};
 
 const DEFAULT_PAGE_LEN: usize = 100;
 
@@ -81,8 +83,8 @@ impl PageQuery {
 pub(super) fn build_router() -> AppRouter {
     Router::new()
         .route("/api/shares", get(list_shares))
-        .route("/api/shares/preview", post(preview_share))
-        .route("/api/shares/add", post(add_share))
+        .route("/api/shares/preview", post(preview_share).layer(LIST_BODY_LIMIT))
+        .route("/api/shares/add", post(add_share).layer(LIST_BODY_LIMIT))
         .route("/api/shares/accept", post(accept_changes))
         .route("/api/shares/remove", post(remove_share))
         .route("/api/shares/omissions", get(list_omissions))

@@ -207,6 +207,33 @@ fn bad_requests_get_a_json_error_that_names_the_cause() {
 }
 
 #[test]
+fn routes_accept_long_lists() {
+    let node = TestNode::start();
+    let names: Vec<_> = (0..1000).map(|index| format!("{index:0200}.mp3")).collect();
+    let directory = node.resolve_path("radio");
+    for name in &names {
+        node.write_file(&format!("radio/{name}"), name.as_bytes());
+    }
+    let paths: Vec<_> = names[1..].iter().map(|name| directory.join(name)).collect();
+    let share = json!({"path": directory, "exclude": paths});
+    let hashes: Vec<_> = (0..10_000).map(|index| format!("{index:064}")).collect();
+    let members: Vec<_> = (0..10_000).map(|index| format!("{index:0800}")).collect();
+    // An error is the handler's own, which shows that it has received the body.
+    for (request, body, expected_text) in [
+        ("POST /api/shares/preview", &share, r#""item":"end""#),
+        ("POST /api/shares/add", &share, r#""is_done":true"#),
+        ("POST /api/downloads", &json!({"hash": hashes[1], "members": members}), r#""id":"#),
+        ("POST /api/mirror/purge", &json!({"hashes": hashes}), "purged_count"),
+        ("POST /api/catalogs/remove", &json!({"hashes": hashes}), "catalog"),
+        ("DELETE /api/deposits/own/missing", &json!({"confirmed_hashes": hashes}), "no_custodian"),
+    ] {
+        let response = send_as_owner(&node, request, &[], &body.to_string());
+        assert!(response.body.contains(expected_text), "{request}: {}", response.body);
+    }
+    assert_eq!(send_as_owner(&node, "GET /api/library", &[], "").parse_json()["total_count"], 1);
+}
+
+#[test]
 fn content_is_seekable_and_cannot_run() {
     let node = TestNode::start();
     let token = log_in(&node, &[]).1["content_token"].as_str().unwrap().to_owned();

@@ -1,5 +1,6 @@
 // Page controls. The document holds one page of rows, however long the list is.
 
+import { sendRequest } from "./api.js";
 import { createElement, setText } from "./dom.js";
 import { translate } from "./i18n.js";
 import { createIconButton } from "./widgets.js";
@@ -13,6 +14,7 @@ export class Pager {
   #previous = createIconButton("pager.previous", "previous", () => this.#turnPage(-1));
   #next = createIconButton("pager.next", "next", () => this.#turnPage(1));
   #onChange;
+  #requestCount = 0;
   element = createElement(
     "div",
     { className: "cluster pager", hidden: true },
@@ -48,6 +50,27 @@ export class Pager {
   selectPage(items) {
     this.setTotal(items.length);
     return items.slice(this.offset, this.offset + PAGE_SIZE);
+  }
+
+  /**
+   * Fetches the current page of a list that the node pages, or the last page if `offset` is out of
+   * range. Resolves to `undefined` if a later call has superseded this one.
+   * @param {string} path A route that takes `offset` and `limit`, and returns `total_count`.
+   * @param {Record<string, string>} parameters
+   * @returns {Promise<any>}
+   */
+  async fetchPage(path, parameters = {}) {
+    const requestNumber = ++this.#requestCount;
+    const { offset } = this;
+    const query = new URLSearchParams({
+      ...parameters,
+      offset: `${offset}`,
+      limit: `${PAGE_SIZE}`,
+    });
+    const page = await sendRequest("GET", `${path}?${query}`);
+    if (requestNumber !== this.#requestCount) return undefined;
+    this.setTotal(page.total_count);
+    return this.offset === offset ? page : this.fetchPage(path, parameters);
   }
 
   /** @param {number} step */

@@ -1,10 +1,9 @@
 // The shared files. The node filters and pages them, so the page never holds the whole library.
 
-import { sendRequest } from "../lib/api.js";
 import { KeyedList, createBox, createElement, setChildren, setText } from "../lib/dom.js";
 import { formatDate, sanitizeText } from "../lib/format.js";
 import { translate } from "../lib/i18n.js";
-import { PAGE_SIZE, Pager } from "../lib/pager.js";
+import { Pager } from "../lib/pager.js";
 import {
   createButton,
   createEmptyState,
@@ -36,7 +35,6 @@ const FILTER_DEBOUNCE_MS = 150;
 const MAX_PAGE_AGE_MS = 15_000;
 
 export class LibraryView {
-  #requestCount = 0;
   #filterTimer = 0;
   #deposit = new DepositCard();
   #storedDeposits = new StoredDeposits();
@@ -105,22 +103,18 @@ export class LibraryView {
   }
 
   async #loadPage() {
-    const requestNumber = ++this.#requestCount;
-    const { offset } = this.#pager;
     const query = this.#filter.value.trim();
-    const parameters = new URLSearchParams({ query, offset: `${offset}`, limit: `${PAGE_SIZE}` });
     try {
-      /** @type {{ total_count: number, files: LibraryFile[] }} */
-      const { total_count: total, files } = await sendRequest("GET", `/api/library?${parameters}`);
-      if (requestNumber !== this.#requestCount) return;
+      /** @type {{ total_count: number, files: LibraryFile[] } | undefined} */
+      const page = await this.#pager.fetchPage("/api/library", { query });
+      if (!page) return;
+      const { total_count: total, files } = page;
       setChildren(this.#alert);
       setText(this.#heading, translate("library.files", { count: total }));
       this.#fileList.setItems(files);
       this.#noMatch.hidden = total > 0;
       this.#files.hidden = total === 0 && !query;
       this.#empty.hidden = !this.#files.hidden;
-      this.#pager.setTotal(total);
-      if (this.#pager.offset !== offset) await this.#loadPage();
     } catch (error) {
       setChildren(this.#alert, ...describeError(error));
     }

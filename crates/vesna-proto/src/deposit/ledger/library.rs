@@ -113,6 +113,10 @@ impl Ledger {
         hashes.len()
     }
 
+    pub(in crate::deposit) fn select_missing_hashes(&self) -> BTreeSet<ContentHash> {
+        self.select_hashes(Record::is_missing)
+    }
+
     pub(super) fn select_hashes(
         &self,
         is_selected: impl Fn(&Record) -> bool,

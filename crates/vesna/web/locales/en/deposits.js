@@ -105,6 +105,8 @@ export const DEPOSITS = {
     "Your custodian would delete files that are gone from your library ({count}). Put them back or withdraw them first.",
   "error.deposit_list_lost":
     "The list of your deposited files is lost, so your custodian might delete their only copies. Wait until the custodian connects and has its disk, or withdraw the missing files first.",
+  "error.missing_files_changed":
+    "More files have gone missing since this dialog opened, so nothing was withdrawn. Close it, and check your disks and the deposited files.",
   "error.file_not_missing": "This is not a deposited file that is gone from your library.",
   "error.withdrawal_not_saved":
     "The withdrawal cannot be saved, because your disk is full or fails. A restart may undo it.",

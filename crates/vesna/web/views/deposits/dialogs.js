@@ -5,7 +5,7 @@ import { createElement, setChildren } from "../../lib/dom.js";
 import { decodeHex, saveFile } from "../../lib/files.js";
 import { formatSize, sanitizeText } from "../../lib/format.js";
 import { translate } from "../../lib/i18n.js";
-import { PAGE_SIZE, Pager } from "../../lib/pager.js";
+import { Pager } from "../../lib/pager.js";
 import {
   Dialog,
   confirmAction,
@@ -45,6 +45,7 @@ export function openRequestDialog() {
         changeDeposits("PUT", "own", { name: friend.value }).then(() => dialog.close()),
     }),
   );
+  friend.focus();
 }
 
 export function openScheduleDialog() {
@@ -86,15 +87,26 @@ export function openScheduleDialog() {
   );
 }
 
+/** The confirmation covers only the files that are missing when the dialog opens. */
+export async function confirmMissingFilesWithdrawal() {
+  /** @type {{ files: DepositedFile[] }} */
+  const { files } = await sendRequest("GET", "/api/deposits/own/files");
+  const hashes = files.filter((file) => file.is_missing).map((file) => file.hash);
+  confirmAction({
+    title: translate("deposit.withdraw") + (hashes.length > 0 ? ` (${hashes.length})` : ""),
+    text: "deposit.withdrawText",
+    submitLabel: "deposit.withdraw",
+    onConfirm: () => changeDeposits("DELETE", "own/missing", { confirmed_hashes: hashes }),
+  });
+}
+
 export async function openFilesDialog() {
   const list = createElement("ul", { className: "rows" });
   const pager = new Pager(loadPage);
   async function loadPage() {
-    const path = `/api/deposits/own/files?offset=${pager.offset}&limit=${PAGE_SIZE}`;
-    /** @type {{ total_count: number, files: DepositedFile[] }} */
-    const { total_count, files } = await sendRequest("GET", path);
-    setChildren(list, ...files.map((file) => createFileRow(file, loadPage)));
-    pager.setTotal(total_count);
+    /** @type {{ files: DepositedFile[] } | undefined} */
+    const page = await pager.fetchPage("/api/deposits/own/files");
+    if (page) setChildren(list, ...page.files.map((file) => createFileRow(file, loadPage)));
   }
   await loadPage();
   new Dialog(translate("deposit.files")).show(list, pager.element);

@@ -4,7 +4,12 @@ import { createBox, createElement, setChildren, setText } from "../../lib/dom.js
 import { formatDate, formatSize, sanitizeText } from "../../lib/format.js";
 import { translate } from "../../lib/i18n.js";
 import { confirmAction, createButton, createNotice, setButtonLabel } from "../../lib/widgets.js";
-import { openFilesDialog, openRequestDialog, openScheduleDialog } from "./dialogs.js";
+import {
+  confirmMissingFilesWithdrawal,
+  openFilesDialog,
+  openRequestDialog,
+  openScheduleDialog,
+} from "./dialogs.js";
 import { changeDeposits, deposits } from "./state.js";
 
 /** @import { DepositStatus, OwnDeposit, FileTotals } from "./state.js" */
@@ -14,7 +19,7 @@ export class DepositCard {
   #summary = createElement("p", {});
   #facts = createElement("ul", { className: "notes" });
   #requestButton = createButton("deposit.request", openRequestDialog);
-  #withdrawButton = createConfirmedButton("withdraw", "DELETE", "own/missing");
+  #withdrawButton = createButton("deposit.withdraw", confirmMissingFilesWithdrawal);
   #releaseButton = createConfirmedButton("release", "POST", "own/release");
   #depositButtons = [
     createButton("deposit.files", openFilesDialog),
@@ -84,7 +89,7 @@ export function createServingNotice(signal) {
 }
 
 /**
- * @param {"withdraw" | "release" | "stop"} action
+ * @param {"release" | "stop"} action
  * @param {"POST" | "DELETE"} method
  * @param {string} path
  */

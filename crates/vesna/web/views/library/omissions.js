@@ -1,10 +1,10 @@
 // The dialog that lists what a share leaves out, and why.
 
-import { readStream, sendRequest } from "../../lib/api.js";
+import { readStream } from "../../lib/api.js";
 import { KeyedList, createElement } from "../../lib/dom.js";
 import { sanitizeText } from "../../lib/format.js";
 import { translate } from "../../lib/i18n.js";
-import { PAGE_SIZE, Pager } from "../../lib/pager.js";
+import { Pager } from "../../lib/pager.js";
 import { Dialog, confirmAction, createButton, createRowElement } from "../../lib/widgets.js";
 import { library, refreshLibrary } from "./state.js";
 
@@ -56,16 +56,10 @@ export async function openOmissionsDialog(root, onShare) {
   const pager = new Pager(loadPage);
 
   async function loadPage() {
-    const query = new URLSearchParams({
-      path: root,
-      offset: `${pager.offset}`,
-      limit: `${PAGE_SIZE}`,
-    });
-    /** @type {{ total_count: number, omissions: Omission[] }} */
-    const { total_count, omissions } = await sendRequest("GET", `/api/shares/omissions?${query}`);
-    list.setItems(omissions);
-    pager.setTotal(total_count);
-    if (total_count === 0) dialog.close();
+    /** @type {{ total_count: number, omissions: Omission[] } | undefined} */
+    const page = await pager.fetchPage("/api/shares/omissions", { path: root });
+    if (page) list.setItems(page.omissions);
+    if (page?.total_count === 0) dialog.close();
   }
 
   await loadPage();
