@@ -97,14 +97,16 @@ test("set-up restores a backup, and refuses a wrong passphrase or another file",
     await other.runCommand("friend", "invite", "Anna"),
   );
   // The record of withdrawn files makes the backup large.
-  const names = Array.from({ length: 5000 }, (_, index) => `private ${index}.mp3`);
+  const names = Array.from({ length: 8000 }, (_, index) => `private/${index}.mp3`);
   const files = Object.fromEntries(names.map((name) => [name, name]));
-  const directory = await original.writeFiles(files);
+  const directory = await original.writeFiles({});
+  await mkdir(join(directory, "private"));
+  await original.writeFiles(files);
   await original.runCommand("share", "add", "--all-files", directory);
-  await original.runCommand("share", "remove", directory);
+  await original.runCommand("share", "remove", join(directory, "private"));
   const { content } = await original.sendRequest("POST", "backup", { new: PASSPHRASE });
-  assert.ok(content.length / 2 > 500_000);
   await Promise.all([original.destroy(), other.destroy()]);
+  assert.ok(content.length / 2 > 500_000, `${content.length / 2} bytes`);
 
   await mkdir(node.dataDirectory, { recursive: true });
   await writeFile(configurationPath, CONFIGURATION);

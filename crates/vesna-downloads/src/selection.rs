@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
 use vesna_proto::Time;
 
 use crate::edition::Fingerprint;
@@ -27,18 +28,25 @@ impl Selection {
     /// Returns whether the path of `label` allows the file to be selected.
     pub(crate) fn contains(&self, label: &Label) -> bool {
         let Self::Paths(paths) = self else { return true };
-        iter_prefixes(&label.to_path()).any(|prefix| paths.contains(prefix))
+        (list_spellings(label).iter().flat_map(|path| iter_prefixes(path)))
+            .any(|prefix| paths.contains(prefix))
     }
 
     /// Returns a selected path that none of `labels` has or lies below.
     pub fn find_unmatched_path<'a>(&self, labels: impl Iterator<Item = &'a Label>) -> Option<&str> {
         let Self::Paths(paths) = self else { return None };
         let mut unmatched: BTreeSet<&str> = paths.iter().map(String::as_str).collect();
-        for label in labels {
-            iter_prefixes(&label.to_path()).for_each(|prefix| _ = unmatched.remove(prefix));
+        for path in labels.flat_map(list_spellings) {
+            iter_prefixes(&path).for_each(|prefix| _ = unmatched.remove(prefix));
         }
         unmatched.first().copied()
     }
+}
+
+/// Returns the path of `label` as listed, and in Unicode NFC, as a keyboard types it.
+fn list_spellings(label: &Label) -> [String; 2] {
+    let path = label.to_path();
+    [path.nfc().collect(), path]
 }
 
 /// Returns `path`, and each directory above it with and without its trailing `/`.
@@ -135,10 +143,13 @@ impl Downloads {
         else {
             return Ok(());
         };
-        let unknown_path = paths.iter().find(|path| {
+        let is_listed = |path: &str| {
             let fingerprint = Fingerprint::new(path.as_bytes());
-            !collection.fingerprints.contains(&fingerprint) && !directories.contains(&fingerprint)
-        });
+            collection.fingerprints.contains(&fingerprint) || directories.contains(&fingerprint)
+        };
+        let unknown_path = paths
+            .iter()
+            .find(|path| !is_listed(path) && !is_listed(&String::from_iter(path.nfd())));
         unknown_path.map_or(Ok(()), |path| Err(RequestError::UnknownMember { path: path.clone() }))
     }
 

@@ -171,3 +171,17 @@ fn typed_name_matches_its_decomposed_form() {
     node.expect_success(&["publisher", "remove", typed_name]);
     assert!(node.query_json(&["publisher", "list"]).is_empty());
 }
+
+#[test]
+fn typed_path_selects_its_decomposed_form() {
+    let [node, holder] = crate::harness::start_line();
+    holder.write_file("radio/Первыи\u{306}/1.mp3", b"first");
+    holder.write_file("radio/Второи\u{306}/2.mp3", b"second");
+    holder.expect_success(&["share", "add", "radio"]);
+    let link = holder.expect_success(&["collection", "create", "radio", "--title", "Show"]);
+    node.expect_success(&["get", &link, "--only", "Первый", "--output", "saved/"]);
+    assert_eq!(node.read_file("saved/Show/Первый/1.mp3"), b"first");
+    assert!(!node.resolve_path("saved/Show/Второй").exists());
+    node.expect_success(&["get", &link, "--only", "Второй/2.mp3", "--output", "saved/"]);
+    assert_eq!(node.read_file("saved/Show/Второй/2.mp3"), b"second");
+}
