@@ -23,7 +23,7 @@ const ROUTE_PREFIX_LEN: usize = 16;
 /// The seconds of the uplink that the narrow hits of one query may take, and the least number of
 /// them. A query with more is broad, although each of its holders has few matches.
 const NARROW_QUERY_TIME_S: f64 = 0.02;
-const MIN_NARROW_HIT_COUNT: u8 = 12;
+pub(crate) const MIN_NARROW_HIT_COUNT: u8 = 12;
 
 /// The tags under which all narrow hits of a query are counted, and all broad ones.
 const NARROW_QUERY_TAG: u32 = FILE_TAG_COUNT;

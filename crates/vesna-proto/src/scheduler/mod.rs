@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use self::error_queue::ErrorQueue;
 use self::hit_budget::{HitBudget, LinkHitBudget};
+pub(crate) use self::hit_filter::MIN_NARROW_HIT_COUNT;
 use self::hit_filter::{Classification, HitFilter};
 use self::hit_queue::HitQueue;
 use self::queue::FairQueue;

@@ -7,7 +7,7 @@
 //!
 //! The texts are name, directory, title, artist, album and date, each after a length byte. If they
 //! do not fit, the longest are cut and end in an ellipsis, or in one and their extension. The flags
-//! are *more* in bit 0, *common* in bit 3 and *end* in bit 4.
+//! are *more* in bit 0, *common* in bit 3, *end* in bit 4 and *throttled* in bit 5.
 //!
 //! A weak holder's uplink limits what it can answer. So its entry adds the padding, and the holder
 //! *packs* the last 108 bytes of the body into the slots of the reverse route that no relay has
@@ -106,15 +106,25 @@ pub(crate) struct HitFlags {
     pub(crate) is_common: bool,
     /// Whether the source has many matches, and has sent all that the page query asked for.
     pub(crate) is_end: bool,
+    /// Whether the source has few matches, and budget for only this one.
+    pub(crate) is_throttled: bool,
 }
 
 impl HitFlags {
     fn encode(self) -> u8 {
-        u8::from(self.has_more) | u8::from(self.is_common) << 3 | u8::from(self.is_end) << 4
+        u8::from(self.has_more)
+            | u8::from(self.is_common) << 3
+            | u8::from(self.is_end) << 4
+            | u8::from(self.is_throttled) << 5
     }
 
     pub(super) fn decode(bits: u8) -> Self {
-        Self { has_more: bits & 1 != 0, is_common: bits & 8 != 0, is_end: bits & 16 != 0 }
+        Self {
+            has_more: bits & 1 != 0,
+            is_common: bits & 8 != 0,
+            is_end: bits & 16 != 0,
+            is_throttled: bits & 32 != 0,
+        }
     }
 }
 

@@ -15,6 +15,7 @@ mod flood;
 mod fuzz;
 mod integrity;
 mod mirrors;
+mod omissions;
 mod overload;
 mod participation;
 mod probes;

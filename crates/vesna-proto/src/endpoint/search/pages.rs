@@ -100,7 +100,7 @@ impl Pages {
         select_page_files(context, request, &mut files);
         let has_more = is_truncated || files.len() > MAX_PAGE_LEN;
         let is_end = !has_more && request.share == 1.0;
-        let flags = HitFlags { has_more, is_common, is_end };
+        let flags = HitFlags { has_more, is_common, is_end, is_throttled: false };
         let last_hit = last_file.filter(|_| has_more || is_end).map(|file| (file, flags));
         if files.is_empty() && last_hit.is_none() {
             return true;

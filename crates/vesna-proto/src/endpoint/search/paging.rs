@@ -14,6 +14,7 @@ use super::holder_count::estimate_holder_count;
 use super::pages::PAGE_SPREAD;
 use super::probes::Probes;
 use super::responder::MAX_SAMPLE_LEN;
+use crate::scheduler::MIN_NARROW_HIT_COUNT;
 use crate::wire::QueryId;
 use crate::wire::hit::HitFlags;
 use crate::wire::page::{MAX_LISTED_COUNT, PageRequest, compute_false_positive_rate};
@@ -90,6 +91,8 @@ struct Round {
     pending_probes: BTreeSet<ContentHash>,
     /// Whether a stalled or congested relay, or a new entry, may have lost hits of a sample.
     is_unreliable: bool,
+    /// Whether a holder of few matches has sent only one, or has sent them as redundant hits.
+    has_omission: bool,
     /// The hits that call the query common.
     common_count: usize,
 }
@@ -149,7 +152,9 @@ impl Paging {
     pub(super) fn encode_request(&mut self, public_key: &[u8; 32]) -> Option<Box<[u8]>> {
         let share = self.share?;
         // Probes would compete with unknown files for a congested line, so they follow a confirmation.
-        let mut probes = match share == 1.0 && self.miss_probability < 1.0 {
+        // But holders of few matches send no end, and confirm only by probes.
+        let needs_probes = self.miss_probability < 1.0 || self.holder_count == 0;
+        let mut probes = match share == 1.0 && needs_probes {
             true => self.probes.select_hashes(self.holder_count),
             false => BTreeSet::new(),
         };
@@ -168,16 +173,27 @@ impl Paging {
     /// Records that the round's query has been sent, or sent again.
     pub(super) fn start_round(&mut self, now: Time, query_id: QueryId) {
         // Holders answer a query that is sent again, and must not count twice.
-        let Round { new_count, truncated_tags, end_count, pending_probes, .. } =
+        let Round { new_count, truncated_tags, end_count, pending_probes, has_omission, .. } =
             std::mem::take(&mut self.round);
         self.holder_count = self.holder_count.max(truncated_tags.len() + end_count);
-        self.round =
-            Round { query_id, started_at: now, new_count, pending_probes, ..Round::default() };
+        self.round = Round {
+            query_id,
+            started_at: now,
+            new_count,
+            pending_probes,
+            has_omission,
+            ..Round::default()
+        };
     }
 
     /// Records that hits of the round may be lost, so that a page must confirm a sample.
     pub(super) fn mark_unreliable(&mut self) {
         self.round.is_unreliable = true;
+    }
+
+    /// Returns whether the list has so many files that a relay may treat further hits as redundant.
+    pub(super) fn has_reached_narrow_limit(&self) -> bool {
+        self.found_hashes.len() >= MIN_NARROW_HIT_COUNT.into()
     }
 
     /// Returns when a sample without a hit is due to be sent again.
@@ -200,7 +216,9 @@ impl Paging {
         hash: ContentHash,
         flags: HitFlags,
     ) {
-        let HitFlags { has_more, is_common, is_end } = flags;
+        let HitFlags { has_more, is_common, is_end, is_throttled } = flags;
+        let is_redundant = is_common && self.is_single_word && self.share.is_none() && !has_more;
+        let has_omission = is_throttled || is_redundant;
         let round = &mut self.round;
         if self.latency.is_none() {
             let (is_repeated, is_current) =
@@ -214,7 +232,7 @@ impl Paging {
         if self.found_hashes.len() <= MAX_LISTED_COUNT {
             self.found_hashes.insert(hash);
         }
-        if has_more {
+        if has_more || has_omission {
             self.probes.add_holder_file(hash);
         } else if is_new && self.share.is_some() && query_id == round.query_id {
             self.probes.add_page_file(hash);
@@ -222,6 +240,7 @@ impl Paging {
             self.sample_hashes.insert(hash);
         }
         round.is_unreliable |= round.hit_count > 0 && now > round.last_hit_at + MAX_SILENCE;
+        round.has_omission |= has_omission;
         round.last_hit_at = round.last_hit_at.max(now);
         round.hit_count += 1;
         round.new_count += usize::from(is_new);
@@ -252,6 +271,8 @@ impl Paging {
         if self.confirm_list() {
             return SearchState::Complete;
         }
+        // The searcher marks an omission as unreliable if the network has capacity for a check.
+        let is_unchecked = self.share.is_none() && !self.needs_next_round();
         let mut round = std::mem::take(&mut self.round);
         let is_common = 2 * round.common_count > round.hit_count;
         let (share, is_broad) = match self.share {
@@ -265,7 +286,8 @@ impl Paging {
                 if is_common {
                     self.max_round_count = COMMON_ROUND_ALLOWANCE;
                     let hit_count = holder_count.max(round.hit_count);
-                    (share, self.is_single_word || hit_count > MAX_COMMON_HIT_COUNT)
+                    let is_short = holder_count == 0 && round.new_count < MIN_CHECKED_COUNT;
+                    (share, self.is_single_word || (hit_count > MAX_COMMON_HIT_COUNT && !is_short))
                 } else {
                     (share, holder_count > MAX_HOLDER_COUNT && has_many_files)
                 }
@@ -281,7 +303,11 @@ impl Paging {
         let is_exhausted = self.found_hashes.len() >= self.max_file_count
             || self.round_count >= self.max_round_count
             || self.failed_round_count >= MAX_FAILED_ROUND_COUNT;
-        if is_broad || is_exhausted { SearchState::Incomplete } else { SearchState::Paging }
+        if is_broad || is_exhausted || is_unchecked {
+            SearchState::Incomplete
+        } else {
+            SearchState::Paging
+        }
     }
 
     /// Renews the allowances, and returns whether another page can exclude all that is found.
@@ -304,11 +330,11 @@ impl Paging {
 
     /// Adds the round to the evidence that the list is complete, and returns whether that suffices.
     fn confirm_list(&mut self) -> bool {
-        let Round { new_count, end_count, .. } = self.round;
+        let Round { new_count, end_count, has_omission, .. } = self.round;
         let truncated_count = self.round.truncated_tags.len();
         self.holder_count = self.holder_count.max(truncated_count + end_count);
-        let Some(share) = self.share else { return !self.needs_next_round() };
-        let is_for_all = share == 1.0 && truncated_count == 0;
+        let Some(share) = self.share else { return !self.needs_next_round() && !has_omission };
+        let is_for_all = share == 1.0 && truncated_count == 0 && !has_omission;
         // Each of these holders has more files than a sample, so a quorum has some of them twice.
         let quorum = (self.found_hashes.len() / MAX_SAMPLE_LEN + 1).max(MIN_QUORUM);
         let is_answered =

@@ -17,7 +17,7 @@ const MAX_PROBE_HIT_COUNT: usize = 256;
 /// The candidates with the lowest hashes, so that a repeated round asks for the same ones.
 #[derive(Default)]
 pub(super) struct Probes {
-    /// The files named by hits with `has_more`. Each stands for a holder that must confirm.
+    /// The files named by hits with `has_more` or with an omission. Each stands for its holder.
     holder_hashes: BTreeSet<ContentHash>,
     /// The files that were first found on a page.
     page_hashes: BTreeSet<ContentHash>,

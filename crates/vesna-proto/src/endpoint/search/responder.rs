@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
+use rand::seq::SliceRandom;
 
 use super::pages::{PAGE_SPREAD, Pages, select_page_files};
 use super::recent::RecentTargets;
@@ -31,7 +32,12 @@ const RETRY_SHARE: f64 = 0.2;
 /// The bytes that a typical hit takes of an uplink.
 const HIT_LEN: f64 = 600.0;
 
-/// The most hits per second that say that the node has many matches.
+/// The most samples with many matches that a node answers per second, except for common words: the
+/// searches of the reference peak.
+const MAX_TRUNCATED_SAMPLE_RATE: f64 = 400.0;
+
+/// The most hits per second that say that the node has many matches, and either are
+/// [`HitClass::Broad`] or answer a common word or a page query.
 const MAX_BROAD_HIT_RATE: f64 = 30.0;
 
 /// The least burst of each budget, in hits. Otherwise a burst is one second of its rate.
@@ -44,6 +50,7 @@ pub(crate) struct Responder {
     narrow_budget: AnswerBudget,
     /// For the narrow hits of retries, which precede the others in the endpoint's queue.
     retry_budget: AnswerBudget,
+    truncated_sample_budget: AnswerBudget,
     broad_budget: AnswerBudget,
     recent_targets: RecentTargets,
     pages: Pages,
@@ -71,6 +78,7 @@ impl Responder {
         Self {
             narrow_budget: AnswerBudget::new(),
             retry_budget: AnswerBudget::new(),
+            truncated_sample_budget: AnswerBudget::new(),
             broad_budget: AnswerBudget::new(),
             recent_targets: RecentTargets::default(),
             pages: Pages::new(),
@@ -84,7 +92,9 @@ impl Responder {
         self.narrow_budget.set_rate(narrow_rate);
         self.retry_budget.set_rate(narrow_rate * RETRY_SHARE);
         // All but the first of a broad query's hits are redundant.
-        self.broad_budget.set_rate(get_hit_rate(HitClass::Redundant).min(MAX_BROAD_HIT_RATE));
+        let redundant_rate = get_hit_rate(HitClass::Redundant);
+        self.truncated_sample_budget.set_rate(redundant_rate.min(MAX_TRUNCATED_SAMPLE_RATE));
+        self.broad_budget.set_rate(redundant_rate.min(MAX_BROAD_HIT_RATE));
         self.pages.set_hit_rate(get_hit_rate(HitClass::Page));
     }
 
@@ -96,9 +106,13 @@ impl Responder {
             return match_count > 0;
         }
         let repeat_count = self.recent_targets.record_target(context.now, target);
+        let budget = match is_common_word(target, repeat_count) {
+            true => &mut self.broad_budget,
+            false => &mut self.truncated_sample_budget,
+        };
         scope == Scope::PAGE
             || match_count <= MAX_SAMPLE_LEN
-            || self.broad_budget.try_take(context.now, 1, repeat_count)
+            || budget.try_take(context.now, 1, repeat_count)
     }
 
     /// Sends the hits for a query that was requested from the entry `link`.
@@ -114,6 +128,8 @@ impl Responder {
             };
             if !is_truncated {
                 select_page_files(context, &request, &mut files);
+                // Queues drop a query's last hits first, and a probe must have the same risk as any file.
+                files.shuffle(context.rng);
             } else if self.pages.start_page(context, (link, query), &request, is_common)
                 || !self.broad_budget.try_take(now, 1, repeat_count)
             {
@@ -123,21 +139,27 @@ impl Responder {
         let is_prioritized = !is_truncated
             && self.retry_budget.has_room_for_retry(now, query.body.get_retry_count())
             && self.retry_budget.try_take(now, files.len(), repeat_count);
-        if is_truncated {
-            files.truncate(1);
-        } else if !is_prioritized && !self.narrow_budget.try_take(now, files.len(), repeat_count) {
+        let is_throttled = !is_truncated
+            && !is_prioritized
+            && !self.narrow_budget.try_take(now, files.len(), repeat_count);
+        if is_throttled && !self.narrow_budget.try_take(now, 1, repeat_count) {
             return;
+        }
+        if is_truncated || is_throttled {
+            files.truncate(1);
         }
         let class = match (is_truncated, is_common) {
             // A common word has few matches in a small library, and is broad all the same.
-            (false, true) if target.to_terms().len() == 1 => HitClass::Redundant,
+            (false, _) if is_common_word(target, repeat_count) => HitClass::Redundant,
             (false, _) if scope == Scope::PAGE => HitClass::Page,
             (false, _) => HitClass::Narrow,
-            (true, false) => HitClass::Broad,
-            (true, true) => HitClass::Background,
+            // A page query has been charged above.
+            (true, false) if scope == Scope::PAGE => HitClass::Broad,
+            (true, false) if self.broad_budget.try_take(now, 1, repeat_count) => HitClass::Broad,
+            (true, _) => HitClass::Background,
         };
         let spread = if scope == Scope::PAGE { PAGE_SPREAD } else { Duration::ZERO };
-        let flags = HitFlags { has_more: is_truncated, is_common, ..HitFlags::default() };
+        let flags = HitFlags { has_more: is_truncated, is_common, is_end: false, is_throttled };
         for file in files {
             let delivery =
                 Delivery { class, is_prioritized, delay: spread.mul_f64(context.rng.random()) };
@@ -181,6 +203,11 @@ impl AnswerBudget {
         self.bucket.take(if is_allowed { amount } else { 0.0 });
         is_allowed
     }
+}
+
+/// Returns whether `target` is a single term with at least [`COMMON_COUNT`] repeats.
+fn is_common_word(target: Target, repeat_count: u32) -> bool {
+    repeat_count >= COMMON_COUNT && target.to_terms().len() == 1
 }
 
 /// Sends one hit back along the route of a query from the entry `link`.

@@ -265,8 +265,10 @@ impl Searcher {
                         hit.flags,
                     );
                     // Among many copies, relays drop a rare file whose tag equals a popular one's.
-                    let may_lack_hits =
-                        cell.marks.get_spare_rate() == 0.0 || query.hits.len() >= MIN_CHECKED_COUNT;
+                    let may_lack_hits = cell.marks.get_spare_rate() == 0.0
+                        || query.hits.len() >= MIN_CHECKED_COUNT
+                        || hit.flags.is_throttled
+                        || search.paging.has_reached_narrow_limit();
                     if may_lack_hits && has_spare_capacity(context) {
                         search.paging.mark_unreliable();
                     }
