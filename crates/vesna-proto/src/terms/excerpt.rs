@@ -7,22 +7,26 @@ use super::file_text::FileText;
 use super::hash_key;
 use crate::{FileInfo, Term};
 
-/// Repeats the words that have one of `terms` at the start of each tag of more than `max_len` bytes,
-/// if cutting the fields of `file` to that length would lose a term.
+/// Repeats the words that have one of `terms` at the start of each tag that exceeds its limit,
+/// if cutting the fields of `file` to `max_lens` would lose a term.
 ///
 /// The name and the directory stay as they are, because a download is saved under them.
-pub(crate) fn prepend_matched_words(file: &mut FileInfo, terms: &[Term], max_len: usize) {
-    if list_fields(file).iter().all(|field| field.len() <= max_len) {
+pub(crate) fn prepend_matched_words(file: &mut FileInfo, terms: &[Term], max_lens: [usize; 6]) {
+    let fields = list_fields(file);
+    if fields.iter().zip(max_lens).all(|(field, max_len)| field.len() <= max_len) {
         return;
     }
-    let kept_fields =
-        list_fields(file).map(|field| remove_cut_word(&cut_text(field, max_len)).into_owned());
+    let kept_fields = std::array::from_fn(|index| {
+        remove_cut_word(&cut_text(fields[index], max_lens[index])).into_owned()
+    });
     let kept_terms = list_terms(&kept_fields.each_ref().map(String::as_str));
     if terms.iter().all(|term| kept_terms.contains(term)) {
         return;
     }
     let tags = [&mut file.tags.title, &mut file.tags.artist, &mut file.tags.album];
-    for tag in tags.into_iter().filter(|tag| tag.len() > max_len) {
+    let [_, _, max_tag_lens @ ..] = max_lens;
+    for (tag, _) in tags.into_iter().zip(max_tag_lens).filter(|(tag, max_len)| tag.len() > *max_len)
+    {
         let mut pending_terms = terms.to_vec();
         let has_pending_term = |word: &&str| {
             let pending_count = pending_terms.len();

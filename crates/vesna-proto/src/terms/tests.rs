@@ -510,11 +510,34 @@ fn cut_tag_keeps_the_matched_words() {
     {
         let mut file = describe_file("Круглый стол.mp3");
         file.tags.artist.clone_from(&artist);
-        prepend_matched_words(&mut file, &extract_terms(query), 255);
+        prepend_matched_words(&mut file, &extract_terms(query), [255; 6]);
         assert_eq!(file.tags.artist == artist, query == "Орлов");
         file.tags.artist = cut_text(&file.tags.artist, 255).into_owned();
         assert_eq!(find_rank(query, &file), Some(Rank::Exact), "{query}");
     }
+}
+
+/// Returns the limits of a hit's texts for a file with a long artist and album.
+fn compute_limits(directory_len: usize, name_len: usize) -> [usize; 6] {
+    let mut file = describe_file(&"n".repeat(name_len));
+    file.directory = "d".repeat(directory_len);
+    let tags = &mut file.tags;
+    [tags.title, tags.artist, tags.album, tags.date] =
+        [name_len, 83, 82, 4].map(|len| "t".repeat(len));
+    crate::wire::hit::compute_max_text_lens(&file)
+}
+
+#[test]
+fn hit_cuts_tags_before_the_name_and_the_name_before_the_directory() {
+    assert!(compute_limits(113, 120)[0] >= 120);
+    assert!((1..=255).all(|name_len| compute_limits(154, name_len)[1] >= 154));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the cut of a directory depends on the other texts")]
+fn known_issue_long_directory_is_cut_differently_for_each_tagged_file() {
+    let [short, long] = [60, 120].map(|name_len| compute_limits(200, name_len)[1].min(200));
+    assert_eq!(short, long, "known issue: the cut of a directory depends on the other texts");
 }
 
 #[test]

@@ -6,7 +6,7 @@
 //! ```
 //!
 //! The texts are name, directory, title, artist, album and date, each after a length byte. If they
-//! do not fit, the longest are cut and end in an ellipsis, or in one and their extension. The flags
+//! do not fit, long ones are cut and end in an ellipsis, or in one and their extension. The flags
 //! are *more* in bit 0, *common* in bit 3, *end* in bit 4 and *throttled* in bit 5.
 //!
 //! A weak holder's uplink limits what it can answer. So its entry adds the padding, and the holder
@@ -34,6 +34,9 @@ const PADDED_BODY_LEN: usize = KEY_LEN + size_of::<u16>() + MAX_PLAINTEXT_LEN + 
 /// The last slots of a route, in which the endpoint that started it has no layer.
 const UNUSED_SLOT_COUNT: u8 = 18;
 const PACKED_LEN: usize = UNUSED_SLOT_COUNT as usize * LinkId::LEN;
+
+/// The length up to which no text is cut.
+const RESERVED_TEXT_LEN: usize = TEXTS_LEN / 6 - 1;
 
 const INFO: &[u8] = b"vesna 2 hit";
 
@@ -202,8 +205,7 @@ impl Hit {
         output.extend(tags.duration_s.to_be_bytes());
 
         let texts = list_fields(&self.file);
-        let max_len = compute_max_text_len(texts.map(str::len));
-        for text in texts {
+        for (text, max_len) in texts.into_iter().zip(compute_max_text_lens(&self.file)) {
             let text = cut_text(text, max_len);
             output.push(text.len() as u8);
             output.extend(text.bytes());
@@ -246,9 +248,21 @@ pub(crate) fn compute_file_tag(public_key: &[u8; 32], hash: &ContentHash) -> u32
     u32::from(u16::from_le_bytes([digest[0], digest[1]])) % FILE_TAG_COUNT
 }
 
-/// Returns the greatest length to which texts of `lens` can be cut so that all of them fit.
-pub(crate) fn compute_max_text_len(lens: [usize; 6]) -> usize {
-    let fits =
-        |&max_len: &usize| lens.iter().map(|len| 1 + len.min(&max_len)).sum::<usize>() <= TEXTS_LEN;
-    (0..=u8::MAX.into()).rfind(fits).unwrap_or_default()
+/// Returns the lengths to which a hit cuts the texts of `file`, in the order of [`list_fields`].
+///
+/// Each text gets [`RESERVED_TEXT_LEN`]. The remaining bytes go first to the directory and then to
+/// the name, because a download is saved under them.
+pub(crate) fn compute_max_text_lens(file: &FileInfo) -> [usize; 6] {
+    let lens = list_fields(file).map(str::len);
+    let mut max_lens = [RESERVED_TEXT_LEN; 6];
+    for indexes in [1..2, 0..1, 2..6] {
+        for max_len in (RESERVED_TEXT_LEN..=u8::MAX.into()).rev() {
+            max_lens[indexes.clone()].fill(max_len);
+            if (0..6).map(|index| 1 + lens[index].min(max_lens[index])).sum::<usize>() <= TEXTS_LEN
+            {
+                break;
+            }
+        }
+    }
+    max_lens
 }

@@ -14,8 +14,8 @@ use crate::endpoint::transfer::AccessToken;
 use crate::endpoint::{Context, Path, Payload};
 use crate::rate::TokenBucket;
 use crate::scheduler::Scheduler;
-use crate::terms::{list_fields, prepend_matched_words};
-use crate::wire::hit::{Hit, HitClass, HitFlags, compute_file_tag, compute_max_text_len};
+use crate::terms::prepend_matched_words;
+use crate::wire::hit::{Hit, HitClass, HitFlags, compute_file_tag, compute_max_text_lens};
 use crate::wire::page::PageRequest;
 use crate::wire::{Kind, Query, Scope, Summary, Target};
 use crate::{FileInfo, LinkId, Locator, Matches, Role, Time};
@@ -219,8 +219,8 @@ pub(super) fn send_hit(
     delivery: &Delivery,
 ) -> Option<()> {
     if query.body.scope != Scope::LOCATOR {
-        let max_len = compute_max_text_len(list_fields(&file).map(str::len));
-        prepend_matched_words(&mut file, &query.body.target.to_terms(), max_len);
+        let max_lens = compute_max_text_lens(&file);
+        prepend_matched_words(&mut file, &query.body.target.to_terms(), max_lens);
     }
     let (hash, public_key) = (file.hash, &query.body.public_key);
     let hit = Hit { token: AccessToken::issue(context, &hash), file, flags };
