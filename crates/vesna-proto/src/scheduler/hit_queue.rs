@@ -72,7 +72,8 @@ impl HitQueue {
         Classification { class, duplicate_count, is_saturated, is_prioritized }: Classification,
         max_bytes: usize,
     ) -> u64 {
-        let query_group = Group::Query(cell.label, duplicate_count > 0);
+        // The limit for a saturated query covers first hits and duplicates together.
+        let query_group = Group::Query(cell.label, duplicate_count > 0 && !is_saturated);
         let groups = [Group::File(cell.label, cell.counter), query_group, Group::All]
             .map(|group| (group, arrival, class));
         let [file_count, query_count, friend_count] =
