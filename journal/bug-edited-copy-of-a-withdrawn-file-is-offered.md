@@ -15,7 +15,7 @@ restricts only while its content is restricted. An accepted file keeps its own s
 Samples at fixed offsets were rejected, since a cut moves them. So was a match on any one common passage, which every jingle is. For the
 same reason an excerpt cannot be recognized, and a copy that is encoded again has no bytes in common.
 
-**Cost.** A download and a withdrawn file are read once more, for the sketch up to 256 MiB, and after an upgrade too. So is each new file
+**Cost.** A download and a withdrawn file are read once more, for the sketch up to 2 GiB, and after an upgrade too. So is each new file
 of a share, once a sketch exists. A withdrawn file has two more marks, and a download one. A redacted version of a withdrawn recording needs
 `share accept`. So does the next edit of an offered file, once, if a similar one has been withdrawn or downloaded since it was indexed. The
 preview of a new share does not read whole files, so it can show a file that is then withheld.

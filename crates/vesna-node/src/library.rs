@@ -2,23 +2,30 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Instant;
 
 use vesna_store::JobQueue;
 
 use crate::channel::{Responder, Subscription, create_subscription};
 use crate::context::Context;
-use crate::{Error, ShareProgress};
+use crate::{Error, ShareProgress, ShareRemoval};
 
 pub(crate) struct Library {
     /// Runs the queries that read the disk, or all of the library.
     jobs: JobQueue,
     /// Runs the commands that change the shares, so that no query delays a withdrawal.
     commands: JobQueue,
+    /// Reads withdrawn files, so that this delays neither a query nor a command.
+    sketches: JobQueue,
 }
 
 impl Default for Library {
     fn default() -> Self {
-        Self { jobs: JobQueue::new("library", 1), commands: JobQueue::new("shares", 1) }
+        Self {
+            jobs: JobQueue::new("library", 1),
+            commands: JobQueue::new("shares", 1),
+            sketches: JobQueue::new("sketch", 1),
+        }
     }
 }
 
@@ -32,6 +39,22 @@ impl Library {
     ) {
         let library = context.protocol.storage().library().clone();
         self.commands.submit((), move || responder.send(command(&library)));
+    }
+
+    /// Reads the files of `removal` off the loop until `deadline`, and sends it to `responder`.
+    pub(crate) fn store_sketches(
+        &mut self,
+        context: &Context,
+        responder: Responder<ShareRemoval>,
+        mut removal: ShareRemoval,
+        deadline: Instant,
+    ) {
+        let library = context.protocol.storage().library().clone();
+        self.sketches.submit((), move || {
+            let files = std::mem::take(&mut removal.unsketched_files);
+            removal.unread_count = library.store_sketches(files, deadline);
+            responder.send(Ok(removal))
+        });
     }
 
     /// Runs `query` off the loop, and sends its result to `responder`.

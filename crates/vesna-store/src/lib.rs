@@ -51,7 +51,7 @@ pub use library::{
     CollectionState, ContentReader, DetachedDownloads, Disclosure, DisclosureKind, DownloadChange,
     ExpectedContent, Follow, Library, LibraryBackup, LocalFile, Offer, Omission, OmissionPage,
     OmissionReason, OwnCollection, Page, Presence, Preview, PreviewFile, PreviewItem,
-    RECORDING_EXTENSIONS, SavedDownload, Share, ShareOptions, ShareRemoval, Totals,
+    RECORDING_EXTENSIONS, SavedDownload, Share, ShareOptions, ShareRemoval, Totals, UnsketchedFile,
     provision_shares,
 };
 pub use mirror::{MIRROR_PURGES, has_mirror, read_mirror_purges};

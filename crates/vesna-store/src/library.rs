@@ -91,6 +91,7 @@ pub(crate) use self::recorded_files::predates_all_downloads;
 pub use self::rules::RECORDING_EXTENSIONS;
 use self::schedule::Schedule;
 pub use self::shares::{Share, ShareRemoval};
+pub use self::similarity::UnsketchedFile;
 use self::stamp_checker::StampChecker;
 pub use self::tags::{Disclosure, DisclosureKind};
 use crate::error::IoResultExt;

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Instant;
 
 use vesna_proto::ContentHash;
 use vesna_store::Library;
@@ -68,6 +69,16 @@ impl Handle {
         self.change_library(move |library| {
             check_absolute_path(&path, "share")?;
             Ok(library.remove_displayed_path(&path)?)
+        })
+    }
+
+    /// Reads the files of `removal` so that their edits are recognized, and sets its `unread_count`.
+    /// Later commands do not wait for this.
+    pub fn store_sketches(&self, removal: ShareRemoval, deadline: Instant) -> Reply<ShareRemoval> {
+        self.request(|responder| {
+            Command::Library(Box::new(move |library, context| {
+                library.store_sketches(context, responder, removal, deadline)
+            }))
         })
     }
 

@@ -8,13 +8,16 @@ use vesna_proto::ContentHash;
 
 use super::entry::Stamp;
 
+pub(super) const AUDIO_LEN_TAG: u8 = b'L';
 pub(super) const CONTENT_TAG: u8 = b'c';
 const DIRECTORY_ID_HINT_TAG: u8 = b'j';
 const FILE_ID_TAG: u8 = b'i';
 const FILE_ID_HINT_TAG: u8 = b'h';
 const MEMBER_TAG: u8 = b'm';
 const NAME_HINT_TAG: u8 = b'N';
+const ORIGINAL_CONTENT_TAG: u8 = b'o';
 const PATH_TAG: u8 = b'p';
+pub(super) const RENAMED_EDIT_TAG: u8 = b'E';
 pub(super) const SKETCH_TAG: u8 = b'K';
 const STATE_TAG: u8 = b's';
 pub(super) const UNREAD_TAG: u8 = b'U';
@@ -25,6 +28,8 @@ pub(super) enum Subject<'a> {
     Content(ContentHash),
     /// The content that a damaged file had before.
     OriginalContent(ContentHash),
+    /// A content that was unrestricted although it has a sketch. A new share may accept it again.
+    ApprovedContent(ContentHash),
     /// A content that was withheld for a review, or appeared in a directory which may be private.
     UnreviewedContent(ContentHash),
     /// An unreviewed content that may be private whatever its metadata, as may each edit of it.
@@ -108,6 +113,12 @@ impl<'a> Subject<'a> {
 pub(super) struct Fingerprint(pub(super) [u8; 16]);
 
 impl Fingerprint {
+    /// Converts the fingerprint of a [`Subject::Content`] to that of [`Subject::OriginalContent`].
+    pub(super) fn to_original_content(mut self) -> Self {
+        self.0[0] = ORIGINAL_CONTENT_TAG;
+        self
+    }
+
     pub(super) fn is_file_id(self) -> bool {
         matches!(self.0[0], FILE_ID_TAG | FILE_ID_HINT_TAG | DIRECTORY_ID_HINT_TAG)
     }
@@ -165,7 +176,8 @@ impl FingerprintKey {
         };
         match subject {
             Subject::Content(hash) => compute(CONTENT_TAG, &hash.0),
-            Subject::OriginalContent(hash) => compute(b'o', &hash.0),
+            Subject::OriginalContent(hash) => compute(ORIGINAL_CONTENT_TAG, &hash.0),
+            Subject::ApprovedContent(hash) => compute(b'A', &hash.0),
             Subject::UnreviewedContent(hash) => compute(b'u', &hash.0),
             Subject::SuspectedContent(hash) => compute(b'q', &hash.0),
             Subject::SuspectedDirectory(path) => compute(b'y', path.as_os_str().as_encoded_bytes()),

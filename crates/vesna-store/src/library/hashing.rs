@@ -80,7 +80,16 @@ impl Hashing<'_> {
             }
         });
         let mut jobs = hashed.into_inner();
+        if jobs.iter().any(|job| job.is_new_content && job.share_index.is_some()) {
+            // The entry of a download that was moved or touched is outdated until its job has run.
+            self.index_files(jobs.extract_if(.., |job| job.share_index.is_none()).collect());
+            self.store_missing_sketches();
+        }
         jobs.extend(verified.into_inner());
+        self.index_files(jobs);
+    }
+
+    fn index_files(&self, jobs: Vec<Job>) {
         self.run_in_parallel(jobs, &|job, buffer| match self.index_file(&job, buffer) {
             Ok(entry) => Some((entry, Some(job))),
             Err(error) => {
@@ -88,6 +97,16 @@ impl Hashing<'_> {
                 None
             }
         });
+    }
+
+    /// A new file is compared only once, so each restriction needs its sketch before that.
+    fn store_missing_sketches(&self) {
+        let is_cancelled = || self.is_cancelled.load(Ordering::Relaxed);
+        let paths = self.index.list_unsketched_paths().into_iter().take_while(|_| !is_cancelled());
+        for entry in paths.filter_map(|path| self.index.get_entry(&path)) {
+            // An unreadable file must not block the others. The indexer tries it again.
+            let _ = self.index.store_sketch(&entry, is_cancelled);
+        }
     }
 
     fn run_in_parallel(&self, jobs: Vec<Job>, run_job: &RunJob<'_>) {

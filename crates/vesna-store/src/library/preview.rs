@@ -21,7 +21,7 @@ use super::paths::{resolve_path, serialize_path_lossily};
 use super::policy::{Policy, ShareRule};
 use super::private_directories::PrivateDirectories;
 use super::restrictions::Restrictions;
-use super::sketch::Sketch;
+use super::sketch::AudioSummary;
 use super::walk::{Item, walk_tree};
 use super::{Disclosure, Library, Omission, OmissionReason, ShareOptions, rules, tags};
 use crate::Error;
@@ -272,9 +272,9 @@ fn is_similar_to_restricted(
         return Some(false);
     }
     let file = open_regular_file(path).ok()?;
-    let sketch = Sketch::from_file(&file, stamp.size, restrictions.key(), || false).ok()?;
-    let is_approved = previous.is_some_and(|entry| restrictions.is_approved_edit(sketch, entry));
-    Some(!is_approved && restrictions.find_similar_restriction(sketch).is_some())
+    let audio = AudioSummary::from_file(&file, stamp.size, restrictions.key(), || false).ok()?;
+    let is_approved = restrictions.is_approved_edit(audio, stamp, previous);
+    Some(!is_approved && restrictions.find_similar_restriction(audio.sketch).is_some())
 }
 
 fn build_omission(path: PathBuf, reason: OmissionReason, file: Option<PreviewFile>) -> PreviewItem {

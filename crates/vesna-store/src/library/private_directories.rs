@@ -76,18 +76,24 @@ impl<'a> PrivateDirectories<'a> {
     pub(super) fn add_unindexed_file(&mut self, path: &Path, stamp: Stamp) -> Option<()> {
         let (size, depth) = (stamp.size, self.policy.iter_inner_directories(path).count());
         let mut directories = path.ancestors().skip(1).take(depth + 1);
-        directories
-            .find_map(|directory| self.find_decision(Subject::Member { directory, path, size }))?;
+        let root_index = directories.position(|directory| {
+            self.find_decision(Subject::Member { directory, path, size }).is_some()
+        })?;
         self.find_decision(Subject::Sample(&read_sample(path, size)?))?;
-        let parent = path.parent().filter(|_| !self.restrictions.has_grant(stamp))?;
-        self.copy_targets.insert(parent.to_owned());
+        if !self.restrictions.has_grant(stamp) {
+            self.copy_targets
+                .extend(path.ancestors().skip(1).take(root_index + 1).map(Path::to_owned));
+        }
         Some(())
     }
 
     /// Returns whether the file at `path`, which has no entry, has appeared together with a member
-    /// of a withdrawn directory.
+    /// of a withdrawn directory. A subdirectory that offers files and has no member is no target.
     pub(super) fn is_in_copy_target(&self, path: &Path, stamp: Stamp) -> bool {
-        path.parent().is_some_and(|parent| self.copy_targets.contains(parent))
+        let is_target = |directory: &Path| self.copy_targets.contains(directory);
+        (path.ancestors().skip(1))
+            .find(|&directory| is_target(directory) || self.public_directories.contains(directory))
+            .is_some_and(is_target)
             && !self.restrictions.has_grant(stamp)
     }
 

@@ -1,19 +1,24 @@
 //! The commands that change what is offered.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
+use walkdir::WalkDir;
 
 use super::draft::Draft;
 use super::entry::{Entry, Stamp};
+use super::expected_content::compute_file_hash;
 use super::fingerprint::Subject;
 use super::paths::{decode_path, resolve_path, respell_below, restore_case};
 use super::policy::{Policy, ShareRule};
 use super::preview::PreviewedFiles;
+use super::private_directories::read_sample;
 use super::restrictions::{Grant, Verdict};
+use super::similarity::UnsketchedFile;
 use super::walk::{Item, walk_tree};
 use super::{Library, LocalFile, Offer, OmissionReason, ShareOptions, rules};
 use crate::{Error, IndexProgress};
@@ -59,8 +64,18 @@ pub struct ShareRemoval {
     /// Those of `hashes` that the node's mirror still offers. The library leaves it empty.
     #[serde(default)]
     pub mirror_hashes: Vec<ContentHash>,
+    /// The argument for [`Library::store_sketches`].
+    #[serde(skip)]
+    pub unsketched_files: Vec<UnsketchedFile>,
+    /// The result of [`Library::store_sketches`]. [`Library::remove_share`] leaves it 0.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub unread_count: u64,
     /// Whether the removal survives a restart. If not, it is stored as soon as the disk allows.
     pub is_saved: bool,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 impl Library {
@@ -167,12 +182,13 @@ impl Library {
             self.apply_download_moves();
         }
         let unindexed_files = self.list_unindexed_files(&target);
-        let moved_ids: HashSet<_> =
-            unindexed_files.iter().filter_map(|(_, stamp)| stamp.file_id()).collect();
-        let is_target = |entry: &Entry| {
-            entry.path().starts_with(&target)
-                || entry.stamp.file_id().is_some_and(|id| moved_ids.contains(&id))
-        };
+        let moved_paths: HashMap<u64, Arc<OsStr>> = (unindexed_files.iter())
+            .filter_map(|(path, stamp)| Some((stamp.file_id()?, path.as_os_str().into())))
+            .collect();
+        let find_moved_path = |entry: &Entry| moved_paths.get(&entry.stamp.file_id()?);
+        let is_target =
+            |entry: &Entry| entry.path().starts_with(&target) || find_moved_path(entry).is_some();
+        let approved_files = self.list_approved_originals(&target);
         let target_entry = self.index.get_entry(target.as_os_str());
         let mut transaction = self.begin_transaction();
         let mut removed_paths = HashSet::new();
@@ -182,6 +198,11 @@ impl Library {
             if is_target(&slot.entry) {
                 removed_paths.insert(slot.entry.path.clone());
                 removal.hashes.insert(slot.entry.hash());
+                removal.unsketched_files.push(UnsketchedFile {
+                    path: find_moved_path(&slot.entry).unwrap_or(&slot.entry.path).clone(),
+                    hash: slot.entry.hash(),
+                    version: slot.entry.stamp.version(),
+                });
                 has_entries |= slot.is_download || policy.is_shared(slot.entry.path());
                 if self.resolve_offer(slot.current_offer()) != Offer::None {
                     removal.file_count += 1;
@@ -196,6 +217,8 @@ impl Library {
         if !is_known {
             return Err(Error::NotShared { path: path.to_owned() });
         }
+        hashes.extend(approved_files.iter().map(|&(hash, _)| hash));
+        removal.hashes.extend(&hashes);
         let list_offered_copies = || -> Vec<LocalFile> {
             (hashes.iter().flat_map(|hash| self.list_copies(hash)))
                 .filter(|copy| {
@@ -208,6 +231,11 @@ impl Library {
         let (mut draft, deposit_removal) =
             (self.create_draft(), self.describe_share_removal(&target, &unindexed_files));
         draft.withdraw_paths(&self.index, std::slice::from_ref(&target), unindexed_files);
+        for id in draft.restrictions.find_ids(Verdict::Withdrawn, [Subject::from_path(&target)]) {
+            for &(hash, stamp) in &approved_files {
+                draft.restrictions.withdraw_content(id, hash, stamp);
+            }
+        }
         transaction.apply_draft(draft);
         self.schedule.restart_scan(|control| control.is_purge_requested = true);
         self.record_removal(deposit_removal);
@@ -225,7 +253,46 @@ impl Library {
             // After a failure, the sketch stays queued for the end of the next scan.
             let _ = self.index.flush();
         }
+        removal.unsketched_files.retain(|file| {
+            !self.index.restrictions.read().list_unsketched_ids(file.hash).is_empty()
+        });
         Ok(removal)
+    }
+
+    /// Returns the files without an entry at and below `path` whose content was withdrawn, and then
+    /// approved for another file. Only files with the size of such content are read.
+    fn list_approved_originals(&self, path: &Path) -> Vec<(ContentHash, Stamp)> {
+        let is_approved = |hash| {
+            let restrictions = self.index.restrictions.read();
+            let is_marked =
+                |subject| !restrictions.find_ids(Verdict::Withdrawn, [subject]).is_empty();
+            is_marked(Subject::OriginalContent(hash)) && !is_marked(Subject::Content(hash))
+        };
+        let mut paths_by_size = HashMap::<_, Vec<_>>::new();
+        for entry in self.index.iter_entries().filter(|entry| is_approved(entry.hash())) {
+            paths_by_size.entry(entry.stamp.size).or_default().push(entry.path);
+        }
+        let is_in_share = path
+            .parent()
+            .is_some_and(|parent| self.get_policy().iter_shares(parent).next().is_some());
+        if paths_by_size.is_empty() || !is_in_share {
+            return Vec::new();
+        }
+        let read_file = |path: &Path| {
+            let stamp = Stamp::read(path)?;
+            let (copy_paths, sample) =
+                (paths_by_size.get(&stamp.size)?, read_sample(path, stamp.size)?);
+            // With a constant bit rate, many recordings have the same size.
+            copy_paths.iter().find(|copy_path| {
+                read_sample(Path::new(copy_path), stamp.size).is_none_or(|other| other == sample)
+            })?;
+            let hash = compute_file_hash(path, || self.schedule.lock().is_stopping).ok()?;
+            is_approved(hash).then_some((hash, stamp))
+        };
+        (WalkDir::new(path).follow_root_links(false).into_iter().flatten())
+            .filter(|file| self.index.get_entry(file.path().as_os_str()).is_none())
+            .filter_map(|file| read_file(file.path()))
+            .collect()
     }
 
     /// Like [`Self::remove_share`], but also for each offered path in a legacy encoding that is
@@ -247,6 +314,7 @@ impl Library {
             removal.file_count += other.file_count;
             removal.withdrawn_copy_count += other.withdrawn_copy_count;
             removal.is_saved &= other.is_saved;
+            removal.unsketched_files.extend(other.unsketched_files);
             removal.hashes.extend(&other.hashes);
             removal
                 .copies

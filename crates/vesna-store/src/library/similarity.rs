@@ -3,7 +3,9 @@
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use vesna_proto::ContentHash;
 
@@ -13,10 +15,37 @@ use super::index::Index;
 use super::job::Job;
 use super::open::open_regular_file;
 use super::restrictions::DecisionId;
-use super::sketch::{MIN_SKETCHED_LEN, Sketch};
+use super::sketch::{AudioSummary, MIN_SKETCHED_LEN};
 use super::{Library, Offer, OmissionReason};
 
+/// A withdrawn file whose sketch is not stored yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnsketchedFile {
+    pub(super) path: Arc<OsStr>,
+    pub(super) hash: ContentHash,
+    /// The [`Stamp::version`] with which the file has `hash`.
+    pub(super) version: (u64, u64),
+}
+
 impl Library {
+    /// Stores the sketches of `files`, which no scan finds once the user has moved them out of the
+    /// shares. Returns the number of files that it could not read by `deadline`.
+    pub fn store_sketches(&self, files: Vec<UnsketchedFile>, deadline: Instant) -> u64 {
+        let mut unread_count = 0;
+        let is_cancelled = || Instant::now() >= deadline || self.schedule.lock().is_stopping;
+        // The scan starts with the first file.
+        for UnsketchedFile { path, hash, version } in files.into_iter().rev() {
+            let stamp = Stamp::read(Path::new(&path)).filter(|stamp| stamp.version() == version);
+            let Some(entry) = stamp.map(|stamp| Entry::new(path, hash, stamp)) else { continue };
+            if is_cancelled() || self.index.store_sketch(&entry, is_cancelled).is_err() {
+                unread_count += u64::from(self.index.lacks_sketch(&entry));
+            }
+        }
+        // After a failure, the sketches stay queued for the end of the next scan.
+        let _ = self.index.flush();
+        unread_count
+    }
+
     /// Calls [`Index::store_sketch`] until the library stops. A failure leaves the content
     /// restricted by its hash, and the indexer tries again after a scan.
     pub(super) fn try_storing_sketch(&self, entry: &Entry) {
@@ -57,20 +86,20 @@ impl Index {
         }
         let file = open_regular_file(entry.path())?;
         let key = self.restrictions.read().key();
-        let sketch = Sketch::from_file(&file, entry.stamp.size, key, is_cancelled)?;
+        let audio = AudioSummary::from_file(&file, entry.stamp.size, key, is_cancelled)?;
         if Stamp::new(&file.metadata()?).version() != entry.stamp.version() {
             return Err(io::ErrorKind::ResourceBusy.into());
         }
         self.update_restrictions(&entry.path, None, |restrictions| {
             for id in restrictions.list_unsketched_ids(entry.hash()) {
-                restrictions.add_sketch(id, entry.hash(), sketch);
+                restrictions.add_sketch(id, entry.hash(), audio);
             }
         });
         Ok(())
     }
 
     /// Returns the restriction because of which `file`, which `job` has found to have `hash`,
-    /// needs a review as an edit. A new share does not accept such a file.
+    /// needs a review as an edit. A new share accepts it only if it was approved before.
     pub(super) fn check_similarity(
         &self,
         job: &Job,
@@ -93,19 +122,20 @@ impl Index {
             }
             restrictions.key()
         };
-        let sketch = Sketch::from_file(file, job.stamp.size, key, is_cancelled);
+        let audio = AudioSummary::from_file(file, job.stamp.size, key, is_cancelled);
         job.check_stamp(file)?;
-        let sketch = sketch?;
-        let Some(id) = self.restrictions.read().find_similar_restriction(sketch) else {
+        let audio = audio?;
+        let Some(id) = self.restrictions.read().find_similar_restriction(audio.sketch) else {
             return Ok(None);
         };
         let mut is_approved = false;
         self.update_restrictions(&job.path, None, |restrictions| {
-            is_approved =
-                previous.is_some_and(|entry| restrictions.is_approved_edit(sketch, &entry));
+            is_approved = restrictions.is_approved_edit(audio, job.stamp, previous.as_ref());
             // Once the user has accepted this content, its sketch approves the next edit.
-            restrictions.add_sketch(id, hash, sketch);
-            if !is_approved {
+            restrictions.add_sketch(id, hash, audio);
+            if !is_approved
+                && restrictions.find_decisions(Subject::ApprovedContent(hash)).is_empty()
+            {
                 restrictions.remove_implied_grant(job.stamp);
             }
         });

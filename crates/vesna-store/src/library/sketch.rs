@@ -6,8 +6,7 @@
 
 use std::fs::File;
 use std::io;
-
-use positioned_io::ReadAt;
+use std::ops::Range;
 
 use super::fingerprint::FingerprintKey;
 use super::tags;
@@ -15,10 +14,9 @@ use super::tags;
 /// Shorter content may be only a header, which unrelated files have too.
 pub(super) const MIN_SKETCHED_LEN: u64 = 1024;
 
-/// Bounds the time for one file. This is 25 minutes of uncompressed CD audio.
-const MAX_SKETCHED_LEN: u64 = 256 << 20;
+/// Bounds the time for one file. It covers the largest recordings of the archive.
+const MAX_SKETCHED_LEN: u64 = 2 << 30;
 
-const BUFFER_LEN: u64 = 64 << 10;
 const BUCKET_COUNT: usize = 32;
 
 /// Unrelated files reach this with a probability of 1e-14, and two with 30% in common with 1e-6.
@@ -28,10 +26,14 @@ const MIN_MATCHING_BUCKET_COUNT: u32 = 23;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Sketch(pub(super) [u8; 12]);
 
-impl Sketch {
-    /// The sketch of content with too few distinct windows. It is similar to none.
-    const EMPTY: Self = Self([0; 12]);
+/// The sketch of a file, and the length of its audio in bytes.
+#[derive(Clone, Copy)]
+pub(super) struct AudioSummary {
+    pub(super) sketch: Sketch,
+    pub(super) len: u64,
+}
 
+impl AudioSummary {
     /// Reads `file`, which has `size`. Fails once `is_cancelled` returns true.
     pub(super) fn from_file(
         file: &File,
@@ -40,8 +42,23 @@ impl Sketch {
         is_cancelled: impl Fn() -> bool,
     ) -> io::Result<Self> {
         let range = tags::find_audio_range(file, size);
-        let (mut offset, end) = (range.start, range.end.min(range.start + MAX_SKETCHED_LEN));
-        if end - offset < MIN_SKETCHED_LEN {
+        let len = range.end - range.start;
+        Ok(Self { sketch: Sketch::from_range(file, range, key, is_cancelled)?, len })
+    }
+}
+
+impl Sketch {
+    /// The sketch of content with too few distinct windows. It is similar to none.
+    const EMPTY: Self = Self([0; 12]);
+
+    fn from_range(
+        file: &File,
+        range: Range<u64>,
+        key: FingerprintKey,
+        is_cancelled: impl Fn() -> bool,
+    ) -> io::Result<Self> {
+        let end = range.end.min(range.start + MAX_SKETCHED_LEN);
+        if end - range.start < MIN_SKETCHED_LEN {
             return Ok(Self::EMPTY);
         }
         let mut table = [[0; 8]; 256];
@@ -50,15 +67,10 @@ impl Sketch {
         let table = table.map(u64::from_le_bytes);
 
         let (mut minima, mut largest_minimum) = ([u64::MAX; BUCKET_COUNT], u64::MAX);
-        let (mut buffer, mut hash) = (Vec::new(), 0_u64);
-        while offset < end {
-            if is_cancelled() {
-                return Err(io::ErrorKind::Interrupted.into());
-            }
-            buffer.resize((end - offset).min(BUFFER_LEN) as usize, 0);
-            file.read_exact_at(offset, &mut buffer)?;
-            offset += buffer.len() as u64;
-            for &byte in &buffer {
+        let mut last_hash = 0_u64;
+        tags::visit_packets(file, range.start..end, is_cancelled, |bytes| {
+            let mut hash = last_hash;
+            for &byte in bytes {
                 hash = (hash << 1).wrapping_add(table[usize::from(byte)]);
                 let index = (hash >> 32) as usize % BUCKET_COUNT;
                 if hash < largest_minimum && hash < minima[index] {
@@ -66,7 +78,8 @@ impl Sketch {
                     largest_minimum = minima.into_iter().fold(0, u64::max);
                 }
             }
-        }
+            last_hash = hash;
+        })?;
         Ok(Self::from_minima(minima))
     }
 
@@ -86,12 +99,16 @@ impl Sketch {
 
     /// Returns whether about two thirds or more of each of the two contents are in the other.
     pub(super) fn is_similar_to(self, other: Self) -> bool {
+        self.count_matching_buckets(other) >= MIN_MATCHING_BUCKET_COUNT
+            && ![self, other].contains(&Self::EMPTY)
+    }
+
+    pub(super) fn count_matching_buckets(self, other: Self) -> u32 {
         let planes = self.0.as_chunks().0.iter().zip(other.0.as_chunks().0);
         let differences = planes.fold(0, |bits, (&left, &right)| {
             bits | (u32::from_le_bytes(left) ^ u32::from_le_bytes(right))
         });
-        differences.count_zeros() >= MIN_MATCHING_BUCKET_COUNT
-            && ![self, other].contains(&Self::EMPTY)
+        differences.count_zeros()
     }
 }
 
@@ -116,9 +133,9 @@ mod tests {
         });
         let is_match = |&seed: &u8| {
             let [left, right] = files.each_ref().map(|(file, size)| {
-                Sketch::from_file(file, *size, FingerprintKey([seed; 32]), || false).unwrap()
+                AudioSummary::from_file(file, *size, FingerprintKey([seed; 32]), || false).unwrap()
             });
-            left.is_similar_to(right)
+            left.sketch.is_similar_to(right.sketch)
         };
         (0..20).filter(is_match).count()
     }
@@ -130,6 +147,55 @@ mod tests {
             assert_eq!(count_matches(&audio, &parts.concat()), 20);
         }
         assert_eq!(count_matches(&audio[..1024], &audio[..1050]), 20);
+    }
+
+    #[test]
+    fn audio_beyond_256_mib_is_sketched() {
+        let audio = generate_content(0, 200_000);
+        let [original, cut] = [257 << 20, 0].map(|offset| {
+            let mut file = tempfile::tempfile().unwrap();
+            positioned_io::WriteAt::write_all_at(&mut file, offset, &audio).unwrap();
+            let size = offset + audio.len() as u64;
+            AudioSummary::from_file(&file, size, FingerprintKey([0; 32]), || false).unwrap()
+        });
+        assert!(original.sketch.is_similar_to(cut.sketch));
+    }
+
+    #[test]
+    fn headers_between_short_packets_have_no_weight() {
+        let audio = generate_content(0, 80 * 2000);
+        let asf_header = [
+            &b"\x30\x26\xb2\x75"[..],
+            &[0; 12],
+            &24_u64.to_le_bytes(),
+            &[0; 16],
+            &(50 + 111 * 2000_u64).to_le_bytes(),
+            &[0; 16],
+            &2000_u64.to_le_bytes(),
+            &[1, 1],
+        ]
+        .concat();
+        let asf_packet_header =
+            [&b"\x82\0\0\x09\x5d\x01"[..], &[0; 6], &[0x81], &[1; 6], &[8; 9], &[80, 0]].concat();
+        let formats: [[&[u8]; 3]; 3] = [
+            [b"", b"\xff\xf1\x50\x40\x0a\xff\xfc", b""],
+            [
+                b"\x1a\x45\xdf\xa3\x80\x18\x53\x80\x67\x3f\xff\xff\x1f\x43\xb6\x75\xff",
+                b"\xa3\xd4\x81\0\0\x80",
+                b"\xec\x81\0",
+            ],
+            [&asf_header, &asf_packet_header, b"\0"],
+        ];
+        for (index, [file_header, header, padding]) in formats.into_iter().enumerate() {
+            let mut file = file_header.to_vec();
+            file.extend(audio.chunks(80).flat_map(|packet| [header, packet, padding].concat()));
+            assert_eq!(count_matches(&file, &audio), 20, "{index}");
+            for offset in 0..120 {
+                let mut damaged = file[..1500 + offset].to_vec();
+                damaged[offset] ^= 0xff;
+                assert_eq!(count_matches(&damaged, &audio[9000..11_000]), 0, "{index} {offset}");
+            }
+        }
     }
 
     #[test]

@@ -294,7 +294,11 @@ impl Library {
                 .into_iter()
                 .chain([record.content])
         });
-        let contents = self.index.iter_entries().map(|entry| Subject::Content(entry.hash()));
+        let contents = self.index.iter_entries().flat_map(|entry| {
+            let is_withheld = entry.needs_review && restrictions.find_reason(&entry).is_some();
+            let suspected = is_withheld.then(|| Subject::SuspectedContent(entry.hash()));
+            suspected.into_iter().chain([Subject::Content(entry.hash())])
+        });
         (shares.chain(withdrawals).chain(directories).chain(unread_files).chain(contents))
             .map(|subject| restrictions.compute_fingerprint(subject))
             .chain(downloads)

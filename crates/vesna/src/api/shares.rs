@@ -3,6 +3,7 @@
 
 use std::ops::ControlFlow;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use axum::extract::Query;
 use axum::response::Response;
@@ -125,6 +126,9 @@ async fn accept_changes(
     Ok(stream_lines(app.node.accept_changes(resolve_path("path", &request.path)?).await?))
 }
 
+/// For how long a removal reads the withdrawn files before it replies. A scan reads the others.
+const SKETCH_TIMEOUT: Duration = Duration::from_secs(20);
+
 async fn remove_share(app: App, Input(request): Input<PathRequest>) -> JsonResult<ShareRemoval> {
     let path = resolve_path("path", &request.path)?;
     app.node.check_share_removal(path.clone()).await?;
@@ -132,6 +136,9 @@ async fn remove_share(app: App, Input(request): Input<PathRequest>) -> JsonResul
     removal.is_saved &= app.node.save_deposit_removals().await.is_ok();
     removal.mirror_hashes =
         app.node.find_mirror_copies(removal.hashes.iter().copied().collect()).await?;
+    if !removal.unsketched_files.is_empty() {
+        removal = app.node.store_sketches(removal, Instant::now() + SKETCH_TIMEOUT).await?;
+    }
     Ok(Json(removal))
 }
 

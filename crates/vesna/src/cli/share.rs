@@ -284,6 +284,12 @@ fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
             .iter()
             .for_each(|copy| print_notice(format_args!("  {}", copy.path.display())));
     }
+    if removal.unread_count > 0 {
+        let files = format_count(removal.unread_count, "file");
+        print_notice(format_args!(
+            "Vesna has yet to read {files} to recognize edited copies. Do not move them until indexing ends."
+        ));
+    }
     for hash in &removal.mirror_hashes {
         print_notice(format_args!(
             "Your mirror still offers a copy; `vesna mirror purge {hash}` deletes it."

@@ -3,9 +3,11 @@
 use std::fs;
 
 use crate::backup::{export_to_new_home, import_and_run};
-use crate::harness::{TestNode, generate_content, start_line};
+use crate::harness::{TestNode, generate_content, start_line, wait_until};
 use crate::privacy::list_public_names;
-use crate::withdrawals::{append_tag, replace_file, share_and_list, start_with_withdrawal};
+use crate::withdrawals::{
+    append_tag, rename_path, replace_file, share_and_list, start_with_withdrawal,
+};
 
 const WITNESS: &str = "radio/private/witness.mp3";
 
@@ -92,6 +94,166 @@ fn edit_of_a_withdrawn_file_share_needs_a_review_after_a_restore() {
     restored.write_file("radio/edited.mp3", &edit_content(&content));
     restored.share_file("song.mp3", &generate_content(200_001));
     assert_eq!(list_public_names(&restored), ["/song.mp3"]);
+}
+
+/// Returns a node that offers `radio/song.mp3` and has downloaded `content`.
+fn start_with_download(content: &[u8]) -> TestNode {
+    let [source, node] = start_line();
+    node.share_file("song.mp3", b"song");
+    node.expect_success(&["get", &source.share_file("talk.mp3", content)]);
+    node
+}
+
+#[test]
+fn deletion_erases_the_marks_of_a_download_whose_copy_was_approved() {
+    let content = generate_content(200_000);
+    let (node, other) = (start_with_download(&content), TestNode::start());
+    other.share_file("song.mp3", b"song");
+    node.write_file("radio/copy.mp3", &content);
+    node.expect_success(&["share", "add", "radio/copy.mp3"]);
+    node.expect_success(&["download", "delete", "1"]);
+    let read_size = |node: &TestNode| node.read_file("data/restrictions.vesna").len();
+    wait_until(|| read_size(&node) <= read_size(&other));
+}
+
+#[test]
+fn unreviewed_edit_stays_so_after_its_download_is_deleted() {
+    let content = generate_content(200_000);
+    let node = start_with_download(&content);
+    node.write_file("radio/edit.mp3", &edit_content(&content));
+    assert_eq!(share_and_list(&node, &[]), ["/song.mp3"]);
+    node.expect_success(&["download", "delete", "1"]);
+    assert_eq!(share_and_list(&node, &[]), ["/song.mp3"]);
+    append_tag(&node, "radio/edit.mp3");
+    assert_eq!(share_and_list(&node, &[]), ["/song.mp3"]);
+}
+
+#[test]
+fn download_without_a_sketch_is_read_before_a_new_file_is_offered() {
+    let (mut node, content) = (start_with_download(b"talk"), generate_content(200_000));
+    let path = node.query_json(&["download", "list"])[0]["path"].as_str().unwrap().to_owned();
+    node.stop_process();
+    fs::write(&path, &content).unwrap();
+    node.write_file("radio/edit.mp3", &edit_content(&content));
+    // A recent file would wait for a later scan.
+    let file = fs::File::options().append(true).open(node.resolve_path("radio/edit.mp3"));
+    file.unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    node.run(&[]);
+    node.expect_success(&["share", "add", "radio"]);
+    assert_eq!(list_public_names(&node), ["/song.mp3"]);
+}
+
+#[test]
+fn approved_copy_stays_offered_after_a_retag_with_a_rename() {
+    let content = generate_content(200_000);
+    let mut node = start_with_download(&content);
+    node.write_file("radio/copy.mp3", &content);
+    node.expect_success(&["share", "add", "radio/copy.mp3"]);
+    node.stop_process();
+    append_tag(&node, "radio/copy.mp3");
+    rename_path(&node, "radio/copy.mp3", "radio/renamed.mp3");
+    node.run(&[]);
+    node.expect_success(&["share", "add", "radio"]);
+    assert_eq!(list_public_names(&node), ["/renamed.mp3", "/song.mp3"]);
+}
+
+#[test]
+fn new_share_offers_only_the_accepted_edit_after_a_restore() {
+    let mut node = start_with_withdrawal(WITNESS);
+    let content = node.read_file(WITNESS);
+    let write_edits = |node: &TestNode| {
+        node.write_file("radio/accepted.mp3", &edit_content(&content));
+        node.write_file("radio/unreviewed.mp3", &edit_content(&content[1..]));
+        node.expect_success(&["share", "add", "radio"]);
+    };
+    write_edits(&node);
+    node.expect_success(&["share", "accept", "radio/accepted.mp3"]);
+    let mut restored = export_to_new_home(&node);
+    node.stop_process();
+    import_and_run(&mut restored);
+    restored.write_file("radio/song.mp3", b"song");
+    write_edits(&restored);
+    assert_eq!(list_public_names(&restored), ["/accepted.mp3", "/song.mp3"]);
+}
+
+#[test]
+fn repeated_withdrawal_stops_an_approved_copy_or_hard_link() {
+    for (path, is_link) in [(WITNESS, true), (WITNESS, false), ("radio/private", false)] {
+        let (node, copy_path) = (start_with_withdrawal(path), "radio/copy.mp3");
+        if is_link {
+            fs::hard_link(node.resolve_path(WITNESS), node.resolve_path(copy_path)).unwrap();
+        } else {
+            node.write_file(copy_path, &node.read_file(WITNESS));
+        }
+        node.expect_success(&["share", "add", copy_path]);
+        assert_eq!(node.query_json(&["share", "remove", path])[0]["withdrawn_copy_count"], 1);
+        assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"], "{path} {is_link}");
+        node.expect_success(&["share", "add", copy_path]);
+        assert_eq!(share_and_list(&node, &[]).len(), 2, "{path} {is_link}");
+    }
+}
+
+#[test]
+fn removal_stores_the_sketches_of_a_directory_before_it_replies() {
+    let mut node = TestNode::start();
+    for index in 0..20 {
+        node.write_file(
+            &format!("radio/private/{index}.wav"),
+            &generate_content(4_000_000 + index),
+        );
+    }
+    node.share_file("song.mp3", b"song");
+    node.expect_success(&["share", "remove", "radio/private"]);
+    node.kill();
+    rename_path(&node, "radio/private", "private");
+    node.run(&[]);
+    node.expect_success(&["share", "add", "radio"]);
+    for index in 0..20 {
+        let content = edit_content(&node.read_file(&format!("private/{index}.wav")));
+        node.write_file(&format!("radio/edit {index}.wav"), &content);
+    }
+    assert_eq!(share_and_list(&node, &[]), ["/song.mp3"]);
+}
+
+#[test]
+fn retagged_original_needs_a_review_if_it_overwrites_its_accepted_redaction() {
+    let (node, path) = (start_with_withdrawal(WITNESS), "radio/public/redacted.mp3");
+    node.write_file(path, &edit_content(&node.read_file(WITNESS)));
+    node.expect_success(&["share", "add", path]);
+    node.write_file(path, &[&node.read_file(WITNESS)[..], b"TAG"].concat());
+    assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"]);
+}
+
+#[test]
+fn new_files_of_a_copied_withdrawn_directory_need_a_review_at_any_depth() {
+    let mut node = start_with_withdrawal("radio/private");
+    node.write_file("radio/private/day1/a.mp3", &generate_content(9000));
+    share_and_list(&node, &[]);
+    node.stop_process();
+    for (index, name) in ["day1/a", "day2/b", "c", "public/news"].into_iter().enumerate() {
+        node.write_file(&format!("radio/{name}.mp3"), &generate_content(9000 + index));
+    }
+    node.run(&[]);
+    assert_eq!(share_and_list(&node, &[]), ["public/news.mp3", "public/song.mp3"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the edit of an unread withdrawn file is offered")]
+fn known_issue_withdrawn_file_leaves_the_share_before_it_is_read() {
+    let mut node = TestNode::start();
+    node.write_file(WITNESS, &generate_content(200_000));
+    node.share_file("song.mp3", b"song");
+    // The absent share stands for a directory that is too large to be read before the reply.
+    node.stop_process();
+    rename_path(&node, "radio", "absent");
+    node.run(&[]);
+    node.expect_success(&["share", "remove", "radio/private"]);
+    rename_path(&node, "absent/private", "private");
+    rename_path(&node, "absent", "radio");
+    node.expect_success(&["share", "add", "radio"]);
+    node.write_file("radio/edit.mp3", &edit_content(&node.read_file("private/witness.mp3")));
+    let is_offered = share_and_list(&node, &[]).len() > 1;
+    assert!(!is_offered, "known issue: the edit of an unread withdrawn file is offered");
 }
 
 #[test]

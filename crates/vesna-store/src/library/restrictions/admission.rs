@@ -190,6 +190,7 @@ impl Restrictions {
                 self.update_download(&entry.path, |record| record.is_shared = true);
             }
         }
+        self.record_approval(entry);
     }
 
     /// Returns whether `grant` accepts the metadata of `entry`. One for a whole directory does not

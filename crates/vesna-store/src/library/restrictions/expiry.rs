@@ -61,13 +61,14 @@ impl Restrictions {
     }
 
     /// Erases the record of the deleted download at the canonical `path`. The decisions on it
-    /// expire at the next scan, unless that finds a copy.
+    /// expire at the next scan, unless that finds a withheld copy or edit.
     pub(in crate::library) fn erase_download(&mut self, path: &Path) {
         let Some(content) = self.get_download(path.as_os_str()).map(|record| record.content) else {
             return;
         };
         self.set_download(path.as_os_str(), None);
         let mut decisions = self.find_by_fingerprint(content);
+        decisions.extend(self.find_by_fingerprint(content.to_original_content()));
         decisions.retain(|&(_, verdict)| verdict == Verdict::Downloaded);
         for id in self.find_ids(Verdict::Withdrawn, [Subject::from_path(path)]) {
             path.ancestors().for_each(|share| self.remove_mark(id, Subject::Share(share)));

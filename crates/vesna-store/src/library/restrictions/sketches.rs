@@ -1,20 +1,34 @@
 //! The marks that hold a [`Sketch`].
 //!
 //! Such a mark starts like the fingerprint of its content, so it restricts similar files only for
-//! as long as that content is restricted.
+//! as long as that content is restricted. A second mark has the length of its audio.
 
 use vesna_proto::ContentHash;
 
 use super::{DecisionId, Restrictions, Verdict};
-use crate::library::entry::Entry;
-use crate::library::fingerprint::{CONTENT_TAG, Fingerprint, SKETCH_TAG, Subject};
-use crate::library::sketch::Sketch;
+use crate::library::entry::{Entry, Stamp};
+use crate::library::fingerprint::{
+    AUDIO_LEN_TAG, CONTENT_TAG, Fingerprint, RENAMED_EDIT_TAG, SKETCH_TAG, Subject,
+};
+use crate::library::sketch::{AudioSummary, Sketch};
 
-/// A tag, and the first bytes of the keyed hash of a content.
-type Prefix = [u8; 4];
+/// The bytes of a [`ContentKey`] that fit beside a sketch. They collide in a large directory.
+const SKETCH_KEY_LEN: usize = 3;
 
-fn build_prefix(tag: u8, fingerprint: Fingerprint) -> Prefix {
-    [tag, fingerprint.0[1], fingerprint.0[2], fingerprint.0[3]]
+/// The bytes by which a trailing tag, such as ID3v1, may increase [`AudioSummary::len`].
+const AUDIO_LEN_TOLERANCE: u64 = 512;
+
+/// The first bytes of the keyed hash of a content.
+type ContentKey = [u8; 9];
+
+fn build_prefix(tag: u8, key: &[u8]) -> Vec<u8> {
+    [&[tag], key].concat()
+}
+
+/// Truncates `value` to the bytes that remain after `tag` and `key`.
+fn build_mark(tag: u8, key: &[u8], value: &[u8]) -> Fingerprint {
+    let bytes = [&[tag], key, value].concat();
+    Fingerprint(std::array::from_fn(|index| bytes[index]))
 }
 
 fn extract_sketch(Fingerprint([_, _, _, _, sketch @ ..]): Fingerprint) -> Sketch {
@@ -22,8 +36,17 @@ fn extract_sketch(Fingerprint([_, _, _, _, sketch @ ..]): Fingerprint) -> Sketch
 }
 
 impl Restrictions {
-    fn compute_sketch_prefix(&self, hash: ContentHash) -> Prefix {
-        build_prefix(SKETCH_TAG, self.compute_fingerprint(Subject::Content(hash)))
+    fn compute_content_key(&self, hash: ContentHash) -> ContentKey {
+        let fingerprint = self.compute_fingerprint(Subject::Content(hash));
+        std::array::from_fn(|index| fingerprint.0[1 + index])
+    }
+
+    /// Returns the [`AudioSummary::len`] of each content whose key starts with `key`.
+    fn iter_audio_lens(&self, key: &[u8]) -> impl Iterator<Item = (u64, DecisionId)> + use<'_> {
+        self.iter_marks(&build_prefix(AUDIO_LEN_TAG, key)).map(|(mark, id)| {
+            let bytes = &mark.0[1 + size_of::<ContentKey>()..];
+            (bytes.iter().rfold(0, |len, &byte| len << 8 | u64::from(byte)), id)
+        })
     }
 
     pub(in crate::library) fn has_sketches(&self) -> bool {
@@ -35,7 +58,8 @@ impl Restrictions {
         let subjects = [Subject::Content(hash), Subject::OriginalContent(hash)];
         let mut ids = self.find_ids(Verdict::Downloaded, subjects);
         ids.extend(self.find_ids(Verdict::Withdrawn, subjects));
-        self.iter_marks(&self.compute_sketch_prefix(hash)).for_each(|(_, id)| _ = ids.remove(&id));
+        self.iter_audio_lens(&self.compute_content_key(hash))
+            .for_each(|(_, id)| _ = ids.remove(&id));
         Vec::from_iter(ids)
     }
 
@@ -43,10 +67,28 @@ impl Restrictions {
         &mut self,
         id: DecisionId,
         hash: ContentHash,
-        sketch: Sketch,
+        audio: AudioSummary,
     ) {
-        let bytes = [&self.compute_sketch_prefix(hash)[..], &sketch.0].concat();
-        self.set_mark(id, Fingerprint(std::array::from_fn(|index| bytes[index])), true);
+        let key = self.compute_content_key(hash);
+        self.set_mark(id, build_mark(SKETCH_TAG, &key[..SKETCH_KEY_LEN], &audio.sketch.0), true);
+        self.set_mark(id, build_mark(AUDIO_LEN_TAG, &key, &audio.len.to_le_bytes()), true);
+    }
+
+    /// Returns the sketch marks of the restricted contents that are similar to `sketch`.
+    fn iter_similar_marks(
+        &self,
+        sketch: Sketch,
+    ) -> impl Iterator<Item = (Fingerprint, DecisionId)> {
+        let is_restricted = |&(mark, id): &(Fingerprint, DecisionId)| {
+            let prefix = build_prefix(CONTENT_TAG, &mark.0[1..=SKETCH_KEY_LEN]);
+            // The approval of a copy removes the mark on the content, but shares no download.
+            self.iter_marks(&prefix).any(|(_, content_id)| content_id == id)
+                || (self.downloads.values())
+                    .any(|record| !record.is_shared && record.content.0.starts_with(&prefix))
+        };
+        (self.iter_marks(&[SKETCH_TAG]))
+            .filter(move |&(mark, _)| extract_sketch(mark).is_similar_to(sketch))
+            .filter(is_restricted)
     }
 
     /// Returns a decision that restricts content similar to `sketch`.
@@ -54,23 +96,100 @@ impl Restrictions {
         &self,
         sketch: Sketch,
     ) -> Option<DecisionId> {
-        let is_restricted = |&(mark, id): &(Fingerprint, DecisionId)| {
-            let prefix = build_prefix(CONTENT_TAG, mark);
-            // The approval of a copy removes the mark on the content, but shares no download.
-            self.iter_marks(&prefix).any(|(_, content_id)| content_id == id)
-                || (self.downloads.values())
-                    .any(|record| !record.is_shared && record.content.0.starts_with(&prefix))
-        };
-        (self.iter_marks(&[SKETCH_TAG]))
-            .filter(|&(mark, _)| extract_sketch(mark).is_similar_to(sketch))
-            .find(is_restricted)
-            .map(|(_, id)| id)
+        self.iter_similar_marks(sketch).next().map(|(_, id)| id)
     }
 
-    /// Returns whether the content with `sketch` is an edit of the unrestricted `previous`.
-    pub(in crate::library) fn is_approved_edit(&self, sketch: Sketch, previous: &Entry) -> bool {
-        self.find_reason(previous).is_none()
-            && (self.iter_marks(&self.compute_sketch_prefix(previous.hash())))
-                .any(|(mark, _)| extract_sketch(mark).is_similar_to(sketch))
+    /// Returns whether the file with `audio` and `stamp` is an edit of unrestricted content: that of
+    /// `previous`, or that which it had before a rename.
+    pub(in crate::library) fn is_approved_edit(
+        &self,
+        audio: AudioSummary,
+        stamp: Stamp,
+        previous: Option<&Entry>,
+    ) -> bool {
+        let previous_key = (previous.filter(|entry| self.find_reason(entry).is_none()))
+            .map(|entry| self.compute_content_key(entry.hash()));
+        (self.list_renamed_edit_marks(stamp).into_iter())
+            .filter_map(|(mark, _)| mark.0.last_chunk().copied())
+            .chain(previous_key)
+            .any(|key| self.is_edit_of(audio, key))
+    }
+
+    /// Returns whether `audio` is an edit of the content with `key`, and not of a restricted one.
+    /// It may restore a removed passage if it is closer to that, or has grown towards its length.
+    fn is_edit_of(&self, audio: AudioSummary, key: ContentKey) -> bool {
+        let Some((previous_len, _)) = self.iter_audio_lens(&key).next() else { return false };
+        let is_longer = |len| len > previous_len + AUDIO_LEN_TOLERANCE;
+        let count_matches = |mark| extract_sketch(mark).count_matching_buckets(audio.sketch);
+        let match_count = (self.iter_marks(&build_prefix(SKETCH_TAG, &key[..SKETCH_KEY_LEN])))
+            .filter(|&(mark, _)| extract_sketch(mark).is_similar_to(audio.sketch))
+            .map(|(mark, _)| count_matches(mark))
+            .max();
+        let Some(match_count) = match_count else { return false };
+        !self.iter_similar_marks(audio.sketch).any(|(mark, _)| {
+            let mut restricted_lens = self.iter_audio_lens(&mark.0[1..=SKETCH_KEY_LEN]);
+            count_matches(mark) > match_count
+                || (is_longer(audio.len) && restricted_lens.any(|(len, _)| is_longer(len)))
+        })
+    }
+
+    /// Records the content of `entry`, whose file has both a new path and new content, if that is
+    /// unrestricted and has a sketch. The entry is removed before the file is read.
+    pub(in crate::library) fn link_renamed_edit(&mut self, entry: &Entry) {
+        let key = self.compute_content_key(entry.hash());
+        let id = self.iter_audio_lens(&key).next().map(|(_, id)| id);
+        if let Some((id, file_key)) = id.zip(self.compute_file_key(entry.stamp))
+            && self.find_reason(entry).is_none()
+        {
+            self.set_mark(id, build_mark(RENAMED_EDIT_TAG, &file_key, &key), true);
+        }
+    }
+
+    fn compute_file_key(&self, stamp: Stamp) -> Option<[u8; 6]> {
+        self.key.hash_file_id(stamp)?.0.last_chunk().copied()
+    }
+
+    fn list_renamed_edit_marks(&self, stamp: Stamp) -> Vec<(Fingerprint, DecisionId)> {
+        let keys = self.compute_file_key(stamp).into_iter();
+        keys.flat_map(|key| self.iter_marks(&build_prefix(RENAMED_EDIT_TAG, &key))).collect()
+    }
+
+    /// Ends [`Self::link_renamed_edit`] for the file of the new `entry`, and marks its content as
+    /// [`Subject::ApprovedContent`] if it is.
+    pub(super) fn record_approval(&mut self, entry: &Entry) {
+        for (mark, id) in self.list_renamed_edit_marks(entry.stamp) {
+            self.set_mark(id, mark, false);
+        }
+        for (_, id) in Vec::from_iter(self.iter_audio_lens(&self.compute_content_key(entry.hash())))
+        {
+            if self.find_reason(entry).is_none() {
+                self.add_mark(id, Subject::ApprovedContent(entry.hash()));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use super::*;
+
+    #[test]
+    fn content_lacks_a_sketch_although_another_has_its_prefix() {
+        let (mut restrictions, mut hashes_by_prefix) = (Restrictions::default(), HashMap::new());
+        let find_collision = |index: u32| {
+            let hash = ContentHash(blake3::hash(&index.to_le_bytes()).into());
+            let prefix = restrictions.compute_content_key(hash)[..SKETCH_KEY_LEN].to_vec();
+            Some([hashes_by_prefix.insert(prefix, hash)?, hash])
+        };
+        let hashes = (0..u32::MAX).find_map(find_collision).unwrap();
+        let id = restrictions.create_decision(Verdict::Withdrawn);
+        for hash in hashes {
+            restrictions.mark_content(id, hash, 2000);
+            assert_eq!(restrictions.list_unsketched_ids(hash), [id]);
+            restrictions.add_sketch(id, hash, AudioSummary { sketch: Sketch([1; 12]), len: 2000 });
+            assert!(restrictions.list_unsketched_ids(hash).is_empty());
+        }
     }
 }

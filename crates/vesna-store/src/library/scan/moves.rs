@@ -129,7 +129,7 @@ impl Scan<'_> {
         }
     }
 
-    /// Marks each restricted file that has both a new name and new content, as after a tag editor.
+    /// Marks each restricted or approved file with both a new name and new content, as after a retag.
     fn restrict_renamed_edits(&self) {
         let new_jobs = self.jobs.iter().filter(|job| job.is_new_content);
         let file_ids: HashSet<u64> = new_jobs.filter_map(|job| job.stamp.get_any_id()).collect();
@@ -140,6 +140,7 @@ impl Scan<'_> {
             let subject =
                 entry.stamp.file_id().map_or(Subject::FileIdHint(file_id), Subject::FileId);
             self.index.update_restrictions(&entry.path, None, |restrictions| {
+                restrictions.link_renamed_edit(&entry);
                 for id in restrictions.find_restrictions(Subject::Content(entry.hash())) {
                     restrictions.add_mark(id, subject);
                 }

@@ -4,6 +4,7 @@
 //! A downloaded file is a stranger's, so no length in it decides an allocation or a loop's end.
 
 mod audio_range;
+mod packets;
 mod streams;
 
 use std::fs::File;
@@ -13,6 +14,7 @@ use positioned_io::ReadAt;
 
 pub(in crate::library) use self::audio_range::find_audio_range;
 use self::audio_range::{find_ape_start, read_array};
+pub(in crate::library) use self::packets::visit_packets;
 pub(super) use self::streams::list_extra_streams;
 use super::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED};
 

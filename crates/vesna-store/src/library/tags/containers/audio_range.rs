@@ -10,7 +10,7 @@ use super::{
     iter_ogg_pages, parse_aiff_header, parse_big_endian, parse_riff_header, take_integer,
 };
 
-const MATROSKA_CLUSTER: u64 = 0x1f43_b675;
+pub(super) const MATROSKA_CLUSTER: u64 = 0x1f43_b675;
 
 /// The distances from an APE tag's footer to the end of the file, without and with an ID3v1 tag.
 const APE_FOOTER_DISTANCES: [u64; 2] = [32, 32 + 128];
