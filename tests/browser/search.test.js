@@ -220,6 +220,6 @@ test("a series in two holders' directories is listed and played in order, with i
   });
   await playButtons.first().click();
   await page.waitForFunction((count) => window.playedTexts.length === count, expected.length);
-  expected[4] += "Episodes 5 to 8 are missing before this one.";
+  expected[4] += "Episodes 5 to 8 are missing, or in a format that the player lacks.";
   assert.deepEqual(await page.evaluate(() => window.playedTexts), expected);
 });

@@ -87,6 +87,8 @@ impl TestNode {
         command.current_dir(&self.home).env("HOME", &self.home).stdin(Stdio::null());
         self.process = Some(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
         self.wait_for_endpoint();
+        // The endpoint precedes the start, which fails if it cannot save the route keys.
+        self.expect_success(&["status"]);
     }
 
     /// Makes every write of the node's to a file fail, or work again. `prlimit` is in util-linux.
