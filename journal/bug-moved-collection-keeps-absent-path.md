@@ -1,4 +1,4 @@
-# A moved collection kept an absent path
+# A moved collection keeps an absent path (partly fixed)
 
 **Found by** an independent test of everyday use.
 
@@ -8,11 +8,14 @@ directory offered none of its files.
 **Cause.** Only a rename in place is followed, and only without a visible file of the user's. A move to another parent reset
 `directory_count`.
 
-**Fix.** `Thumbs.db` and `desktop.ini` are ignored, and a directory that moves as a whole keeps its count. After a move to another parent,
-the entry shows the directory that has all of its files. Later editions are saved under the old path, since the user has not chosen the new
-one for them, and it may be shared.
+**Fix.** `Thumbs.db` and `desktop.ini` are ignored, and a directory that moves as a whole keeps its count. The entry still does not follow a
+move to another parent: later editions would then be saved in a directory, perhaps a shared one, that the user has not chosen for them.
+
+**Failed attempt.** b028b8d listed a directory with the same name that had all of the files. An independent test moved the only episode into
+an own `Work/News`, and Add to library then offered the private files there. The new path also had no event. That is undone, since the
+directory's own identity is not recorded: `edition_directory::collection_is_not_listed_as_an_own_directory_with_its_name`.
 
 **Cost.** None.
 
 **Test.** `edition_directory::renamed_directory_with_a_thumbnail_cache_is_followed`.
-`edition_directory::collection_that_has_a_new_parent_is_listed_with_its_new_path`.
+`known_issue_collection_that_has_a_new_parent_is_listed_with_its_old_path` shows the rest.

@@ -7,7 +7,7 @@
 **Cause.** The node had never seen the original, so the content alone permitted the deletion.
 
 **Fix.** A record and its tombstone keep the modification time of the saved file. Another inode counts as that download only if it has this
-time, up to rounding and time zones. Any other file has an unknown origin: Delete refuses it, and the wipe names it and fails. A first fix
+time, up to rounding. Any other file has an unknown origin: Delete refuses it, and the wipe names it and fails. A first fix
 accepted every later time, and a second a later file in a newer directory. Both still deleted own files.
 
 **Cost.** Changed variants in restrictions.vesna. A tombstone has the time of its download for 90 days. A download that was copied without

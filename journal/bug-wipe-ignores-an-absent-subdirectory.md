@@ -8,7 +8,7 @@
 
 **Fix.** The wipe names the target of each linked subdirectory that it cannot list, and each temporary copy in an absent directory, and
 exits with status 1. The node also marks each subdirectory that is a mount point, at its start and every 2 s, and the wipe names a marked
-one that is none now. A bind mount from the same file system is not noticed.
+one that is none now. See also [the later cases](bug-wipe-misses-files-around-mount-points.md).
 
 **Cost.** An empty file `NAME.mounted.vesna`. The wipe also names a disk that was removed for good.
 

@@ -258,7 +258,9 @@ test("a collection that is cancelled after 1 of 8 files says so, and goes on", a
   await row.getByText("8 of 8 files").waitFor();
 });
 
-test("the wipe names a recording that it has left", async () => {
+test("the wipe names a recording that it has left, and warns of unrecorded ones", async () => {
+  // A restore leaves this marker.
+  await appendFile(join(downloader.dataDirectory, "downloads.unrecorded.vesna"), "");
   await appendFile(getPath("Kept.wav"), "TAG");
   await clickButton(page, "Clear list");
   await page.getByText("No downloads yet").waitFor();
@@ -268,6 +270,7 @@ test("the wipe names a recording that it has left", async () => {
   await clickButton(page.getByRole("dialog"), ENGLISH["wipe.confirm"]);
   await page.getByRole("heading", { name: "files remain" }).waitFor();
   await page.getByText(getPath("Kept.wav")).waitFor();
+  await page.getByText(ENGLISH["wipe.unrecordedFiles"]).waitFor();
   await checkLayout(page, "wipe-remainder");
   assert.deepEqual(await readdir(getPath("")), ["Kept.wav"]);
 });

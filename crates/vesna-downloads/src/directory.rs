@@ -17,8 +17,6 @@ pub struct DirectoryRename {
     pub directory: PathBuf,
     /// The files of the members that are neither retracted nor in the trash.
     pub paths: BTreeSet<PathBuf>,
-    /// Each directory in the trash that may be the renamed one instead, with a member's file in it.
-    pub trashed_files: Vec<(PathBuf, PathBuf)>,
     id: u64,
 }
 
@@ -48,18 +46,10 @@ pub(crate) fn is_in_trash(path: &Path) -> bool {
 /// a number to the name, and that of Windows replaces the name. In that of freedesktop.org, any
 /// directory in `files` was trashed as a whole.
 fn is_trashed_directory(path: &Path, directory: &Path) -> bool {
+    let [name, old_name] =
+        [path, directory].map(|path| path.file_name().unwrap_or_default().to_string_lossy());
     let is_trash_item = path.parent().is_some_and(|parent| parent.ends_with("files"));
-    is_in_trash(path)
-        && (is_trash_item
-            || starts_with_name(path, directory)
-            || starts_with_name(path, Path::new("$R")))
-}
-
-/// Returns whether the last component of `path` starts with that of `other_path`.
-fn starts_with_name(path: &Path, other_path: &Path) -> bool {
-    let [name, other_name] =
-        [path, other_path].map(|path| path.file_name().unwrap_or_default().to_string_lossy());
-    name.starts_with(&*other_name)
+    is_in_trash(path) && (is_trash_item || name.starts_with(&*old_name) || name.starts_with("$R"))
 }
 
 /// Returns the ancestor of the file of `member` that is at the depth of its collection's directory.
@@ -82,29 +72,6 @@ impl Downloads {
                         .is_some_and(|root| is_trashed_directory(root, &collection.directory))
             }
         }
-    }
-
-    /// Returns the directory of the collection `request`, or that in which all of its files are
-    /// since the user has moved it to another parent. No later edition is saved there.
-    pub(crate) fn find_listed_directory<'a>(&'a self, request: &'a Request) -> Option<&'a Path> {
-        let directory = request.collection.as_ref()?.directory.as_path();
-        if !request.state.is_finished() {
-            return Some(directory);
-        }
-        let mut roots = self.iter_saved_members(request.id).map(find_root_directory);
-        let moved_directory = roots.next().flatten().filter(|&root| {
-            root != directory
-                && root.file_name() == directory.file_name()
-                && roots.all(|other| other == Some(root))
-        });
-        Some(moved_directory.unwrap_or(directory))
-    }
-
-    /// Returns the members of the collection `id` whose files are neither retracted nor in the trash.
-    fn iter_saved_members(&self, id: u64) -> impl Iterator<Item = &Request> {
-        (self.requests.iter_members(id))
-            .filter(|member| member.has_file() && !member.is_retracted)
-            .filter(|member| !member.saved_path().is_some_and(is_in_trash))
     }
 
     /// Returns a check for each signed collection that has an unavailable member.
@@ -140,14 +107,13 @@ impl Downloads {
     }
 
     fn find_rename(&self, request: &Request) -> Option<DirectoryRename> {
-        let mut members = self.iter_saved_members(request.id).peekable();
+        let members = (self.requests.iter_members(request.id))
+            .filter(|member| member.has_file() && !member.is_retracted)
+            .filter(|member| !member.saved_path().is_some_and(is_in_trash));
+        let mut members = members.peekable();
         let [retracted_directory, old_directory] = self.find_directories(request)?;
-        let trashed_files: Vec<(PathBuf, PathBuf)> = (self.requests.iter_members(request.id))
-            .filter_map(|member| find_root_directory(member).zip(member.saved_path()))
-            .filter(|(root, _)| is_trashed_directory(root, &old_directory))
-            .map(|(root, path)| (root.into(), path.into()))
-            .collect();
-        if trashed_files.iter().any(|(root, _)| starts_with_name(root, &old_directory)) {
+        let mut roots = self.requests.iter_members(request.id).filter_map(find_root_directory);
+        if roots.any(|root| is_trashed_directory(root, &old_directory)) {
             return None;
         }
         let parent = old_directory.parent()?;
@@ -165,7 +131,7 @@ impl Downloads {
         };
         let paths = members.map(get_path).collect::<Option<_>>()?;
         let (id, mount_point) = (request.id, request.mount_point.clone());
-        Some(DirectoryRename { old_directory, mount_point, directory, paths, trashed_files, id })
+        Some(DirectoryRename { old_directory, mount_point, directory, paths, id })
     }
 
     /// Applies the confirmed `rename` and returns true, unless the members have changed since.

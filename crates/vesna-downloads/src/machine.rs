@@ -455,7 +455,7 @@ impl Downloads {
 
     fn describe_request(&self, request: &Request) -> Download {
         let Activity { bytes_per_s, circuit_count, stall, .. } = request.activity;
-        let directory = self.find_listed_directory(request);
+        let directory = request.collection.as_ref().map(|collection| &*collection.directory);
         let saved_path = request.saved_path().filter(|_| request.state.is_finished());
         Download {
             id: request.id,

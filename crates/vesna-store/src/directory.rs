@@ -38,7 +38,7 @@ pub use self::passphrase::{
 };
 pub(crate) use self::shared_document::SharedDocument;
 pub use self::wipe::{destroy_keys, discard_volatile_state, list_unreachable_paths, wipe};
-pub use self::wipe_markers::has_unrecorded_downloads;
+pub use self::wipe_markers::{WipeMarkers, has_unrecorded_downloads, list_covered_directories};
 use crate::atomic_file::{WriteMode, write_file};
 use crate::error::IoResultExt;
 use crate::{Error, platform};

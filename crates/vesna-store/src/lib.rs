@@ -36,9 +36,9 @@ pub use deposit::{DepositStore, read_custodian_choice};
 pub use directory::{
     ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat,
     FRIENDS, IDENTITY, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS, SHARES,
-    add_passphrase, change_passphrase, check_passphrase, destroy_keys, discard_volatile_state,
-    has_passphrase, has_unrecorded_downloads, is_initialized, list_unreachable_paths, seal_archive,
-    unseal_archive, wipe,
+    WipeMarkers, add_passphrase, change_passphrase, check_passphrase, destroy_keys,
+    discard_volatile_state, has_passphrase, has_unrecorded_downloads, is_initialized,
+    list_covered_directories, list_unreachable_paths, seal_archive, unseal_archive, wipe,
 };
 pub use download::{
     DownloadEvent, Output, OutputKind, RecordedFile, RecordedFileList, Relocation,

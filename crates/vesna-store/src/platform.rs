@@ -108,6 +108,22 @@ pub(crate) fn is_mount_point(path: &Path) -> bool {
     devices.is_some_and(|(device, parent_device)| device != parent_device)
 }
 
+/// Returns whether Linux, from 5.8 on, reports a mount at `path`. That includes a bind mount from
+/// the parent's file system.
+pub(crate) fn is_mount_root(path: &Path) -> bool {
+    cfg_select! {
+        target_os = "linux" => {
+            use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+            statx(CWD, path, AtFlags::empty(), StatxFlags::empty())
+                .is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+        }
+        _ => {
+            let _ = path;
+            false
+        }
+    }
+}
+
 /// Returns the bytes that a file, which may be sparse, takes on its disk.
 pub(crate) fn get_allocated_len(metadata: &Metadata) -> u64 {
     cfg_select! {

@@ -14,13 +14,18 @@ use crate::api::{ENDPOINT_FILE_NAMES, LOCK_FILE_NAME};
 use crate::{autostart, config, login_file, process};
 
 /// Deletes all that a stopped node has stored, and `data_directory` unless it has other files.
-/// Returns what remains on absent disks or behind a link.
+/// Returns what remains on absent disks, below mounted ones or behind a link.
 pub(crate) fn delete_directory(data_directory: &Path) -> Result<Vec<RemainingFile>> {
     let paths = vesna_store::list_unreachable_paths(data_directory).into_iter();
     let remaining_files = paths.map(|path| RemainingFile {
         path: path.display().to_string(),
         reason: "download_disk_absent".to_owned(),
     });
+    let covered_directories = vesna_store::list_covered_directories(data_directory).into_iter();
+    let remaining_files = remaining_files.chain(covered_directories.map(|path| RemainingFile {
+        path: path.display().to_string(),
+        reason: "hidden_by_mount".to_owned(),
+    }));
     let config_target = fs::read_link(data_directory.join(config::FILE_NAME)).ok();
     let remaining_files = remaining_files.chain(config_target.map(|target| RemainingFile {
         path: data_directory.join(target).display().to_string(),

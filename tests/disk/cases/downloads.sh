@@ -5,7 +5,9 @@
 tests+=(reported_bytes_survive_a_power_loss download_is_not_saved_below_an_unmounted_disk
     full_destination_blocks_no_other encrypted_downloads_leave_space_for_their_copies
     import_from_a_deposit_waits_for_space directory_that_was_copied_back_to_exfat_is_wiped
-    newer_original_that_has_replaced_a_download_on_exfat_is_kept wipe_names_an_unmounted_subdirectory)
+    newer_original_that_has_replaced_a_download_on_exfat_is_kept wipe_names_an_unmounted_subdirectory
+    original_with_the_inode_of_a_download_is_kept wipe_names_an_unmounted_bind_mount
+    wipe_names_a_mount_point_that_was_used_without_its_disk restore_keeps_the_mount_markers)
 
 test_reported_bytes_survive_a_power_loss() {
     mount_image progress 128M
@@ -133,9 +135,8 @@ test_newer_original_that_has_replaced_a_download_on_exfat_is_kept() {
     fetch_to_exfat overwritten
     echo overwritten >overwritten-disk/own.ogg
     mv overwritten-disk/own.ogg overwritten-disk/radio/a.ogg
-    run_quietly overwritten wipe --yes --downloads || true
+    expect_incomplete_wipe overwritten "a.ogg (it may be your own file)"
     [[ -e overwritten-disk/radio/a.ogg ]] || fail "the original is deleted"
-    grep -qF "a.ogg (it may be your own file)" output || fail "the original is not named"
     umount overwritten-disk
 }
 
@@ -150,4 +151,71 @@ test_wipe_names_an_unmounted_subdirectory() {
     grep -qF "data/partial (its disk" output || fail "the unmounted disk is not named"
     if grep -qF data/trees output; then fail "the mounted disk is named"; fi
     umount unmounted/data/trees
+}
+
+# Usage: expect_incomplete_wipe NAME MESSAGE
+expect_incomplete_wipe() {
+    local exit_code=0
+    run_quietly "$1" wipe --yes --downloads || exit_code=$?
+    ((exit_code == 1)) || fail "the wipe's status is $exit_code: $(<output)"
+    grep -qF "$2" output || fail "the wipe does not print '$2': $(<output)"
+}
+
+test_original_with_the_inode_of_a_download_is_kept() {
+    # Inodes of 128 bytes have no creation time.
+    truncate --size 128M reused.image && mkfs.ext4 -q -I 128 reused.image >/dev/null 2>&1
+    mkdir reused-disk && mount -o loop reused.image reused-disk
+    create_downloader reused
+    run_quietly reused get --wait "$hash" --output "$root/reused-disk/a.ogg"
+    kill_node reused
+    local inode
+    inode=$(stat --format %i reused-disk/a.ogg)
+    rm reused-disk/a.ogg
+    cp source/share/recording.ogg reused-disk/a.ogg && touch --date '400 days ago' reused-disk/a.ogg
+    [[ $(stat --format %i reused-disk/a.ogg) == "$inode" ]] || fail "the inode is not reused"
+    expect_incomplete_wipe reused "a.ogg (it may be your own file)"
+    [[ -e reused-disk/a.ogg ]] || fail "the original is deleted"
+    umount reused-disk && rm reused.image
+}
+
+# Usage: start_without_partial_disk NAME MOUNT_ARGUMENT... An earlier start has the disk.
+start_without_partial_disk() {
+    run_quietly "$1" init --listen 127.0.0.1:0
+    mkdir -p "$1/data/partial" && mount "${@:2}" "$1/data/partial"
+    start_node "$1"
+    kill_node "$1"
+    umount "$1/data/partial"
+    start_node "$1"
+}
+
+test_wipe_names_an_unmounted_bind_mount() {
+    mkdir bound-disk
+    start_without_partial_disk bound --bind bound-disk
+    kill_node bound
+    expect_incomplete_wipe bound "data/partial (its disk"
+}
+
+test_wipe_names_a_mount_point_that_was_used_without_its_disk() {
+    start_without_partial_disk covered -t tmpfs tmpfs
+    kill_node covered
+    mount -t tmpfs tmpfs covered/data/partial
+    expect_incomplete_wipe covered "data/partial (unmount its disk"
+    umount covered/data/partial
+}
+
+test_restore_keeps_the_mount_markers() {
+    start_without_partial_disk marked -t tmpfs tmpfs
+    local passphrase="five words of a passphrase" address token content
+    echo "$passphrase" >marked/passphrase
+    run_quietly marked backup export marked/backup --backup-passphrase-file marked/passphrase
+    address=$(grep -oP '"address": ?"\K[^"]+' marked/data/api.json)
+    token=$(grep -oP '"token": ?"\K[^"]+' marked/data/api.json)
+    content=$(od -An -v -tx1 marked/backup | tr -d ' \n')
+    printf '{"passphrase":"%s","backup":{"name":"backup","content":"%s","replace_identity":true}}' \
+        "$passphrase" "$content" |
+        curl --silent --fail --noproxy '*' --header "Authorization: Bearer $token" --data @- \
+            --header 'Content-Type: application/json' "http://$address/api/startup" >/dev/null ||
+        fail "the restore failed"
+    kill_node marked
+    VESNA_PASSPHRASE_FILE=marked/passphrase expect_incomplete_wipe marked "data/partial (its disk"
 }

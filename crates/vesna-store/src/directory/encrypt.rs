@@ -43,7 +43,7 @@ fn stage_copy(source: &DataDirectory, passphrase: &str) -> Result<(), Error> {
     for path in list_files(source.path())? {
         copy_record_file(&path, &target)?;
     }
-    source.copy_wipe_markers(&target).add_context("write in", target.path())?;
+    super::WipeMarkers::read(source.path()).save(&target)?;
     crate::collection::keep_signing_directory(source, &target)?;
     if let Some(keys) = source.load_keys()? {
         target.save_keys(&keys).add_context("write in", target.path())?;

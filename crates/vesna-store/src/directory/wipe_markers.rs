@@ -1,20 +1,47 @@
 //! Empty files that tell a wipe, which has no passphrase, where it may leave something.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use super::{DataDirectory, SUBDIRECTORIES, build_file_path};
-use crate::platform;
+use crate::error::IoResultExt;
+use crate::{Error, platform};
 
 /// The name of the marker that says that some downloads may have no record.
 const UNRECORDED_DOWNLOADS: &str = "downloads.unrecorded";
 
+/// The markers of a data directory, for the directory that replaces it.
+pub struct WipeMarkers(Vec<String>);
+
+impl WipeMarkers {
+    /// Reads them without the lock of `data_directory`.
+    pub fn read(data_directory: &Path) -> Self {
+        let names = (SUBDIRECTORIES.into_iter())
+            .flat_map(|name| [build_mount_marker_name(name), build_unmount_marker_name(name)])
+            .chain([UNRECORDED_DOWNLOADS.to_owned()]);
+        Self(names.filter(|name| build_file_path(data_directory, name).exists()).collect())
+    }
+
+    /// Durably creates them in `target`.
+    pub fn save(&self, target: &DataDirectory) -> Result<(), Error> {
+        (self.0.iter().try_for_each(|name| target.create_wipe_marker(name)))
+            .add_context("write in", target.path())
+    }
+}
+
 impl DataDirectory {
-    /// Marks each subdirectory that is a mount point. After a failure, the next call tries again.
+    /// Marks each subdirectory that is a mount point, and each that is in use without its disk.
+    /// After a failure, the next call tries again.
     pub(crate) fn mark_mount_points(&self) {
         for name in SUBDIRECTORIES {
-            let marker_name = build_mount_marker_name(name);
-            if !self.get_file_path(&marker_name).exists() && has_mounted_disk(self.path(), name) {
+            let marker_name = if has_mounted_disk(self.path(), name) {
+                build_mount_marker_name(name)
+            } else if is_disk_unmounted(self.path(), name) {
+                build_unmount_marker_name(name)
+            } else {
+                continue;
+            };
+            if !self.get_file_path(&marker_name).exists() {
                 let _ = self.create_wipe_marker(&marker_name);
             }
         }
@@ -23,14 +50,6 @@ impl DataDirectory {
     /// Durably records that the node may have saved downloads of which it has no record.
     pub(crate) fn mark_unrecorded_downloads(&self) -> io::Result<()> {
         self.create_wipe_marker(UNRECORDED_DOWNLOADS)
-    }
-
-    /// Gives `target` the markers of this directory.
-    pub(super) fn copy_wipe_markers(&self, target: &Self) -> io::Result<()> {
-        let names = SUBDIRECTORIES.map(build_mount_marker_name);
-        (names.iter().map(String::as_str).chain([UNRECORDED_DOWNLOADS]))
-            .filter(|name| self.get_file_path(name).exists())
-            .try_for_each(|name| target.create_wipe_marker(name))
     }
 
     fn create_wipe_marker(&self, name: &str) -> io::Result<()> {
@@ -50,10 +69,27 @@ pub(super) fn is_disk_unmounted(data_directory: &Path, name: &str) -> bool {
         && !has_mounted_disk(data_directory, name)
 }
 
+/// Returns the mount points in `data_directory` that the node has also used without their disks.
+/// A wipe cannot reach the files that a mounted disk hides.
+pub fn list_covered_directories(data_directory: &Path) -> Vec<PathBuf> {
+    (SUBDIRECTORIES.into_iter())
+        .filter(|name| build_file_path(data_directory, &build_unmount_marker_name(name)).exists())
+        .filter(|name| has_mounted_disk(data_directory, name))
+        .map(|name| data_directory.join(name))
+        .collect()
+}
+
 fn has_mounted_disk(data_directory: &Path, name: &str) -> bool {
-    data_directory.join(name).canonicalize().is_ok_and(|path| platform::is_mount_point(&path))
+    data_directory
+        .join(name)
+        .canonicalize()
+        .is_ok_and(|path| platform::is_mount_point(&path) || platform::is_mount_root(&path))
 }
 
 fn build_mount_marker_name(subdirectory_name: &str) -> String {
     format!("{subdirectory_name}.mounted")
+}
+
+fn build_unmount_marker_name(subdirectory_name: &str) -> String {
+    format!("{subdirectory_name}.unmounted")
 }

@@ -158,16 +158,7 @@ impl Output {
     /// but those of the collection. Otherwise it may be a directory of the user's.
     pub fn is_directory_renamed(rename: &DirectoryRename) -> bool {
         let mut entries = WalkDir::new(&rename.directory).into_iter().flatten();
-        let is_newer_than_file = |directory: &Path, path: &Path| {
-            let created = directory.metadata().and_then(|metadata| metadata.created()).ok()?;
-            Some(created > path.metadata().and_then(|metadata| metadata.modified()).ok()?)
-        };
         Self::is_directory_deleted(&rename.old_directory, rename.mount_point.as_deref())
-            // The directory in which a file was saved is older than that file.
-            && rename.trashed_files.iter().all(|(trashed_directory, path)| {
-                is_newer_than_file(trashed_directory, path) == Some(true)
-                    && is_newer_than_file(&rename.directory, path) == Some(false)
-            })
             && entries.all(|entry| {
                 entry.file_type().is_dir()
                     || entry.file_name().as_encoded_bytes().starts_with(b".")

@@ -50,7 +50,7 @@ impl LibraryBackup {
     /// Takes the downloads of `current`, which describes the node that the restore replaces.
     pub fn merge_downloads(&mut self, current: Self) {
         let is_same_node = (self.restrictions.as_ref().zip(current.restrictions.as_ref()))
-            .is_none_or(|(stored, current)| stored.has_same_key(current));
+            .is_some_and(|(stored, current)| stored.has_same_key(current));
         self.has_all_downloads = current.has_all_downloads && is_same_node;
         match (&mut self.restrictions, current.restrictions) {
             (Some(restrictions), Some(current)) => restrictions.merge_downloads(current),

@@ -19,7 +19,7 @@ use crate::{DetachedDocument, Error, RecordedFile, RecordedFileList};
 pub struct DetachedDownloads {
     restrictions: Option<DetachedDocument>,
     /// They say whether `restrictions` must exist in the current format.
-    shares: Option<DetachedDocument>,
+    shares: Result<Option<DetachedDocument>, Error>,
     restrictions_path: PathBuf,
 }
 
@@ -28,7 +28,7 @@ impl DetachedDownloads {
     pub fn read(data_directory: &Path) -> Result<Self, Error> {
         Ok(Self {
             restrictions: DetachedDocument::read(data_directory, RESTRICTIONS)?,
-            shares: DetachedDocument::read(data_directory, policy::FORMAT).ok().flatten(),
+            shares: DetachedDocument::read(data_directory, policy::FORMAT),
             restrictions_path: build_file_path(data_directory, RESTRICTIONS),
         })
     }
@@ -40,10 +40,11 @@ impl DetachedDownloads {
         passphrase: Option<&str>,
         found_paths: Option<&[PathBuf]>,
     ) -> Result<Option<RecordedFileList>, Error> {
-        let decode_rules = || -> Result<Rules, Error> {
-            self.shares
-                .as_ref()
-                .map_or_else(|| Ok(Rules::default()), |shares| shares.decode(passphrase))
+        let decode_rules = || match &self.shares {
+            Ok(Some(shares)) => shares.decode(passphrase),
+            Ok(None) => Ok(Rules::default()),
+            // Only the shares could show that the unreadable restrictions are no damage.
+            Err(_) => Err(Error::Damaged { path: self.restrictions_path.clone() }),
         };
         let Some(document) = &self.restrictions else {
             return match decode_rules()?.withdrawals {

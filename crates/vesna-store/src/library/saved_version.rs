@@ -16,10 +16,6 @@ const SECOND_NS: i64 = 1_000_000_000;
 const COARSE_TOLERANCE_NS: i64 = 2 * SECOND_NS;
 const FINE_TOLERANCE_NS: i64 = SECOND_NS / 100;
 
-/// FAT stores local times, so another time zone shifts them by a multiple of the step.
-const TIME_ZONE_STEP_NS: i64 = 15 * 60 * SECOND_NS;
-const MAX_TIME_ZONE_SHIFT_NS: i64 = 26 * 3600 * SECOND_NS;
-
 /// 2027-01-01, before the first release.
 const FIRST_RELEASE_UNIX_S: u64 = 1_798_761_600;
 
@@ -46,8 +42,10 @@ pub(super) fn is_other_file(
 ) -> bool {
     let Some(version) = version else { return predates_first_release(stamp) };
     let (modified_ns, saved_ns) = (stamp.version().1 as i64, version.modified_ns as i64);
-    SavedVersion::new(stamp.with_modified_ns(version.modified_ns), key) != version
-        && (is_earlier(modified_ns, saved_ns) || is_later(modified_ns, saved_ns))
+    // Another file can get an inexact ID, after a deletion or at the next mount.
+    let is_same_file = stamp.file_id().is_some()
+        && SavedVersion::new(stamp.with_modified_ns(version.modified_ns), key) == version;
+    !is_same_file && (is_earlier(modified_ns, saved_ns) || is_later(modified_ns, saved_ns))
 }
 
 /// Returns the greatest rounding error that `time_ns` can have, in nanoseconds.
@@ -62,7 +60,7 @@ fn get_resolution(time_ns: i64) -> i64 {
 /// Returns whether `modified_ns` follows `saved_ns` by more than a copy with its times can.
 fn is_later(modified_ns: i64, saved_ns: i64) -> bool {
     // Some programs pass a time as a floating-point number.
-    exceeds_tolerance(modified_ns.saturating_sub(saved_ns), get_resolution(modified_ns).max(1000))
+    modified_ns.saturating_sub(saved_ns) > get_resolution(modified_ns).max(1000)
 }
 
 /// A clock that is itself before the first release gives every download such a time. The file must
@@ -79,13 +77,7 @@ pub(super) fn predates_first_release(stamp: Stamp) -> bool {
 fn is_earlier(modified_ns: i64, saved_ns: i64) -> bool {
     let tolerance_ns =
         if modified_ns % SECOND_NS == 0 { COARSE_TOLERANCE_NS } else { FINE_TOLERANCE_NS };
-    exceeds_tolerance(saved_ns.saturating_sub(modified_ns), tolerance_ns)
-}
-
-/// Returns whether `age_ns` is positive, and no shift of the time zone within `tolerance_ns`.
-fn exceeds_tolerance(age_ns: i64, tolerance_ns: i64) -> bool {
-    age_ns > MAX_TIME_ZONE_SHIFT_NS + tolerance_ns
-        || (age_ns > 0 && (age_ns + tolerance_ns) % TIME_ZONE_STEP_NS > 2 * tolerance_ns)
+    saved_ns.saturating_sub(modified_ns) > tolerance_ns
 }
 
 #[cfg(test)]
@@ -93,15 +85,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn rounding_and_time_zones_make_no_copy_earlier() {
+    fn only_rounding_makes_no_copy_earlier() {
         let saved_ns = 1_800_000_001 * SECOND_NS + 123_456_789;
         for (age_ns, expected) in [
             (-60 * SECOND_NS, false),
             (0, false),
             (3_456_789, false),
             (SECOND_NS + 123_456_789, false),
-            (3601 * SECOND_NS + 123_456_789, false),
-            (3599 * SECOND_NS + 123_456_789, false),
+            (3601 * SECOND_NS + 123_456_789, true),
+            (3599 * SECOND_NS + 123_456_789, true),
             (SECOND_NS / 10, true),
             (60 * SECOND_NS + 123_456_789, true),
             (48 * 3600 * SECOND_NS, true),

@@ -71,13 +71,18 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
     let wipe_result = wipe_result.map(|files| report.remaining_files.extend(files));
     wipe::remove_empty_directories(data_directory);
     let remainder_result = print_remainder(&report);
+    let downloads = format_count(report.deleted_count, "download");
+    if wipe_result.is_ok() && remainder_result.is_err() {
+        print_notice(format_args!(
+            "Done: destroyed the identity, the friends and the keys, and deleted {downloads}."
+        ));
+    }
     if let (_, Some(damage)) =
         wipe_result.and(files.context("wiped, but no download is deleted"))?
     {
         bail!("wiped, but downloads may remain: {damage}");
     }
     remainder_result?;
-    let downloads = format_count(report.deleted_count, "download");
     print_notice(format_args!("Wiped, and deleted {downloads}. Your own files are still on disk."));
     Ok(())
 }
@@ -113,6 +118,7 @@ fn print_remainder(report: &WipeReport) -> Result<()> {
             "download_changed" => "it has changed since it was downloaded".to_owned(),
             "download_origin_unknown" => "it may be your own file".to_owned(),
             "download_disk_absent" => "its disk or directory is absent".to_owned(),
+            "hidden_by_mount" => "unmount its disk, which may hide files".to_owned(),
             "linked_settings" => "it has the settings".to_owned(),
             reason => reason.replace('_', " "),
         };

@@ -8,6 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use vesna_node::{Config, OpenedBackup};
+use vesna_store::WipeMarkers;
 
 use super::{ListenRequest, create_directory, propose_config};
 use crate::config;
@@ -20,6 +21,8 @@ pub(crate) struct RestorePlan {
     base: Config,
     new: Config,
     is_mirror_resumed: bool,
+    /// Those of the replaced node, whose files may remain on an absent disk.
+    wipe_markers: WipeMarkers,
 }
 
 impl RestorePlan {
@@ -32,6 +35,7 @@ impl RestorePlan {
         let local_text = config::read_text(data_directory)?;
         let (stored, local) = propose_config(data_directory, listen)?;
         config::check_proxy_line(data_directory, local_text.as_deref().unwrap_or_default())?;
+        let wipe_markers = WipeMarkers::read(data_directory);
         let Some(text) = backup.get_settings().map(str::to_owned) else {
             return Ok(Self {
                 backup,
@@ -39,6 +43,7 @@ impl RestorePlan {
                 base: stored,
                 new: local,
                 is_mirror_resumed: false,
+                wipe_markers,
             });
         };
         let base = config::load_text(data_directory, &text).context("the backup's settings")?;
@@ -77,7 +82,14 @@ impl RestorePlan {
         if !base.download_directory.is_dir() {
             new.download_directory = local.download_directory;
         }
-        Ok(Self { backup, base_text: Some(text), base, new, is_mirror_resumed: false })
+        Ok(Self {
+            backup,
+            base_text: Some(text),
+            base,
+            new,
+            is_mirror_resumed: false,
+            wipe_markers,
+        })
     }
 
     pub(crate) fn get_listen_address(&self) -> SocketAddr {
@@ -111,7 +123,8 @@ impl RestorePlan {
     /// Creates `data_directory`, encrypted under `passphrase`, and returns the number of friends.
     pub(crate) fn apply(self, data_directory: &Path, passphrase: &str) -> Result<usize> {
         let directory = create_directory(data_directory, Some(passphrase))?;
-        let Self { mut backup, base_text, base, new, is_mirror_resumed } = self;
+        let Self { mut backup, base_text, base, new, is_mirror_resumed, wipe_markers } = self;
+        wipe_markers.save(&directory)?;
         if (base.mirror_quota_bytes > 0 || new.mirror_quota_bytes > 0) && !is_mirror_resumed {
             backup.remove_catalog();
         }

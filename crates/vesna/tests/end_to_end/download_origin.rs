@@ -262,6 +262,22 @@ fn known_issue_wipe_keeps_a_download_that_was_restored_without_its_times() {
     std::thread::sleep(Duration::from_secs(3));
     node.write_file("usb/talk.mp3", b"talk");
     let path = node.resolve_path("usb/talk.mp3");
-    run_command(&node, WIPE);
+    let (status, stderr) = run_command(&node, WIPE);
+    assert!(status == Some(1) && stderr.contains("talk.mp3 (it may be your own file)"), "{stderr}");
     assert!(!path.exists(), "known issue: the wipe keeps a restored download");
+}
+
+#[test]
+fn original_whose_time_differs_by_a_time_zone_offset_is_kept() {
+    let [mut node, source] = start_line();
+    source.share_file("talk.mp3", b"talk");
+    node.expect_success(&["get", &create_link("talk.mp3", b"talk"), "-o", "usb/"]);
+    node.stop_process();
+    let time = node.resolve_path("usb/talk.mp3").metadata().unwrap().modified().unwrap();
+    node.write_file("private/talk.mp3", b"talk");
+    set_modified_time(&node, "private/talk.mp3", time - Duration::from_secs(45 * 60));
+    move_file(&node, "private/talk.mp3", "usb/talk.mp3");
+    let (status, stderr) = run_command(&node, WIPE);
+    assert!(node.resolve_path("usb/talk.mp3").exists(), "the original is deleted");
+    assert!(status == Some(1) && stderr.contains("talk.mp3 (it may be your own file)"), "{stderr}");
 }

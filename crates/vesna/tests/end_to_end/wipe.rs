@@ -77,6 +77,26 @@ fn wipe_fails_after_a_restore_that_lacks_the_later_records() {
 }
 
 #[test]
+fn wipe_fails_after_the_page_has_restored_a_backup_without_records() {
+    let source = TestNode::new();
+    source.init(&[]);
+    let node = TestNode::start();
+    restore_from_page(&node, &export_to_new_home(&source), json!({})).unwrap();
+    expect_incomplete_wipe(&node, "you saved files.\nDone: destroyed the identity");
+}
+
+#[test]
+fn wipe_fails_with_empty_records_and_lost_shares() {
+    let [mut node, holder] = start_line();
+    download_file(&node, &holder, "a.mp3");
+    node.expect_success(&["download", "cancel", "1"]);
+    node.stop_process();
+    node.write_file("data/restrictions.vesna", b"");
+    fs::remove_file(node.resolve_path("data/shares.vesna")).unwrap();
+    expect_incomplete_wipe(&node, "restrictions.vesna");
+}
+
+#[test]
 fn restored_download_that_joins_the_library_is_wiped() {
     let [node, holder] = start_line();
     download_file(&node, &holder, "a.mp3");

@@ -7,6 +7,9 @@ import { Dialog, createField, createForm, createInput, createNotice } from "../l
 import { createGate } from "./gate.js";
 import { createPathList } from "./path-list.js";
 
+/** The reasons of remaining files that have a list of their own. */
+const LISTED_REASONS = ["download_disk_absent", "hidden_by_mount"];
+
 /**
  * @typedef {object} WipeReport
  * @property {{ path: string, reason: string }[]} remaining_files
@@ -51,13 +54,14 @@ function createReport(
   { remaining_files, own_files, missing_count, has_unrecorded_downloads, remaining_directory },
   hasDeletedDownloads,
 ) {
-  const listPaths = (/** @type {boolean} */ isDiskAbsent) =>
+  const listPaths = (/** @type {string | undefined} */ listedReason) =>
     remaining_files
-      .filter(({ reason }) => (reason === "download_disk_absent") === isDiskAbsent)
+      .filter(({ reason }) => LISTED_REASONS.find((other) => other === reason) === listedReason)
       .map(({ path }) => path);
   const lists = [
-    createPathList("wipe.absentFiles", listPaths(true)),
-    createPathList("wipe.undeletedFiles", listPaths(false)),
+    createPathList("wipe.absentFiles", listPaths("download_disk_absent")),
+    createPathList("wipe.hiddenFiles", listPaths("hidden_by_mount")),
+    createPathList("wipe.undeletedFiles", listPaths(undefined)),
     createPathList("wipe.ownFiles", own_files),
     createPathList("wipe.remainingDirectory", remaining_directory ? [remaining_directory] : []),
   ].filter((list) => list !== undefined);
