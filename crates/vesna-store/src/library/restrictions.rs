@@ -11,6 +11,7 @@ mod backup;
 mod edits;
 mod expiry;
 mod log;
+mod mark_set;
 mod record_extension;
 mod sketches;
 mod tombstones;
@@ -27,6 +28,7 @@ use vesna_proto::ContentHash;
 pub(super) use self::backup::RestrictionBackup;
 pub(super) use self::expiry::RETENTION_S;
 pub(super) use self::log::{RestrictionLog, decode_restrictions};
+use self::mark_set::MarkSet;
 pub(super) use self::record_extension::RecordExtension;
 pub(super) use self::tombstones::Tombstones;
 use self::tombstones::{Tombstone, TombstoneExtension};
@@ -43,7 +45,7 @@ pub(super) struct Restrictions {
     decisions: HashMap<DecisionId, Decision>,
     /// The one decision with [`Verdict::Accepted`].
     acceptance_id: Option<DecisionId>,
-    marks: BTreeSet<(Fingerprint, DecisionId)>,
+    marks: MarkSet,
     /// Keyed by the canonical path.
     downloads: BTreeMap<Arc<OsStr>, DownloadRecord>,
     /// The canonical path for each [`DownloadRecord::saved_path`] that differs from it.
@@ -180,8 +182,8 @@ impl Restrictions {
                 self.acceptance_id.take_if(|acceptance_id| *acceptance_id == id);
                 self.decisions.remove(&id);
             }
-            Change::Mark(fingerprint, id, true) => _ = self.marks.insert((fingerprint, id)),
-            Change::Mark(fingerprint, id, false) => _ = self.marks.remove(&(fingerprint, id)),
+            Change::Mark(fingerprint, id, true) => self.marks.insert((fingerprint, id)),
+            Change::Mark(fingerprint, id, false) => self.marks.remove(&(fingerprint, id)),
             Change::Download(path, record) => {
                 if let Some(previous) = self.downloads.remove(&path) {
                     self.canonical_paths.remove(&previous.saved_path);
@@ -293,7 +295,7 @@ impl Restrictions {
     }
 
     pub(super) fn is_marked(&self, fingerprint: Fingerprint) -> bool {
-        self.marks.range((fingerprint, 0)..).next().is_some_and(|mark| mark.0 == fingerprint)
+        self.iter_marks(&fingerprint.0).next().is_some()
     }
 
     /// Returns whether there is a decision or a tombstone, both of which expire.

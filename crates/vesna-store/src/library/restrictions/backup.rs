@@ -48,7 +48,7 @@ impl Restrictions {
             share.iter_subjects().for_each(|subject| self.add_mark(id, subject));
         }
         let mut decisions = std::collections::BTreeMap::new();
-        for &(fingerprint, id) in &self.marks {
+        for &(fingerprint, id) in self.marks.iter() {
             if let Some(&Decision { verdict, .. }) = self.decisions.get(&id)
                 && !matches!(
                     verdict,
@@ -89,9 +89,9 @@ impl Restrictions {
         let mut restrictions = Self::new(backup.key);
         for StoredDecision { verdict, marks } in &backup.decisions {
             let id = restrictions.create_decision(*verdict);
-            restrictions
-                .marks
-                .extend(marks.as_chunks().0.iter().map(|&mark| (Fingerprint(mark), id)));
+            for &mark in marks.as_chunks().0 {
+                restrictions.marks.insert((Fingerprint(mark), id));
+            }
         }
         restrictions.restore_downloads(&backup.downloads, now_unix_s);
         restrictions

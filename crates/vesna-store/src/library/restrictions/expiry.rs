@@ -48,15 +48,15 @@ impl Restrictions {
             (is_transient && !seen.contains(&fingerprint))
                 || decision.unused_since_unix_s.is_some_and(|time| time + RETENTION_S <= now_unix_s)
         };
-        let (obsolete_marks, kept_marks): (Vec<_>, Vec<_>) =
-            self.marks.iter().copied().partition(|&(fingerprint, id)| {
+        let obsolete_marks =
+            Vec::from_iter(self.marks.iter().copied().filter(|&(fingerprint, id)| {
                 self.decisions.get(&id).is_none_or(|decision| is_obsolete(fingerprint, decision))
-            });
+            }));
         for (fingerprint, id) in obsolete_marks {
             self.set_mark(id, fingerprint, false);
         }
         let mut empty_ids: HashSet<_> = self.decisions.keys().copied().collect();
-        kept_marks.iter().for_each(|(_, id)| _ = empty_ids.remove(id));
+        self.marks.iter().for_each(|(_, id)| _ = empty_ids.remove(id));
         empty_ids.into_iter().for_each(|id| self.make_change(Change::Decision(id, None)));
     }
 
