@@ -132,12 +132,54 @@ impl Job {
         }
         let is_marked = !index.restrictions.read().find_decisions(unreviewed).is_empty();
         let (tags, disclosures) = tags::read_metadata(file, self.path());
+        let is_flagged = disclosures.iter().any(tags::Disclosure::needs_review);
+        let was_clean = previous.is_some_and(|previous| !previous.needs_review);
+        // Content that was offered before it was flagged stays offered under any path.
+        if was_clean && is_flagged && !is_marked && !is_restricted {
+            index.update_restrictions(&self.path, Some(hash), |restrictions| {
+                restrictions.accept_content(hash)
+            });
+        }
         Entry {
             tags,
             description_version: DESCRIPTION_VERSION,
-            needs_review: previous.is_none_or(|previous| previous.needs_review)
-                && (is_marked || disclosures.iter().any(tags::Disclosure::needs_review)),
+            needs_review: !was_clean && (is_marked || is_flagged),
             ..entry
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::DataDirectory;
+    use crate::library::entry::Record;
+    use crate::library::policy::Rules;
+
+    #[test]
+    fn offered_content_that_an_upgrade_flags_is_accepted() {
+        for was_withheld in [false, true] {
+            let root = tempfile::tempdir().unwrap();
+            let directory = DataDirectory::create(&root.path().join("data"), None).unwrap();
+            let rules = Rules {
+                shares: Vec::new(),
+                withdrawals: Some(Vec::new()),
+                has_upgrade_notice: false,
+            };
+            let index = Index::load(directory, rules).unwrap().0;
+            let (path, hash) = (root.path().join("talk.mp3"), ContentHash([1; 32]));
+            std::fs::write(&path, include_bytes!("../../tests/samples/disclosures/full.mp3"))
+                .unwrap();
+            let file = File::open(&path).unwrap();
+            let stamp = Stamp::new(&file.metadata().unwrap());
+            let old_entry = Entry::new(path.as_os_str().into(), hash, stamp);
+            index.commit([Record::from_entry(Entry { needs_review: was_withheld, ..old_entry })]);
+
+            for path in [path, root.path().join("copy.mp3")] {
+                let entry = Job::new(&path, stamp, Some(0), 0).describe_file(&file, hash, &index);
+                let reason = index.restrictions.read().find_reason(&entry);
+                assert_eq!(reason.is_some(), was_withheld, "{path:?}");
+            }
         }
     }
 }

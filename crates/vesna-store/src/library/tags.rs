@@ -28,6 +28,8 @@ const MAX_SEARCHED_LEN: u64 = 256 << 10;
 /// The numbers of non-ASCII bytes for which letter case is better evidence than the detector has.
 const SHORT_TEXT_LENS: std::ops::RangeInclusive<usize> = 2..=8;
 
+const RUSSIAN_ENCODINGS: [&Encoding; 3] = [WINDOWS_1251, KOI8_R, IBM866];
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Field {
     Title,
@@ -103,8 +105,11 @@ fn decode_tags(file: &File, raw_tags: &RawTags) -> Option<Box<Tags>> {
 fn is_stored_as_unicode(file: &File, text: &str) -> bool {
     let Some(bytes) = to_bytes(text) else { return true };
     // A converter may have read UTF-8 or Cyrillic words as Latin-1, and stored those as Unicode.
-    let is_misread =
-        str::from_utf8(&bytes).is_ok() || bytes.split(u8::is_ascii).any(|run| run.len() >= 3);
+    let is_misread = str::from_utf8(&bytes).is_ok()
+        || bytes.split(u8::is_ascii).any(|run| run.len() >= 3)
+        || RUSSIAN_ENCODINGS
+            .iter()
+            .any(|encoding| has_russian_syllable(&encoding.decode_without_bom_handling(&bytes).0));
     let start = &text[..text.floor_char_boundary(MAX_TAG_LEN)];
     let [little_endian, big_endian] = [u16::to_le_bytes, u16::to_be_bytes]
         .map(|encode| Vec::from_iter(start.encode_utf16().flat_map(encode)));
@@ -167,7 +172,12 @@ fn read_raw_tags(file: &File, path: &Path) -> Option<RawTags> {
             let results = [read_with_symphonia(), read_with_lofty()];
             results.into_iter().flatten().reduce(RawTags::merge)
         }
-        _ => read_with_lofty(),
+        // lofty skips the items of MP4 that are named by keys.
+        _ => {
+            let raw_tags = read_with_lofty()?;
+            let items = containers::read_mp4_user_data(file).map(|(items, _)| items);
+            Some(items.into_iter().fold(raw_tags, RawTags::merge))
+        }
     }
 }
 
@@ -242,7 +252,7 @@ fn detect_encoding(text: &[u8]) -> &'static Encoding {
         let is_plausible = |encoding: &&'static Encoding| {
             is_capitalized_russian(&encoding.decode_without_bom_handling(text).0)
         };
-        if let Some(encoding) = [WINDOWS_1251, KOI8_R, IBM866].into_iter().find(is_plausible) {
+        if let Some(encoding) = RUSSIAN_ENCODINGS.into_iter().find(is_plausible) {
             return encoding;
         }
     }
@@ -258,13 +268,26 @@ fn detect_encoding(text: &[u8]) -> &'static Encoding {
 fn is_capitalized_russian(text: &str) -> bool {
     let is_lower = |letter: char| matches!(letter, 'а'..='я' | 'ё');
     let is_upper = |letter: char| matches!(letter, 'А'..='Я' | 'Ё');
-    let is_separator = |character: char| character.is_ascii() && !character.is_alphabetic();
-    let words = Vec::from_iter(text.split(is_separator).filter(|word| !word.is_ascii()));
+    let words = list_non_ascii_words(text);
     words.first().is_some_and(|word| word.starts_with(is_upper))
         && words.iter().any(|word| word.chars().count() > 1)
         && words
             .iter()
             .all(|word| word.strip_prefix(is_upper).unwrap_or(word).chars().all(is_lower))
+}
+
+/// Returns whether the non-ASCII words of `text` are Russian, and one has a vowel and another letter.
+fn has_russian_syllable(text: &str) -> bool {
+    let text = text.to_lowercase();
+    let words = list_non_ascii_words(&text);
+    let is_vowel = |letter| "аеёиоуыэюя".contains(letter);
+    words.iter().all(|word| word.chars().all(|letter| matches!(letter, 'а'..='я' | 'ё')))
+        && words.iter().any(|word| word.chars().count() > 1 && word.chars().any(is_vowel))
+}
+
+fn list_non_ascii_words(text: &str) -> Vec<&str> {
+    let is_separator = |character: char| character.is_ascii() && !character.is_alphabetic();
+    text.split(is_separator).filter(|word| !word.is_ascii()).collect()
 }
 
 #[cfg(test)]

@@ -211,7 +211,7 @@ impl Restrictions {
         }
     }
 
-    fn accept_content(&mut self, hash: ContentHash) {
+    pub(in crate::library) fn accept_content(&mut self, hash: ContentHash) {
         let id = self.get_or_create_acceptance();
         self.add_mark(id, Subject::Content(hash));
         for id in self.find_ids(Verdict::Unreviewed, [Subject::UnreviewedContent(hash)]) {

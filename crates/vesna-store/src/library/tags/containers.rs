@@ -4,8 +4,10 @@
 //! A downloaded file is a stranger's, so no length in it decides an allocation or a loop's end.
 
 mod audio_range;
+mod id3;
 mod packets;
 mod streams;
+mod vorbis;
 
 use std::fs::File;
 
@@ -14,8 +16,12 @@ use positioned_io::ReadAt;
 
 pub(in crate::library) use self::audio_range::find_audio_range;
 use self::audio_range::{find_ape_start, read_array};
+pub(super) use self::id3::{
+    find_unread_id3_part, has_too_many_id3_frames, list_id3_chunks, read_id3v1_tag,
+};
 pub(in crate::library) use self::packets::visit_packets;
 pub(super) use self::streams::list_extra_streams;
+pub(super) use self::vorbis::read_vorbis_comments;
 use super::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED};
 
 /// The first bytes of a file. Those of ASF begin a GUID, as do the IDs of its objects.
@@ -27,6 +33,9 @@ const MAX_ELEMENT_LEN: u64 = 1 << 20;
 
 /// The most elements that are visited in one list. Matroska has one for every few seconds.
 const MAX_ELEMENT_COUNT: usize = 1 << 14;
+
+/// The most values that are kept of one tag.
+const MAX_FIELD_COUNT: usize = 255;
 
 const ASF_HEADER_LEN: u64 = 30;
 const ASF_FILE_PROPERTIES: u64 = 0x8cab_dca1;
@@ -138,6 +147,20 @@ fn iter_ogg_pages(file: &File, start: u64) -> impl Iterator<Item = OggPage<'_>> 
         .take(MAX_ELEMENT_COUNT)
 }
 
+/// Returns the fields that `read_field` recognizes among `items`. If a limit leaves any unread, the
+/// set also has an unchecked object named `format_name`.
+fn collect_fields<Item>(
+    format_name: &str,
+    items: impl Iterator<Item = Item>,
+    read_field: impl FnMut(Item) -> Option<(Field, String)>,
+) -> TagSet {
+    let mut items = items.fuse();
+    let fields = items.by_ref().take(MAX_ELEMENT_COUNT - 1).filter_map(read_field);
+    let mut set: TagSet = fields.take(MAX_FIELD_COUNT).collect();
+    set.extend(items.next().map(|_| (UNCHECKED, format_name.into())));
+    set
+}
+
 /// Reads an APEv2 tag, of which lofty drops the items that it has no name for.
 pub(super) fn read_ape_tag(file: &File) -> Option<RawTags> {
     let end = file.metadata().ok()?.len();
@@ -149,9 +172,11 @@ pub(super) fn read_ape_tag(file: &File) -> Option<RawTags> {
         rest = &rest[key.len() + 1..];
         // A picture may exceed `MAX_ELEMENT_LEN`.
         let value = rest.split_off(..rest.len().min(len as usize))?;
-        Some(Field::from_key(&convert_bytes(key)).map(|field| (field, convert_bytes(value))))
+        Some((key, value))
     };
-    RawTags::from_set(std::iter::from_fn(read_item).take(u8::MAX.into()).flatten().collect())
+    RawTags::from_set(collect_fields("APE", std::iter::from_fn(read_item), |(key, value)| {
+        Some((Field::from_key(&convert_bytes(key))?, convert_bytes(value)))
+    }))
 }
 
 fn parse_asf_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
@@ -165,7 +190,7 @@ fn iter_asf_objects(file: &File) -> impl Iterator<Item = Element<'_>> {
 }
 
 /// Reads the attributes that exceed 64 KiB, are repeated, or belong to one stream or language.
-pub(super) fn read_asf_extension(file: &File) -> Option<RawTags> {
+fn read_asf_extension(file: &File) -> Option<TagSet> {
     // The ID holds the length of the name, and above that the type. Type 0 is text.
     let parse_header: ParseHeader = |bytes| {
         let id = take_integer(bytes, 8)? >> 32;
@@ -182,7 +207,7 @@ pub(super) fn read_asf_extension(file: &File) -> Option<RawTags> {
     let attributes = (extension.skip_bytes(22).iter_children(parse_asf_header))
         .filter(|object| matches!(object.id, ASF_METADATA | ASF_METADATA_LIBRARY))
         .flat_map(|object| object.skip_bytes(2).iter_children(parse_header));
-    RawTags::from_set(attributes.take(u8::MAX.into()).filter_map(read_attribute).collect())
+    Some(collect_fields("ASF", attributes, read_attribute))
 }
 
 pub(super) fn read_asf(file: &File) -> Option<RawTags> {
@@ -196,6 +221,7 @@ pub(super) fn read_asf(file: &File) -> Option<RawTags> {
     }
     read_object(ASF_DESCRIPTION).and_then(|body| append_asf_description(&body, &mut set));
     read_object(ASF_EXTENDED_DESCRIPTION).and_then(|body| append_asf_attributes(&body, &mut set));
+    set.extend(read_asf_extension(file).unwrap_or_default());
     Some(RawTags { sets: vec![set], duration_s })
 }
 
@@ -227,17 +253,15 @@ fn append_asf_attributes(mut body: &[u8], set: &mut TagSet) -> Option<()> {
 pub(super) fn read_matroska(file: &File) -> Option<RawTags> {
     let segment = Element::from_file(file, 0).iter_matroska_children(MATROSKA_SEGMENT).next()?;
     let info = segment.iter_matroska_children(MATROSKA_INFO).next()?;
-    let read_text =
-        |parent: Element<'_>, id| String::from_utf8(parent.read_matroska_child(id)?).ok();
+    let read_text = |parent: Element<'_>, id| Some(convert_text(&parent.read_matroska_child(id)?));
     let read_value = |tag| {
         let field = Field::from_key(&read_text(tag, MATROSKA_TAG_NAME)?)?;
         Some((field, read_text(tag, MATROSKA_TAG_STRING)?))
     };
-    let values = (segment.iter_matroska_children(MATROSKA_TAGS).take(1))
+    let tags = (segment.iter_matroska_children(MATROSKA_TAGS))
         .flat_map(|tags| tags.iter_matroska_children(MATROSKA_TAG))
-        .flat_map(|tag| tag.iter_matroska_children(MATROSKA_SIMPLE_TAG))
-        .take(u8::MAX.into())
-        .filter_map(read_value);
+        .flat_map(|tag| tag.iter_matroska_children(MATROSKA_SIMPLE_TAG));
+    let values = collect_fields("Matroska", tags, read_value);
     let title = read_text(info, MATROSKA_TITLE).map(|title| (Field::Title, title));
     let encoder = read_text(info, MATROSKA_WRITING_APP)
         .map(|name| (Field::Disclosure(DisclosureKind::Encoder), name));
@@ -267,26 +291,30 @@ fn parse_matroska_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
     Some((id, len ^ marker))
 }
 
-/// Reads the `INFO` list, whose text lofty drops unless it is UTF-8.
+/// Reads the `INFO` lists, whose text lofty drops unless it is UTF-8.
 pub(super) fn read_riff_info(file: &File) -> Option<RawTags> {
     let is_info = |list: &Element<'_>| {
         let kind = Element { end: list.start + 4, ..*list };
         list.id == RIFF_LIST && kind.read_body().is_some_and(|kind| kind == b"INFO")
     };
-    let list =
-        Element::from_file(file, RIFF_HEADER_LEN).iter_children(parse_riff_header).find(is_info)?;
+    let chunks = Element::from_file(file, RIFF_HEADER_LEN).iter_children(parse_riff_header);
+    let mut lists = chunks.filter(is_info);
     let read_value = |chunk: Element<'_>| {
         let field = Field::from_key(str::from_utf8(&chunk.id.to_le_bytes()[..4]).ok()?)?;
         Some((field, convert_bytes(&chunk.read_body()?)))
     };
-    let chunks = Element { start: list.start + 4, ..list }.iter_children(parse_riff_header);
-    let set = chunks.take(u8::MAX.into()).filter_map(read_value).collect();
-    Some(RawTags { sets: vec![set], duration_s: 0.0 })
+    let first_chunks = lists.next()?.skip_bytes(4).iter_children(parse_riff_header);
+    let other_chunks = lists.flat_map(|list| list.skip_bytes(4).iter_children(parse_riff_header));
+    let sets = vec![
+        collect_fields("RIFF", first_chunks, read_value),
+        collect_fields("RIFF", other_chunks, read_value),
+    ];
+    Some(RawTags { sets, duration_s: 0.0 })
 }
 
-pub(super) fn has_id3_chunk(file: &File) -> bool {
-    let mut chunks = Element::from_file(file, RIFF_HEADER_LEN).iter_children(parse_riff_header);
-    chunks.any(|chunk| chunk.id.to_le_bytes()[..4].eq_ignore_ascii_case(b"ID3 "))
+/// The highest bit of the ID marks the last block of metadata.
+fn parse_flac_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
+    Some((take_integer(bytes, 1)?, parse_big_endian(bytes.split_off(..3)?)))
 }
 
 fn parse_riff_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
@@ -338,8 +366,8 @@ fn parse_aiff_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
     Some((take_number()?, take_number()?.next_multiple_of(2)))
 }
 
-/// Reads the boxes in which phones and recorders store a location and a model.
-pub(super) fn read_mp4_user_data(file: &File) -> Option<RawTags> {
+/// Returns the item lists, and the boxes in which phones and recorders store a location and a model.
+pub(super) fn read_mp4_user_data(file: &File) -> Option<(RawTags, RawTags)> {
     let movie = Element::from_file(file, 0).iter_boxes(b"moov").next()?;
     let owners = || [movie].into_iter().chain(movie.iter_boxes(b"trak").take(16));
     let user_data = || owners().flat_map(|owner| owner.iter_boxes(b"udta").take(1));
@@ -355,12 +383,12 @@ pub(super) fn read_mp4_user_data(file: &File) -> Option<RawTags> {
             Some((field, convert_bytes(child.read_body()?.get(header_len..)?)))
         }
     };
-    let fields =
-        user_data().flat_map(|data| data.iter_children(parse_box_header).take(u8::MAX.into()));
+    let boxes = user_data().flat_map(|data| data.iter_children(parse_box_header));
     let lists = owners().chain(user_data()).flat_map(|owner| owner.iter_boxes(b"meta").take(1));
-    let sets =
-        lists.filter_map(read_mp4_item_list).chain([fields.filter_map(read_field).collect()]);
-    Some(RawTags { sets: sets.collect(), duration_s: 0.0 })
+    Some((
+        RawTags { sets: lists.filter_map(read_mp4_item_list).collect(), duration_s: 0.0 },
+        RawTags { sets: vec![collect_fields("MPEG-4", boxes, read_field)], duration_s: 0.0 },
+    ))
 }
 
 /// An item is named by its type, which may be an index from 1 into a list of keys, or by a child.
@@ -377,10 +405,10 @@ fn read_mp4_item_list(meta: Element<'_>) -> Option<TagSet> {
         let key = listed_key.or_else(|| Some(item.iter_boxes(b"name").next()?.skip_bytes(4)));
         let key = key.map_or(Some(item.id.to_be_bytes()[4..].to_vec()), Element::read_body)?;
         let field = Field::from_key(&convert_bytes(&key))?;
-        Some((field, convert_bytes(&item.iter_boxes(b"data").next()?.skip_bytes(8).read_body()?)))
+        Some((field, convert_text(&item.iter_boxes(b"data").next()?.skip_bytes(8).read_body()?)))
     };
     let items = meta.iter_boxes(b"ilst").next()?.iter_children(parse_box_header);
-    Some(items.take(u8::MAX.into()).filter_map(read_item).collect())
+    Some(collect_fields("MPEG-4", items, read_item))
 }
 
 /// The 3GPP box has a version, a language, a name, a role, and two numbers with 16 fractional bits.
@@ -405,6 +433,11 @@ fn parse_box_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
 /// Returns 8-bit text with a character for each byte.
 fn convert_bytes(bytes: &[u8]) -> String {
     bytes.iter().copied().map(char::from).collect()
+}
+
+/// Converts text that must be UTF-8, but that a tagger may have written in an 8-bit encoding.
+fn convert_text(bytes: &[u8]) -> String {
+    str::from_utf8(bytes).map_or_else(|_| convert_bytes(bytes), str::to_owned)
 }
 
 /// Takes a little-endian integer of `len` bytes.

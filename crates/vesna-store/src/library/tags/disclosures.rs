@@ -214,13 +214,12 @@ fn read_header(file: &File) -> Option<[u8; 8]> {
 /// Adds to `raw_tags` what indexing skips: pictures, and the fields that lofty has no name for.
 fn add_skipped_fields(file: &File, raw_tags: Option<RawTags>) -> Option<RawTags> {
     let unnamed_fields = match &read_header(file)? {
-        [.., b'f', b't', b'y', b'p'] => containers::read_mp4_user_data(file),
+        [.., b'f', b't', b'y', b'p'] => {
+            containers::read_mp4_user_data(file).map(|(items, boxes)| items.merge(boxes))
+        }
         [b'R', b'I', b'F', b'F', ..] => containers::read_broadcast_extension(file),
         [b'f', b'L', b'a', b'C', ..] => {
             confine_panic(|| libraries::read_with_symphonia(file)).flatten()
-        }
-        header if header.starts_with(containers::ASF_SIGNATURE) => {
-            containers::read_asf_extension(file)
         }
         _ => None,
     };
@@ -233,7 +232,13 @@ fn add_skipped_fields(file: &File, raw_tags: Option<RawTags>) -> Option<RawTags>
     let results =
         [raw_tags, unnamed_fields, skipped_fields, containers::list_embedded_objects(file)];
     let raw_tags = results.into_iter().flatten().reduce(RawTags::merge)?;
-    let others = [containers::read_ape_tag(file), containers::list_extra_streams(file)];
+    let others = [
+        containers::read_ape_tag(file),
+        containers::read_id3v1_tag(file),
+        containers::read_vorbis_comments(file),
+        containers::find_unread_id3_part(file),
+        containers::list_extra_streams(file),
+    ];
     Some(others.into_iter().flatten().fold(raw_tags, RawTags::merge))
 }
 
@@ -242,7 +247,7 @@ fn find_unparsed_tag(file: &File) -> Option<&'static str> {
     let mut codec = [0; 5];
     match find_format(file)? {
         "ID3" => Some("ID3"),
-        "RIFF" => containers::has_id3_chunk(file).then_some("ID3"),
+        "RIFF" => containers::list_id3_chunks(file).first().map(|_| "ID3"),
         // lofty never reads Ogg FLAC, and Symphonia does.
         "Ogg" if file.read_exact_at(28, &mut codec).is_ok() && codec == *b"\x7fFLAC" => None,
         "ASF" | "Matroska" => None,

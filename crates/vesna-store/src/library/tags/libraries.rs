@@ -11,7 +11,7 @@ use lofty::tag::{ItemKey, TagItem, TagType};
 use symphonia::core::io::MediaSourceStream;
 use symphonia::core::meta::{MetadataRevision, RawValue, Tag};
 
-use super::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED};
+use super::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED, containers};
 
 /// The most seeks that parsing one file may make, which take about a millisecond from the page
 /// cache. The parser would otherwise search all of a damaged file for audio frames, at 100 MB/s.
@@ -53,12 +53,16 @@ pub(super) fn read_with_symphonia(file: &File) -> Option<RawTags> {
 fn convert_symphonia_tag(tag: &Tag) -> TagSet {
     // The frame for fields that ID3 does not define has the field's name as its description.
     let mut names = tag.raw.sub_fields.iter().flatten().filter(|_| tag.raw.key.starts_with("TXX"));
-    let find_disclosure = || {
-        names
-            .find_map(|name| Field::from_key(&name.value.to_string()))
-            .filter(|field| matches!(field, Field::Disclosure(_)))
+    let find_user_field = || {
+        names.find_map(|name| {
+            let name = name.value.to_string().to_ascii_uppercase();
+            Field::from_key(&name).filter(|field| match field {
+                Field::Artist => name.starts_with("ALBUM"),
+                field => matches!(field, Field::Disclosure(_)),
+            })
+        })
     };
-    let Some(field) = Field::from_key(&tag.raw.key).or_else(find_disclosure) else {
+    let Some(field) = Field::from_key(&tag.raw.key).or_else(find_user_field) else {
         return Vec::new();
     };
     match &tag.raw.value {
@@ -72,6 +76,9 @@ fn convert_symphonia_tag(tag: &Tag) -> TagSet {
 /// Reads any other common format. Raw AAC has no header with its duration, so every frame of it
 /// must be visited.
 pub(super) fn read_with_lofty(file: &File, is_aac: bool) -> Option<RawTags> {
+    if containers::has_too_many_id3_frames(file) {
+        return None;
+    }
     let max_seek_count = if is_aac { u64::MAX } else { MAX_SEEK_COUNT };
     let parse = |with_duration| {
         let options = ParseOptions::new().read_cover_art(false).read_properties(with_duration);
@@ -110,6 +117,9 @@ fn convert_lofty_item(item: &TagItem) -> Option<(Field, String)> {
 /// Returns one empty value for each embedded picture, and the user-defined fields and embedded
 /// objects of ID3, which Symphonia does not read from AAC, WAV or AIFF.
 pub(super) fn read_skipped_fields(file: &File) -> Option<RawTags> {
+    if containers::has_too_many_id3_frames(file) {
+        return None;
+    }
     let options = ParseOptions::new().read_properties(false).max_junk_bytes(MAX_PADDING_LEN);
     let mut audio = parse_audio(file, options, MAX_SEEK_COUNT)?;
     let pictures = audio.tags().iter().flat_map(|tag| tag.pictures());

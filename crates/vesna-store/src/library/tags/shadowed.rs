@@ -2,6 +2,8 @@
 //! only one of a file's tags, and leave the old values in the others.
 
 use encoding_rs::{IBM866, KOI8_R, UTF_8, WINDOWS_1250, WINDOWS_1251, WINDOWS_1252};
+use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::is_combining_mark;
 use vesna_proto::Tags;
 
 use super::{DisclosureKind, Field, RawTags, decode_value, to_bytes};
@@ -10,7 +12,7 @@ use super::{DisclosureKind, Field, RawTags, decode_value, to_bytes};
 const MAX_VALUE_COUNT: usize = 64;
 const MAX_COMPARED_LEN: usize = 512;
 
-/// The shown values in lower case, both as they are stored and as they are decoded.
+/// The shown values in lower case, as they are stored, decoded, and copied to ID3v1 by taggers.
 pub(super) struct ShownText(String);
 
 impl ShownText {
@@ -18,8 +20,10 @@ impl ShownText {
         let fields = [Field::Title, Field::Artist, Field::Album].into_iter();
         let stored = fields.filter_map(|field| Some(raw_tags?.list_values(field))).flatten();
         let decoded = tags.into_iter().flat_map(|tags| [&*tags.title, &tags.artist, &tags.album]);
+        let copies = (decoded.clone().map(truncate_value))
+            .flat_map(|value| [remove_diacritics(value), keep_low_bytes(value)]);
         let values = decoded.chain(stored).take(MAX_VALUE_COUNT).map(truncate_value);
-        Self(Vec::from_iter(values).join(" ").to_lowercase())
+        Self(Vec::from_iter(values.map(String::from).chain(copies)).join(" ").to_lowercase())
     }
 
     /// Turns the titles and names of `raw_tags` that are not shown into disclosures.
@@ -50,7 +54,7 @@ impl ShownText {
                         && self.contains_words(&text)
                 })
         };
-        // Symphonia damages 8-bit text, which lofty then has undamaged.
+        // Symphonia damages 8-bit text, which another parser has undamaged.
         value.contains(char::REPLACEMENT_CHARACTER)
             || self.contains_words(value)
             || to_bytes(value).is_some_and(contains_decoded)
@@ -59,8 +63,26 @@ impl ShownText {
 
     fn contains_words(&self, text: &str) -> bool {
         let is_separator = |character: char| !character.is_alphanumeric();
-        text.to_lowercase().split(is_separator).all(|word| self.0.contains(word))
+        let text = text.to_lowercase();
+        // Several non-ASCII symbols in a row may be a word in another encoding.
+        let mut symbol_runs = (text
+            .split(|character: char| character.is_ascii() || character.is_alphanumeric()))
+        .filter(|run| run.chars().count() > 1);
+        let contains_word = |word: &str| {
+            let is_latin = word.contains(|letter: char| letter.is_ascii_alphabetic());
+            self.0.contains(word) || (is_latin && self.0.contains(&remove_diacritics(word)))
+        };
+        text.split(is_separator).all(contains_word) && symbol_runs.all(|run| self.0.contains(run))
     }
+}
+
+fn remove_diacritics(text: &str) -> String {
+    text.nfd().filter(|&character| !is_combining_mark(character)).collect()
+}
+
+/// id3lib converts UTF-16 to 8 bits by dropping the high bytes.
+fn keep_low_bytes(text: &str) -> String {
+    text.encode_utf16().map(|unit| char::from(unit as u8)).collect()
 }
 
 fn truncate_value(value: &str) -> &str {

@@ -23,9 +23,9 @@ fn build_mp3(frames: &[(&str, &[u8])]) -> Vec<u8> {
         [id.as_bytes(), &(body.len() as u32).to_be_bytes(), &[0, 0], body].concat()
     };
     let tag: Vec<u8> = frames.iter().flat_map(encode_frame).collect();
-    let len = [(tag.len() >> 7) as u8, tag.len() as u8 & 0x7f];
+    let len = [21, 14, 7, 0].map(|shift| (tag.len() >> shift) as u8 & 0x7f);
     let audio = [&[0xff, 0xfb, 0x94, 0][..], &[0; 380]].concat().repeat(125);
-    [b"ID3\x03\0\0\0\0", &len[..], &tag, &audio].concat()
+    [b"ID3\x03\0\0", &len[..], &tag, &audio].concat()
 }
 
 fn encode_frame(text: &str, encoding: &'static Encoding) -> Vec<u8> {
@@ -309,4 +309,105 @@ fn unicode_tag_is_decoded_again_only_if_a_converter_has_misread_it() {
             assert_eq!(parse_tags(&build_mp3(&[("TIT2", &frame)])).title, expected);
         }
     }
+}
+
+const CLEAN_MP3: &[u8] = include_bytes!("../../../tests/samples/disclosures/clean.mp3");
+
+#[test]
+fn id3_tag_that_is_not_read_whole_needs_a_review() {
+    let comment = ("COMM", &b"\0eng\0Ivan"[..]);
+    let subtitle = encode_frame(&"subtitle ".repeat(33), UTF_8);
+    let mut plain_sizes = build_mp3(&[("TIT3", &subtitle), comment]);
+    plain_sizes[3] = 4;
+    let mut short_size = build_mp3(&[("TIT2", b"\0News"), comment]);
+    short_size[9] -= 1;
+    let behind_padding = build_mp3(&[("\0\0\0\0", b""), comment]);
+    assert_eq!([plain_sizes, short_size, behind_padding].map(|mp3| needs_review(&mp3)), [true; 3]);
+}
+
+#[test]
+fn picture_or_comment_in_a_chapter_needs_a_review() {
+    for (frame, expected) in [
+        (("TIT2", &b"\0Part 1"[..]), false),
+        (("COMM", b"\0eng\0Ivan"), true),
+        (("APIC", b"\0image/png\0\x03\0\x89PNG"), true),
+    ] {
+        let chapter =
+            [&b"ch0\0"[..], &[0; 16], &build_mp3(&[frame])[10..20 + frame.1.len()]].concat();
+        let mp3 = build_mp3(&[("CTOC", b"toc\0\x03\x01ch0\0"), ("CHAP", &chapter)]);
+        assert_eq!(needs_review(&mp3), expected, "{frame:?}");
+    }
+}
+
+#[test]
+fn text_in_a_legacy_encoding_is_not_dropped() {
+    let name = WINDOWS_1251.encode("Иван Петров").0;
+    let flac = include_bytes!("../../../tests/samples/disclosures/full.flac");
+    let block = b"\x84\0\0\x1e\0\0\0\0\x01\0\0\0\x12\0\0\0ARTIST=";
+    check_flag(&[&flac[..42], block, &name].concat(), DisclosureKind::Owner, "Иван Петров");
+
+    let list = [&b"LIST\x18\0\0\0INFOICMT\x0c\0\0\0"[..], &name, b"\0"].concat();
+    check_flag(
+        &[build_wav(b"LIST", b"INFO"), list].concat(),
+        DisclosureKind::Comment,
+        "Иван Петров",
+    );
+
+    let mut webm = SAMPLES[1].to_vec();
+    let index = webm.windows(12).position(|window| window == "Облака".as_bytes()).unwrap();
+    webm[index..index + 12].copy_from_slice(&[&name[..], b" "].concat());
+    assert_eq!(parse_tags(&webm).title, "Иван Петров");
+}
+
+#[test]
+fn id3v1_name_is_flagged_in_every_format_and_letter_case() {
+    for content in SAMPLES.into_iter().chain([&build_mp3(&[("TPE1", b"\0Radio")])[..]]) {
+        for name in ["Ivan Petrov", "ИВАН ПЕТРОВ"] {
+            assert!(needs_review(&[content, &build_id3v1(&IBM866.encode(name).0)].concat()));
+        }
+        let mut copy = build_id3v1(&WINDOWS_1251.encode(&parse_tags(content).artist).0);
+        copy[126] = b'A';
+        assert_eq!(list_flags(&[content, &copy].concat()), []);
+    }
+}
+
+#[test]
+fn third_joined_part_is_unchecked() {
+    let mp3 = build_mp3(&[]);
+    check_flag(&[CLEAN_MP3, &mp3[10..], &mp3].concat(), DisclosureKind::Unchecked, "ID3");
+    let opus = include_bytes!("../../../tests/samples/disclosures/full.opus");
+    check_flag(&[SAMPLES[2], opus, SAMPLES[2]].concat(), DisclosureKind::Unchecked, "Ogg");
+}
+
+#[test]
+fn lossy_id3v1_copy_of_the_artist_is_not_flagged() {
+    for (artist, copy) in
+        [("Сергей Довлатов", &b"!5@359 \x14>2;0B>2"[..]), ("Dvořák", b"Dvor\xe1k")]
+    {
+        let mp3 = build_mp3(&[("TPE1", &[b"\x03", artist.as_bytes()].concat())]);
+        assert_eq!(list_flags(&[mp3, build_id3v1(copy)].concat()), []);
+    }
+}
+
+#[test]
+fn user_defined_album_artist_is_shown() {
+    let mp3 = build_mp3(&[("TPE1", b"\0One"), ("TXXX", b"\0ALBUM ARTIST\0Band")]);
+    assert_eq!(parse_tags(&mp3).artist, "One; Band");
+    assert_eq!(list_flags(&mp3), []);
+}
+
+#[test]
+fn converted_title_of_short_russian_words_is_decoded() {
+    for title in ["Ты и я", "Он и мы, ч. 2", "Да"] {
+        let text = String::from_iter(WINDOWS_1251.encode(title).0.iter().copied().map(char::from));
+        let frame = [b"\x03", text.as_bytes()].concat();
+        assert_eq!(parse_tags(&build_mp3(&[("TIT2", &frame)])).title, title);
+    }
+}
+
+#[test]
+fn tag_with_too_many_frames_is_unchecked() {
+    let bodies = Vec::from_iter((0..16_000).map(|index| format!("\0title {index}\0a")));
+    let frames = Vec::from_iter(bodies.iter().map(|body| ("TXXX", body.as_bytes())));
+    check_flag(&build_mp3(&frames), DisclosureKind::Unchecked, "ID3");
 }

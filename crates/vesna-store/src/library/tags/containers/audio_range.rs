@@ -7,7 +7,8 @@ use positioned_io::ReadAt;
 
 use super::{
     ASF_SIGNATURE, Element, MATROSKA_SEGMENT, MATROSKA_SIGNATURE, ParseHeader, RIFF_HEADER_LEN,
-    iter_ogg_pages, parse_aiff_header, parse_big_endian, parse_riff_header, take_integer,
+    iter_ogg_pages, parse_aiff_header, parse_big_endian, parse_flac_header, parse_riff_header,
+    take_integer,
 };
 
 pub(super) const MATROSKA_CLUSTER: u64 = 0x1f43_b675;
@@ -57,10 +58,7 @@ fn find_payload(file: &File, start: u64) -> Option<Range<u64>> {
             return Some(headers.last()?.body.end..u64::MAX);
         }
         b"fLaC" => {
-            let mut blocks = root.skip_bytes(4).iter_children(|bytes| {
-                Some((take_integer(bytes, 1)?, parse_big_endian(bytes.split_off(..3)?)))
-            });
-            // The highest bit of the type marks the last block of metadata.
+            let mut blocks = root.skip_bytes(4).iter_children(parse_flac_header);
             return Some(blocks.find(|block| block.id >= 0x80)?.end..u64::MAX);
         }
         ASF_SIGNATURE => {

@@ -3,9 +3,10 @@
 use std::fs::File;
 
 use super::audio_range::{find_id3_end, read_array};
+use super::id3::{HEADER_LEN, ID3V1_LEN, parse_tag_header};
 use super::{
-    ASF_SIGNATURE, Element, MATROSKA_SEGMENT, MATROSKA_SIGNATURE, iter_asf_objects, iter_ogg_pages,
-    parse_big_endian,
+    ASF_SIGNATURE, Element, MATROSKA_SEGMENT, MATROSKA_SIGNATURE, MAX_ELEMENT_LEN,
+    iter_asf_objects, iter_ogg_pages, parse_big_endian,
 };
 use crate::library::tags::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED};
 
@@ -20,6 +21,9 @@ const MATROSKA_VIDEO: u64 = 0xe0;
 
 const OGG_VIDEO_SIGNATURES: [&[u8; 5]; 3] = [b"\x80theo", b"OVP80", b"BBCD\0"];
 const MAX_OGG_PAGE_LEN: u64 = 27 + 255 + 255 * 255;
+
+/// How many pages are searched for the start of a second recording. A page holds about a second.
+const MAX_SEARCHED_PAGE_COUNT: usize = 64;
 
 /// Returns a picture for a video track, as which a conversion keeps a cover, and an unchecked
 /// object for a joined recording.
@@ -65,16 +69,25 @@ fn has_video_track(file: &File) -> Option<bool> {
     })
 }
 
-/// Returns whether the last page belongs to none of the streams with which the file starts.
+/// Returns whether a stream starts behind the first pages, or the page in the middle or at the end
+/// belongs to none of the streams with which the file starts.
 fn has_chained_ogg_stream(file: &File) -> Option<bool> {
     let first_pages = iter_ogg_pages(file, 0).take_while(|page| page.is_first);
     let serials = Vec::from_iter(first_pages.map(|page| page.serial));
     serials.first()?;
-    let end = file.metadata().ok()?.len();
-    let start = end.saturating_sub(MAX_OGG_PAGE_LEN);
-    let tail = Element { end, ..Element::from_file(file, start) }.read_body()?;
-    let index = tail.windows(5).rposition(|window| window == b"OggS\0")?;
-    Some(!serials.contains(&iter_ogg_pages(file, start + index as u64).next()?.serial))
+    let find_last_serial = |end: u64| {
+        let start = end.saturating_sub(MAX_OGG_PAGE_LEN);
+        let block = Element { end, ..Element::from_file(file, start) }.read_body()?;
+        let index = block.windows(5).rposition(|window| window == b"OggS\0")?;
+        Some(iter_ogg_pages(file, start + index as u64).next()?.serial)
+    };
+    let size = file.metadata().ok()?.len();
+    let mut later_serials = [size / 2, size].into_iter().filter_map(find_last_serial);
+    let mut next_pages = iter_ogg_pages(file, 0).skip(serials.len()).take(MAX_SEARCHED_PAGE_COUNT);
+    Some(
+        later_serials.any(|serial| !serials.contains(&serial))
+            || next_pages.any(|page| page.is_first),
+    )
 }
 
 /// Returns whether a tag follows the audio that the Xing header of an MP3 file announces.
@@ -85,6 +98,17 @@ fn has_joined_id3_tag(file: &File) -> Option<bool> {
     let header = (frame.windows(16))
         .find(|header| matches!(&header[..4], b"Xing" | b"Info") && header[7] & 3 == 3)?;
     let end = start + parse_big_endian(&header[12..]);
-    // The first part may end in an ID3v1 tag.
-    Some([end, end + 128].into_iter().any(|offset| read_array(file, offset) == Some(*b"ID3")))
+    let size = file.metadata().ok()?.len();
+    // An ID3v1 tag is read only at the end of the file.
+    let has_inner_id3v1 = end + ID3V1_LEN < size && read_array(file, end) == Some(*b"TAG");
+    let has_id3v2 = |start| {
+        let block = Element { end: size, ..Element::from_file(file, start) }.read_body();
+        block.is_none_or(|block| {
+            block.windows(HEADER_LEN).any(|header| parse_tag_header(header).is_some())
+        })
+    };
+    Some(
+        has_inner_id3v1
+            || (end..size).step_by(MAX_ELEMENT_LEN as usize - HEADER_LEN).any(has_id3v2),
+    )
 }
