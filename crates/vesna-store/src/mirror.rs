@@ -5,7 +5,7 @@
 
 mod buffers;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -35,6 +35,9 @@ const MIRROR_STATE: &str = "mirror-state";
 
 /// That document and its copy. Without the state, the files of a changed shard would be unlisted.
 const STATE_DOCUMENTS: [&str; 2] = [MIRROR_STATE, "mirror-state-copy"];
+
+/// The name of the document with the editions and shards that the disk of the copies has refused.
+const MIRROR_BUFFERS: &str = "mirror-buffers";
 
 /// The name of the document with the purges. It outlasts the state, the key and the copies.
 pub const MIRROR_PURGES: &str = "mirror-purges";
@@ -114,6 +117,8 @@ struct Cache {
     /// The contents that were asked for. `None` is a failure.
     contents: HashMap<ContentHash, Poll<Option<Vec<u8>>>>,
     buffers: MetadataBuffers,
+    /// The descriptions in [`MIRROR_BUFFERS`].
+    saved_buffers: BTreeMap<ContentHash, CopyDescription>,
 }
 
 impl Mirror {
@@ -175,6 +180,7 @@ impl Mirror {
                 let _ = shared.write_state();
                 // The next check tries again.
                 let _ = shared.write_buffers();
+                let _ = shared.save_buffers();
                 Ok(())
             });
         }
@@ -299,8 +305,17 @@ impl SharedMirror {
             };
             let state =
                 state.into_iter().chain(saved_purges.clone()).reduce(MirrorState::merge_purges);
-            *self.cache.lock() =
-                Cache { copies: Some(copies.clone()), state, saved_purges, ..Cache::default() };
+            let buffers = MetadataBuffers::from_saved(
+                self.directory.load_replaceable(MIRROR_BUFFERS)?.unwrap_or_default(),
+            );
+            *self.cache.lock() = Cache {
+                copies: Some(copies.clone()),
+                state,
+                saved_purges,
+                saved_buffers: buffers.list_committed(),
+                buffers,
+                ..Cache::default()
+            };
             copies.load(&self.is_stopping).add_context("read", &path)?;
         }
         // This can load the copies of a disk that was absent, which the capacity must include.
@@ -339,8 +354,24 @@ impl SharedMirror {
             self.directory.save(MIRROR_PURGES, &purges)?;
             self.cache.lock().saved_purges = purges;
         }
+        // `state` may name an edition or a shard that only a buffer has.
+        self.save_buffers()?;
         self.directory.save_redundant(STATE_DOCUMENTS, &state)?;
         self.cache.lock().unsaved_state = None;
+        Ok(())
+    }
+
+    /// Updates [`MIRROR_BUFFERS`], if the committed buffers have changed.
+    fn save_buffers(&self) -> Result<(), Error> {
+        let descriptions = self.cache.lock().buffers.list_committed();
+        if descriptions != self.cache.lock().saved_buffers {
+            let buffers = self.cache.lock().buffers.to_saved();
+            match buffers.is_empty() {
+                true => self.directory.destroy_document(MIRROR_BUFFERS)?,
+                false => self.directory.save(MIRROR_BUFFERS, &buffers)?,
+            }
+            self.cache.lock().saved_buffers = descriptions;
+        }
         Ok(())
     }
 
@@ -363,8 +394,7 @@ impl SharedMirror {
         if let Some(content) = content {
             buffer.set_content(&content);
         }
-        buffer.has_failed_write = true;
-        buffer.description = buffer.is_complete().then_some(description);
+        buffer.commit(description);
         buffer.is_complete()
     }
 
@@ -403,6 +433,7 @@ impl SharedMirror {
         KEY_DOCUMENTS.iter().try_for_each(|name| self.directory.destroy_document(name))?;
         let path = self.directory.path().join(MIRROR_DIRECTORY);
         CopyStore::delete_directory(&path).add_context("delete", &path)?;
+        self.directory.destroy_document(MIRROR_BUFFERS)?;
         // Release fb2d487 kept the purges in the state alone.
         let state: Option<MirrorState> = self.directory.load_replaceable(MIRROR_STATE)?;
         if let Some(purges) = state.as_ref().and_then(MirrorState::extract_purges)

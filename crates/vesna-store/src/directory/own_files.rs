@@ -24,6 +24,7 @@ const FILE_NAMES: &[&str] = &[
     "index",
     "keys",
     "ledger",
+    "mirror-buffers",
     "mirror-key",
     "mirror-key-copy",
     "mirror-purges",

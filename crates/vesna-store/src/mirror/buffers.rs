@@ -4,7 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vesna_proto::{ChunkSet, ContentHash, Resume, tree};
+use serde::{Deserialize, Serialize};
+use vesna_proto::mirror::CopyState;
+use vesna_proto::{ChunkSet, ContentHash, FileInfo, Resume, tree};
 
 use crate::CopyDescription;
 
@@ -28,7 +30,39 @@ pub(super) struct Buffer {
     pub(super) description: Option<CopyDescription>,
 }
 
+/// A committed buffer, as the data directory stores it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct SavedBuffer {
+    file: FileInfo,
+    state: CopyState,
+    generation: u64,
+    #[serde(with = "hex")]
+    content: Vec<u8>,
+}
+
 impl MetadataBuffers {
+    pub(super) fn from_saved(saved_buffers: Vec<SavedBuffer>) -> Self {
+        let mut buffers = Self::default();
+        for SavedBuffer { file, state, generation, content } in saved_buffers {
+            buffers.hashes.insert(file.hash);
+            let Some(buffer) = buffers.open_buffer(&file.hash, file.size) else { continue };
+            buffer.set_content(&content);
+            buffer.commit(CopyDescription {
+                owner_data: generation,
+                ..CopyDescription::new(file, state)
+            });
+        }
+        buffers
+    }
+
+    pub(super) fn to_saved(&self) -> Vec<SavedBuffer> {
+        let convert_buffer = |buffer: &Buffer| {
+            let CopyDescription { file, state, owner_data, .. } = buffer.description.clone()?;
+            Some(SavedBuffer { file, state, generation: owner_data, content: buffer.to_content()? })
+        };
+        self.buffers.values().filter_map(convert_buffer).collect()
+    }
+
     pub(super) fn set_hashes(&mut self, hashes: BTreeSet<ContentHash>) {
         self.buffers.retain(|hash, _| hashes.contains(hash));
         self.hashes = hashes;
@@ -80,6 +114,12 @@ impl Buffer {
             self.chunks =
                 (0..).zip(content.chunks(vesna_proto::CHUNK_LEN).map(Vec::from)).collect();
         }
+    }
+
+    /// Makes this buffer replace the copy on the disk, under `description` if it is complete.
+    pub(super) fn commit(&mut self, description: CopyDescription) {
+        self.has_failed_write = true;
+        self.description = self.is_complete().then_some(description);
     }
 
     pub(super) fn is_complete(&self) -> bool {
