@@ -227,9 +227,9 @@ impl CustodianStorage for DepositStore {
             is_damaged: false,
         });
         let descriptions = Vec::from_iter(descriptions);
-        let changes = files.iter().map(|StoredFile { file, serial }| match *serial {
+        let changes = files.iter().map(|stored @ StoredFile { file, serial }| match *serial {
             StoredFile::WITHHELD_SERIAL => (file.hash, Change::Retract(Retraction::Withhold)),
-            _ => (file.hash, Change::Describe(file)),
+            _ => (file.hash, Change::Describe(stored)),
         });
         self.apply_changes(id, changes, |store| store.commit_copies(&descriptions))
     }

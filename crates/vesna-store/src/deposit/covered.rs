@@ -59,8 +59,18 @@ impl CoveredChanges {
         is_outdated.then_some(Retraction::Withhold)
     }
 
-    pub(super) fn remove_file(&mut self, key: &[u8; 32], hash: &ContentHash) {
-        self.files.remove(&compute_fingerprint(key, hash));
+    /// Returns whether `file` has another path than the last recorded one.
+    pub(super) fn is_renamed(&self, key: &[u8; 32], file: &FileInfo) -> bool {
+        let changed = self.files.get(&compute_fingerprint(key, &file.hash));
+        (changed.and_then(|changed| changed.path))
+            .is_some_and(|path| path != compute_path_fingerprint(key, file))
+    }
+
+    /// Records the path of `stored`, and its serial unless the file has a record.
+    pub(super) fn record_path(&mut self, key: &[u8; 32], stored: &StoredFile) {
+        let entry = self.files.entry(compute_fingerprint(key, &stored.file.hash));
+        entry.or_insert(ChangedFile { serial: Some(stored.serial), path: None }).path =
+            Some(compute_path_fingerprint(key, &stored.file));
     }
 
     /// Records `change` of the file `hash`, before it is made in `store`.
@@ -77,9 +87,9 @@ impl CoveredChanges {
         let serial = (recorded.as_ref().map_or(old_serial, |changed| changed.serial))
             .filter(|&serial| serial != StoredFile::WITHHELD_SERIAL);
         match (change, serial) {
-            (Change::Describe(file), _) => {
+            (Change::Describe(StoredFile { file, .. }), _) => {
                 let is_changed = match old_copy {
-                    Some(copy) => copy.file != **file,
+                    Some(copy) => copy.file != *file,
                     None => {
                         self.prefixes.contains(&prefix)
                             || self.tombstones.iter().any(|&(_, byte)| byte == prefix[0])

@@ -13,6 +13,7 @@ use vesna_proto::deposit::DepositId;
 use super::covered::CoveredChanges;
 use super::substitute::Change;
 use super::{DepositStore, convert_error};
+use crate::{CopyDescription, CopyStore};
 
 const ORIGINALS: &str = "deposit-originals";
 
@@ -26,7 +27,7 @@ struct Original {
 }
 
 impl DepositStore {
-    /// Records the retractions among `changes`, and their ends. Call it before they are made.
+    /// Records `changes`. Call it before they are made.
     pub(super) fn record_original_changes(
         &self,
         id: DepositId,
@@ -36,8 +37,15 @@ impl DepositStore {
         self.update_original(id, |original| {
             for change in changes {
                 match change {
-                    (hash, Change::Describe(_)) => original.changes.remove_file(&key, hash),
-                    (_, Change::Retract(_)) => original.changes.record_change(&key, change, &store),
+                    // The absent disk may have a newly stored file under any path.
+                    (hash, Change::Describe(stored))
+                        if store
+                            .get_description(hash)
+                            .is_none_or(|copy| copy.file != stored.file) =>
+                    {
+                        original.changes.record_path(&key, stored)
+                    }
+                    _ => original.changes.record_change(&key, change, &store),
                 }
             }
         })
@@ -50,6 +58,18 @@ impl DepositStore {
     ) -> io::Result<Option<CoveredChanges>> {
         let original = self.load_originals()?.remove(&id).unwrap_or_default();
         Ok(original.is_expired.then_some(original.changes))
+    }
+
+    /// Returns the copies in `store` that were renamed in another directory of `id`.
+    pub(super) fn list_renamed_copies(
+        &self,
+        id: DepositId,
+        store: &CopyStore,
+    ) -> io::Result<Vec<CopyDescription>> {
+        let Some(original) = self.load_originals()?.remove(&id) else { return Ok(Vec::new()) };
+        let (key, mut copies) = (self.load_key()?, store.list_copies());
+        copies.retain(|copy| original.changes.is_renamed(&key, &copy.file));
+        Ok(copies)
     }
 
     pub(super) fn activate_original_changes(&self, id: DepositId) -> io::Result<()> {

@@ -10,9 +10,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
+use vesna_proto::ContentHash;
 use vesna_proto::deposit::{DepositId, StoredFile};
 use vesna_proto::mirror::CopyState;
-use vesna_proto::{ContentHash, FileInfo};
 
 use super::{DepositStore, KEY_DOCUMENTS, convert_error};
 use crate::directory::DEPOSIT_DIRECTORY;
@@ -32,7 +32,7 @@ pub(super) enum Retraction {
 /// What a publisher does to a stored file.
 pub(super) enum Change<'a> {
     /// It is released, now or in its turn, under this description.
-    Describe(&'a FileInfo),
+    Describe(&'a StoredFile),
     Retract(Retraction),
 }
 
@@ -163,7 +163,10 @@ impl DepositStore {
             true => self.load_covered_changes(id)?,
             false => self.load_original_changes(id)?,
         };
+        let rename_result =
+            self.list_renamed_copies(id, store).and_then(|copies| withhold_copies(store, copies));
         if retractions.is_empty() && covered_changes.is_none() {
+            rename_result?;
             if !is_substitute {
                 // The next call tries again.
                 let _ = self.erase_original_changes(id);
@@ -176,19 +179,13 @@ impl DepositStore {
             let retraction = retractions.get(&compute_fingerprint(&key, &copy.file.hash)).copied();
             match retraction.or_else(|| covered_changes.as_ref()?.find_retraction(&key, &copy)) {
                 Some(Retraction::Delete) => deleted.push(copy.file.hash),
-                Some(Retraction::Withhold)
-                    if copy.state != CopyState::Partial
-                        && copy.owner_data != StoredFile::WITHHELD_SERIAL =>
-                {
-                    let (state, owner_data) = (CopyState::Hidden, StoredFile::WITHHELD_SERIAL);
-                    withheld.push(CopyDescription { state, owner_data, ..copy });
-                }
-                _ => {}
+                Some(Retraction::Withhold) => withheld.push(copy),
+                None => {}
             }
         }
         let deletion_result =
             if deleted.is_empty() { Ok(()) } else { store.delete_copies(&deleted) };
-        deletion_result.and(store.commit_copies(&withheld))?;
+        deletion_result.and(withhold_copies(store, withheld)).and(rename_result)?;
         // While a record stays, an unreadable file gets it when it is loaded.
         if !is_substitute {
             return load_result
@@ -237,6 +234,16 @@ impl DepositStore {
             false => self.save_document(name, map),
         }
     }
+}
+
+fn withhold_copies(store: &CopyStore, mut copies: Vec<CopyDescription>) -> io::Result<()> {
+    copies.retain(|copy| {
+        copy.state != CopyState::Partial && copy.owner_data != StoredFile::WITHHELD_SERIAL
+    });
+    for copy in &mut copies {
+        (copy.state, copy.owner_data) = (CopyState::Hidden, StoredFile::WITHHELD_SERIAL);
+    }
+    store.commit_copies(&copies)
 }
 
 pub(super) fn compute_fingerprint(key: &[u8; 32], hash: &ContentHash) -> ContentHash {

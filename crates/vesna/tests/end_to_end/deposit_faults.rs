@@ -602,16 +602,76 @@ fn withdrawals_reach_both_directories_after_the_disk_was_absent_for_over_30_days
         let [mut publisher, mut custodian] = start_line();
         deposit_episodes(&publisher, &custodian);
         swap_and_refill_deposit(&publisher, &mut custodian);
-        let id = get_status(&custodian)["stored"][0]["id"].take();
-        let directory = custodian.resolve_path("data/deposits").join(id.as_str().unwrap());
-        let marker_path = directory.join(format!("{}.substitute", "0".repeat(64)));
-        let creation_time = std::time::SystemTime::now() - std::time::Duration::from_hours(31 * 24);
-        fs::File::create(&marker_path).unwrap().set_modified(creation_time).unwrap();
-        wait_until(|| !marker_path.exists());
+        expire_substitute(&custodian);
         if has_disk_returned {
             swap_and_refill_deposit(&publisher, &mut custodian);
         }
         let file_count = count_files_after_withdrawal_and_swap(&mut publisher, &mut custodian);
         assert_eq!(file_count, 1, "has_disk_returned: {has_disk_returned}");
     }
+}
+
+fn expire_substitute(custodian: &TestNode) {
+    let id = get_status(custodian)["stored"][0]["id"].take();
+    let directory = custodian.resolve_path("data/deposits").join(id.as_str().unwrap());
+    let marker_path = directory.join(format!("{}.substitute", "0".repeat(64)));
+    let creation_time = std::time::SystemTime::now() - std::time::Duration::from_hours(31 * 24);
+    fs::File::create(&marker_path).unwrap().set_modified(creation_time).unwrap();
+    wait_until(|| !marker_path.exists());
+}
+
+#[test]
+fn disk_that_returns_after_30_days_gets_the_last_change_of_each_file() {
+    for is_withdrawn in [false, true] {
+        let [mut publisher, mut custodian] = start_line();
+        deposit_episodes(&publisher, &custodian);
+        swap_and_refill_deposit(&publisher, &mut custodian);
+        if is_withdrawn {
+            rename_path(&publisher, "radio/Эфир 2.mp3", "moved.mp3");
+            wait_for_deposit(&publisher, "complete", [0, 0, 1, 1]);
+            rename_path(&publisher, "moved.mp3", "radio/Эфир 2.mp3");
+            wait_for_deposit(&publisher, "complete", [0, 1, 1, 0]);
+        }
+        publisher.expect_success(&["share", "remove", "radio/Эфир 2.mp3"]);
+        wait_until(|| get_status(&custodian)["stored"][0]["file_count"] == 1);
+        if !is_withdrawn {
+            publisher.expect_success(&["share", "add", "radio", "--include", "radio/Эфир 2.mp3"]);
+            wait_for_deposit(&publisher, "complete", [0, 1, 1, 0]);
+        }
+        publisher.kill();
+        expire_substitute(&custodian);
+        custodian.stop_process();
+        swap_deposit_directory(&custodian);
+        custodian.run(&[]);
+        let count_files = || get_status(&custodian)["stored"][0]["file_count"].as_u64().unwrap();
+        wait_until(|| count_files() > 0);
+        assert_eq!(count_files(), if is_withdrawn { 1 } else { 2 });
+    }
+}
+
+#[test]
+fn returning_disk_offers_no_former_name() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    (1..=3).for_each(|number| _ = publisher.share_file(&format!("Эфир {number}.mp3"), &[number]));
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 0]);
+    custodian.stop_process();
+    rename_path(&publisher, "radio/Эфир 1.mp3", "radio/Эфир 4.mp3");
+    publisher.expect_success(&["share", "add", "radio"]);
+    swap_deposit_directory(&custodian);
+    custodian.run(&[]);
+    stranger.wait_for_friends();
+    wait_until(|| search_names(&stranger) == ["Эфир 2.mp3", "Эфир 3.mp3", "Эфир 4.mp3"]);
+    rename_path(&publisher, "radio/Эфир 2.mp3", "radio/Эфир 5.mp3");
+    let expected_names = ["Эфир 3.mp3", "Эфир 4.mp3", "Эфир 5.mp3"];
+    wait_until(|| search_names(&stranger) == expected_names);
+    publisher.stop_process();
+    custodian.stop_process();
+    swap_deposit_directory(&custodian);
+    custodian.run(&[]);
+    stranger.wait_for_friends();
+    wait_until(|| !search_names(&stranger).is_empty());
+    assert_eq!(search_names(&stranger), ["Эфир 3.mp3"]);
+    publisher.run(&[]);
+    wait_until(|| search_names(&stranger) == expected_names);
 }
