@@ -165,6 +165,9 @@ impl DepositWorker {
                     DepositError::DepositHasMissingFiles { count }.into()
                 }
                 ChoiceError::ListLost => DepositError::DepositListLost.into(),
+                ChoiceError::MissingEdition(hash) => {
+                    DepositError::DepositHasMissingEdition { hash }.into()
+                }
                 ChoiceError::Io(cause) => self.create_write_error(cause),
             }
         })

@@ -32,6 +32,11 @@ pub(crate) enum DepositError {
     )]
     DepositListLost,
     #[error(
+        "only the custodian has a released edition whose successor still waits; wait for that \
+         release, or give the edition up with `vesna deposit withdraw {hash}`"
+    )]
+    DepositHasMissingEdition { hash: ContentHash },
+    #[error(
         "{hash} is not a deposited file that is missing from your library; withdraw a file that \
          you have with `vesna share remove`"
     )]
@@ -81,6 +86,7 @@ impl Cause for DepositError {
             | Self::CustodianOutdated
             | Self::DepositHasMissingFiles { .. }
             | Self::DepositListLost
+            | Self::DepositHasMissingEdition { .. }
             | Self::MissingFilesChanged
             | Self::DepositNeedsMirror
             | Self::MirrorHasDeposits => ErrorKind::Conflict,

@@ -179,10 +179,7 @@ struct Record {
     /// Whether it is a shard that the library has kept for a superseded catalog.
     #[serde(skip)]
     is_retained: bool,
-    /// The content of an adopted collection, as read from the custodian since the start.
-    #[serde(skip)]
-    adopted_content: Option<Vec<u8>>,
-    /// What `adopted_content` names.
+    /// What the `content` of an adopted collection names. That is read from the custodian.
     #[serde(skip)]
     adopted_members: Option<Vec<Member>>,
     /// Whether it is a collection that was withheld after its release, and passed
@@ -227,7 +224,6 @@ impl Record {
             was_blocked: false,
             listed_hashes: None,
             is_retained: false,
-            adopted_content: None,
             adopted_members: None,
             has_verified_paths: false,
             member_states: None,
@@ -434,6 +430,16 @@ impl Ledger {
                 }
         };
         self.records.values().filter(is_only_copy).count()
+    }
+
+    /// Returns the released editions whose successors wait, and that only the custodian has.
+    pub(super) fn select_irreplaceable_editions(&self) -> BTreeSet<ContentHash> {
+        self.select_hashes(|record| {
+            record.successor.is_some()
+                && record.was_released(self.peak_released_serial.max(self.released_serial))
+                && !record.must_be_withheld()
+                && !record.can_be_sent()
+        })
     }
 
     /// Returns whether the backlog waits for files on an absent disk.
@@ -675,11 +681,21 @@ impl Ledger {
         self.records.get(&stored.file.hash).is_some_and(|record| record.may_be_stored)
     }
 
+    /// Returns whether `record` did not fit, and its serial would now release it on arrival, or
+    /// before a file that it lists.
+    fn has_missed_release(&self, record: &Record) -> bool {
+        let mut members = record.iter_members().filter_map(|hash| self.records.get(hash));
+        record.was_blocked
+            && (record.serial <= Some(self.due_serial)
+                || record.get_kind() == super::FileKind::Shard
+                || members.any(|member| member.get_release_serial() > record.serial))
+    }
+
     fn to_stored(&self, record: &Record) -> StoredFile {
         let next_serial = self.last_serial.max(self.due_serial).saturating_add(1);
         let serial = match record.must_be_withheld() {
             true => StoredFile::WITHHELD_SERIAL,
-            false if record.needs_new_serial => next_serial,
+            false if record.needs_new_serial || self.has_missed_release(record) => next_serial,
             false => record.get_release_serial().or(record.former_serial).unwrap_or(next_serial),
         };
         StoredFile { file: record.file.clone(), serial }

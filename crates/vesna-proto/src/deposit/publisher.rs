@@ -93,6 +93,9 @@ pub enum ChoiceError {
     /// The deposit would end, and it is unknown which files it has.
     #[error("the ledger is lost, and the custodian has not sent its list")]
     ListLost,
+    /// The new custodian could not get this released edition, whose successor waits.
+    #[error("only the custodian has the released edition {0}")]
+    MissingEdition(ContentHash),
     /// The choice could not be saved.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -190,6 +193,12 @@ impl Publisher {
                 0 if self.ledger.may_lack_files() => return Err(ChoiceError::ListLost),
                 0 => {}
                 count => return Err(ChoiceError::MissingFiles(count)),
+            }
+            // Without a custodian, the node serves the successor at once.
+            if let Some(hash) =
+                custodian.and(self.ledger.select_irreplaceable_editions().pop_first())
+            {
+                return Err(ChoiceError::MissingEdition(hash));
             }
         }
         let mut choice = Choice { custodian, ..self.choice.clone() };

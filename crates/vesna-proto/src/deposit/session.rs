@@ -290,6 +290,7 @@ impl Session {
     }
 
     fn build_queue(&mut self, ledger: &mut Ledger) {
+        ledger.withhold_blocked_files();
         ledger.apply_report();
         self.select_collection(ledger);
         if self.collection_read.is_none() {

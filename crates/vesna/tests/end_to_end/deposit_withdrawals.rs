@@ -840,3 +840,96 @@ fn withdrawal_directly_after_a_rename_covers_over_1000_files() {
     let removal = publisher.query_json(&["share", "remove", "radio/private"]).remove(0);
     assert_eq!(removal["file_count"], 1100);
 }
+
+#[test]
+fn emptied_custodian_gets_a_released_edition_from_before_a_restore() {
+    let [mut publisher, mut custodian] = start_line();
+    deposit_series(&publisher, &custodian);
+    restore_backup(&mut publisher);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 3]);
+    publisher.share_file("Эфир 1.mp3", b"first");
+    publisher.share_file("Эфир личный.mp3", b"memo");
+    publisher.share_file("Эфир 2.mp3", b"second");
+    publisher.expect_success(&CREATE_EDITION);
+    wait_for_deposit(&publisher, "complete", [0, 2, 3, 0]);
+    publisher.stop_process();
+    custodian.stop_process();
+    crate::deposit_faults::swap_deposit_directory(&custodian);
+    custodian.run(&[]);
+    publisher.run(&PASSPHRASE);
+    wait_until_complete(&publisher);
+    assert_eq!(count_stored_files(&custodian), 5);
+    wait_for_deposit(&publisher, "complete", [0, 2, 3, 0]);
+}
+
+#[test]
+fn change_of_custodian_is_refused_while_only_the_custodian_has_the_released_catalog() {
+    let [_successor, maintainer, custodian] = &mut start_line();
+    maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
+    start_deposit(maintainer, custodian);
+    wait_for_deposit(maintainer, "complete", [0, 0, 1, 0]);
+    let edition = maintainer.query_json(&["catalog", "list"]).remove(0);
+    maintainer.expect_success(&["catalog", "add", &maintainer.share_file("Эфир 1.mp3", b"first")]);
+    wait_for_deposit(maintainer, "complete", [0, 3, 1, 0]);
+    maintainer.stop_process();
+    maintainer.write_file("data/ledger.vesna", b"damaged");
+    maintainer.run(&[]);
+    maintainer.wait_for_friends();
+    wait_for_deposit(maintainer, "complete", [0, 3, 1, 0]);
+    let (request, hash) = (["deposit", "request", "previous"], edition["hash"].as_str().unwrap());
+    let output = maintainer.build_command(&request).output().unwrap();
+    assert!(!output.status.success(), "the change deletes the released edition");
+    assert!(String::from_utf8(output.stderr).unwrap().contains(hash));
+    maintainer.expect_success(&["deposit", "withdraw", hash]);
+    maintainer.expect_success(&request);
+}
+
+/// Releases an edition with two episodes in one directory.
+fn deposit_directory(publisher: &TestNode, custodian: &TestNode) {
+    publisher.share_file("Иванов/Эфир 1.mp3", b"first");
+    publisher.share_file("Иванов/Эфир 2.mp3", b"second");
+    publisher.expect_success(&CREATE_EDITION);
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 3, 0]);
+}
+
+/// Restores the publisher of [`deposit_directory`], which shares episode 1 in the hidden `directory`.
+fn restore_with_hidden_directory(directory: &str) -> [TestNode; 2] {
+    let [mut publisher, custodian] = start_line();
+    deposit_directory(&publisher, &custodian);
+    restore_backup(&mut publisher);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 3]);
+    publisher.write_file(&format!("radio/{directory}/Эфир 1.mp3"), b"first");
+    publisher.expect_success(&["share", "add", "radio", "--no-directory-names"]);
+    [publisher, custodian]
+}
+
+#[test]
+fn renamed_and_hidden_directory_withholds_a_released_edition_after_a_restore() {
+    let [publisher, _custodian] = &restore_with_hidden_directory("guest");
+    wait_for_collection_state(publisher, "withheld");
+}
+
+#[test]
+fn restored_edition_with_a_missing_member_returns_with_its_directory_names() {
+    let [publisher, _custodian] = &restore_with_hidden_directory("Иванов");
+    wait_for_collection_state(publisher, "withheld");
+    publisher.expect_success(&["share", "add", "radio", "--directory-names"]);
+    wait_for_collection_state(publisher, "released");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the edition stays withheld")]
+fn known_issue_edition_that_is_withheld_at_a_restore_does_not_return() {
+    let [mut publisher, custodian] = start_line();
+    deposit_directory(&publisher, &custodian);
+    publisher.expect_success(&["share", "add", "radio", "--no-directory-names"]);
+    wait_for_collection_state(&publisher, "withheld");
+    restore_backup(&mut publisher);
+    publisher.share_file("Иванов/Эфир 1.mp3", b"first");
+    publisher.share_file("Иванов/Эфир 2.mp3", b"second");
+    publisher.expect_success(&["share", "add", "radio", "--directory-names"]);
+    wait_until_complete(&publisher);
+    let released_count = get_status(&publisher)["own"]["released"]["file_count"].take();
+    assert_eq!(released_count, 3, "known issue: the edition stays withheld");
+}

@@ -33,6 +33,7 @@ impl Ledger {
         self.apply_absences(storage, unix_s);
         self.find_successors(storage);
         self.find_retained_shards(storage);
+        self.parse_adopted_collections(storage);
         self.examine_members(storage);
         if has_report {
             self.apply_report();
@@ -59,8 +60,8 @@ impl Ledger {
         let max_serial =
             max_released_serial.max(self.released_serial).max(self.peak_released_serial);
         for record in self.records.values_mut().filter(|record| record.is_deleted) {
-            let is_unreleased = record.was_blocked
-                || record.get_release_serial().is_some_and(|serial| serial > max_serial);
+            let is_unreleased =
+                record.get_release_serial().is_some_and(|serial| serial > max_serial);
             if is_unreleased && !std::mem::replace(&mut record.is_withheld, true) {
                 self.needs_save = true;
             }
@@ -106,9 +107,13 @@ impl Ledger {
             // The library's files keep their records, which exempt them when the list arrives.
             self.prepare_commits();
         }
-        let hashes = self.select_hashes(|record| {
+        let mut hashes = self.select_hashes(|record| {
             record.is_missing() && selected_hash.is_none_or(|hash| hash == record.file.hash)
         });
+        // Such an edition prevents a change of custodian, and is not shown as missing.
+        hashes.extend(
+            selected_hash.filter(|hash| self.select_irreplaceable_editions().contains(hash)),
+        );
         self.withdraw_files(&hashes);
         hashes.len()
     }

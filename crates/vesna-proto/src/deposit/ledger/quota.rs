@@ -66,6 +66,16 @@ impl Ledger {
         hashes
     }
 
+    /// Withholds the deleted files that did not fit. The ledger must agree with the custodian, whose
+    /// returning disk may have released them.
+    pub(in crate::deposit) fn withhold_blocked_files(&mut self) {
+        for record in
+            self.records.values_mut().filter(|record| record.is_deleted && record.was_blocked)
+        {
+            self.needs_save |= !std::mem::replace(&mut record.is_withheld, true);
+        }
+    }
+
     /// Returns whether `record` is a current catalog that withdraws a file of a stored edition, or
     /// replaces its key. Neither may wait for a larger quota.
     fn is_urgent_catalog(&self, record: &Record) -> bool {

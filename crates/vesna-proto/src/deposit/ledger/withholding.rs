@@ -16,7 +16,7 @@ impl Ledger {
         for hash in self.select_hashes(Record::is_collection) {
             let edition = &self.records[&hash];
             let directory = edition.origin.as_ref().and_then(FileOrigin::get_directory);
-            let content = edition.adopted_content.as_ref().unwrap_or(&edition.content);
+            let content = &edition.content;
             let states = match &edition.members {
                 // The list of a fetched collection is public already.
                 Some(members) if members.is_empty() => Some(Vec::new()),
@@ -32,7 +32,9 @@ impl Ledger {
                 && !edition.is_hidden
                 && storage.verify_member_paths(directory, content, |hash| {
                     let record = self.records.get(hash);
-                    record.is_some_and(|record| record.is_deleted && !record.must_be_withheld())
+                    record.is_some_and(|record| {
+                        (record.is_deleted || record.origin.is_none()) && !record.must_be_withheld()
+                    })
                 });
             self.records.entry(hash).and_modify(|record| {
                 (record.member_states, record.has_verified_paths) = (states, has_verified_paths);
@@ -79,11 +81,11 @@ impl Ledger {
         &self,
         skipped_hashes: &BTreeSet<ContentHash>,
     ) -> Option<&FileInfo> {
-        let contents = self.records.values().filter_map(|record| record.adopted_content.as_ref());
-        let total_len: u64 = contents.map(|content| content.len() as u64).sum();
+        let adopted = self.records.values().filter(|record| record.members.is_none());
+        let total_len: u64 = adopted.map(|record| record.content.len() as u64).sum();
         let unread = self.records.values().filter(|record| {
             record.members.is_none()
-                && record.adopted_content.is_none()
+                && record.content.is_empty()
                 && record.is_collection()
                 && match record.get_state(self.released_serial) {
                     FileState::Waiting | FileState::Released => true,
@@ -104,7 +106,7 @@ impl Ledger {
     }
 
     pub(in crate::deposit) fn set_adopted_content(&mut self, hash: ContentHash, content: Vec<u8>) {
-        self.records.entry(hash).and_modify(|record| record.adopted_content = Some(content));
+        self.records.entry(hash).and_modify(|record| record.content = content);
     }
 
     pub(in crate::deposit) fn parse_adopted_collections(
@@ -112,8 +114,8 @@ impl Ledger {
         storage: &impl PublisherStorage,
     ) {
         for record in self.records.values_mut() {
-            if let (Some(content), None) = (&record.adopted_content, &record.adopted_members) {
-                record.adopted_members = storage.parse_members(content);
+            if !record.content.is_empty() && record.is_unread_collection() {
+                record.adopted_members = storage.parse_members(&record.content);
             }
         }
     }
@@ -164,10 +166,12 @@ impl Ledger {
                     states.iter().all(|(hash, state)| {
                         *state == MemberPathState::Published
                             || edition.is_exempt(hash, *state)
-                            || self
-                                .records
-                                .get(hash)
-                                .is_some_and(|record| record.was_released(edition.exempt_serial))
+                            || self.records.get(hash).is_some_and(|record| {
+                                record.was_released(edition.exempt_serial)
+                                    || (edition.has_verified_paths
+                                        && record.origin.is_none()
+                                        && *state == MemberPathState::Unknown)
+                            })
                     })
                 })
         };

@@ -401,3 +401,49 @@ fn release_of_a_later_file_does_not_include_an_edition_whose_member_does_not_fit
         assert_eq!(run_at(&mut testbed, 84 * HOUR_S as i64), format!("a b large {EDITION}"));
     }
 }
+
+#[test]
+fn larger_quota_releases_no_waiting_file_on_arrival() {
+    let mut testbed = deposit_embargoed(&[]);
+    for (name, chunk_count) in [("a", 30), ("b", 31), ("c", 1)] {
+        testbed.add_file(name, chunk_count);
+        testbed.run_until_idle();
+    }
+    testbed.add_edition(&["a", "b", "c"], 1);
+    testbed.run_until_idle();
+    testbed.accept_deposit(10 * crate::CHUNK_LEN as u64);
+    testbed.custodian.disk.copies.clear();
+    testbed.restart_custodian();
+    testbed.run_until_idle();
+    assert_eq!(run_at(&mut testbed, 12 * HOUR_S as i64), "c");
+    testbed.accept_deposit(AMPLE_QUOTA);
+    let offered = [13, 36, 60].map(|hour| run_at(&mut testbed, hour * HOUR_S as i64));
+    assert_eq!(offered, ["c", "a c", &format!("a b c {EDITION}")]);
+}
+
+#[test]
+fn refused_refill_does_not_withhold_a_file_that_the_returning_disk_has_released() {
+    let mut testbed = deposit_embargoed(&[]);
+    testbed.add_file("a", 30);
+    testbed.run_until_idle();
+    testbed.accept_deposit(10 * crate::CHUNK_LEN as u64);
+    let copies = std::mem::take(&mut testbed.custodian.disk.copies);
+    testbed.restart_custodian();
+    testbed.run_until_idle();
+    testbed.custodian.disk.copies = copies;
+    testbed.restart_custodian();
+    testbed.disconnect();
+    assert_eq!([0, 12].map(|hour| run_at(&mut testbed, hour * HOUR_S as i64)), ["", "a"]);
+    testbed.change_library().deleted_names.insert("a".into());
+    testbed.run_until_idle();
+    testbed.connect();
+    assert_eq!(run_at(&mut testbed, 13 * HOUR_S as i64), "a");
+}
+
+#[test]
+#[should_panic(expected = "known issue: releases pause")]
+fn known_issue_clock_that_jumps_ahead_twice_pauses_releases() {
+    let mut testbed = deposit_embargoed(&["a", "b"]);
+    let offered = [20, 0, 20, 0, 2].map(|day| run_at(&mut testbed, day * DAY_S as i64));
+    assert_eq!(offered[4], "a b", "known issue: releases pause");
+}

@@ -95,15 +95,21 @@ impl Library {
             && !self.hides_directory_of(path, member)
     }
 
-    /// Returns whether `path` has a directory name of `member`, in a share without directory names.
+    /// Returns whether `path` is in a share without directory names, and has a directory name of
+    /// `member`, or as many directories below that share, which may have been renamed.
     /// A share of a mere subdirectory sends fewer names too, but the user has hidden none.
     fn has_hidden_name_of(&self, path: &Path, member: &CollectionMember) -> bool {
         let is_member_name =
             |name: String| member.path.rsplit('/').skip(1).any(|other| other == name);
         let policy = self.get_policy();
         self.hides_directory_of(path, member)
-            && policy.iter_shares(path).any(|index| !policy.shares()[index].directory_names)
-            && path.iter().rev().skip(1).map(decode_name).any(is_member_name)
+            && policy.iter_shares(path).map(|index| &policy.shares()[index]).any(|share| {
+                let name_count =
+                    path.strip_prefix(&share.path).map_or(0, |path| path.iter().count());
+                !share.directory_names
+                    && (name_count >= member.path.split('/').count()
+                        || path.iter().rev().skip(1).map(decode_name).any(is_member_name))
+            })
     }
 
     /// Returns the paths below `root` that offer `hash` by name, or else those anywhere.

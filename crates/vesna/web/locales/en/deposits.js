@@ -105,6 +105,8 @@ export const DEPOSITS = {
     "Your custodian would delete files that are gone from your library ({count}). Put them back or withdraw them first.",
   "error.deposit_list_lost":
     "The list of your deposited files is lost, so your custodian might delete their only copies. Wait until the custodian connects and has its disk, or withdraw the missing files first.",
+  "error.deposit_has_missing_edition":
+    "Only your custodian has a released edition whose successor still waits. Change the custodian after that release, or give the edition up with the command vesna deposit withdraw {hash}.",
   "error.missing_files_changed":
     "More files have gone missing since this dialog opened, so nothing was withdrawn. Close it, and check your disks and the deposited files.",
   "error.file_not_missing": "This is not a deposited file that is gone from your library.",
