@@ -432,7 +432,8 @@ fn refused_refill_does_not_withhold_a_file_that_the_returning_disk_has_released(
     testbed.run_until_idle();
     testbed.custodian.disk.copies = copies;
     testbed.restart_custodian();
-    testbed.disconnect();
+    // The custodian releases only while it has a link.
+    testbed.publisher.queues.handle_link_down(LINK);
     assert_eq!([0, 12].map(|hour| run_at(&mut testbed, hour * HOUR_S as i64)), ["", "a"]);
     testbed.change_library().deleted_names.insert("a".into());
     testbed.run_until_idle();
