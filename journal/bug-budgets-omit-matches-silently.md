@@ -28,7 +28,8 @@ refused, displaced or expired has no end hit. Own files and results beyond their
   so link them.
 - A relay whose queue is full drops a query or a narrow hit. A holder all of whose hits are dropped stays unknown.
 
-**Cost.** Bit 5 of a hit's flags, which older searchers ignore: they list that one file, and do not repeat the query. A list of 12 to 23
+**Cost.** Bit 5 of a hit's flags. Older searchers ignored it and called one file a complete list, as an independent test showed, so it
+now comes with *more*. With holders of 256 kbit/s, `get --search` of a common word can fetch every file and still exit with 1. A list of 12 to 23
 files is complete one round later, at least 5.5 s. A throttled hit usually shows that its holder has a second match, to a member who
 can [learn that already](bug-stranger-links-files.md) by using up the same budget.
 

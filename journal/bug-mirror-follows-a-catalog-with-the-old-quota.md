@@ -1,4 +1,4 @@
-# The mirror followed a new catalog with the old quota
+# The mirror followed a new catalog with the old quota (partly fixed)
 
 **Found by** a reading of the code, then reproduced by the test below.
 
@@ -7,8 +7,11 @@ the old, larger space. A quota above the maximum was refused only after the cata
 
 **Cause.** Two requests, of which the slow one came first.
 
-**Fix.** The page checks the range first. It saves a lower quota before the lookup, and a higher one after it.
+**Fix.** The page checks the range first.
 
-**Cost.** A lower quota applies even if the link is then refused.
+**Tried.** Saving a lower quota before the lookup. An independent test showed that a mistyped link then deleted 4 of 6 copies, so that is
+undone. A tab that is closed during the lookup still leaves the earlier quota.
 
-**Test.** "a new catalog never gets more space than was agreed to for it" in `mirror.test.js`.
+**Cost.** None.
+
+**Test.** "a refused link lowers no quota, and a refused quota follows no link" in `mirror.test.js`.

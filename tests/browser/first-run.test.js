@@ -34,7 +34,7 @@ async function activateByKeyboard(page, name) {
     );
     if (focusedName === name) {
       // An earlier Enter would count as a repetition of the one that has opened the dialog.
-      await page.waitForTimeout(2 * KEY_REPEAT_INTERVAL_MS);
+      if (pressCount === 0) await page.waitForTimeout(2 * KEY_REPEAT_INTERVAL_MS);
       return page.keyboard.press("Enter");
     }
     await page.keyboard.press("Tab");

@@ -80,14 +80,14 @@ test("the card follows an eviction, and an emptied link is refused", async () =>
   await page.getByText(/3 copies in/).waitFor({ timeout: 45_000 });
 });
 
-test("a new catalog never gets more space than was agreed to for it", async () => {
+test("a refused link lowers no quota, and a refused quota follows no link", async () => {
   await node.runCommand("mirror", "quota", "2");
   const link = await node.runCommand("catalog", "create", "Second", "--planned-gb", "1");
   const page = await openPage(node);
   const quotasAtLookup = [];
   await page.route("**/api/mirror/follow", async (route) => {
     quotasAtLookup.push((await node.sendRequest("GET", "mirror")).quota_bytes);
-    await route.fulfill({ json: {} });
+    await route.fulfill({ status: 400, json: { code: "invalid_input", message: "refused link" } });
   });
   await openView(page, "settings");
   await clickButton(page, "Change the space or the catalog");
@@ -97,6 +97,7 @@ test("a new catalog never gets more space than was agreed to for it", async () =
   await page.locator("dialog .error p").first().waitFor();
   await page.getByLabel("Disk space, GB").fill("0.5");
   await clickButton(page, "I agree");
-  await page.getByRole("dialog").waitFor({ state: "detached" });
-  assert.deepEqual(quotasAtLookup, [5e8]);
+  await page.getByText("refused link").waitFor();
+  assert.deepEqual(quotasAtLookup, [2e9]);
+  assert.equal((await node.sendRequest("GET", "mirror")).quota_bytes, 2e9);
 });

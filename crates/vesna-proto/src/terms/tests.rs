@@ -528,9 +528,10 @@ fn compute_limits(directory_len: usize, name_len: usize) -> [usize; 6] {
 }
 
 #[test]
-fn hit_cuts_tags_before_the_name_and_the_name_before_the_directory() {
+fn hit_cuts_tags_first_and_then_the_longer_of_name_and_directory() {
     assert!(compute_limits(113, 120)[0] >= 120);
-    assert!((1..=255).all(|name_len| compute_limits(154, name_len)[1] >= 154));
+    assert!((1..=255).all(|name_len| compute_limits(116, name_len)[1] >= 116));
+    assert!((1..=255).all(|directory_len| compute_limits(directory_len, 116)[0] >= 116));
 }
 
 #[test]

@@ -114,8 +114,9 @@ pub(crate) struct HitFlags {
 }
 
 impl HitFlags {
+    /// *Throttled* also sets *more*, so that no searcher takes the hit for its holder's only one.
     fn encode(self) -> u8 {
-        u8::from(self.has_more)
+        u8::from(self.has_more || self.is_throttled)
             | u8::from(self.is_common) << 3
             | u8::from(self.is_end) << 4
             | u8::from(self.is_throttled) << 5
@@ -123,7 +124,7 @@ impl HitFlags {
 
     pub(super) fn decode(bits: u8) -> Self {
         Self {
-            has_more: bits & 1 != 0,
+            has_more: bits & 1 != 0 && bits & 32 == 0,
             is_common: bits & 8 != 0,
             is_end: bits & 16 != 0,
             is_throttled: bits & 32 != 0,
@@ -250,12 +251,12 @@ pub(crate) fn compute_file_tag(public_key: &[u8; 32], hash: &ContentHash) -> u32
 
 /// Returns the lengths to which a hit cuts the texts of `file`, in the order of [`list_fields`].
 ///
-/// Each text gets [`RESERVED_TEXT_LEN`]. The remaining bytes go first to the directory and then to
-/// the name, because a download is saved under them.
+/// Each text gets [`RESERVED_TEXT_LEN`]. The remaining bytes go first to the name and the directory
+/// alike, because a download is saved under them.
 pub(crate) fn compute_max_text_lens(file: &FileInfo) -> [usize; 6] {
     let lens = list_fields(file).map(str::len);
     let mut max_lens = [RESERVED_TEXT_LEN; 6];
-    for indexes in [1..2, 0..1, 2..6] {
+    for indexes in [0..2, 2..6] {
         for max_len in (RESERVED_TEXT_LEN..=u8::MAX.into()).rev() {
             max_lens[indexes.clone()].fill(max_len);
             if (0..6).map(|index| 1 + lens[index].min(max_lens[index])).sum::<usize>() <= TEXTS_LEN
@@ -265,4 +266,17 @@ pub(crate) fn compute_max_text_lens(file: &FileInfo) -> [usize; 6] {
         }
     }
     max_lens
+}
+
+#[cfg(test)]
+mod tests {
+    use super::HitFlags;
+
+    #[test]
+    fn throttled_hit_has_more_for_a_searcher_that_ignores_bit_5() {
+        let bits = HitFlags { is_throttled: true, ..HitFlags::default() }.encode();
+        assert!(HitFlags::decode(bits & !32).has_more);
+        let HitFlags { has_more, is_throttled, .. } = HitFlags::decode(bits);
+        assert!(is_throttled && !has_more);
+    }
 }

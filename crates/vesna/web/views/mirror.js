@@ -118,13 +118,9 @@ export function openMirrorDialog() {
       async onSubmit() {
         const gigabytes = parseQuota(quota.value);
         if (followedLink && !link.value.trim()) throw new ApiError("catalog_link_required");
-        const newLink = link.value;
-        if (newLink.trim() && newLink !== followedLink) {
-          // The node follows the link after a lookup of many seconds, even if the tab is closed by
-          // then. Neither catalog may get more space than the user has agreed to for it.
-          if (gigabytes < quotaGigabytes) await setQuota(gigabytes);
-          await sendRequest("POST", "/api/mirror/follow", { link: newLink });
-        }
+        // A lower quota deletes copies, so it waits until the link is accepted.
+        if (link.value.trim() && link.value !== followedLink)
+          await sendRequest("POST", "/api/mirror/follow", { link: link.value });
         await setQuota(gigabytes, shareDownloads.checked || undefined);
         dialog.close();
       },
