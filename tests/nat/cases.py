@@ -512,6 +512,51 @@ def test_invite_has_a_new_interface_only_once_it_carries_a_link(network: Network
     assert vpn_address in list_invite_addresses(anna, "gleb")
 
 
+def test_short_link_through_a_vpn_keeps_the_hidden_interface_out(network: Network) -> None:
+    anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
+    # `eth0` is the VPN. No packet passes `eth1`, as under a kill switch.
+    anna.configure(
+        "tuntap add eth1 mode tun",
+        "link set eth1 up",
+        "address add 192.0.2.77/24 dev eth1",
+        "address add 10.1.0.2/24 dev eth1",
+        "route replace default dev eth1",
+    )
+    vera.start()
+    anna.start()
+    anna.configure("route replace default via 192.168.1.1")
+    make_friends(vera, anna)
+    vera.stop()
+    wait_until(lambda: not anna.get_friend(vera)["online"], "the link is down")
+    anna.configure("route replace default dev eth1")
+    assert list_invite_addresses(anna, "boris") == [f"10.1.0.2:{PORT}"]
+
+
+def test_start_before_the_network_keeps_the_public_address_in_invites(network: Network) -> None:
+    anna, vera = network.add_public_host("anna"), network.add_public_host("vera")
+    anna.start()
+    vera.start()
+    make_friends(vera, anna)
+    anna.stop()
+    anna.configure("address flush dev wan")
+    anna.start()
+    anna.configure(
+        f"address add {anna.public_ip}/24 dev wan", "route add default via 203.0.113.254"
+    )
+    wait_for_link(anna, vera)
+    assert list_invite_addresses(anna, "boris") == [f"{anna.public_ip}:{PORT}"]
+
+
+def test_start_before_the_network_maps_the_port_soon(network: Network) -> None:
+    anna = network.add_home_host("anna")
+    anna.router.start_upnp_mock()
+    anna.configure("address flush dev eth0")
+    anna.start(port_mapping=True)
+    wait_until(lambda: anna.get_status()["port_mapping"]["state"] == "failed", "UPnP has failed")
+    anna.configure("address add 192.168.1.2/24 dev eth0", "route add default via 192.168.1.1")
+    wait_for_address(anna, anna.router.public_ip)
+
+
 def test_invite_after_the_loss_of_the_default_route_is_private_or_refused(network: Network) -> None:
     anna = network.add_home_host("anna")
     anna.configure("address add 192.0.2.77/24 dev eth0")

@@ -10,13 +10,16 @@ use igd_next::aio::Gateway;
 use igd_next::aio::tokio::{Tokio, search_gateway};
 
 use crate::PortMapping;
-use crate::interfaces::{bypasses_listen_address, find_source_ip};
+use crate::interfaces::{bypasses_listen_address, find_default_ip, find_source_ip};
 
 /// After a crash, the entry stays in the router for this long at most.
 const LEASE_DURATION_S: u32 = 20 * 60;
 
 /// The period of renewals and of retries.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5 * 60);
+
+/// The period of retries without a default route, as when the node starts before the network.
+const OFFLINE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// How long a shutdown waits for the router to delete the entries.
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -55,6 +58,8 @@ impl PortMapper {
             loop {
                 let external_port =
                     mapping.as_ref().map_or(listen, |old| old.external_address).port();
+                let is_offline = find_default_ip().is_none();
+                let mut interval = RENEWAL_INTERVAL;
                 match runtime.block_on(add_mapping(listen, external_port)) {
                     Ok(new) => {
                         report(
@@ -63,9 +68,14 @@ impl PortMapper {
                         );
                         mapping = Some(new);
                     }
-                    Err(error) => report_failure(error.to_string()),
+                    Err(error) => {
+                        report_failure(error.to_string());
+                        if is_offline {
+                            interval = OFFLINE_RETRY_INTERVAL;
+                        }
+                    }
                 }
-                let wait_result = stop_receiver.recv_timeout(RENEWAL_INTERVAL);
+                let wait_result = stop_receiver.recv_timeout(interval);
                 if wait_result != Err(flume::RecvTimeoutError::Timeout) {
                     break;
                 }

@@ -35,6 +35,7 @@ pub(crate) struct Reachability {
     is_proxy_changed: bool,
     /// A default route that has gone may be a VPN's, and then no public address is published.
     has_seen_default_route: bool,
+    has_had_link: bool,
     beacons: BeaconSchedule,
     port_mapping: PortMapping,
     /// The address of this machine to which the router forwards.
@@ -66,6 +67,7 @@ impl Reachability {
             has_proxy: false,
             is_proxy_changed: false,
             has_seen_default_route: false,
+            has_had_link: false,
             beacons: BeaconSchedule::new(),
             port_mapping: PortMapping::Disabled,
             mapped_local_ip: None,
@@ -145,8 +147,7 @@ impl Reachability {
         Ok(addresses)
     }
 
-    /// Reads the interfaces' addresses, and schedules beacons if the node has a new one.
-    pub(crate) fn refresh_local_addresses(&mut self, context: &mut Context, friends: &Friends) {
+    fn read_local_addresses(&mut self, context: &mut Context) {
         let mut addresses: Vec<SocketAddr> = (self.advertised_addresses.iter())
             .filter_map(|address| match address {
                 Address::Ip(address) => Some(*address),
@@ -169,7 +170,11 @@ impl Reachability {
             PortMapping::Mapped { address } if is_mapping_current => Some(address),
             _ => None,
         });
+    }
 
+    /// Reads the interfaces' addresses, and schedules beacons if the node has a new one.
+    pub(crate) fn refresh_local_addresses(&mut self, context: &mut Context, friends: &Friends) {
+        self.read_local_addresses(context);
         // Ports are ignored: a symmetric NAT shows every friend a different one.
         let own_ips: BTreeSet<IpAddr> =
             context.links.get_own_addresses().iter().map(SocketAddr::ip).collect();
@@ -235,10 +240,20 @@ impl Reachability {
     }
 
     /// `friends` already counts `link` as online.
-    pub(crate) fn handle_link_up(&mut self, now: Instant, friends: &Friends, link: LinkId) {
+    pub(crate) fn handle_link_up(
+        &mut self,
+        context: &mut Context,
+        friends: &Friends,
+        link: LinkId,
+    ) {
+        // The link may run on an interface that has appeared since the last periodic refresh.
+        self.read_local_addresses(context);
+        if !std::mem::replace(&mut self.has_had_link, true) {
+            context.links.confirm_initial_interfaces();
+        }
         self.beacons.cancel(link);
         if friends.count_online_friends() == 1 {
-            self.look_for_offline_friends(now, friends);
+            self.look_for_offline_friends(context.now, friends);
         }
     }
 

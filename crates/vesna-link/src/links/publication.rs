@@ -10,7 +10,7 @@ impl Links {
     /// Returns those of [`Self::get_own_addresses`] that an invite may have.
     ///
     /// An interface that has replaced that of the links may be the one that a VPN hid. Its public
-    /// addresses are left out until [`Self::set_interface_addresses`] finds a link to the internet there.
+    /// addresses are left out until a link to the internet runs there.
     pub fn list_invite_addresses(&self) -> Vec<SocketAddr> {
         let is_confirmed =
             |name: &str| self.confirmed_interface_names.iter().any(|other| other == name);
@@ -20,10 +20,20 @@ impl Links {
         addresses
     }
 
-    /// Updates `confirmed_interface_names`, unless no interface qualifies now.
+    /// Counts the current interfaces as those from before the first link. Call it if they were read
+    /// as that link came up.
+    pub fn confirm_initial_interfaces(&mut self) {
+        self.update_confirmed_interfaces(false);
+    }
+
     pub(super) fn confirm_interfaces(&mut self) {
+        let has_link = self.peers.iter().any(|peer| peer.connection.is_some());
+        self.update_confirmed_interfaces(has_link || self.context.stats.down_count > 0);
+    }
+
+    /// Updates `confirmed_interface_names`, unless no interface qualifies now.
+    fn update_confirmed_interfaces(&mut self, has_had_link: bool) {
         let connections = self.peers.iter().filter_map(|peer| peer.connection.as_deref());
-        let has_had_link = self.context.stats.down_count > 0 || connections.clone().count() > 0;
         let has_remote_link = |own: &InterfaceAddress| {
             connections.clone().any(|connection| {
                 let observed_ip = connection.observed_address.map(|address| address.ip());

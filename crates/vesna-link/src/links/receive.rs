@@ -47,6 +47,7 @@ impl Links {
         self.start_due_dials(now, socket);
         let is_topology_changed = std::mem::take(&mut self.context.is_topology_changed);
         if is_topology_changed {
+            self.confirm_interfaces();
             self.advertise_addresses();
         }
         if is_topology_changed || (self.download_limit.is_some() && now >= self.next_division_time)

@@ -36,7 +36,7 @@ impl EventLoop {
             LinkEvent::Up(link) => {
                 context.protocol.handle_link_up(context.time, link);
                 friends.set_online(context, link, true);
-                reachability.handle_link_up(context.now, friends, link);
+                reachability.handle_link_up(context, friends, link);
                 self.deposits.handle_link_up(link, &friends.list_deposit_friends());
             }
             LinkEvent::Down(link) => {
