@@ -13,6 +13,9 @@ use crate::{DownloadError, Time, Tuning};
 /// The wait for a locator's hits, and the shortest interval between locators that bring none.
 pub(crate) const HIT_TIMEOUT: Duration = Duration::from_secs(8);
 
+/// From this many failed locators on, a new link no longer postpones the report of an unavailable file.
+const MAX_POSTPONED_LOCATOR_COUNT: u8 = MAX_FAILED_LOCATOR_COUNT + 2;
+
 /// The locators after which a file that nobody serves is reported as unavailable.
 const MAX_FAILED_LOCATOR_COUNT: u8 = 3;
 const ANSWER_TIMEOUT: Duration = HIT_TIMEOUT.saturating_mul(MAX_FAILED_LOCATOR_COUNT as u32);
@@ -84,8 +87,10 @@ pub(super) struct Discovery {
     /// That of the next locator, unless it is for more speed.
     priority: Priority,
     /// The locators since the last chunk that were sent without any route. One that a new link causes
-    /// within [`HIT_TIMEOUT`] of another does not count.
+    /// within [`HIT_TIMEOUT`] of a counted one does not count.
     failed_locator_count: u8,
+    /// When `failed_locator_count` last grew.
+    counted_at: Time,
     /// The locators of [`Priority::Continue`] since the last chunk.
     promoted_count: u8,
     /// When a holder was last known to be online, or the download was last unable to search.
@@ -120,6 +125,7 @@ impl Discovery {
             delivered_at: now,
             priority: if is_resumed { Priority::Resume } else { Priority::Start },
             failed_locator_count: 0,
+            counted_at: now,
             promoted_count: 0,
             silent_since: now,
             answer_deadline: None,
@@ -261,7 +267,10 @@ impl Discovery {
 
     pub(super) fn record_locator(&mut self, now: Time, locator: &DueLocator) {
         let is_counted = locator.state == SourceState::Empty
-            && (self.failed_locator_count == 0 || !self.is_awaiting_hits(now));
+            && (self.failed_locator_count == 0 || now - self.counted_at >= HIT_TIMEOUT);
+        if is_counted {
+            self.counted_at = now;
+        }
         (self.sent_at, self.is_locator_pending) = (Some(now), false);
         self.promoted_count += u8::from(locator.priority == Priority::Continue);
         if let SourceState::Slow { rate, .. } = locator.state {
@@ -285,11 +294,12 @@ impl Discovery {
     /// Returns the error to report, once, when enough locators have brought no usable source.
     pub(super) fn poll_error(&mut self, now: Time, state: SourceState) -> Option<DownloadError> {
         let is_link_untried = self.priority != Priority::Repeat;
+        let is_postponed = (is_link_untried || self.is_awaiting_hits(now))
+            && self.failed_locator_count < MAX_POSTPONED_LOCATOR_COUNT;
         if self.is_reported
             || state != SourceState::Empty
             || self.failed_locator_count < MAX_FAILED_LOCATOR_COUNT
-            || is_link_untried
-            || self.is_awaiting_hits(now)
+            || is_postponed
         {
             return None;
         }

@@ -517,3 +517,22 @@ fn trials_beyond_the_circuit_limit_close_once_they_deliver() {
     assert_eq!(counts.iter().max(), Some(&8), "{counts:?}");
     assert_eq!(list_breaks(&testbed.downloader.resources.events), []);
 }
+
+#[test]
+fn entry_that_restarts_every_few_seconds_postpones_not_found_for_a_bounded_time() {
+    for online_s in [2.0, 6.0, 7.5] {
+        let (mut testbed, hash) = (Testbed::new(1), create_hash(0));
+        testbed.start_download(hash);
+        let mut waited_s = 0.0;
+        while list_errors(&testbed).is_empty() {
+            assert!(waited_s < 80.0, "no error with an entry that stays for {online_s} s");
+            testbed.downloader.resources.scheduler.remove_link(LINK);
+            testbed.run_for(1.0);
+            testbed.downloader.resources.scheduler.add_link(LINK, 0);
+            testbed.downloads.handle_link_up(testbed.now());
+            testbed.run_for(online_s);
+            waited_s += 1.0 + online_s;
+        }
+        assert!(waited_s >= 24.0, "{waited_s} s with an entry that stays for {online_s} s");
+    }
+}
