@@ -342,7 +342,7 @@ impl Peer {
         self.handshakes.clear();
         // A friend that dials without having restarted has timed out.
         if hello.instance == self.instance {
-            self.schedule.record_timeout();
+            self.schedule.record_timeout(now);
         }
         self.disconnect(now, OfflineReason::NoReply, context);
         let friend = &mut self.friend;

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use vesna_proto::{Beacon, LinkId};
 
 use crate::context::Context;
-use crate::event::{Event, LinkStatus, OfflineReason};
+use crate::event::{Event, LinkStatus, OfflineReason, Transport};
 use crate::friend::own_addresses::is_dialable;
 use crate::friend::record::Friend;
 use crate::friend::serials::get_next_serial;
@@ -100,7 +100,7 @@ impl Peer {
         self.advance_handshakes(now, context);
         if let Err(reason) = self.advance_connection(now, socket, context) {
             if reason == OfflineReason::NoReply {
-                self.schedule.record_timeout();
+                self.schedule.record_timeout(now);
             }
             self.disconnect(now, reason, context);
         }
@@ -171,6 +171,7 @@ impl Peer {
     ) -> Result<(), OfflineReason> {
         let Some(connection) = &mut self.connection else { return Ok(()) };
         connection.receive_tcp(now, socket, context);
+        connection.is_throttling_ignored = self.schedule.is_throttling_ignored(now);
         connection.advance(now, context)?;
         let mut advertised = None;
         while let Some(signal) = connection.session.signals.pop_front() {
@@ -185,6 +186,9 @@ impl Peer {
                 }
                 Signal::ProbeReport(report) => connection.handle_probe_report(now, report, context),
                 Signal::RateLimit(rate) => connection.path.set_friend_limit(rate),
+                Signal::UdpThrottled(false) if connection.get_transport() == Transport::Tcp => {
+                    self.schedule.revert_move_to_tcp(now);
+                }
                 Signal::UdpThrottled(is_throttled) => connection.is_friend_throttled = is_throttled,
                 Signal::StreamLimit(limit) => {
                     if let Some(group) = connection.session.carrier.as_tcp() {
@@ -194,6 +198,11 @@ impl Peer {
             }
         }
         self.schedule.is_udp_throttled = connection.is_udp_throttled();
+        if let Some(rate) = connection.get_policed_rate()
+            && self.schedule.record_policed_rate(now, rate)
+        {
+            connection.session.push_signal(&Signal::UdpThrottled(false));
+        }
         if advertised.is_some() {
             self.learn_addresses(advertised, context);
         }

@@ -2,10 +2,12 @@
 //!
 //! UDP is preferred. TCP is dialed beside it once a UDP dial has gone unanswered, or while UDP is
 //! throttled. A link that runs on TCP keeps dialing UDP, less and less often, until that replaces it.
+//! A policer for all protocols harms TCP more than UDP, so a move that brings no gain is reverted.
 
 use std::time::{Duration, Instant};
 
 use crate::event::{OfflineReason, Transport};
+use crate::timing::LINK_TIMEOUT;
 
 /// An unanswered UDP dial ends after this long.
 pub(super) const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -52,6 +54,14 @@ pub(super) struct DialSchedule {
     udp_failure_count: u32,
     /// Whether the last connection ran on UDP that was throttled, which is suspect at once.
     pub(super) is_udp_throttled: bool,
+    /// Whether TCP has replaced throttled UDP, and that move has not been reverted.
+    has_moved_to_tcp: bool,
+    /// The bytes per second that the last UDP connection delivered through a policer.
+    policed_udp_rate: Option<f64>,
+    /// The moves to TCP in a row that were reverted.
+    reverted_move_count: u32,
+    /// Throttling causes no move to TCP before this time.
+    next_move_time: Instant,
 }
 
 impl DialSchedule {
@@ -64,6 +74,10 @@ impl DialSchedule {
             eager_end_time: now + EAGER_PERIOD,
             udp_failure_count: 0,
             is_udp_throttled: false,
+            has_moved_to_tcp: false,
+            policed_udp_rate: None,
+            reverted_move_count: 0,
+            next_move_time: now,
         }
     }
 
@@ -109,17 +123,53 @@ impl DialSchedule {
         (self.transport, self.change_time) = (Some(transport), now);
         if std::mem::take(&mut self.is_udp_throttled) {
             self.udp_failure_count = self.udp_failure_count.max(SUSPECT_FAILURE_COUNT);
+            self.has_moved_to_tcp |= transport == Transport::Tcp;
         }
-        let [min_backoff, max_backoff] = SUSPECT_BACKOFFS;
+        if transport == Transport::Udp {
+            self.policed_udp_rate = None;
+            if std::mem::take(&mut self.has_moved_to_tcp) {
+                self.reverted_move_count = 0;
+            }
+        }
         self.next_udp_time = match self.udp_failure_count.checked_sub(SUSPECT_FAILURE_COUNT) {
-            Some(count) => now + (min_backoff * (1 << count.min(8))).min(max_backoff),
+            Some(count) => now + get_suspect_backoff(count),
             None => now,
         };
     }
 
     /// Records that either end has timed out, before [`Self::record_down`].
-    pub(super) fn record_timeout(&mut self) {
+    pub(super) fn record_timeout(&mut self, now: Instant) {
         self.udp_failure_count += u32::from(self.transport == Some(Transport::Udp));
+        // An earlier end is no timeout: the dials of both ends may have crossed.
+        if (LINK_TIMEOUT..SHORT_LIFETIME).contains(&(now - self.change_time)) {
+            self.revert_move_to_tcp(now);
+        }
+    }
+
+    /// Records that the link delivers `rate` bytes per second under heavy loss. Returns whether that
+    /// has reverted a move to TCP.
+    pub(super) fn record_policed_rate(&mut self, now: Instant, rate: f64) -> bool {
+        if self.transport == Some(Transport::Udp) {
+            self.policed_udp_rate = Some(rate);
+        }
+        self.policed_udp_rate.is_some_and(|udp_rate| rate < udp_rate)
+            && self.revert_move_to_tcp(now)
+    }
+
+    /// Dials UDP at once if TCP has replaced throttled UDP, and returns whether it has.
+    pub(super) fn revert_move_to_tcp(&mut self, now: Instant) -> bool {
+        let has_moved = std::mem::take(&mut self.has_moved_to_tcp);
+        if has_moved {
+            self.next_move_time = now + get_suspect_backoff(self.reverted_move_count);
+            self.reverted_move_count += 1;
+            (self.udp_failure_count, self.next_udp_time) = (0, now);
+            self.eager_end_time = now + EAGER_PERIOD;
+        }
+        has_moved
+    }
+
+    pub(super) fn is_throttling_ignored(&self, now: Instant) -> bool {
+        now < self.next_move_time
     }
 
     pub(super) fn record_down(&mut self, now: Instant, reason: OfflineReason) {
@@ -133,9 +183,33 @@ impl DialSchedule {
             _ if self.udp_failure_count >= SUSPECT_FAILURE_COUNT => {
                 (dial_time + TCP_HEAD_START, dial_time)
             }
-            Some(Transport::Tcp) => (dial_time, dial_time),
+            Some(Transport::Tcp) if !self.is_throttling_ignored(now) => (dial_time, dial_time),
             _ => (dial_time, dial_time + DIAL_TIMEOUT),
         };
         (self.change_time, self.eager_end_time) = (now, now + EAGER_PERIOD);
+    }
+}
+
+fn get_suspect_backoff(repeat_count: u32) -> Duration {
+    let [min_backoff, max_backoff] = SUSPECT_BACKOFFS;
+    (min_backoff * (1 << repeat_count.min(8))).min(max_backoff)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn move_is_reverted_only_if_policed_tcp_delivers_less_than_udp() {
+        for (tcp_rate, expected) in [(10e3, true), (50e3, false)] {
+            let now = Instant::now();
+            let mut schedule = DialSchedule::new(now);
+            schedule.record_up(now, Transport::Udp);
+            assert!(!schedule.record_policed_rate(now, 16e3));
+            schedule.is_udp_throttled = true;
+            schedule.record_up(now, Transport::Tcp);
+            assert_eq!(schedule.record_policed_rate(now, tcp_rate), expected);
+            assert_eq!(schedule.get_dial_time(Transport::Udp) == Some(now), expected);
+        }
     }
 }

@@ -324,6 +324,57 @@ fn receiver_behind_a_nat_dials_tcp_for_a_throttled_sender() {
     assert_transport(&mut network, ends, Tcp, 2);
 }
 
+/// Returns a policed link to a receiver behind a NAT, after 120 s in which TCP stalls once it is up.
+fn run_with_failing_tcp() -> (Network, [End; 2]) {
+    let mut network = create_network(19, &[]);
+    network.nodes[1].nat_mappings = Some(Vec::new());
+    let ends = network.add_friendship(0, 1);
+    network.run_for(3.0);
+    network.policed_rate = Some(16e3);
+    network.get_friend(ends[0]).bulk_count = 1000;
+    for _ in 0..1200 {
+        network.run_for(0.1);
+        if ends.iter().all(|&end| get_transport(&network, end) == Some(Tcp)) {
+            network.tcp_connections.iter().for_each(|connection| connection.set_stalled(true));
+        }
+    }
+    (network, ends)
+}
+
+#[test]
+fn move_to_failing_tcp_is_reverted_and_tried_again_later() {
+    let (mut network, ends) = run_with_failing_tcp();
+    assert_transport(&mut network, ends, Udp, 3);
+    network.run_for(60.0);
+    assert_transport(&mut network, ends, Tcp, 4);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a trial of TCP interrupts a policed link")]
+fn known_issue_trial_of_tcp_interrupts_a_policed_link() {
+    let (mut network, ends) = run_with_failing_tcp();
+    let up_count = network.get_friend(ends[1]).up_count;
+    assert_eq!(up_count, 1, "known issue: a trial of TCP interrupts a policed link");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the node overloads a line of 64 kbit/s")]
+fn known_issue_line_of_64_kbit_is_overloaded() {
+    let slow_line = Line::new([0.064, 0.064, 30.0, 0.0, 0.0, 1000.0]);
+    let mut network = Network::new(20, &[slow_line, CLEAN_LINE]);
+    let ends = network.add_friendship(0, 1);
+    network.run_for(3.0);
+    assert_connected(&mut network, ends);
+    network.get_friend(ends[0]).bulk_count = 1000;
+    let start_bytes = network.nodes[0].links.get_stats().sent_bytes;
+    network.run_for(90.0);
+    let sent_bytes = network.nodes[0].links.get_stats().sent_bytes - start_bytes;
+    assert!(
+        sent_bytes <= 91 * 8000,
+        "known issue: the node overloads a line of 64 kbit/s with {sent_bytes} bytes"
+    );
+}
+
 #[test]
 fn move_to_tcp_restores_the_uplink_that_the_policer_has_cut() {
     let (mut network, ends) = connect_pair(18, &[]);

@@ -63,6 +63,10 @@ pub(crate) struct Connection {
     throttling: ThrottleDetector,
     /// The friend's last [`Signal::UdpThrottled`].
     pub(crate) is_friend_throttled: bool,
+    /// The last [`Signal::UdpThrottled`] sent on UDP.
+    is_throttling_reported: bool,
+    /// Whether throttling is ignored, because TCP has lately been no better.
+    pub(crate) is_throttling_ignored: bool,
     /// Absent on TCP, and if the friend cannot reassemble split datagrams.
     black_hole: Option<BlackHoleDetector>,
     /// When the link came up, or bulk last moved on it in either direction.
@@ -113,6 +117,8 @@ impl Connection {
             liveness: Liveness::new(now),
             throttling: ThrottleDetector::new(now),
             is_friend_throttled: false,
+            is_throttling_reported: false,
+            is_throttling_ignored: false,
             last_bulk_time: now,
             repeated_probe_count: 0,
             next_probe_time: now,
@@ -253,11 +259,10 @@ impl Connection {
         if self.liveness.is_expired(now) || self.session.carrier.is_closed() {
             return Err(OfflineReason::NoReply);
         }
-        let was_throttled = self.throttling.is_throttled();
         self.throttling.advance(now, &self.counters, self.path.get_line_rate(&context.uplink));
-        if self.throttling.is_throttled() != was_throttled && self.get_transport() == Transport::Udp
-        {
-            self.session.push_signal(&Signal::UdpThrottled(!was_throttled));
+        let is_throttled = self.may_move_to_tcp() && self.throttling.is_throttled();
+        if std::mem::replace(&mut self.is_throttling_reported, is_throttled) != is_throttled {
+            self.session.push_signal(&Signal::UdpThrottled(is_throttled));
         }
         if let Some(detector) = &mut self.black_hole {
             let has_counted_losses = !detector.is_length_suspect(&self.counters);
@@ -319,8 +324,16 @@ impl Connection {
     }
 
     pub(crate) fn is_udp_throttled(&self) -> bool {
-        self.get_transport() == Transport::Udp
-            && (self.throttling.is_throttled() || self.is_friend_throttled)
+        self.may_move_to_tcp() && (self.throttling.is_throttled() || self.is_friend_throttled)
+    }
+
+    /// See [`ThrottleDetector::get_policed_rate`].
+    pub(crate) fn get_policed_rate(&self) -> Option<f64> {
+        self.throttling.get_policed_rate()
+    }
+
+    fn may_move_to_tcp(&self) -> bool {
+        self.get_transport() == Transport::Udp && !self.is_throttling_ignored
     }
 
     /// Returns whether the link has carried a message lately.

@@ -30,17 +30,30 @@ const RECOVERY_PERIOD: Duration = Duration::from_secs(30);
 /// That does not apply if the lost bytes are over this many times the delivered ones.
 const MAX_SHARED_LOSS_FACTOR: u64 = 20;
 
+/// The lossy windows that a measurement of a policer's rate needs.
+const MIN_POLICED_WINDOW_COUNT: u32 = 3;
+
 pub(super) struct ThrottleDetector {
     start_time: Instant,
     /// The acknowledged, the lost and the sent bytes at `start_time`.
     start_bytes: [u64; 3],
     score: u8,
     recovery_end_time: Instant,
+    /// The sum of the delivered rates of the lossy windows since `score` was 0, and their number.
+    lossy_rate_sum: f64,
+    lossy_window_count: u32,
 }
 
 impl ThrottleDetector {
     pub(super) fn new(now: Instant) -> Self {
-        Self { start_time: now, start_bytes: [0; 3], score: 0, recovery_end_time: now }
+        Self {
+            start_time: now,
+            start_bytes: [0; 3],
+            score: 0,
+            recovery_end_time: now,
+            lossy_rate_sum: 0.0,
+            lossy_window_count: 0,
+        }
     }
 
     /// `line_rate` is the estimate for this link alone, without any owner's limit.
@@ -69,12 +82,24 @@ impl ThrottleDetector {
             _ => self.score.saturating_sub(1),
         };
         self.score = score.min(THROTTLED_SCORE);
+        if score == 0 {
+            (self.lossy_rate_sum, self.lossy_window_count) = (0.0, 0);
+        } else if is_lossy {
+            self.lossy_rate_sum += delivered_rate;
+            self.lossy_window_count += 1;
+        }
         (self.start_time, self.start_bytes) =
             (now, [counters.acked_bytes, counters.lost_bytes, counters.sent_bytes]);
     }
 
     pub(super) fn is_throttled(&self) -> bool {
         self.score == THROTTLED_SCORE
+    }
+
+    /// Returns the bytes per second that a throttled link delivers under heavy loss, if it has that.
+    pub(super) fn get_policed_rate(&self) -> Option<f64> {
+        (self.is_throttled() && self.lossy_window_count >= MIN_POLICED_WINDOW_COUNT)
+            .then(|| self.lossy_rate_sum / f64::from(self.lossy_window_count))
     }
 }
 
