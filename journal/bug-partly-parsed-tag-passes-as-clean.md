@@ -1,4 +1,4 @@
-# A tag that was read in part passed as clean
+# A tag that was read in part passed as clean (partly fixed)
 
 **Found by** an independent test of the review of metadata.
 
@@ -18,3 +18,4 @@ MP3 file without a Xing header, or in an Ogg stream between the probes, is not s
 
 **Test.** In `tags/tests.rs`: `id3_tag_that_is_not_read_whole_needs_a_review`, `picture_or_comment_in_a_chapter_needs_a_review`,
 `text_in_a_legacy_encoding_is_not_dropped`, `third_joined_part_is_unchecked` and `tag_with_too_many_frames_is_unchecked`.
+`known_issue_tag_of_a_joined_part_is_missed_without_a_xing_header` shows what stays open.

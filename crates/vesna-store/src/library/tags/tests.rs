@@ -380,6 +380,26 @@ fn third_joined_part_is_unchecked() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a tag inside the audio is not seen")]
+fn known_issue_tag_of_a_joined_part_is_missed_without_a_xing_header() {
+    let joined = [build_mp3(&[]), build_mp3(&[("COMM", b"\0eng\0Ivan Petrov")])].concat();
+    assert!(!list_flags(&joined).is_empty(), "known issue: a tag inside the audio is not seen");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an APE header is read as ID3v1")]
+fn known_issue_header_of_an_ape_tag_is_read_as_id3v1() {
+    // The `TAG` of the header's `APETAGEX` lies 128 bytes before the end.
+    let title = "t".repeat(53);
+    let item = [&[53, 0, 0, 0, 0, 0, 0, 0], &b"Title\0"[..], title.as_bytes()].concat();
+    let [header, footer] = [0xa0, 0x80].map(|flags| {
+        [&b"APETAGEX\xd0\x07\0\0"[..], &[99, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, flags], &[0; 8]].concat()
+    });
+    let content = [build_mp3(&[]), header, item, footer].concat();
+    assert_eq!(parse_tags(&content).title, title, "known issue: an APE header is read as ID3v1");
+}
+
+#[test]
 fn lossy_id3v1_copy_of_the_artist_is_not_flagged() {
     for (artist, copy) in
         [("Сергей Довлатов", &b"!5@359 \x14>2;0B>2"[..]), ("Dvořák", b"Dvor\xe1k")]
