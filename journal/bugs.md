@@ -11,6 +11,7 @@ Their tests are expected to fail.
 | --- | --- |
 | [The key of an added link lists a false name first](bug-added-link-lists-false-name-first.md) | `known_issue_key_of_an_added_link_lists_a_file_under_a_false_name_first` |
 | [A node remembers a search that it answered for hours](bug-answered-search-is-remembered.md) | `known_issue_holder_remembers_a_search_after_60_s` |
+| [The header of an APE tag is read as an ID3v1 tag](bug-ape-header-is-read-as-id3v1.md) | `known_issue_header_of_an_ape_tag_is_read_as_id3v1` |
 | [Copies lose the last words of long texts](bug-copies-lose-words-of-long-texts.md) | `known_issue_deposit_cuts_a_text_at_512_bytes` |
 | [Deleting the last retracted episode ends the sharing of a collection](bug-deleting-last-retracted-episode-ends-sharing.md) | `known_issue_deleting_the_last_retracted_episode_ends_the_sharing` |
 | [An edition that is withheld at a restore does not return](bug-edition-withheld-at-restore-does-not-return.md) | `known_issue_edition_that_is_withheld_at_a_restore_does_not_return` |
@@ -116,7 +117,6 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [Delete missed a copy that was not indexed yet](bug-all-copies-misses-unindexed-copy.md) | `deletion_finds_a_copy_that_no_scan_has_hashed` |
 | [Delete with all copies left an absent own file shared](bug-all-copies-skips-own-file-on-absent-disk.md) | `deleting_all_copies_withdraws_an_own_file_that_is_absent` |
 | [A damaged file kept its signed name](bug-altered-file-keeps-signed-name.md) | `damaged_episode_gives_up_the_signed_name` |
-| [The header of an APE tag was read as an ID3v1 tag](bug-ape-header-is-read-as-id3v1.md) | `header_of_an_ape_tag_is_no_id3v1_tag` |
 | [The API ignored a mistyped field](bug-api-ignores-a-mistyped-field.md) | `unknown_field_of_a_request_is_refused` |
 | [A backup hid the loss of the proxy](bug-backup-drops-lost-proxy-guard.md) | `neither_a_backup_nor_a_restore_hides_a_lost_proxy` |
 | [A backup lacked the custodian after the loss of one file](bug-backup-ignores-second-custodian-file.md) | `backup_has_the_custodian_that_a_start_would_restore` |
