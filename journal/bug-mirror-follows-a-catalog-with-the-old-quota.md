@@ -15,3 +15,4 @@ undone. A tab that is closed during the lookup still leaves the earlier quota.
 **Cost.** None.
 
 **Test.** "a refused link lowers no quota, and a refused quota follows no link" in `mirror.test.js`.
+The test "known issue" beside it shows what stays open.

@@ -23,3 +23,5 @@ At 91788d3, in the same way, that collection took 26.4 s (25.9 to 32.6) against 
 against 0.22, since each verified file is now flushed. The whole run used 16% more CPU time.
 
 **Test.** `tests/disk/cases/downloads.sh`, `reported_bytes_survive_a_power_loss`. Before, the reported 1.7 MB did not return.
+At 2fc988c, which also sketches each download, those figures were 27.3 s (24.9 to 33.1) against 26.1 s (25.4 to 34.6), 0.56 s against 0.17,
+and 17%.
