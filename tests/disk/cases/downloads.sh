@@ -7,7 +7,9 @@ tests+=(reported_bytes_survive_a_power_loss download_is_not_saved_below_an_unmou
     import_from_a_deposit_waits_for_space directory_that_was_copied_back_to_exfat_is_wiped
     newer_original_that_has_replaced_a_download_on_exfat_is_kept wipe_names_an_unmounted_subdirectory
     original_with_the_inode_of_a_download_is_kept wipe_names_an_unmounted_bind_mount
-    wipe_names_a_mount_point_that_was_used_without_its_disk restore_keeps_the_mount_markers)
+    wipe_names_a_mount_point_that_was_used_without_its_disk restore_keeps_the_mount_markers
+    wipe_names_a_directory_that_had_files_before_its_first_mount
+    known_issue_wipe_misses_files_below_a_disk_that_was_mounted_before_the_upgrade)
 
 test_reported_bytes_survive_a_power_loss() {
     mount_image progress 128M
@@ -201,6 +203,36 @@ test_wipe_names_a_mount_point_that_was_used_without_its_disk() {
     mount -t tmpfs tmpfs covered/data/partial
     expect_incomplete_wipe covered "data/partial (unmount its disk"
     umount covered/data/partial
+}
+
+# Usage: cover_partial_download NAME. Stops NAME during a download, and mounts a disk over its data.
+cover_partial_download() {
+    create_downloader "$1"
+    kill_node "$1"
+    sed --in-place '/^download_limit_kbit/d; 1i download_limit_kbit = 4000' "$1/data/config.toml"
+    start_node "$1"
+    request_download "$1" "$root/$1/a.ogg"
+    wait_until has_verified "$1" 100000
+    run_quietly "$1" stop
+    kill_node "$1"
+    mount -t tmpfs tmpfs "$1/data/partial"
+}
+
+test_wipe_names_a_directory_that_had_files_before_its_first_mount() {
+    cover_partial_download enlarged
+    mkdir -p enlarged/data/mirror && mount -t tmpfs tmpfs enlarged/data/mirror
+    expect_incomplete_wipe enlarged "data/partial (unmount its disk"
+    if grep -qF data/mirror output; then fail "a mount point that never had files is named"; fi
+    umount enlarged/data/{partial,mirror}
+}
+
+test_known_issue_wipe_misses_files_below_a_disk_that_was_mounted_before_the_upgrade() {
+    cover_partial_download unmarked
+    # Release 0.2.0 writes no marker.
+    rm unmarked/data/partial.unmounted.vesna
+    run_quietly unmarked wipe --yes --downloads || fail "the known issue is fixed: $(<output)"
+    umount unmarked/data/partial
+    [[ $(ls unmarked/data/partial) ]] || fail "the known issue is fixed: no partial file remains"
 }
 
 test_restore_keeps_the_mount_markers() {

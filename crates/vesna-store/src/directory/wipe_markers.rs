@@ -30,13 +30,14 @@ impl WipeMarkers {
 }
 
 impl DataDirectory {
-    /// Marks each subdirectory that is a mount point, and each that is in use without its disk.
+    /// Marks each subdirectory that is a mount point, and each that is in use without its disk or has
+    /// files that a later mount would hide.
     /// After a failure, the next call tries again.
     pub(crate) fn mark_mount_points(&self) {
         for name in SUBDIRECTORIES {
             let marker_name = if has_mounted_disk(self.path(), name) {
                 build_mount_marker_name(name)
-            } else if is_disk_unmounted(self.path(), name) {
+            } else if is_disk_unmounted(self.path(), name) || has_entries(&self.path().join(name)) {
                 build_unmount_marker_name(name)
             } else {
                 continue;
@@ -84,6 +85,10 @@ fn has_mounted_disk(data_directory: &Path, name: &str) -> bool {
         .join(name)
         .canonicalize()
         .is_ok_and(|path| platform::is_mount_point(&path) || platform::is_mount_root(&path))
+}
+
+fn has_entries(directory: &Path) -> bool {
+    directory.read_dir().is_ok_and(|mut entries| entries.next().is_some())
 }
 
 fn build_mount_marker_name(subdirectory_name: &str) -> String {

@@ -28,6 +28,9 @@ use crate::{Error, Event, Relocation};
 /// The longest time from the last write of a download to its completion, in seconds.
 const MAX_SAVE_DURATION_S: u64 = 10 * 60;
 
+/// The most by which FAT rounds a modification time up, in seconds.
+const MAX_ROUNDING_ERROR_S: u64 = 2;
+
 /// A file that a download has saved, whether or not the list of downloads still has it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SavedDownload {
@@ -670,7 +673,22 @@ impl DownloadRecord {
     /// Returns whether the file at `path` may be the user's original, although this is a download.
     pub(super) fn is_origin_unknown(&self, path: &OsStr, key: FingerprintKey) -> bool {
         let path = Path::new(path);
-        Stamp::read(path).is_some_and(|stamp| self.resolve_origin().is_unknown(stamp, key))
+        Stamp::read(path)
+            .is_some_and(|stamp| self.resolve_file_origin(stamp).is_unknown(stamp, key))
+    }
+
+    /// Returns the origin of the file with `stamp` and the downloaded content. Format version 1 has no
+    /// version, and its `identity` follows any replacement, so only `saved_at_unix_s` is evidence.
+    pub(super) fn resolve_file_origin(&self, stamp: Stamp) -> Origin {
+        let write_times_unix_s = self.saved_at_unix_s.saturating_sub(MAX_SAVE_DURATION_S)
+            ..=self.saved_at_unix_s + MAX_ROUNDING_ERROR_S;
+        match self.resolve_origin() {
+            // No file has `content` as its identity, so none counts as the download.
+            Origin::Created(id) if !write_times_unix_s.contains(&stamp.modified_unix_s()) => {
+                Origin::Duplicate(Some(id), self.content)
+            }
+            origin => origin,
+        }
     }
 
     /// Returns `origin`, unless 12702c6 has found the file. That release stored only the end of the

@@ -242,8 +242,10 @@ impl Library {
         let identity = stamp.map(|stamp| {
             self.index.restrictions.read().compute_fingerprint(Subject::Identity(stamp))
         });
+        let origin = (stamp.filter(|_| presence == Presence::Present))
+            .map_or(record.resolve_origin(), |stamp| record.resolve_file_origin(stamp));
         // Format version 1 has no version, so the unchanged file provides it.
-        let origin = match (record.origin, stamp) {
+        let origin = match (origin, stamp) {
             (Origin::Created(id), Some(stamp))
                 if presence == Presence::Present && identity == record.identity =>
             {
@@ -252,7 +254,7 @@ impl Library {
                     SavedVersion::new(stamp, self.index.restrictions.read().key()),
                 )
             }
-            _ => record.resolve_origin(),
+            _ => origin,
         };
         let mut extension = record.extension.clone();
         if let Some(stamp) = stamp {

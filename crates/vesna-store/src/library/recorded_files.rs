@@ -154,8 +154,12 @@ fn prepare_file_list(restrictions: &Restrictions) -> impl FnOnce() -> RecordedFi
                 files.insert(PathBuf::from(&*path), recorded);
             }
         }
-        for (path, (tombstone_key, recorded)) in tombstones.find_files() {
+        for (path, (tombstone_key, mut recorded)) in tombstones.find_files() {
             tombstones.remove(tombstone_key);
+            // A record has the time of its completion, which its tombstone lacks.
+            if replaced_keys.get(&path) == Some(&tombstone_key) {
+                recorded.is_origin_unknown = files[&path].is_origin_unknown;
+            }
             // A record at `path` describes the file, unless another download has replaced that.
             if replaced_keys.contains_key(&path) || !files.contains_key(&path) {
                 files.insert(path, recorded);

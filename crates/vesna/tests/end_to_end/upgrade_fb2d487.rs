@@ -2,9 +2,11 @@
 
 use std::fs::{self, File};
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::Value;
 
+use crate::download_identity::run_command;
 use crate::harness::{TestNode, wait_until};
 use crate::upgrade::{PASSPHRASE_OPTIONS, assert_same_fields, extract_archive, read_objects};
 
@@ -172,4 +174,41 @@ fn declined_mirror_of_an_old_backup_keeps_no_catalog() {
     crate::operator::restore_from_page(&node, &fixture.custodian, serde_json::json!({})).unwrap();
     node.expect_success(&["mirror", "quota", "1"]);
     assert_eq!(node.query_json(&["mirror", "status"])[0]["catalog"], Value::Null);
+}
+
+/// Replaces a download with an original whose modification time differs by `offset_s`, and returns
+/// whether the wipe keeps that. All downloads of the fixture have new inodes, as after a remount.
+fn is_original_kept(offset_s: i64, is_started: bool) -> bool {
+    const PATH: &str = "data/downloads/Интервью 1975 publisher.wav";
+    let Fixture { listener, .. } = &mut Fixture::extract();
+    let [path, original_path] = [PATH, "original.wav"].map(|path| listener.resolve_path(path));
+    let saved_at = path.metadata().unwrap().modified().unwrap().duration_since(UNIX_EPOCH).unwrap();
+    let time = UNIX_EPOCH + Duration::from_secs(saved_at.as_secs().saturating_add_signed(offset_s));
+    fs::copy(&path, &original_path).unwrap();
+    File::options().write(true).open(&original_path).unwrap().set_modified(time).unwrap();
+    fs::rename(&original_path, &path).unwrap();
+    if is_started {
+        listener.run(PASSPHRASE_OPTIONS);
+        listener.wait_for_indexing();
+    }
+    let (status, stderr) =
+        run_command(listener, &[&["wipe", "--yes", "--downloads"], PASSPHRASE_OPTIONS].concat());
+    assert!(!listener.resolve_path("data/downloads/Голоса").exists(), "{stderr}");
+    let is_named = status == Some(1) && stderr.contains("publisher.wav (it may be your own file)");
+    assert_eq!(is_named, path.exists(), "{stderr}");
+    path.exists()
+}
+
+#[test]
+fn original_that_replaced_a_download_before_the_upgrade_is_named_and_kept() {
+    for (offset_s, is_started) in [(-3600, false), (-3600, true), (60, false), (60, true)] {
+        assert!(is_original_kept(offset_s, is_started), "deleted: {offset_s}, {is_started}");
+    }
+}
+
+/// A download on a remounted disk has the same record and the same metadata.
+#[test]
+#[should_panic(expected = "known issue: the original is deleted")]
+fn known_issue_original_written_just_before_its_download_by_0_2_0_is_deleted() {
+    assert!(is_original_kept(-60, true), "known issue: the original is deleted");
 }

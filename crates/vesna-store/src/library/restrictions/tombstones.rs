@@ -132,6 +132,10 @@ impl Tombstone {
             _ if record.is_own() => Evidence::Own { identity, content },
             Origin::Duplicate(_, identity) => Evidence::Duplicate { identity, content },
             Origin::Unknown => Evidence::Unknown { identity, content },
+            // Without a version, only the identity tells the download from an original.
+            Origin::Created(_) if let Some(identity) = identity => {
+                Evidence::Duplicate { identity, content }
+            }
             origin => Evidence::Content { identity, content, version: origin.get_version() },
         };
         Self {
