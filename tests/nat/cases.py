@@ -557,6 +557,17 @@ def test_start_before_the_network_maps_the_port_soon(network: Network) -> None:
     wait_for_address(anna, anna.router.public_ip)
 
 
+def test_start_with_only_ipv6_maps_the_port_soon(network: Network) -> None:
+    anna = network.add_home_host("anna")
+    anna.router.start_upnp_mock()
+    anna.configure("address flush dev eth0")
+    anna.configure("address add fd00::2/64 dev eth0 nodad", "route add ::/0 dev eth0")
+    anna.start(port_mapping=True)
+    wait_until(lambda: anna.get_status()["port_mapping"]["state"] == "failed", "UPnP has failed")
+    anna.configure("address add 192.168.1.2/24 dev eth0", "route add default via 192.168.1.1")
+    wait_for_address(anna, anna.router.public_ip)
+
+
 def test_invite_after_the_loss_of_the_default_route_is_private_or_refused(network: Network) -> None:
     anna = network.add_home_host("anna")
     anna.configure("address add 192.0.2.77/24 dev eth0")

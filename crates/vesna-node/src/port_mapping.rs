@@ -18,7 +18,7 @@ const LEASE_DURATION_S: u32 = 20 * 60;
 /// The period of renewals and of retries.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5 * 60);
 
-/// The period of retries without a default route, as when the node starts before the network.
+/// The period of retries without an IPv4 default route, as when the node starts before the network.
 const OFFLINE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// How long a shutdown waits for the router to delete the entries.
@@ -58,7 +58,7 @@ impl PortMapper {
             loop {
                 let external_port =
                     mapping.as_ref().map_or(listen, |old| old.external_address).port();
-                let is_offline = find_default_ip().is_none();
+                let is_offline = find_default_ip().is_none_or(|ip| ip.is_ipv6());
                 let mut interval = RENEWAL_INTERVAL;
                 match runtime.block_on(add_mapping(listen, external_port)) {
                     Ok(new) => {

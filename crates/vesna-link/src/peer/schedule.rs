@@ -141,7 +141,9 @@ impl DialSchedule {
     pub(super) fn record_timeout(&mut self, now: Instant) {
         self.udp_failure_count += u32::from(self.transport == Some(Transport::Udp));
         // An earlier end is no timeout: the dials of both ends may have crossed.
-        if (LINK_TIMEOUT..SHORT_LIFETIME).contains(&(now - self.change_time)) {
+        if self.transport == Some(Transport::Tcp)
+            && (LINK_TIMEOUT..SHORT_LIFETIME).contains(&(now - self.change_time))
+        {
             self.revert_move_to_tcp(now);
         }
     }
@@ -198,6 +200,21 @@ fn get_suspect_backoff(repeat_count: u32) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn late_outage_does_not_revert_a_move_to_tcp() {
+        let start_time = Instant::now();
+        let [down_time, dial_time] =
+            [70, 85].map(|time_s| start_time + Duration::from_secs(time_s));
+        let mut schedule = DialSchedule::new(start_time);
+        schedule.is_udp_throttled = true;
+        schedule.record_up(start_time, Transport::Tcp);
+        schedule.record_timeout(down_time);
+        schedule.record_down(down_time, OfflineReason::NoReply);
+        // The friend's dial reports the same timeout again.
+        schedule.record_timeout(dial_time);
+        assert!(!schedule.is_throttling_ignored(dial_time));
+    }
 
     #[test]
     fn move_is_reverted_only_if_policed_tcp_delivers_less_than_udp() {
