@@ -294,7 +294,18 @@ impl Custodian {
                 self.find_deposit(link)?.1.write_chunk(storage, index, &encoded_chunk)?;
                 return Ok(Response::Done);
             }
-            Request::Commit(stored) => self.find_deposit(link)?.1.commit_file(storage, *stored)?,
+            Request::Commit(stored) => {
+                let (account, inventory) = self.find_deposit(link)?;
+                let (id, serial) = (inventory.id, stored.serial);
+                inventory.commit_file(storage, *stored)?;
+                // A file that returns to the next batch displaces its last one.
+                if account.next_batch.is_some_and(|batch| {
+                    batch.released_serial < serial && serial < batch.last_serial
+                }) {
+                    self.update_next_batch(unix_s, storage, id);
+                    self.flush_accounts(storage);
+                }
+            }
             Request::Withdraw(hashes) => {
                 self.find_deposit(link)?.1.delete_files(storage, &hashes)?;
             }

@@ -103,6 +103,9 @@ pub struct Ledger {
     /// [`Report::may_lack_disk`] at the start of the session.
     #[serde(skip)]
     may_lack_disk: bool,
+    /// Whether `may_lack_disk` was ever set for this deposit.
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_lacked_disk: bool,
     /// Whether a decision was made that the next start could not make again.
     #[serde(skip)]
     pub(super) needs_save: bool,
@@ -173,6 +176,9 @@ struct Record {
     /// later file may then pass its serial.
     #[serde(default, skip_serializing_if = "is_default")]
     was_blocked: bool,
+    /// Whether it is missing, and the custodian's copy has a directory name that was hidden since.
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_outdated_directory: bool,
     /// The files of this ledger that a shard lists. They are read when a file does not fit.
     #[serde(skip)]
     listed_hashes: Option<Vec<ContentHash>>,
@@ -222,6 +228,7 @@ impl Record {
             exempt_serial: 0,
             exempt_hashes: BTreeSet::new(),
             was_blocked: false,
+            has_outdated_directory: false,
             listed_hashes: None,
             is_retained: false,
             adopted_members: None,
@@ -309,7 +316,7 @@ impl Ledger {
     /// Returns the files to withhold that the custodian has stored for release, and no longer lists.
     pub(super) fn list_absent_withheld_files(&self) -> BTreeSet<ContentHash> {
         let mut hashes = self.select_hashes(|record| {
-            record.must_be_withheld()
+            (record.must_be_withheld() || (record.has_outdated_directory && record.is_missing()))
                 && record.digest.is_none()
                 && record.get_release_serial().is_some()
         });
@@ -328,6 +335,7 @@ impl Ledger {
     pub(super) fn record_disk_state(&mut self, report: &Report) {
         self.may_lack_disk = report.may_lack_disk;
         if report.may_lack_disk {
+            self.needs_save |= !std::mem::replace(&mut self.has_lacked_disk, true);
             self.is_list_partial |= self.is_list_lost || self.is_list_abandoned;
             self.has_unknown_files |= self.is_list_lost;
         } else if std::mem::take(&mut self.is_list_partial) {
@@ -387,7 +395,8 @@ impl Ledger {
 
     /// Records that the custodian has no file.
     pub(super) fn record_deletion(&mut self) {
-        (self.is_list_partial, self.has_unknown_files) = (false, false);
+        (self.is_list_partial, self.has_unknown_files, self.has_lacked_disk) =
+            (false, false, false);
         self.merge_list(Vec::new());
         self.withdrawals.clear();
         self.remove_unlisted();
@@ -512,6 +521,9 @@ impl Ledger {
         let released_hashes = self.select_hashes(|record| {
             record.serial.is_some_and(|serial| serial <= self.inherited_due_serial)
         });
+        let has_disk_returned = self.has_lacked_disk
+            && self.inherited_serial.is_none()
+            && !files.iter().any(is_foreign);
         let mut abandoned_hashes = BTreeSet::new();
         for stored in files {
             let hash = stored.file.hash;
@@ -529,8 +541,8 @@ impl Ledger {
                     is_hidden: !is_foreign(&stored),
                     ..Record::new(stored.file.clone(), false)
                 });
-                // The custodian itself withholds a copy below its mount point that has a former name.
-                if self.may_lack_disk
+                // The custodian itself withholds a copy that missed a rename while it was unreachable.
+                if (self.may_lack_disk || has_disk_returned)
                     && stored.serial == StoredFile::WITHHELD_SERIAL
                     && stored.file != record.file
                     && record.get_release_serial().is_some()
@@ -576,6 +588,7 @@ impl Ledger {
                 .filter(|&serial| serial <= self.peak_released_serial)
                 .filter(|_| stored.serial == StoredFile::WITHHELD_SERIAL && !record.was_blocked);
             record.was_blocked = false;
+            record.has_outdated_directory &= stored.file != record.file;
             (record.serial, record.digest) = (Some(stored.serial), Some(stored.compute_digest()));
         }
     }
@@ -605,7 +618,7 @@ impl Ledger {
             // The custodian has yet to accept the members of an edition whose withholding ends.
             let has_unsent_member = record.is_returning()
                 && record.former_serial.is_none()
-                && (record.iter_members().filter_map(|hash| self.records.get(hash)))
+                && (record.iter_known_members().filter_map(|hash| self.records.get(hash)))
                     .any(|member| member.digest.is_none());
             (
                 record.digest.is_none() || has_unsent_member,
@@ -622,6 +635,12 @@ impl Ledger {
     /// Returns what the custodian is to store for `hash`, and whether it has the content.
     pub(super) fn find_file(&self, hash: &ContentHash) -> Option<(StoredFile, bool)> {
         self.records.get(hash).map(|record| (self.to_stored(record), record.digest.is_some()))
+    }
+
+    /// Returns whether `stored` was last stored for release under another serial.
+    pub(super) fn has_other_serial(&self, stored: &StoredFile) -> bool {
+        let serial = self.records.get(&stored.file.hash).and_then(Record::get_release_serial);
+        serial.is_some_and(|serial| serial != stored.serial)
     }
 
     /// Returns the size of `hash`, if the custodian has it.
@@ -642,8 +661,9 @@ impl Ledger {
         self.due_serial = self.due_serial.max(self.last_serial);
         self.is_backlog_closed |= self.records.values().any(Record::is_listed);
         self.records.values_mut().for_each(|record| {
-            record.is_backlog =
-                record.rank.is_some() && record.digest.and(record.get_release_serial()).is_none()
+            record.is_backlog = (record.rank.is_some()
+                || (record.can_be_sent() && !record.must_be_withheld()))
+                && record.digest.and(record.get_release_serial()).is_none()
         });
     }
 
@@ -682,10 +702,11 @@ impl Ledger {
     }
 
     /// Returns whether `record` did not fit, and its serial would now release it on arrival, or
-    /// before a file that it lists.
+    /// before a file that it lists. A backlog is to be released on arrival.
     fn has_missed_release(&self, record: &Record) -> bool {
-        let mut members = record.iter_members().filter_map(|hash| self.records.get(hash));
+        let mut members = record.iter_known_members().filter_map(|hash| self.records.get(hash));
         record.was_blocked
+            && !record.is_backlog
             && (record.serial <= Some(self.due_serial)
                 || record.get_kind() == super::FileKind::Shard
                 || members.any(|member| member.get_release_serial() > record.serial))

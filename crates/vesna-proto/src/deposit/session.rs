@@ -165,6 +165,14 @@ impl Session {
                 Some(Request::Start { hash: stored.file.hash, size: stored.file.size })
             }
             Some(transfer) if !transfer.is_complete() => None,
+            // A tombstone with the new serial would not match the copy on an absent disk.
+            _ if report.may_lack_disk
+                && !has_content
+                && ledger.has_other_serial(&stored)
+                && !self.confirmed_absent_hashes.contains(&stored.file.hash) =>
+            {
+                Some(Request::WithholdAbsent(vec![stored.file.hash]))
+            }
             _ => Some(Request::Commit(stored.into())),
         }
     }

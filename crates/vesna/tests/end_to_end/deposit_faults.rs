@@ -675,3 +675,38 @@ fn returning_disk_offers_no_former_name() {
     publisher.run(&[]);
     wait_until(|| search_names(&stranger) == expected_names);
 }
+
+#[test]
+fn returning_disk_offers_no_hidden_directory_of_a_deleted_file() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    (1..=2).for_each(|number| {
+        _ = publisher.share_file(&format!("Ivanov/Эфир {number}.mp3"), &[number])
+    });
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+    fs::remove_file(publisher.resolve_path("radio/Ivanov/Эфир 1.mp3")).unwrap();
+    publisher.expect_success(&["share", "add", "radio"]);
+    wait_until(|| get_status(&publisher)["own"]["missing"]["file_count"] == 1);
+    custodian.stop_process();
+    publisher.expect_success(&["share", "add", "radio", "--no-directory-names"]);
+    swap_deposit_directory(&custodian);
+    custodian.run(&[]);
+    stranger.wait_for_friends();
+    let list_directories = || {
+        let rows = stranger.query_json(&["search", "эфир"]);
+        Vec::from_iter(rows.iter().map(|row| row["directory"].clone()))
+    };
+    wait_until(|| list_directories() == [""]);
+    publisher.stop_process();
+    custodian.stop_process();
+    swap_deposit_directory(&custodian);
+    custodian.run(&[]);
+    stranger.wait_for_friends();
+    wait_until(|| get_status(&custodian)["stored"][0]["file_count"] == 2);
+    custodian.share_file("Эфир 3.mp3", b"proves that the custodian answers");
+    wait_until(|| search_names(&stranger).contains(&"Эфир 3.mp3".into()));
+    assert_eq!(search_names(&stranger), ["Эфир 3.mp3"]);
+    publisher.run(&[]);
+    wait_until(|| search_names(&stranger).len() == 3);
+    assert!(!json!(list_directories()).to_string().contains("Ivanov"));
+}

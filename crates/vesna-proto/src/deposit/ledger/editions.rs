@@ -177,6 +177,12 @@ impl Record {
         self.members.iter().flatten().map(|member| &member.hash)
     }
 
+    /// Like [`Self::iter_members`], but also for an adopted collection that was read.
+    pub(super) fn iter_known_members(&self) -> impl Iterator<Item = &ContentHash> {
+        let members = self.members.as_ref().or(self.adopted_members.as_ref());
+        members.into_iter().flatten().map(|member| &member.hash)
+    }
+
     pub(super) fn is_recording(&self) -> bool {
         self.get_kind() == FileKind::Recording
     }

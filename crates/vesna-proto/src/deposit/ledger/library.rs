@@ -190,7 +190,9 @@ impl Ledger {
         {
             let Some(record) = self.records.get_mut(hash) else { continue };
             if let Some(depth) = path.as_ref().and_then(|path| storage.get_directory_depth(path)) {
-                self.needs_save |= record.limit_directory_depth(depth);
+                let is_changed = record.limit_directory_depth(depth);
+                record.has_outdated_directory |= is_changed;
+                self.needs_save |= is_changed;
             }
             if absence != Absence::Withdrawn {
                 record.is_disk_absent =

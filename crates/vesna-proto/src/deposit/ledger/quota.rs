@@ -45,7 +45,7 @@ impl Ledger {
                 && record.listed_hashes.iter().flatten().any(|hash| hashes.contains(hash))
         }));
         let editions = self.select_hashes(|record| {
-            is_pending(record) && record.iter_members().any(|hash| hashes.contains(hash))
+            is_pending(record) && record.iter_known_members().any(|hash| hashes.contains(hash))
         });
         // A redirect invalidates the released editions, so it waits for their successors.
         let is_redirect_blocked = (self.records.values())

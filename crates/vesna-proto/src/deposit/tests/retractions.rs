@@ -9,7 +9,7 @@ use super::testbed::*;
 use crate::deposit::*;
 
 /// Starts the publisher without a connection, from its choice and, with `keeps_library`, its files.
-fn restore_publisher(testbed: &mut Testbed, keeps_library: bool) {
+pub(super) fn restore_publisher(testbed: &mut Testbed, keeps_library: bool) {
     let Disk { choice, library, members, deleted_names, .. } = testbed.publisher.disk.clone();
     let disk = Disk { choice: choice.into_restored(), ..Disk::default() };
     testbed.publisher.disk =

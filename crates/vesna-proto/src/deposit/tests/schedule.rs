@@ -1,7 +1,10 @@
 //! Scheduled releases despite a custodian's wrong clock, failing disk and absence.
 
+use super::ledger::get_hash;
+use super::releases::release_now;
+use super::retractions::restore_publisher;
 use super::testbed::*;
-use crate::deposit::{CustodianLink, Schedule};
+use crate::deposit::{CustodianLink, Schedule, StoredFile};
 
 const HOUR_S: u64 = 3600;
 
@@ -447,4 +450,111 @@ fn known_issue_clock_that_jumps_ahead_twice_pauses_releases() {
     let mut testbed = deposit_embargoed(&["a", "b"]);
     let offered = [20, 0, 20, 0, 2].map(|day| run_at(&mut testbed, day * DAY_S as i64));
     assert_eq!(offered[4], "a b", "known issue: releases pause");
+}
+
+/// Renames `a` to `renamed` while the custodian lacks its disk, which returns with that copy withheld.
+fn rename_without_disk(testbed: &mut Testbed) {
+    let mut copies = std::mem::take(&mut testbed.custodian.disk.copies);
+    testbed.custodian.disk.may_lack_disk = true;
+    testbed.restart_custodian();
+    let library = &mut testbed.change_library().library;
+    let content = library.remove("a").unwrap();
+    library.insert("renamed".into(), content);
+    testbed.run_until_idle();
+    for (stored, is_offered) in copies.values_mut().filter(|copy| copy.0.file.name == "a") {
+        (stored.serial, *is_offered) = (StoredFile::WITHHELD_SERIAL, false);
+    }
+    (testbed.custodian.disk.copies, testbed.custodian.disk.may_lack_disk) = (copies, false);
+    testbed.restart_custodian();
+}
+
+#[test]
+fn renamed_file_on_a_returning_disk_keeps_its_serial() {
+    let mut testbed = deposit_embargoed(&["a", "b"]);
+    rename_without_disk(&mut testbed);
+    // The release is due at the first check after the commit.
+    testbed.run_steps(300);
+    assert_eq!(testbed.get_progress().waiting.file_count, 2);
+    assert_eq!(run_at(&mut testbed, 12 * HOUR_S as i64), "renamed");
+}
+
+#[test]
+fn renamed_and_deleted_file_on_a_returning_disk_stays_released() {
+    let mut testbed = deposit_embargoed(&["a", "b"]);
+    assert_eq!(run_at(&mut testbed, 12 * HOUR_S as i64), "a");
+    rename_without_disk(&mut testbed);
+    testbed.change_library().deleted_names.insert("renamed".into());
+    assert_eq!(run_at(&mut testbed, 13 * HOUR_S as i64), "renamed");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the renamed file is skipped")]
+fn known_issue_returning_disk_skips_a_renamed_file_while_the_publisher_is_offline() {
+    let mut testbed = deposit_embargoed(&["a", "b"]);
+    rename_without_disk(&mut testbed);
+    testbed.disconnect();
+    testbed.custodian.queues.handle_link_up(crate::LinkId::from_bytes([4; 6]));
+    let offered = [0, 12].map(|hour| run_at(&mut testbed, hour * HOUR_S as i64));
+    assert_ne!(offered[1], "b", "known issue: the renamed file is skipped");
+}
+
+/// Empties the deposit, and lets the publisher refill it up to a quota of 10 chunks.
+fn refill_small_deposit(testbed: &mut Testbed) {
+    testbed.accept_deposit(10 * crate::CHUNK_LEN as u64);
+    testbed.custodian.disk.copies.clear();
+    testbed.restart_custodian();
+    testbed.run_until_idle();
+}
+
+/// Returns a testbed in which `a` and `b`, of over 10 chunks, wait with an edition each.
+fn deposit_large_episodes() -> Testbed {
+    let (mut testbed, names) = (deposit_embargoed(&[]), ["a", "b"]);
+    for (index, name) in names.iter().enumerate() {
+        testbed.add_file(name, 30 + index);
+        testbed.add_edition(&names[..=index], 1 + index);
+        testbed.run_until_idle();
+    }
+    assert_eq!(testbed.get_progress().waiting.file_count, 4);
+    testbed
+}
+
+#[test]
+fn adopted_edition_waits_for_a_member_that_does_not_fit() {
+    let mut testbed = deposit_large_episodes();
+    restore_publisher(&mut testbed, true);
+    testbed.connect();
+    testbed.run_until_idle();
+    refill_small_deposit(&mut testbed);
+    assert_eq!(run_at(&mut testbed, 12 * HOUR_S as i64), "");
+}
+
+#[test]
+fn requested_release_includes_the_files_that_did_not_fit() {
+    let mut testbed = deposit_large_episodes();
+    let list_serials = |testbed: &Testbed| {
+        let copies = testbed.custodian.disk.copies.values().map(|(stored, _)| stored);
+        Vec::from_iter(copies.filter(|copy| copy.file.name != EDITION).map(|copy| copy.serial))
+    };
+    let expected_serials = list_serials(&testbed);
+    refill_small_deposit(&mut testbed);
+    release_now(&mut testbed);
+    assert_eq!(run_at(&mut testbed, 0), "");
+    testbed.accept_deposit(AMPLE_QUOTA);
+    assert_eq!(run_at(&mut testbed, 0), format!("a b {EDITION}"));
+    assert_eq!(list_serials(&testbed), expected_serials);
+}
+
+#[test]
+fn file_that_gets_a_new_serial_is_recorded_for_an_absent_disk() {
+    let mut testbed = deposit_embargoed(&[]);
+    testbed.add_file("a", 30);
+    testbed.add_file("b", 1);
+    testbed.run_until_idle();
+    testbed.custodian.disk.may_lack_disk = true;
+    refill_small_deposit(&mut testbed);
+    assert_eq!(run_at(&mut testbed, 12 * HOUR_S as i64), "b");
+    assert_eq!(testbed.custodian.disk.absent_hashes, []);
+    testbed.accept_deposit(AMPLE_QUOTA);
+    assert_eq!([13, 36].map(|hour| run_at(&mut testbed, hour * HOUR_S as i64)), ["b", "a b"]);
+    assert_eq!(testbed.custodian.disk.absent_hashes, [get_hash(&testbed, "a")]);
 }

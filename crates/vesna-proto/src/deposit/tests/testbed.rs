@@ -29,6 +29,9 @@ pub(super) struct Disk {
     /// Whether only the write of the accounts fails, as it does when the process is killed there.
     pub(super) rejects_accounts: bool,
     pub(super) is_library_unmounted: bool,
+    pub(super) may_lack_disk: bool,
+    /// The arguments of [`CustodianStorage::withhold_absent_files`].
+    pub(super) absent_hashes: Vec<ContentHash>,
     pub(super) library: BTreeMap<String, Vec<u8>>,
     /// The files of `library` that are gone from the disk without a withdrawal.
     pub(super) deleted_names: BTreeSet<String>,
@@ -74,6 +77,15 @@ impl CustodianStorage for Disk {
             .filter(|(key, _)| key.0 == id)
             .map(|(_, copy)| copy.clone())
             .collect())
+    }
+
+    fn may_lack_disk(&self, _id: DepositId) -> bool {
+        self.may_lack_disk
+    }
+
+    fn withhold_absent_files(&mut self, _id: DepositId, hashes: &[ContentHash]) -> io::Result<()> {
+        self.absent_hashes.extend(hashes);
+        Ok(())
     }
 
     fn count_files(&self, id: DepositId) -> usize {
