@@ -132,7 +132,8 @@ circuit that had already closed. It also rejected 31 romanized matches.
 
 ## The checks of 0.2.1
 
-**The five seeds** ran unchanged at a104ca3, on a machine that also compiled and tested. [The manual](../docs/promises.md#results) has the verdicts.
+**The five seeds** ran unchanged at a104ca3, on a machine that also compiled and tested. Seeds 1 and 5 violated nothing, seed 3 `PunctualHarness`, and seed 4
+that and `BoundedNodes`. [The manual](../docs/promises.md#results) has the verdicts of a later run.
 On seed 2 the harness got 24% of a core instead of 40%, and fell 12 s behind. That violated `PunctualHarness`, `MonotonicProgress`,
 `ReportedBreaks`, `NoFailure`, `NoStall` and `Recall`. The one fall of progress is among records with one timestamp, after 30 s without any.
 The others were not traced. One more run, at e45368e, was on time and violated nothing.
@@ -157,4 +158,4 @@ Five of the seven fit [a holder's change of entry](bug-hits-lost-when-holders-en
 
 **The 95 scripts** that showed the bugs of fb2d487 ran at e45368e, and 92 passed. The others show [routes of 18 relays](bug-routes-overflow-below-18-relays.md),
 [the memory of 4,900 downloads](bug-waiting-downloads-exceed-memory-limit.md) and [a small MTU](bug-small-mtu-link-is-online-but-carries-no-download.md).
-At a932ba7, 93 passed, that of the small MTU among them.
+At a932ba7, 93 passed, that of the small MTU among them. So did the same 93 at 5b4e8c1.
