@@ -12,4 +12,5 @@ may be a regression.
 
 **Cost.** None.
 
-**Test.** None. That scenario showed it in its only run at this commit.
+**Test.** None. That scenario showed it in its only run at this commit. One run each at 9e23426 and 9f3e819 violated nothing,
+so it is intermittent.
