@@ -225,6 +225,41 @@ fn retagged_original_needs_a_review_if_it_overwrites_its_accepted_redaction() {
 }
 
 #[test]
+fn retagged_original_needs_a_review_if_it_overwrites_a_longer_redaction() {
+    let node = TestNode::start();
+    // The sketches alone notice about 19 of 20.
+    let originals = Vec::from_iter((0..200).map(|index| generate_content(100_000 + index)));
+    for (index, original) in originals.iter().enumerate() {
+        node.write_file(&format!("radio/private/{index}.mp3"), original);
+    }
+    node.write_file("radio/public/song.mp3", b"song");
+    share_and_list(&node, &[]);
+    node.expect_success(&["share", "remove", "radio/private"]);
+    for (index, original) in originals.iter().enumerate() {
+        let redaction = [&generate_content(6000 + index), &original[3000..]].concat();
+        node.write_file(&format!("radio/public/{index}.mp3"), &redaction);
+    }
+    share_and_list(&node, &[]);
+    node.expect_success(&["share", "accept", "radio/public"]);
+    assert_eq!(share_and_list(&node, &[]).len(), 201);
+    for (index, original) in originals.iter().enumerate() {
+        node.write_file(&format!("radio/public/{index}.mp3"), &[original, &b"TAG"[..]].concat());
+    }
+    assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: new audio counts as restored audio")]
+fn known_issue_added_jingle_unshares_an_accepted_cut() {
+    let (node, path) = (start_with_withdrawal(WITNESS), "radio/public/redacted.mp3");
+    node.write_file(path, &edit_content(&node.read_file(WITNESS)));
+    node.expect_success(&["share", "add", path]);
+    node.write_file(path, &[generate_content(1500), node.read_file(path)].concat());
+    let names = share_and_list(&node, &[]);
+    assert_eq!(names.len(), 2, "known issue: new audio counts as restored audio");
+}
+
+#[test]
 fn new_files_of_a_copied_withdrawn_directory_need_a_review_at_any_depth() {
     let mut node = start_with_withdrawal("radio/private");
     node.write_file("radio/private/day1/a.mp3", &generate_content(9000));

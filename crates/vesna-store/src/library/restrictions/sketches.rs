@@ -116,10 +116,12 @@ impl Restrictions {
     }
 
     /// Returns whether `audio` is an edit of the content with `key`, and not of a restricted one.
-    /// It may restore a removed passage if it is closer to that, or has grown towards its length.
+    /// It may restore a removed passage if it is closer to that, has grown towards its length, or
+    /// has returned to it.
     fn is_edit_of(&self, audio: AudioSummary, key: ContentKey) -> bool {
         let Some((previous_len, _)) = self.iter_audio_lens(&key).next() else { return false };
         let is_longer = |len| len > previous_len + AUDIO_LEN_TOLERANCE;
+        let has_len = |len| audio.len.abs_diff(len) <= AUDIO_LEN_TOLERANCE;
         let count_matches = |mark| extract_sketch(mark).count_matching_buckets(audio.sketch);
         let match_count = (self.iter_marks(&build_prefix(SKETCH_TAG, &key[..SKETCH_KEY_LEN])))
             .filter(|&(mark, _)| extract_sketch(mark).is_similar_to(audio.sketch))
@@ -129,7 +131,10 @@ impl Restrictions {
         !self.iter_similar_marks(audio.sketch).any(|(mark, _)| {
             let mut restricted_lens = self.iter_audio_lens(&mark.0[1..=SKETCH_KEY_LEN]);
             count_matches(mark) > match_count
-                || (is_longer(audio.len) && restricted_lens.any(|(len, _)| is_longer(len)))
+                || restricted_lens.any(|(len, _)| {
+                    (is_longer(audio.len) && is_longer(len))
+                        || (has_len(len) && !has_len(previous_len))
+                })
         })
     }
 

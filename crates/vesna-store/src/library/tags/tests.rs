@@ -426,6 +426,15 @@ fn converted_title_of_short_russian_words_is_decoded() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a short Unicode title is decoded again")]
+fn known_issue_short_unicode_title_is_decoded_as_russian() {
+    let title = "§\u{a0}5 Gesetz";
+    let frame = [b"\x03", title.as_bytes()].concat();
+    let tags = parse_tags(&build_mp3(&[("TIT2", &frame)]));
+    assert_eq!(tags.title, title, "known issue: a short Unicode title is decoded again");
+}
+
+#[test]
 fn tag_with_too_many_frames_is_unchecked() {
     let bodies = Vec::from_iter((0..16_000).map(|index| format!("\0title {index}\0a")));
     let frames = Vec::from_iter(bodies.iter().map(|body| ("TXXX", body.as_bytes())));
