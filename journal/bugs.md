@@ -14,8 +14,10 @@ Their tests are expected to fail.
 | [The header of an APE tag is read as an ID3v1 tag](bug-ape-header-is-read-as-id3v1.md) | `known_issue_header_of_an_ape_tag_is_read_as_id3v1` |
 | [Copies lose the last words of long texts](bug-copies-lose-words-of-long-texts.md) | `known_issue_deposit_cuts_a_text_at_512_bytes` |
 | [Deleting the last retracted episode ends the sharing of a collection](bug-deleting-last-retracted-episode-ends-sharing.md) | `known_issue_deleting_the_last_retracted_episode_ends_the_sharing` |
+| [A download got no byte for 43 s on congested routes](bug-download-stalls-on-congested-routes.md) | See the file |
 | [An edition that is withheld at a restore does not return](bug-edition-withheld-at-restore-does-not-return.md) | `known_issue_edition_that_is_withheld_at_a_restore_does_not_return` |
 | [An entry can see what its client does](bug-entry-sees-its-client.md) | `known_issue_entry_learns_who_searches_for_what` |
+| [A disk that returns after 30 days can serve a withdrawn file](bug-expired-substitute-misses-a-withdrawal.md) | See the file |
 | [False hits mislead repair](bug-false-hits-mislead-repair.md) | `known_issue_false_hits_keep_repair_from_a_rare_shard` |
 | [A friend can confirm that a node serves a file](bug-friend-confirms-a-served-file.md) | `known_issue_friend_confirms_that_a_node_serves_a_file` |
 | [A friend can sometimes name a user](bug-friend-names-a-user.md) | `known_issue_friend_that_knows_the_entry_names_a_holder` |
@@ -23,6 +25,7 @@ Their tests are expected to fail.
 | [`get` printed a directory that a retraction had removed](bug-get-prints-directory-that-retraction-removed.md) | `known_issue_get_prints_the_removed_directory_of_a_collection_without_listed_files` |
 | [A download of a large batch gets no byte for 30 s](bug-large-batch-waits-without-a-break.md) | `known_issue_large_batch_from_one_holder_stalls_without_a_break` |
 | [A large batch wastes part of a slow downlink](bug-large-batch-wastes-a-slow-downlink.md) | `known_issue_large_batch_on_a_slow_downlink_receives_over_1_25_times_its_bytes` |
+| [Withdrawing 40,000 files exceeds the memory bound](bug-large-withdrawal-exceeds-memory-bound.md) | See the file |
 | [A holder on a line of 64 kbit/s delivers almost nothing](bug-line-of-64-kbit-delivers-almost-nothing.md) | `known_issue_line_of_64_kbit_is_overloaded` |
 | [A start from the menu offers a set-up below an unmounted disk](bug-menu-start-sets-up-below-unmounted-disk.md) | `known_issue_start_offers_a_set_up_below_an_unmounted_disk` |
 | [A mirror never copies a file that only its own library has](bug-mirror-never-copies-own-library.md) | `known_issue_mirror_lacks_a_listed_file_that_only_its_own_library_has` |
@@ -38,9 +41,11 @@ Their tests are expected to fail.
 | [Checking a passphrase exceeds the bound on memory](bug-passphrase-exceeds-memory-bound.md) | `known_issue_passphrase_exceeds_the_memory_bound` |
 | [A file that appears just before a plain rename is overwritten](bug-rename-race-without-noreplace.md) | `known_issue_plain_rename_replaces_a_file_that_appears_after_the_check` |
 | [A repeated jump of the clock pauses releases](bug-repeated-clock-jump-pauses-releases.md) | `known_issue_clock_that_jumps_ahead_twice_pauses_releases` |
+| [A restore leaves a deleted file withheld](bug-restore-withholds-a-deleted-file.md) | See the file |
 | [In a busy network, a holder that returns is found late](bug-returned-holder-is-found-late.md) | `known_issue_returned_holder_is_found_late_in_a_busy_network` |
 | [Hits are lost across 16 relays or more](bug-routes-overflow-below-18-relays.md) | `every_hit_crosses_15_relays` |
 | [A file is offered while another machine copies it](bug-share-is-added-during-a-remote-copy.md) | `known_issue_share_is_added_during_a_copy_from_another_machine` |
+| [A short Unicode title is decoded as Russian](bug-short-unicode-title-is-decoded-as-russian.md) | `known_issue_short_unicode_title_is_decoded_as_russian` |
 | [A holder misses searches while its entry's other friends are silent](bug-silent-friend-of-an-entry-hides-a-holder.md) | `known_issue_holder_misses_a_search_while_its_entrys_other_friends_are_silent` |
 | [A slow clock withholds a file that was deleted after its release](bug-slow-clock-withholds-released-file.md) | `known_issue_slow_clock_withholds_a_file_that_was_deleted_after_its_release` |
 | [A member can tell that files belong together](bug-stranger-links-files.md) | `known_issue_stranger_learns_that_files_have_one_holder` |
@@ -48,6 +53,7 @@ Their tests are expected to fail.
 | [The full peak and some platforms were never run](bug-untested-load-and-platforms.md) | See the file |
 | [The wipe deletes no download of a running, encrypted 0.2.0](bug-wipe-beside-a-running-earlier-release.md) | `known_issue_wipe_beside_a_running_0_2_0_deletes_no_download` |
 | [A wipe during the start of an encrypted node deletes no download](bug-wipe-during-start-deletes-no-download.md) | `known_issue_wipe_during_the_start_of_an_encrypted_node_deletes_no_download` |
+| [The wipe fails for a subdirectory that became a link to a disk](bug-wipe-fails-for-a-linked-subdirectory.md) | See the file |
 | [The wipe keeps downloads that were restored without their times](bug-wipe-keeps-restored-downloads.md) | `known_issue_wipe_keeps_a_download_that_was_restored_without_its_times` |
 | [A source that has lost its keys is reported as a timeout](bug-wiped-source-times-out.md) | `known_issue_source_that_has_lost_its_keys_reports_no_invalid_route` |
 | [A node with a wrong clock finds nothing through an entry that has no other friend](bug-wrong-clock-finds-nothing-through-leaf-entry.md) | `known_issue_wrong_clock_finds_nothing_through_a_leaf_entry` |
@@ -74,6 +80,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [The mirror followed a new catalog with the old quota](bug-mirror-follows-a-catalog-with-the-old-quota.md) | `mirror.test.js` |
 | [The library's model accepted either result for too long](bug-model-accepts-either-result.md) | `library_and_downloads_agree_with_the_model` |
 | [A moved collection keeps an absent path](bug-moved-collection-keeps-absent-path.md) | `renamed_directory_with_a_thumbnail_cache_is_followed` |
+| [An original that replaced a download before the upgrade was deleted](bug-original-that-replaced-a-download-before-the-upgrade-is-deleted.md) | `original_that_replaced_a_download_before_the_upgrade_is_named_and_kept` |
 | [An outdated maintainer signed an old catalog](bug-outdated-maintainer-signs-old-catalog.md) | `mirror_keeps_a_file_that_an_outdated_maintainer_omits_but_not_one_that_is_rolled_back` |
 | [An own file that an earlier release had found was deleted](bug-own-file-found-by-earlier-release-is-deleted.md) | `own_file_that_an_earlier_release_has_listed_as_found_is_kept` |
 | [A tag that was read in part passed as clean](bug-partly-parsed-tag-passes-as-clean.md) | `id3_tag_that_is_not_read_whole_needs_a_review` |
@@ -85,6 +92,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [Editions lost until midnight after a restore](bug-restored-files-repeat-serials.md) | `files_are_restored_in_place_on_the_day_of_later_editions` |
 | [Deleting a download withheld the files that were retagged beside it](bug-retag-beside-a-deleted-download-is-withheld.md) | `in_place_edit_stays_offered_beside_a_deleted_download_or_withdrawn_file` |
 | [A returning custodian released a withdrawn file](bug-returning-custodian-releases-withdrawn-file.md) | `returning_custodian_learns_of_a_withdrawal_before_its_overdue_release` |
+| [A returning deposit disk lost the serials of renamed files](bug-returning-deposit-disk-loses-serials.md) | `renamed_file_on_a_returning_disk_keeps_its_serial` |
 | [A share lost its options if another directory took its path](bug-rotated-share-publishes-hidden-names.md) | `share_keeps_its_options_if_it_returns_after_another_directory_took_its_path` |
 | [Circuits broke when a better entry came online](bug-route-dies-when-entry-comes-online.md) | `entry_that_comes_online_breaks_no_circuit_of_either_end` |
 | [A list was complete although a holder had left, or its page was lost](bug-search-complete-after-holder-swap.md) | `holder_of_other_files_does_not_confirm_for_one_that_left` |
@@ -99,9 +107,11 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [Thousands of downloads exceeded the bound on memory](bug-waiting-downloads-exceed-memory-limit.md) | `ten_thousand_waiting_downloads_stay_within_the_memory_bound` |
 | [The wipe after a restore left the downloads, with status 0](bug-wipe-after-a-restore-leaves-downloads.md) | `wipe_after_an_import_deletes_or_counts_the_downloads_of_the_backup` |
 | [The wipe reported success although a download could remain](bug-wipe-exits-0-with-missing-downloads.md) | `wipe_counts_the_downloads_that_it_cannot_find` |
+| [The wipe left files below a disk that was mounted later](bug-wipe-leaves-files-below-a-later-mount.md) | `wipe_names_a_directory_that_had_files_before_its_first_mount` |
 | [A catalog's withdrawal waited behind expired priorities](bug-withdrawal-waits-behind-expired-priorities.md) | `withdrawal_has_precedence_on_a_mirror_that_no_longer_takes_the_shard` |
 | [A withdrawn directory's copy in a public one offered its new files](bug-withdrawn-directory-is-copied-into-a-public-one.md) | `new_file_needs_a_review_if_it_is_copied_with_a_withdrawn_directory_into_a_public_one` |
 | [A withdrawn directory that was moved out at once got no sketches](bug-withdrawn-directory-moved-out-gets-no-sketches.md) | `removal_stores_the_sketches_of_a_directory_before_it_replies` |
+| [A withdrawn original was offered over its accepted redaction](bug-withdrawn-original-is-offered-over-its-accepted-redaction.md) | `retagged_original_needs_a_review_if_it_overwrites_its_accepted_redaction` |
 
 ## Fixed
 
@@ -113,6 +123,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A mirror erased a listed file after its disk was absent](bug-absent-disk-unlists-retained-shard.md) | `absent_disk_unlists_no_file_of_a_retained_shard` |
 | [Accepting took the first of two codes](bug-accept-takes-the-first-of-two-codes.md) | `a_text_with_two_different_codes_is_refused` |
 | [A change of address sent no beacon](bug-address-change-sends-no-beacon.md) | `test_link_that_is_lost_after_an_own_move_gets_a_beacon` |
+| [An adopted edition was released without its episodes](bug-adopted-edition-does-not-wait-for-members.md) | `adopted_edition_waits_for_a_member_that_does_not_fit` |
 | [Delete with all copies deleted an edit](bug-all-copies-deletes-file-with-other-content.md) | `deleting_all_copies_keeps_and_names_one_that_was_edited` |
 | [Delete missed a copy that was not indexed yet](bug-all-copies-misses-unindexed-copy.md) | `deletion_finds_a_copy_that_no_scan_has_hashed` |
 | [Delete with all copies left an absent own file shared](bug-all-copies-skips-own-file-on-absent-disk.md) | `deleting_all_copies_withdraws_an_own_file_that_is_absent` |
@@ -309,6 +320,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [`get` said that nobody has a file just as an entry connected](bug-new-links-hasten-not-found.md) | `locators_of_entries_that_connect_together_count_as_one` |
 | [A new private address removed the public one from invites](bug-new-local-address-drops-the-public-one.md) | `test_unchanged_public_address_outlasts_a_new_private_one` |
 | [A new offer made a download of 12702c6 undeletable](bug-new-offer-makes-old-download-undeletable.md) | `download_that_is_offered_again_is_deleted` |
+| [New serials of files that did not fit defeated a release and a withdrawal](bug-new-serials-of-files-that-did-not-fit.md) | `requested_release_includes_the_files_that_did_not_fit` |
 | [Sharing again published a file that was withheld for its location](bug-new-share-accepts-withheld-file.md) | `unreviewed_file_is_accepted_by_no_command_on_its_directory` |
 | [A newer edition failed a running `get`](bug-newer-edition-fails-a-running-get.md) | `get_follows_the_edition_that_takes_over_its_files` |
 | [A nightly edition was never released](bug-nightly-edition-is-never-released.md) | `each_edition_that_is_deposited_ahead_is_released_with_its_episode` |
@@ -438,6 +450,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A return to an earlier custodian released a waiting file](bug-return-to-custodian-releases-waiting-file.md) | `return_to_a_custodian_that_missed_the_stop_releases_no_waiting_file` |
 | [An own file that had returned was deleted](bug-returned-own-file-is-deleted.md) | `own_file_that_has_returned_is_never_deleted` |
 | [A returning deposit disk missed renames and returns of files](bug-returning-deposit-disk-misses-changes.md) | `returning_disk_offers_no_former_name` |
+| [A returning deposit disk showed the hidden directory of a deleted file](bug-returning-deposit-disk-shows-hidden-directory.md) | `returning_disk_offers_no_hidden_directory_of_a_deleted_file` |
 | [A reused file name deleted the only copy of an older recording](bug-reused-file-name-deletes-only-deposited-copy.md) | `name_of_a_missing_file_can_be_reused_after_a_restart` |
 | [Another disk at the same path inherited a suspended collection](bug-reused-path-inherits-collection.md) | `other_files_at_a_reused_path_continue_a_collection_only_with_its_title` |
 | [A working key's revocation erased the marks of unseen episodes](bug-revocation-erases-unseen-episodes.md) | `unseen_episode_is_new_again_when_the_next_key_lists_it` |
@@ -539,7 +552,6 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A withdrawn file was offered after an edit and a move](bug-withdrawn-file-offered-after-retag-and-move.md) | `withdrawn_file_stays_left_out_after_an_edit_and_a_move` |
 | [Many withdrawn files exceeded the memory bound](bug-withdrawn-files-exceed-the-memory-bound.md) | `restrictions/mark_set.rs` |
 | [A withdrawn hard link was offered after a rename](bug-withdrawn-hard-link-is-offered-after-a-rename.md) | `withdrawn_file_stays_left_out_after_its_hard_link_is_added_and_it_is_renamed` |
-| [A withdrawn original was offered over its accepted redaction](bug-withdrawn-original-is-offered-over-its-accepted-redaction.md) | `retagged_original_needs_a_review_if_it_overwrites_its_accepted_redaction` |
 | [An episode that was withdrawn after its retraction returned](bug-withdrawn-retracted-episode-returns.md) | `episode_that_was_withdrawn_after_its_retraction_does_not_return` |
 | [A custodian's returning disk served or released files that were edited, excluded or deleted in its absence](bug-withholding-lost-while-deposit-disk-is-absent.md) | `files_that_only_the_absent_disk_has_are_withheld_when_it_returns` |
 | [Searches that missed a name with all their words](bug-word-beside-a-number-makes-a-search-miss.md) | `words_beside_a_number_match_in_any_order` |
