@@ -11,6 +11,9 @@ predecessor, or if both its audio and the restricted audio are over 512 bytes lo
 cuts of 1%. A short passage that was silenced in place changes no length, so its return is noticed only by chance.
 An independent test then got 10 of 200 originals past a redaction that was longer, so a return to the restricted length counts too.
 
+Another cut of the same length can restore a passage too. Withholding every edit that has the original's length was tried, and withheld
+the retag of an accepted whole copy. An exact hash of the audio was not tried.
+
 **Cost.** One more mark for each sketch. A further cut of a redaction occasionally needs `share accept`, and added audio always does
 (`known_issue_added_jingle_unshares_an_accepted_cut`), since a sketch cannot tell it from a short restored passage.
 
