@@ -568,6 +568,20 @@ def test_start_with_only_ipv6_maps_the_port_soon(network: Network) -> None:
     wait_for_address(anna, anna.router.public_ip)
 
 
+def test_host_without_an_ipv4_default_route_does_not_repeat_upnp_early(network: Network) -> None:
+    anna = network.add_home_host("anna")
+    anna.router.configure("address add 239.255.255.250/32 dev lan autojoin")
+    anna.router.start_counter("udp dport 1900")
+    anna.configure("route del default", "route add 224.0.0.0/4 dev eth0")
+    anna.configure("address add fd00::2/64 dev eth0 nodad", "route add ::/0 dev eth0")
+    anna.start(port_mapping=True)
+    wait_until(lambda: anna.get_status()["port_mapping"]["state"] == "failed", "UPnP has failed")
+    packet_count = anna.router.read_counter()
+    assert packet_count > 0, "the first search has not reached the router"
+    time.sleep(15)
+    assert anna.router.read_counter() == packet_count, "the search was repeated"
+
+
 def test_invite_after_the_loss_of_the_default_route_is_private_or_refused(network: Network) -> None:
     anna = network.add_home_host("anna")
     anna.configure("address add 192.0.2.77/24 dev eth0")

@@ -18,8 +18,9 @@ const LEASE_DURATION_S: u32 = 20 * 60;
 /// The period of renewals and of retries.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5 * 60);
 
-/// The period of retries without an IPv4 default route, as when the node starts before the network.
-const OFFLINE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// The period of checks for an IPv4 default route, after an attempt has failed without one, as when
+/// the node starts before the network. A check sends no packet.
+const ROUTE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// How long a shutdown waits for the router to delete the entries.
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -58,25 +59,18 @@ impl PortMapper {
             loop {
                 let external_port =
                     mapping.as_ref().map_or(listen, |old| old.external_address).port();
-                let is_offline = find_default_ip().is_none_or(|ip| ip.is_ipv6());
-                let mut interval = RENEWAL_INTERVAL;
+                let mut awaits_route = !has_ipv4_default_route();
                 match runtime.block_on(add_mapping(listen, external_port)) {
                     Ok(new) => {
                         report(
                             PortMapping::Mapped { address: new.external_address },
                             Some(new.local_ip),
                         );
-                        mapping = Some(new);
+                        (mapping, awaits_route) = (Some(new), false);
                     }
-                    Err(error) => {
-                        report_failure(error.to_string());
-                        if is_offline {
-                            interval = OFFLINE_RETRY_INTERVAL;
-                        }
-                    }
+                    Err(error) => report_failure(error.to_string()),
                 }
-                let wait_result = stop_receiver.recv_timeout(interval);
-                if wait_result != Err(flume::RecvTimeoutError::Timeout) {
+                if !wait_for_next_attempt(&stop_receiver, awaits_route) {
                     break;
                 }
             }
@@ -95,6 +89,25 @@ impl PortMapper {
         drop(self.stop_sender);
         let _ = self.exit_receiver.recv_timeout(REMOVAL_TIMEOUT);
     }
+}
+
+fn has_ipv4_default_route() -> bool {
+    find_default_ip().is_some_and(|ip| ip.is_ipv4())
+}
+
+/// Waits for [`RENEWAL_INTERVAL`], or with `awaits_route` only until there is an IPv4 default route.
+/// Returns false as soon as `stop_receiver` is disconnected.
+fn wait_for_next_attempt(stop_receiver: &flume::Receiver<()>, awaits_route: bool) -> bool {
+    let interval = if awaits_route { ROUTE_CHECK_INTERVAL } else { RENEWAL_INTERVAL };
+    for _ in 0..RENEWAL_INTERVAL.as_secs() / interval.as_secs() {
+        if stop_receiver.recv_timeout(interval) != Err(flume::RecvTimeoutError::Timeout) {
+            return false;
+        }
+        if has_ipv4_default_route() {
+            break;
+        }
+    }
+    true
 }
 
 /// Maps `external_port` to `listen`, or any external port if that one is taken.
