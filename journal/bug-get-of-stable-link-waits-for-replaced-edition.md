@@ -11,4 +11,4 @@
 **Cost.** A lookup after 3 s without the list, and then at intervals that double up to 5 minutes.
 
 **Test.** `edition_replacement::stable_link_fetches_the_edition_that_was_signed_during_its_lookup`.
-`known_issue_stable_link_waits_for_a_replaced_edition_beside_a_hash_link` shows what remains.
+It [still waits](bug-stable-link-waits-beside-a-hash-link.md) in two cases with a second request.

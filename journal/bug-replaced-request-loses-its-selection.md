@@ -8,6 +8,7 @@
 
 **Fix.** A repeated stable link takes over the waiting request, with both selections. No replacement creates a duplicate.
 
-**Cost.** `known_issue_stable_link_waits_for_a_replaced_edition_beside_a_hash_link`.
+**Cost.** The stable link [waited beside a hash link](bug-stable-link-waits-beside-a-hash-link.md). That fix allows the duplicate again, and
+merges the selections.
 
 **Test.** `replacement::repeated_stable_link_takes_over_the_waiting_request_and_its_selection`.

@@ -123,6 +123,7 @@ impl Downloads {
         listing: CollectionListing,
         vacant_directory: PathBuf,
     ) -> Option<PathBuf> {
+        self.merge_duplicate_selections(id);
         let request = self.requests.get(id)?;
         let hash = request.hash;
         let directory = self.find_directory(request, &listing, &vacant_directory).to_owned();

@@ -48,24 +48,51 @@ impl Downloads {
     /// Makes `id` a request for `hash`, if it is running, only a stable link has asked for it, and
     /// its collection has not arrived.
     pub fn replace_hash(&mut self, now: Time, id: u64, hash: ContentHash) {
-        let Some(request) = self.requests.get(id).filter(|request| {
-            request.hash != hash && request.is_active() && self.is_replaceable(request)
-        }) else {
-            return;
-        };
-        // A second request for `hash` would take the members of the first, as its next edition.
-        if self.requests.iter_by_hash(hash).any(|other| other.output_path == request.output_path) {
-            return self.set_stable_link(id, None);
+        if self.requests.get(id).is_some_and(|request| self.can_replace_hash(request, hash)) {
+            self.set_hash(now, id, hash);
         }
-        self.set_hash(now, id, hash);
+    }
+
+    /// Returns the requests for `link` that wait for another edition than the unopened collection
+    /// `id`, in its destination, and that [`Self::replace_hash`] would change.
+    pub fn list_replaceable_ids(&self, id: u64, link: &str) -> Vec<u64> {
+        let Some(unopened) = self.requests.get(id).filter(|request| request.is_renamable()) else {
+            return Vec::new();
+        };
+        let waiting = self.requests.iter_top_level().filter(|request| {
+            request.output_path == unopened.output_path
+                && request.has_fallback_link(link)
+                && self.can_replace_hash(request, unopened.hash)
+        });
+        waiting.map(|request| request.id).collect()
+    }
+
+    /// Adds to the unopened collection `id` the selections of the other running requests for its
+    /// hash and destination. Each of them is opened as the next edition of `id`, and would then
+    /// count the files that `id` has not selected as declined.
+    pub(crate) fn merge_duplicate_selections(&mut self, id: u64) {
+        let is_waiting = |request: &&Request| request.is_active() && request.is_renamable();
+        let Some(request) = self.requests.get(id).filter(is_waiting) else { return };
+        let duplicates = (self.requests.iter_by_hash(request.hash).filter(is_waiting))
+            .filter(|other| other.id != id && other.output_path == request.output_path);
+        let selections = duplicates.flat_map(|other| {
+            let other_selection = other.other_selection.as_deref().cloned().map(Some);
+            other_selection.into_iter().chain([other.selection.as_deref().cloned()])
+        });
+        for selection in Vec::from_iter(selections) {
+            self.requests.update(id, |request| request.add_selection(selection));
+        }
     }
 
     /// Discards the fallbacks to `link` in the destination of the collection `id`, which has just
     /// been opened. They would undo what the user selects or deletes there from now on.
+    /// A running request for the stable link keeps it, since it opens the newest edition anyway.
     pub fn discard_fallbacks(&mut self, id: u64, link: &str) {
         let Some(opened) = self.requests.get(id) else { return };
         let waiting = self.requests.iter_top_level().filter(|request| {
-            request.output_path == opened.output_path && request.has_fallback_link(link)
+            request.output_path == opened.output_path
+                && request.has_fallback_link(link)
+                && !(request.is_active() && request.keeps_selection())
         });
         for waiting_id in Vec::from_iter(waiting.map(|request| request.id)) {
             self.requests.update(waiting_id, |request| request.fallbacks.clear());
@@ -104,11 +131,12 @@ impl Downloads {
         }
     }
 
+    fn can_replace_hash(&self, request: &Request, hash: ContentHash) -> bool {
+        request.hash != hash && request.is_active() && self.is_replaceable(request)
+    }
+
     fn is_replaceable(&self, request: &Request) -> bool {
-        // The paths that the user has chosen from the replaced edition may now have other content.
-        let keeps_selection = (request.fallbacks.iter())
-            .all(|fallback| fallback.selection == FallbackSelection::Unchanged);
-        keeps_selection
+        request.keeps_selection()
             && !request.fallbacks.is_empty()
             && request.removal.is_none()
             && request.is_renamable()
@@ -117,6 +145,11 @@ impl Downloads {
 }
 
 impl Request {
+    /// The paths that the user has chosen from a replaced edition may now have other content.
+    fn keeps_selection(&self) -> bool {
+        self.fallbacks.iter().all(|fallback| fallback.selection == FallbackSelection::Unchanged)
+    }
+
     fn has_fallback_link(&self, link: &str) -> bool {
         self.fallbacks.iter().any(|fallback| fallback.link == link)
     }

@@ -1,6 +1,6 @@
 use vesna_downloads::{NewRequest, Selection};
 
-use crate::collections::{assert_transfers, create_listing, deliver_collection};
+use crate::collections::{assert_transfers, create_listing, deliver_collection, open_collection};
 use crate::harness::{Harness, create_hash, create_request};
 
 fn create_link_request(number: usize, selection: Selection) -> NewRequest {
@@ -43,9 +43,66 @@ fn request_that_a_hash_link_shares_keeps_its_hash() {
 
 #[test]
 #[should_panic(expected = "known issue: the stable link keeps waiting")]
-fn known_issue_stable_link_waits_for_a_replaced_edition_beside_a_hash_link() {
-    let requests = [create_link_request(1001, Selection::Added), create_request(1002, "series")];
-    assert!(can_replace_first(requests), "known issue: the stable link keeps waiting");
+fn known_issue_stable_link_waits_in_a_request_that_a_hash_link_shares() {
+    let mut harness = Harness::new();
+    let id = harness.start(create_link_request(1001, Selection::Added));
+    harness.start(create_request(1001, "series"));
+    harness.downloads.replace_hash(harness.now, id, create_hash(1002));
+    assert!(
+        harness.get(id).hash == create_hash(1002),
+        "known issue: the stable link keeps waiting"
+    );
+}
+
+/// Returns whether a request for the edition 1001 can be moved to 1003 after 1002 was opened.
+fn can_replace_after_other_edition(is_paused: bool) -> bool {
+    let mut harness = Harness::new();
+    let id = harness.start(create_link_request(1001, Selection::Added));
+    if is_paused {
+        harness.downloads.pause_requests(harness.now, &[id]).unwrap();
+    }
+    let opened_id = open_collection(&mut harness, 1002, create_listing(0..1, Some("key")));
+    harness.downloads.discard_fallbacks(opened_id, "vesna:key/series");
+    harness.downloads.resume_requests(harness.now, &[id]).unwrap();
+    harness.run_actions();
+    harness.downloads.replace_hash(harness.now, id, create_hash(1003));
+    harness.get(id).hash == create_hash(1003)
+}
+
+#[test]
+fn running_request_keeps_its_stable_link_when_another_edition_is_opened() {
+    assert!(can_replace_after_other_edition(false));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the stable link is discarded")]
+fn known_issue_paused_request_loses_its_stable_link_when_another_edition_is_opened() {
+    assert!(can_replace_after_other_edition(true), "known issue: the stable link is discarded");
+}
+
+#[test]
+fn stable_link_takes_the_edition_that_a_hash_link_requests_and_both_keep_their_files() {
+    let selections = [Selection::Added, Selection::Paths(["1.mp3".to_owned()].into())];
+    for (stable_index, is_stable_first) in [(0, true), (0, false), (1, true), (1, false)] {
+        let mut harness = Harness::new();
+        let selection = Some(selections[1 - stable_index].clone());
+        let mut requests = [
+            create_link_request(1001, selections[stable_index].clone()),
+            NewRequest { selection, ..create_request(1002, "series") },
+        ];
+        requests.rotate_left(usize::from(!is_stable_first));
+        let ids = requests.map(|request| harness.start(request));
+        let stable_id = ids[usize::from(!is_stable_first)];
+        harness.downloads.replace_hash(harness.now, stable_id, create_hash(1002));
+        assert_eq!(harness.get(stable_id).hash, create_hash(1002));
+        for _ in ids {
+            harness.restart();
+            deliver_collection(&mut harness, 1002, create_listing(0..3, Some("key")));
+        }
+        harness.confirm_removals();
+        assert_transfers(&harness, 0..3);
+        assert_eq!(harness.downloads.list_downloads().len(), 4);
+    }
 }
 
 #[test]

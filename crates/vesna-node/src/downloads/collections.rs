@@ -22,7 +22,7 @@ pub(super) struct ReadCollection {
 
 impl DownloadDriver {
     /// Requests the members of `collection`, the content of `id`. An edition that would replace
-    /// another waits for the lookup of its link.
+    /// another, opened or only requested, waits for the lookup of its link.
     pub(super) fn open_collection(
         &mut self,
         context: &mut Context,
@@ -34,13 +34,17 @@ impl DownloadDriver {
         let (hash, link) = (ContentHash::from_content(&content), collection.to_stable_link());
         let read = ReadCollection { id, collection, content, vacant_directory };
         let Some(link) = link else { return self.accept_collection(context, read, None) };
-        if let Some(resolution) = context.resolver.find_recent(&hash, &link).cloned() {
+        let replaces_request = !self.machine.list_replaceable_ids(id, &link.to_string()).is_empty();
+        // The edition of that request may be newer than a recent result.
+        let recent = context.resolver.find_recent(&hash, &link).filter(|_| !replaces_request);
+        if let Some(resolution) = recent.cloned() {
             self.accept_collection(context, read, Some(&resolution));
             return self.save_lookup(context, hash, resolution);
         }
         let listing = self.build_listing(context, &read, None);
         if listing.origin != CollectionOrigin::Local
-            && self.machine.replaces_edition(id, &listing, &read.vacant_directory)
+            && (replaces_request
+                || self.machine.replaces_edition(id, &listing, &read.vacant_directory))
         {
             return self.start_lookup(context, (hash, link), Some(read));
         }
@@ -57,13 +61,20 @@ impl DownloadDriver {
     ) {
         let listing = self.build_listing(context, &read, resolution);
         let ReadCollection { id, collection, content, vacant_directory } = read;
+        let hash = ContentHash::from_content(&content);
+        if let Some(Resolution { link, edition: Some(newest), .. }) = resolution
+            && newest.hash == hash
+        {
+            for waiting_id in self.machine.list_replaceable_ids(id, &link.to_string()) {
+                self.machine.replace_hash(context.time, waiting_id, hash);
+            }
+        }
         let is_reloaded = self.machine.find_edition(id).is_some();
         let directory = self.machine.handle_collection(context.time, id, listing, vacant_directory);
         if let Some(directory) = directory {
             if let Some(link) = collection.to_stable_link().filter(|_| !is_reloaded) {
                 self.machine.discard_fallbacks(id, &link.to_string());
             }
-            let hash = ContentHash::from_content(&content);
             self.machine.set_needs_lookup(hash, collection.publisher_key.is_some());
             self.fetched_collections.keep_collection(context, directory, content);
         }

@@ -3,8 +3,8 @@
 use std::fs;
 
 use vesna_node::{
-    ContentHash, Download, DownloadFailure, DownloadState, ErrorKind, Event, Removal, Role,
-    SearchOptions, SearchUpdate, StallReason,
+    ContentHash, Download, DownloadFailure, DownloadState, ErrorKind, Event, NewRequest, Removal,
+    Role, SearchOptions, SearchUpdate, Selection, StableLink, StallReason,
 };
 
 use crate::harness::{TestNode, WAIT_TIMEOUT, connect, start_pair, wait_until};
@@ -218,4 +218,26 @@ fn lost_request_list_is_an_error_and_keeps_the_partial_data() {
     anna.run();
     let get_verified_bytes = || anna.get_download(download.id).wait().unwrap().verified_bytes;
     wait_until(|| get_verified_bytes() >= download.verified_bytes);
+}
+
+#[test]
+fn request_for_a_replaced_edition_completes_when_a_hash_link_opens_the_newest() {
+    let (anna, boris) = start_pair();
+    let [old, newest] = [&["1.mp3"][..], &["2.mp3", "3.mp3"]].map(|names| {
+        names.iter().for_each(|name| _ = boris.share_file(name, 5000));
+        let title = Some("News".to_owned());
+        boris.create_collection(boris.resolve_path("share"), title, true).wait().unwrap()
+    });
+    let key = boris.list_publishers().wait().unwrap().1.unwrap();
+    let stable_link = Some(StableLink::new(key, "News").to_string());
+    let selection = Some(Selection::Paths(["2.mp3".to_owned()].into()));
+    let requests = vec![
+        NewRequest { stable_link, ..old.hash.into() },
+        NewRequest { selection, ..newest.hash.into() },
+    ];
+    let id = anna.start_downloads(requests).wait().unwrap()[0].id;
+    let download = anna.wait_for_download(id);
+    assert_eq!((download.state, download.hash), (DownloadState::Completed, newest.hash));
+    assert_eq!(fs::read_dir(download.path.unwrap()).unwrap().count(), 3);
+    wait_until(|| anna.list_downloads().wait().unwrap().len() == 4);
 }
