@@ -13,6 +13,7 @@ known publisher's hit would let anyone who replays a hit test which publishers t
 stranger multiply each search's floods. A lookup of all known keys with each search would link a user's searches by that set. Polling
 them in the background would let whoever gave the user a key of their own see when that user is online, and would still be hours late.
 So every lookup leaks. Without one, the only correct result has no mark, and then nothing tells the original from a forgery.
+A revocation that the node knows does remove the mark: `search_does_not_verify_an_edition_whose_revocation_is_known`.
 
 **Cost.** None.
 

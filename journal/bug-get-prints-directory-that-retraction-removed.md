@@ -1,4 +1,4 @@
-# `get` printed a directory that a retraction had removed (open)
+# `get` printed a directory that a retraction had removed
 
 **Found by** an independent test of the clients.
 
@@ -9,5 +9,10 @@
 **Failed attempt.** Creating the directory again was undone. No record has it, so its title survived the wipe once the user had deleted
 `Title (retracted)`.
 
-**Test.** `edition_directory::known_issue_get_prints_the_removed_directory_of_a_collection_without_listed_files`.
-`wipe_leaves_no_title_after_the_retracted_files_were_deleted_by_hand` fails with that attempt.
+**Fix.** `get` prints no path for it, and says that no file of the edition is saved. With `--json`, `path` is `null`. It does not print
+`Title (retracted)`, since a script would then play or share retracted files as the collection.
+
+**Cost.** Such an item has no line on stdout, although the status is 0. The list of downloads still has the path, at which later files are saved.
+
+**Test.** `edition_directory::get_prints_no_directory_that_a_retraction_has_removed`.
+`wipe_leaves_no_title_after_the_retracted_files_were_deleted_by_hand` fails with the first attempt.

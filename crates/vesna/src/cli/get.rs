@@ -46,7 +46,7 @@ pub(super) struct GetArguments {
     wait: bool,
 }
 
-/// Prints one line for each item that is completed, in the order of the items.
+/// Prints one line for each item that is completed and has a path, in the order of the items.
 pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) -> Result<()> {
     let mut output = arguments.output.as_deref().map(resolve_output_path).transpose()?;
     let (mut items, is_complete, unconfirmed_count) = if arguments.search.is_empty() {
@@ -73,6 +73,15 @@ pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) 
     while let Some((download, result)) = watcher.wait_for_next()? {
         offered_until_unix_s = offered_until_unix_s.max(download.offered_until_unix_s);
         match (result, &download.path) {
+            (Ok(()), _) if is_directory_removed(&download) => {
+                let download = Download { path: None, ..download };
+                if format == Format::Json {
+                    watcher.suspend_progress(|| format.print_result(&download, ""))?;
+                }
+                let name = describe_name(&download);
+                watcher.print_notice(format_args!("{name}: no file of this edition is saved."));
+                list_edition_notices(&download).for_each(|notice| watcher.print_notice(notice));
+            }
             (Ok(()), path) => {
                 let path = path.as_deref().context("the node reported no path")?;
                 watcher.suspend_progress(|| format.print_result(&download, path.display()))?;
@@ -96,8 +105,9 @@ pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) 
     ensure!(failure_count == 0, "{failure_count} of {total} did not complete");
     ensure!(
         is_complete,
-        "the search is incomplete, so more than these {total} may match: a holder has stopped \
-         answering, or too many files match. Repeat the command, or add a word"
+        "the search is incomplete, so more than these {total} may match: a holder is too busy \
+         or has stopped answering, so it has not confirmed the list, or too many files match. \
+         Repeat the command, or add a word"
     );
     ensure!(
         unconfirmed_count == 0,
@@ -113,6 +123,12 @@ pub(crate) fn fetch_file(client: &Client, hash: ContentHash) -> Result<Download>
     let outcome = Watcher::start(client, &batch, false)?.wait_for_next()?;
     let (download, result) = outcome.context("the node reported no download")?;
     result.map(|()| download)
+}
+
+/// Returns whether `download` is a collection whose directory went with its last retracted file.
+fn is_directory_removed(download: &Download) -> bool {
+    download.collection.as_ref().is_some_and(|summary| summary.requested_file_count == 0)
+        && download.path.as_deref().is_some_and(|path| !path.is_dir())
 }
 
 fn check_argument(text: &str) -> Result<String> {

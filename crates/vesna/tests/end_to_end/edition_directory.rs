@@ -92,11 +92,16 @@ fn retract_only_episode(listener: &TestNode, publisher: &TestNode) -> String {
 }
 
 #[test]
-#[should_panic(expected = "known issue: get prints a directory that a retraction has removed")]
-fn known_issue_get_prints_the_removed_directory_of_a_collection_without_listed_files() {
+fn get_prints_no_directory_that_a_retraction_has_removed() {
     let [listener, publisher] = &start_line();
-    let is_present = listener.resolve_path(retract_only_episode(listener, publisher)).is_dir();
-    assert!(is_present, "known issue: get prints a directory that a retraction has removed");
+    assert_eq!(retract_only_episode(listener, publisher), "");
+    let arguments = ["get", &get_stable_link(publisher), "-o", "usb/"];
+    assert!(listener.query_json(&arguments)[0]["path"].is_null());
+    let output = listener.expect_success(&[&arguments[..], &["--all"]].concat());
+    assert_eq!(
+        read_directory(listener.resolve_path(output.trim_end())),
+        to_map(&FIRST_EDITION[1..])
+    );
 }
 
 #[test]

@@ -214,6 +214,19 @@ fn failed_lookup_verifies_no_listing_and_refreshes_no_follow() {
 }
 
 #[test]
+fn search_does_not_verify_an_edition_whose_revocation_is_known() {
+    let [seized, listener, colleague] = &start_line();
+    let link = get_stable_link(&publish_episode(seized, "1.mp3"));
+    listener.expect_success(&["publisher", "add", "Архив", &link]);
+    publish_revocation(seized, colleague);
+    listener.expect_failure(&["get", &link], "is revoked");
+    let line = listener.search_first_line(&["эфир", "collection", "--json"]);
+    let result: Value = serde_json::from_str(&line).unwrap();
+    assert_eq!(result["collection"]["edition_status"], "revoked");
+    assert!(result["publisher"].is_null());
+}
+
+#[test]
 #[should_panic(expected = "known issue: a search marks a revoked edition as verified")]
 fn known_issue_search_does_not_look_for_a_revocation() {
     let [seized, listener, colleague] = &start_line();

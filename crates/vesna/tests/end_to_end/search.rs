@@ -216,4 +216,5 @@ fn fetching_all_results_fails_if_the_list_stays_incomplete() {
     let notices = String::from_utf8(output.stderr).unwrap();
     assert_eq!(output.status.code(), Some(1));
     assert!(notices.contains("search is incomplete") && !notices.contains("--more"), "{notices}");
+    assert!(notices.contains("too busy") && notices.contains("too many files"), "{notices}");
 }

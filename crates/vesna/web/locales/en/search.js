@@ -22,7 +22,7 @@ export const SEARCH = {
   "search.offline":
     "No entry friend is online, or your monthly traffic limit is used up, so the search has not left this computer.",
   "search.incomplete":
-    "This list is incomplete: too many recordings match, or someone who has more stopped answering.",
+    "This list is incomplete: too many recordings match, or someone who may have more is busy or stopped answering.",
   "search.continue": "Find more",
   "search.claims": "Names, sizes and source counts come from strangers, and may be false.",
   "search.replace": "Try “{replacement}” instead of “{word}”",
