@@ -8,7 +8,7 @@ use vesna_proto::ContentHash;
 
 use super::entry::Stamp;
 
-pub(super) const AUDIO_LEN_TAG: u8 = b'L';
+pub(super) const AUDIO_DIGEST_TAG: u8 = b'L';
 pub(super) const CONTENT_TAG: u8 = b'c';
 const DIRECTORY_ID_HINT_TAG: u8 = b'j';
 const FILE_ID_TAG: u8 = b'i';

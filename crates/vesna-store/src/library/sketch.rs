@@ -6,7 +6,6 @@
 
 use std::fs::File;
 use std::io;
-use std::ops::Range;
 
 use super::fingerprint::FingerprintKey;
 use super::tags;
@@ -17,6 +16,9 @@ pub(super) const MIN_SKETCHED_LEN: u64 = 1024;
 /// Bounds the time for one file. It covers the largest recordings of the archive.
 const MAX_SKETCHED_LEN: u64 = 2 << 30;
 
+/// The bytes at the end of the audio in which an ID3v1 tag may start. A file may have several.
+const MAX_TRAILER_LEN: usize = 512;
+
 const BUCKET_COUNT: usize = 32;
 
 /// Unrelated files reach this with a probability of 1e-14, and two with 30% in common with 1e-6.
@@ -26,11 +28,58 @@ const MIN_MATCHING_BUCKET_COUNT: u32 = 23;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Sketch(pub(super) [u8; 12]);
 
-/// The sketch of a file, and the length of its audio in bytes.
+/// A keyed hash of exactly the audio. The last byte has [`Self::MARKER`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct AudioDigest(pub(super) [u8; 6]);
+
+impl AudioDigest {
+    /// Distinguishes a digest from the little-endian length that earlier versions stored instead.
+    const MARKER: u8 = 0x80;
+
+    pub(super) fn from_bytes(bytes: [u8; 6]) -> Option<Self> {
+        (bytes[5] & Self::MARKER != 0).then_some(Self(bytes))
+    }
+}
+
+/// Computes an [`AudioDigest`], without the tags at the end of the audio.
+struct AudioHasher {
+    hasher: blake3::Hasher,
+    /// The bytes that are not hashed yet, which include the last [`MAX_TRAILER_LEN`].
+    pending: Vec<u8>,
+}
+
+impl AudioHasher {
+    const BLOCK_LEN: usize = 16 << 10;
+
+    fn new(key: FingerprintKey) -> Self {
+        let key = blake3::derive_key("vesna audio digest", &key.0);
+        Self { hasher: blake3::Hasher::new_keyed(&key), pending: Vec::new() }
+    }
+
+    fn add_bytes(&mut self, bytes: &[u8]) {
+        self.pending.extend_from_slice(bytes);
+        let len =
+            self.pending.len().saturating_sub(MAX_TRAILER_LEN) / Self::BLOCK_LEN * Self::BLOCK_LEN;
+        self.hasher.update(self.pending.drain(..len).as_slice());
+    }
+
+    fn into_digest(mut self) -> AudioDigest {
+        let len = self.pending.len();
+        let tag_start = (len.saturating_sub(MAX_TRAILER_LEN)..len)
+            .find(|&index| self.pending[index..].starts_with(b"TAG"));
+        let mut bytes = [0; 6];
+        self.hasher.update(&self.pending[..tag_start.unwrap_or(len)]);
+        self.hasher.finalize_xof().fill(&mut bytes);
+        bytes[5] |= AudioDigest::MARKER;
+        AudioDigest(bytes)
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct AudioSummary {
     pub(super) sketch: Sketch,
-    pub(super) len: u64,
+    /// It is `None` if a part of the audio was not read.
+    pub(super) digest: Option<AudioDigest>,
 }
 
 impl AudioSummary {
@@ -42,24 +91,9 @@ impl AudioSummary {
         is_cancelled: impl Fn() -> bool,
     ) -> io::Result<Self> {
         let range = tags::find_audio_range(file, size);
-        let len = range.end - range.start;
-        Ok(Self { sketch: Sketch::from_range(file, range, key, is_cancelled)?, len })
-    }
-}
-
-impl Sketch {
-    /// The sketch of content with too few distinct windows. It is similar to none.
-    const EMPTY: Self = Self([0; 12]);
-
-    fn from_range(
-        file: &File,
-        range: Range<u64>,
-        key: FingerprintKey,
-        is_cancelled: impl Fn() -> bool,
-    ) -> io::Result<Self> {
         let end = range.end.min(range.start + MAX_SKETCHED_LEN);
         if end - range.start < MIN_SKETCHED_LEN {
-            return Ok(Self::EMPTY);
+            return Ok(Self { sketch: Sketch::EMPTY, digest: None });
         }
         let mut table = [[0; 8]; 256];
         let mut output = blake3::Hasher::new_keyed(&key.0).update(b"sketch").finalize_xof();
@@ -67,8 +101,11 @@ impl Sketch {
         let table = table.map(u64::from_le_bytes);
 
         let (mut minima, mut largest_minimum) = ([u64::MAX; BUCKET_COUNT], u64::MAX);
-        let mut last_hash = 0_u64;
-        tags::visit_packets(file, range.start..end, is_cancelled, |bytes| {
+        let (mut last_hash, mut hasher) = (0_u64, AudioHasher::new(key));
+        tags::visit_packets(file, range.start..end, is_cancelled, |bytes, is_ogg_header| {
+            if !is_ogg_header {
+                hasher.add_bytes(bytes);
+            }
             let mut hash = last_hash;
             for &byte in bytes {
                 hash = (hash << 1).wrapping_add(table[usize::from(byte)]);
@@ -80,8 +117,14 @@ impl Sketch {
             }
             last_hash = hash;
         })?;
-        Ok(Self::from_minima(minima))
+        let digest = (end == range.end).then(|| hasher.into_digest());
+        Ok(Self { sketch: Sketch::from_minima(minima), digest })
     }
+}
+
+impl Sketch {
+    /// The sketch of content with too few distinct windows. It is similar to none.
+    const EMPTY: Self = Self([0; 12]);
 
     fn from_minima(minima: [u64; BUCKET_COUNT]) -> Self {
         // The mean of the minima is inversely proportional to the distinct windows in a bucket.
@@ -103,7 +146,7 @@ impl Sketch {
             && ![self, other].contains(&Self::EMPTY)
     }
 
-    pub(super) fn count_matching_buckets(self, other: Self) -> u32 {
+    fn count_matching_buckets(self, other: Self) -> u32 {
         let planes = self.0.as_chunks().0.iter().zip(other.0.as_chunks().0);
         let differences = planes.fold(0, |bits, (&left, &right)| {
             bits | (u32::from_le_bytes(left) ^ u32::from_le_bytes(right))
@@ -147,6 +190,44 @@ mod tests {
             assert_eq!(count_matches(&audio, &parts.concat()), 20);
         }
         assert_eq!(count_matches(&audio[..1024], &audio[..1050]), 20);
+    }
+
+    fn compute_digest(content: &[u8]) -> [u8; 6] {
+        let mut file = tempfile::tempfile().unwrap();
+        file.write_all(content).unwrap();
+        let (size, key) = (content.len() as u64, FingerprintKey([0; 32]));
+        AudioSummary::from_file(&file, size, key, || false).unwrap().digest.unwrap().0
+    }
+
+    #[test]
+    fn digest_covers_every_byte_of_the_audio_and_no_tag() {
+        let (id3v2, id3v1) = (b"ID3\x04\0\0\0\0\0\x01\0", [&b"TAG"[..], &[1; 125]].concat());
+        for len in [2000, 16_384, 16_384 + 450, 65_536, 200_000] {
+            let audio = generate_content(0, len);
+            let expected = compute_digest(&audio);
+            assert_eq!(compute_digest(&[id3v2, &audio[..], &id3v1].concat()), expected, "{len}");
+            for index in [0, len / 2, len - 513, len - 1] {
+                let mut edited = audio.clone();
+                edited[index] ^= 1;
+                assert_ne!(compute_digest(&edited), expected, "{len} {index}");
+            }
+        }
+    }
+
+    #[test]
+    fn digest_of_ogg_does_not_depend_on_its_pages() {
+        let build_file = |audio: &[u8], segment_count: u8| {
+            let header = [&b"OggS\0\0\x01"[..], &[0; 19], &[segment_count]].concat();
+            let segment_lens = vec![200; segment_count.into()];
+            let pages = (audio.chunks(200 * segment_lens.len()))
+                .flat_map(|body| [&header, &segment_lens, body].concat());
+            Vec::from_iter([&b"OggS"[..], &[0; 23]].concat().into_iter().chain(pages))
+        };
+        let mut audio = generate_content(0, 200_000);
+        let expected = compute_digest(&build_file(&audio, 10));
+        assert_eq!(compute_digest(&build_file(&audio, 250)), expected);
+        audio[100_000] ^= 1;
+        assert_ne!(compute_digest(&build_file(&audio, 10)), expected);
     }
 
     #[test]

@@ -227,7 +227,7 @@ fn retagged_original_needs_a_review_if_it_overwrites_its_accepted_redaction() {
 #[test]
 fn retagged_original_needs_a_review_if_it_overwrites_a_longer_redaction() {
     let node = TestNode::start();
-    // The sketches alone notice about 19 of 20.
+    // A comparison of the sketches notices only about 19 of 20.
     let originals = Vec::from_iter((0..200).map(|index| generate_content(100_000 + index)));
     for (index, original) in originals.iter().enumerate() {
         node.write_file(&format!("radio/private/{index}.mp3"), original);
@@ -246,6 +246,45 @@ fn retagged_original_needs_a_review_if_it_overwrites_a_longer_redaction() {
         node.write_file(&format!("radio/public/{index}.mp3"), &[original, &b"TAG"[..]].concat());
     }
     assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"]);
+}
+
+/// Accepts a version of the withdrawn file that `redact` has made, overwrites it with the result of
+/// `edit` on the original, and returns whether that is offered.
+fn is_offered_over_redaction(redact: fn(&mut Vec<u8>), edit: fn(&mut Vec<u8>)) -> bool {
+    let (node, path) = (start_with_withdrawal(WITNESS), "radio/public/redacted.mp3");
+    let [mut redaction, mut replacement] = [WITNESS; 2].map(|path| node.read_file(path));
+    redact(&mut redaction);
+    node.write_file(path, &redaction);
+    node.expect_success(&["share", "add", path]);
+    assert_eq!(share_and_list(&node, &[]).len(), 2);
+    edit(&mut replacement);
+    node.write_file(path, &replacement);
+    append_tag(&node, path);
+    share_and_list(&node, &[]).len() == 2
+}
+
+#[test]
+fn retagged_original_needs_a_review_if_it_overwrites_a_silenced_passage() {
+    assert!(!is_offered_over_redaction(|audio| audio[90_000..90_100].fill(0), |_| {}));
+    assert!(!is_offered_over_redaction(|audio| audio[199_900..].fill(0), |_| {}));
+}
+
+#[test]
+fn other_cut_of_the_same_length_needs_a_review_if_it_overwrites_an_accepted_cut() {
+    assert!(!is_offered_over_redaction(
+        |audio| _ = audio.drain(50_000..50_100),
+        |audio| _ = audio.drain(90_000..90_100)
+    ));
+}
+
+#[test]
+fn retag_of_a_redaction_and_cut_of_an_accepted_whole_copy_stay_offered() {
+    let silence_passage = |audio: &mut Vec<u8>| audio[90_000..90_100].fill(0);
+    assert!(is_offered_over_redaction(silence_passage, silence_passage));
+    assert!(is_offered_over_redaction(
+        |audio| audio.extend(b"TAG"),
+        |audio| _ = audio.drain(90_000..90_100)
+    ));
 }
 
 #[test]

@@ -1,22 +1,19 @@
 //! The marks that hold a [`Sketch`].
 //!
 //! Such a mark starts like the fingerprint of its content, so it restricts similar files only for
-//! as long as that content is restricted. A second mark has the length of its audio.
+//! as long as that content is restricted. A second mark has the digest of its audio.
 
 use vesna_proto::ContentHash;
 
 use super::{DecisionId, Restrictions, Verdict};
 use crate::library::entry::{Entry, Stamp};
 use crate::library::fingerprint::{
-    AUDIO_LEN_TAG, CONTENT_TAG, Fingerprint, RENAMED_EDIT_TAG, SKETCH_TAG, Subject,
+    AUDIO_DIGEST_TAG, CONTENT_TAG, Fingerprint, RENAMED_EDIT_TAG, SKETCH_TAG, Subject,
 };
-use crate::library::sketch::{AudioSummary, Sketch};
+use crate::library::sketch::{AudioDigest, AudioSummary, Sketch};
 
 /// The bytes of a [`ContentKey`] that fit beside a sketch. They collide in a large directory.
 const SKETCH_KEY_LEN: usize = 3;
-
-/// The bytes by which a trailing tag, such as ID3v1, may increase [`AudioSummary::len`].
-const AUDIO_LEN_TOLERANCE: u64 = 512;
 
 /// The first bytes of the keyed hash of a content.
 type ContentKey = [u8; 9];
@@ -41,12 +38,13 @@ impl Restrictions {
         std::array::from_fn(|index| fingerprint.0[1 + index])
     }
 
-    /// Returns the [`AudioSummary::len`] of each content whose key starts with `key`.
-    fn iter_audio_lens(&self, key: &[u8]) -> impl Iterator<Item = (u64, DecisionId)> + use<'_> {
-        self.iter_marks(&build_prefix(AUDIO_LEN_TAG, key)).map(|(mark, id)| {
-            let bytes = &mark.0[1 + size_of::<ContentKey>()..];
-            (bytes.iter().rfold(0, |len, &byte| len << 8 | u64::from(byte)), id)
-        })
+    /// Returns the [`AudioSummary::digest`] of each content whose key starts with `key`.
+    fn iter_digests(
+        &self,
+        key: &[u8],
+    ) -> impl Iterator<Item = (Option<AudioDigest>, DecisionId)> + use<'_> {
+        (self.iter_marks(&build_prefix(AUDIO_DIGEST_TAG, key)))
+            .map(|(mark, id)| (mark.0.last_chunk().copied().and_then(AudioDigest::from_bytes), id))
     }
 
     pub(in crate::library) fn has_sketches(&self) -> bool {
@@ -58,8 +56,7 @@ impl Restrictions {
         let subjects = [Subject::Content(hash), Subject::OriginalContent(hash)];
         let mut ids = self.find_ids(Verdict::Downloaded, subjects);
         ids.extend(self.find_ids(Verdict::Withdrawn, subjects));
-        self.iter_audio_lens(&self.compute_content_key(hash))
-            .for_each(|(_, id)| _ = ids.remove(&id));
+        self.iter_digests(&self.compute_content_key(hash)).for_each(|(_, id)| _ = ids.remove(&id));
         Vec::from_iter(ids)
     }
 
@@ -71,7 +68,8 @@ impl Restrictions {
     ) {
         let key = self.compute_content_key(hash);
         self.set_mark(id, build_mark(SKETCH_TAG, &key[..SKETCH_KEY_LEN], &audio.sketch.0), true);
-        self.set_mark(id, build_mark(AUDIO_LEN_TAG, &key, &audio.len.to_le_bytes()), true);
+        let digest = audio.digest.map_or([0; 6], |digest| digest.0);
+        self.set_mark(id, build_mark(AUDIO_DIGEST_TAG, &key, &digest), true);
     }
 
     /// Returns the sketch marks of the restricted contents that are similar to `sketch`.
@@ -115,34 +113,25 @@ impl Restrictions {
             .any(|key| self.is_edit_of(audio, key))
     }
 
-    /// Returns whether `audio` is an edit of the content with `key`, and not of a restricted one.
-    /// It may restore a removed passage if it is closer to that, has grown towards its length, or
-    /// has returned to it.
+    /// Returns whether `audio` is an edit of the content with `key` that restores no restricted
+    /// passage. A sketch misses a short one, so that content must have exactly `audio`, or exactly
+    /// the audio of each restricted content that is similar to `audio`.
     fn is_edit_of(&self, audio: AudioSummary, key: ContentKey) -> bool {
-        let Some((previous_len, _)) = self.iter_audio_lens(&key).next() else { return false };
-        let is_longer = |len| len > previous_len + AUDIO_LEN_TOLERANCE;
-        let has_len = |len| audio.len.abs_diff(len) <= AUDIO_LEN_TOLERANCE;
-        let count_matches = |mark| extract_sketch(mark).count_matching_buckets(audio.sketch);
-        let match_count = (self.iter_marks(&build_prefix(SKETCH_TAG, &key[..SKETCH_KEY_LEN])))
-            .filter(|&(mark, _)| extract_sketch(mark).is_similar_to(audio.sketch))
-            .map(|(mark, _)| count_matches(mark))
-            .max();
-        let Some(match_count) = match_count else { return false };
-        !self.iter_similar_marks(audio.sketch).any(|(mark, _)| {
-            let mut restricted_lens = self.iter_audio_lens(&mark.0[1..=SKETCH_KEY_LEN]);
-            count_matches(mark) > match_count
-                || restricted_lens.any(|(len, _)| {
-                    (is_longer(audio.len) && is_longer(len))
-                        || (has_len(len) && !has_len(previous_len))
-                })
-        })
+        let Some(digest) = self.iter_digests(&key).find_map(|(digest, _)| digest) else {
+            return false;
+        };
+        let has_same_audio = |(mark, _): (Fingerprint, DecisionId)| {
+            let mut digests = self.iter_digests(&mark.0[1..=SKETCH_KEY_LEN]).peekable();
+            digests.peek().is_some() && digests.all(|(other, _)| other == Some(digest))
+        };
+        audio.digest == Some(digest) || self.iter_similar_marks(audio.sketch).all(has_same_audio)
     }
 
     /// Records the content of `entry`, whose file has both a new path and new content, if that is
     /// unrestricted and has a sketch. The entry is removed before the file is read.
     pub(in crate::library) fn link_renamed_edit(&mut self, entry: &Entry) {
         let key = self.compute_content_key(entry.hash());
-        let id = self.iter_audio_lens(&key).next().map(|(_, id)| id);
+        let id = self.iter_digests(&key).next().map(|(_, id)| id);
         if let Some((id, file_key)) = id.zip(self.compute_file_key(entry.stamp))
             && self.find_reason(entry).is_none()
         {
@@ -165,8 +154,7 @@ impl Restrictions {
         for (mark, id) in self.list_renamed_edit_marks(entry.stamp) {
             self.set_mark(id, mark, false);
         }
-        for (_, id) in Vec::from_iter(self.iter_audio_lens(&self.compute_content_key(entry.hash())))
-        {
+        for (_, id) in Vec::from_iter(self.iter_digests(&self.compute_content_key(entry.hash()))) {
             if self.find_reason(entry).is_none() {
                 self.add_mark(id, Subject::ApprovedContent(entry.hash()));
             }
@@ -181,6 +169,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn stored_lengths_of_an_earlier_version_restrict_and_approve_no_edit() {
+        let (mut restrictions, sketch) = (Restrictions::default(), Sketch([1; 12]));
+        let id = restrictions.create_decision(Verdict::Withdrawn);
+        let [original, redaction] = [1, 2].map(|byte| ContentHash([byte; 32]));
+        restrictions.mark_content(id, original, 2000);
+        for key in [original, redaction].map(|hash| restrictions.compute_content_key(hash)) {
+            let sketch_mark = build_mark(SKETCH_TAG, &key[..SKETCH_KEY_LEN], &sketch.0);
+            restrictions.set_mark(id, sketch_mark, true);
+            restrictions.set_mark(id, build_mark(b'L', &key, &2000_u64.to_le_bytes()), true);
+        }
+        assert_eq!(restrictions.find_similar_restriction(sketch), Some(id));
+        let audio = AudioSummary { sketch, digest: AudioDigest::from_bytes([0xff; 6]) };
+        assert!(!restrictions.is_edit_of(audio, restrictions.compute_content_key(redaction)));
+    }
+
+    #[test]
     fn content_lacks_a_sketch_although_another_has_its_prefix() {
         let (mut restrictions, mut hashes_by_prefix) = (Restrictions::default(), HashMap::new());
         let find_collision = |index: u32| {
@@ -193,7 +197,11 @@ mod tests {
         for hash in hashes {
             restrictions.mark_content(id, hash, 2000);
             assert_eq!(restrictions.list_unsketched_ids(hash), [id]);
-            restrictions.add_sketch(id, hash, AudioSummary { sketch: Sketch([1; 12]), len: 2000 });
+            restrictions.add_sketch(
+                id,
+                hash,
+                AudioSummary { sketch: Sketch([1; 12]), digest: None },
+            );
             assert!(restrictions.list_unsketched_ids(hash).is_empty());
         }
     }

@@ -1,6 +1,6 @@
 //! Separates the packets of audio from the headers between them, which a muxer rewrites.
 //!
-//! A packet of speech has about 100 bytes. Ogg has one header for many, and is read as it is.
+//! A packet of speech has about 100 bytes. Ogg has one header for many, which a sketch includes.
 
 use std::fs::File;
 use std::io;
@@ -33,18 +33,19 @@ const MATROSKA_SEGMENT_CHILDREN: [u64; 5] =
 type FrameLens = (u64, u64);
 
 /// Passes `visit` the audio in `range` of `file`. All bytes after an invalid header count as audio.
-/// Fails once `is_cancelled` returns true.
+/// The header of an Ogg page is passed too, with `true`. Fails once `is_cancelled` returns true.
 pub(in crate::library) fn visit_packets(
     file: &File,
     mut range: Range<u64>,
     is_cancelled: impl Fn() -> bool,
-    mut visit: impl FnMut(&[u8]),
+    mut visit: impl FnMut(&[u8], bool),
 ) -> io::Result<()> {
     let signature = read_array(file, find_id3_end(file).unwrap_or(0));
     let mut asf_parser = AsfParser::default();
     let mut parse_frame = |bytes: &[u8]| match signature.as_ref()? {
         MATROSKA_SIGNATURE => parse_matroska_frame(bytes),
         ASF_SIGNATURE => asf_parser.parse_frame(bytes),
+        b"OggS" => parse_ogg_frame(bytes),
         _ => parse_adts_frame(bytes),
     };
     let (mut buffer, mut header_len, mut audio_len) = (Vec::new(), 0, 0);
@@ -57,8 +58,11 @@ pub(in crate::library) fn visit_packets(
         file.read_exact_at(range.start, &mut buffer)?;
         let mut rest = &buffer[..];
         loop {
-            take_bytes(&mut rest, &mut header_len);
-            visit(take_bytes(&mut rest, &mut audio_len));
+            let header = take_bytes(&mut rest, &mut header_len);
+            if signature == Some(*b"OggS") {
+                visit(header, true);
+            }
+            visit(take_bytes(&mut rest, &mut audio_len), false);
             if rest.is_empty() || (rest.len() < MAX_HEADER_LEN && !is_last) {
                 break;
             }
@@ -82,6 +86,12 @@ fn parse_adts_frame(bytes: &[u8]) -> Option<FrameLens> {
     let has_checksum = header >> 40 & 1 == 0;
     let header_len = if has_checksum { 9 } else { 7 };
     Some((header_len, (header >> 13 & 0x1fff).checked_sub(header_len)?))
+}
+
+fn parse_ogg_frame(bytes: &[u8]) -> Option<FrameLens> {
+    let segment_count = *bytes.get(26).filter(|_| bytes.starts_with(b"OggS"))?;
+    let segment_lens = bytes.get(27..27 + usize::from(segment_count))?;
+    Some((27 + u64::from(segment_count), segment_lens.iter().copied().map(u64::from).sum()))
 }
 
 fn parse_matroska_frame(bytes: &[u8]) -> Option<FrameLens> {
