@@ -1,4 +1,4 @@
-//! The memory of a node that has thousands of downloads, or a passphrase.
+//! The memory of a node that has thousands of downloads or withdrawn files, or a passphrase.
 
 use std::time::Duration;
 
@@ -94,4 +94,26 @@ fn known_issue_pausing_a_long_list_exceeds_the_memory_bound() {
         peak_bytes <= MAX_ANONYMOUS_BYTES,
         "known issue: pausing and resuming takes {peak_bytes} bytes"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a large withdrawal takes")]
+fn known_issue_large_withdrawal_exceeds_the_memory_bound() {
+    const FILE_COUNT: usize = 45_000;
+    const MAX_BYTES: usize = MAX_ANONYMOUS_BYTES + 750 * FILE_COUNT;
+    let node = TestNode::start();
+    for index in 0..FILE_COUNT {
+        let directory = if index < 40_000 { "private" } else { "public" };
+        let name = format!("{} {index}", "interview with somebody ".repeat(6));
+        let path = format!("radio/{directory}/{}/{name}.mp3", index / 200);
+        // A file below 1 KiB has no sketch.
+        node.write_file(&path, &index.to_be_bytes().repeat(128));
+    }
+    node.expect_success(&["share", "add", "radio"]);
+    let peak_bytes = read_peak_bytes(&node);
+    assert!(peak_bytes <= MAX_BYTES, "indexing takes {peak_bytes} bytes");
+    node.expect_success(&["share", "remove", "radio/private"]);
+    node.expect_success(&["share", "add", "radio"]);
+    let peak_bytes = read_peak_bytes(&node);
+    assert!(peak_bytes <= MAX_BYTES, "known issue: a large withdrawal takes {peak_bytes} bytes");
 }
