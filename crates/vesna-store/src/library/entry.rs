@@ -17,7 +17,7 @@ use crate::platform;
 
 /// Raise this with every change of how tags are read or terms are derived. The next scan then
 /// derives both again for every file, and hashes none.
-pub(super) const DESCRIPTION_VERSION: u16 = 6;
+pub(super) const DESCRIPTION_VERSION: u16 = 7;
 
 /// The size up to which a tree is computed when the file is opened, instead of being stored.
 const MAX_SIZE_WITHOUT_TREE: u64 = 16 * CHUNK_LEN as u64;

@@ -131,9 +131,9 @@ impl Job {
             });
         }
         let is_marked = !index.restrictions.read().find_decisions(unreviewed).is_empty();
-        let (tags, disclosures) = tags::read_metadata(file, self.path());
-        let is_flagged = disclosures.iter().any(tags::Disclosure::needs_review);
         let was_clean = previous.is_some_and(|previous| !previous.needs_review);
+        let (tags, disclosures) = tags::read_metadata(file, self.path(), !was_clean);
+        let is_flagged = disclosures.iter().any(tags::Disclosure::needs_review);
         // Content that was offered before it was flagged stays offered under any path.
         if was_clean && is_flagged && !is_marked && !is_restricted {
             index.update_restrictions(&self.path, Some(hash), |restrictions| {

@@ -246,7 +246,7 @@ impl Preview {
 
     fn describe_file(&self, path: &Path, stamp: Stamp) -> Option<PreviewFile> {
         let file = open_regular_file(path).ok()?;
-        let (tags, disclosures) = tags::read_metadata(&file, path);
+        let (tags, disclosures) = tags::read_metadata(&file, path, true);
         let entry = Entry {
             tags,
             directory_depth: self.policy.get_directory_depth(path),

@@ -73,10 +73,17 @@ impl Field {
 }
 
 /// Returns the tags of `file`, if it is in a known audio format and has any, and its disclosures.
-pub(crate) fn read_metadata(file: &File, path: &Path) -> (Option<Box<Tags>>, Vec<Disclosure>) {
+///
+/// With `searches_audio`, it reads all of an MP3 file that has no Xing header.
+pub(crate) fn read_metadata(
+    file: &File,
+    path: &Path,
+    searches_audio: bool,
+) -> (Option<Box<Tags>>, Vec<Disclosure>) {
     let raw_tags = read_raw_tags(file, path);
     let tags = raw_tags.as_ref().and_then(|raw_tags| decode_tags(file, raw_tags));
-    let disclosures = disclosures::read_disclosures(file, path, raw_tags, tags.as_deref());
+    let disclosures =
+        disclosures::read_disclosures(file, path, raw_tags, tags.as_deref(), searches_audio);
     (tags, disclosures)
 }
 
@@ -105,11 +112,12 @@ fn decode_tags(file: &File, raw_tags: &RawTags) -> Option<Box<Tags>> {
 fn is_stored_as_unicode(file: &File, text: &str) -> bool {
     let Some(bytes) = to_bytes(text) else { return true };
     // A converter may have read UTF-8 or Cyrillic words as Latin-1, and stored those as Unicode.
+    let words = replace_punctuation(&bytes);
     let is_misread = str::from_utf8(&bytes).is_ok()
-        || bytes.split(u8::is_ascii).any(|run| run.len() >= 3)
+        || words.split(u8::is_ascii).any(|run| run.len() >= 3)
         || RUSSIAN_ENCODINGS
             .iter()
-            .any(|encoding| has_russian_syllable(&encoding.decode_without_bom_handling(&bytes).0));
+            .any(|encoding| has_russian_syllable(&encoding.decode_without_bom_handling(&words).0));
     let start = &text[..text.floor_char_boundary(MAX_TAG_LEN)];
     let [little_endian, big_endian] = [u16::to_le_bytes, u16::to_be_bytes]
         .map(|encode| Vec::from_iter(start.encode_utf16().flat_map(encode)));
@@ -122,6 +130,32 @@ fn is_stored_as_unicode(file: &File, text: &str) -> bool {
                 .any(|encoded| block.windows(encoded.len()).any(|window| window == encoded))
     };
     !is_misread && [0, size.saturating_sub(MAX_SEARCHED_LEN)].into_iter().any(has_text)
+}
+
+/// Returns the Latin-1 `bytes` with spaces for a no-break space beside a digit, and for the
+/// guillemets around a word whose second letter is in lower case. CP866 has letters for them.
+fn replace_punctuation(bytes: &[u8]) -> Vec<u8> {
+    const NO_BREAK_SPACE: u8 = 0xa0;
+    let is_digit = |index: usize| bytes.get(index).is_some_and(u8::is_ascii_digit);
+    let mut result = bytes.to_vec();
+    for (index, byte) in result.iter_mut().enumerate() {
+        if *byte == NO_BREAK_SPACE && (is_digit(index.wrapping_sub(1)) || is_digit(index + 1)) {
+            *byte = b' ';
+        }
+    }
+    let find_character = |character| bytes.iter().position(|&byte| char::from(byte) == character);
+    if let (Some(start), Some(end)) = (find_character('«'), find_character('»'))
+        && let Some(quoted) = bytes.get(start + 1..end)
+        && let [_, second, ..] = *quoted.strip_prefix(&[NO_BREAK_SPACE]).unwrap_or(quoted)
+        && char::from(second).is_lowercase()
+    {
+        for index in [start, start + 1, end - 1, end] {
+            if index == start || index == end || bytes[index] == NO_BREAK_SPACE {
+                result[index] = b' ';
+            }
+        }
+    }
+    result
 }
 
 /// Returns the ISO date of a `year` of four digits and a valid `DDMM`.
@@ -268,7 +302,8 @@ fn detect_encoding(text: &[u8]) -> &'static Encoding {
 fn is_capitalized_russian(text: &str) -> bool {
     let is_lower = |letter: char| matches!(letter, 'а'..='я' | 'ё');
     let is_upper = |letter: char| matches!(letter, 'А'..='Я' | 'Ё');
-    let words = list_non_ascii_words(text);
+    let text = text.replace(['«', '»'], " ");
+    let words = list_non_ascii_words(&text);
     words.first().is_some_and(|word| word.starts_with(is_upper))
         && words.iter().any(|word| word.chars().count() > 1)
         && words

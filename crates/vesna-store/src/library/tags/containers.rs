@@ -17,7 +17,8 @@ use positioned_io::ReadAt;
 pub(in crate::library) use self::audio_range::find_audio_range;
 use self::audio_range::{find_ape_start, read_array};
 pub(super) use self::id3::{
-    find_unread_id3_part, has_too_many_id3_frames, list_id3_chunks, read_id3v1_tag,
+    find_unread_id3_part, has_ape_header_at_id3v1, has_too_many_id3_frames, list_id3_chunks,
+    read_id3v1_tag,
 };
 pub(in crate::library) use self::packets::visit_packets;
 pub(super) use self::streams::list_extra_streams;

@@ -146,11 +146,12 @@ pub(super) fn read_disclosures(
     path: &Path,
     raw_tags: Option<RawTags>,
     tags: Option<&Tags>,
+    searches_audio: bool,
 ) -> Vec<Disclosure> {
     use DisclosureKind::*;
 
     let shown_text = ShownText::new(raw_tags.as_ref(), tags);
-    let Some(mut raw_tags) = add_skipped_fields(file, raw_tags)
+    let Some(mut raw_tags) = add_skipped_fields(file, raw_tags, searches_audio)
         .filter(|raw_tags| rules::is_recording(path) && is_format_known(file, raw_tags))
     else {
         return vec![Disclosure {
@@ -212,7 +213,11 @@ fn read_header(file: &File) -> Option<[u8; 8]> {
 }
 
 /// Adds to `raw_tags` what indexing skips: pictures, and the fields that lofty has no name for.
-fn add_skipped_fields(file: &File, raw_tags: Option<RawTags>) -> Option<RawTags> {
+fn add_skipped_fields(
+    file: &File,
+    raw_tags: Option<RawTags>,
+    searches_audio: bool,
+) -> Option<RawTags> {
     let unnamed_fields = match &read_header(file)? {
         [.., b'f', b't', b'y', b'p'] => {
             containers::read_mp4_user_data(file).map(|(items, boxes)| items.merge(boxes))
@@ -237,7 +242,7 @@ fn add_skipped_fields(file: &File, raw_tags: Option<RawTags>) -> Option<RawTags>
         containers::read_id3v1_tag(file),
         containers::read_vorbis_comments(file),
         containers::find_unread_id3_part(file),
-        containers::list_extra_streams(file),
+        containers::list_extra_streams(file, searches_audio),
     ];
     Some(others.into_iter().flatten().fold(raw_tags, RawTags::merge))
 }

@@ -166,6 +166,10 @@ impl Read for SeekLimitedFile<'_> {
 
 impl Seek for SeekLimitedFile<'_> {
     fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        // lofty concludes from this error that the file has no ID3v1 tag.
+        if position == SeekFrom::End(-128) && containers::has_ape_header_at_id3v1(self.file) {
+            return Err(io::ErrorKind::InvalidInput.into());
+        }
         self.remaining_seek_count =
             self.remaining_seek_count.checked_sub(1).ok_or(io::ErrorKind::QuotaExceeded)?;
         self.file.seek(position)

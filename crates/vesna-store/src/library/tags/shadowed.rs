@@ -12,6 +12,8 @@ use super::{DisclosureKind, Field, RawTags, decode_value, to_bytes};
 const MAX_VALUE_COUNT: usize = 64;
 const MAX_COMPARED_LEN: usize = 512;
 
+const ID3V1_FIELD_LEN: usize = 30;
+
 /// The shown values in lower case, as they are stored, decoded, and copied to ID3v1 by taggers.
 pub(super) struct ShownText(String);
 
@@ -59,6 +61,7 @@ impl ShownText {
             || self.contains_words(value)
             || to_bytes(value).is_some_and(contains_decoded)
             || self.contains_words(&decode_value(value))
+            || strip_cut_character(value).is_some_and(|text| self.contains_words(&text))
     }
 
     fn contains_words(&self, text: &str) -> bool {
@@ -74,6 +77,13 @@ impl ShownText {
         };
         text.split(is_separator).all(contains_word) && symbol_runs.all(|run| self.0.contains(run))
     }
+}
+
+/// Returns the text before the incomplete UTF-8 sequence at the end of a full ID3v1 field.
+fn strip_cut_character(value: &str) -> Option<String> {
+    let bytes = to_bytes(value).filter(|bytes| bytes.len() == ID3V1_FIELD_LEN)?;
+    let error = str::from_utf8(&bytes).err().filter(|error| error.error_len().is_none())?;
+    String::from_utf8(bytes[..error.valid_up_to()].to_vec()).ok()
 }
 
 fn remove_diacritics(text: &str) -> String {

@@ -14,7 +14,7 @@ const SAMPLES: [&[u8]; 3] = [
 fn parse_tags(content: &[u8]) -> Tags {
     let mut file = tempfile::tempfile().unwrap();
     file.write_all(content).unwrap();
-    read_metadata(&file, Path::new("a")).0.map(|tags| *tags).unwrap_or_default()
+    read_metadata(&file, Path::new("a"), true).0.map(|tags| *tags).unwrap_or_default()
 }
 
 /// Returns an ID3v2.3 tag, and 3 s of 128 kbit/s frames. Each body starts with its encoding.
@@ -154,7 +154,7 @@ fn id3v1_text_that_is_cut_inside_a_utf_8_letter_is_read() {
 fn needs_review(content: &[u8]) -> bool {
     let mut file = tempfile::tempfile().unwrap();
     file.write_all(content).unwrap();
-    read_metadata(&file, Path::new("a.mp3")).1.iter().any(Disclosure::needs_review)
+    read_metadata(&file, Path::new("a.mp3"), true).1.iter().any(Disclosure::needs_review)
 }
 
 fn build_wav(id: &[u8; 4], body: &[u8]) -> Vec<u8> {
@@ -206,7 +206,7 @@ fn xmp_and_lyrics_outside_the_tags_need_a_review() {
 fn list_flags(content: &[u8]) -> Vec<(DisclosureKind, String)> {
     let mut file = tempfile::tempfile().unwrap();
     file.write_all(content).unwrap();
-    let disclosures = read_metadata(&file, Path::new("a.mp3")).1.into_iter();
+    let disclosures = read_metadata(&file, Path::new("a.mp3"), true).1.into_iter();
     let flags = disclosures.filter(|disclosure| disclosure.kind != DisclosureKind::Encoder);
     flags.map(|Disclosure { kind, text }| (kind, text)).collect()
 }
@@ -380,15 +380,39 @@ fn third_joined_part_is_unchecked() {
 }
 
 #[test]
+fn tag_of_a_joined_part_is_unchecked_without_a_xing_header() {
+    let (mp3, id3v1) = (build_mp3(&[]), build_id3v1(b"Ivan Petrov"));
+    let tagged = build_mp3(&[("COMM", b"\0eng\0Ivan Petrov")]);
+    let (header, frames) = mp3.split_at(10);
+    for parts in [
+        [header, frames, &tagged],
+        [frames, &tagged, frames],
+        [frames, &id3v1, frames],
+        [&[header, &[0; 100]].concat(), frames, &tagged],
+    ] {
+        check_flag(&parts.concat(), DisclosureKind::Unchecked, "ID3");
+    }
+    // The file is read in blocks of 64 KiB.
+    for len in (64 << 10) - 140..(64 << 10) + 2 {
+        let first_part = &frames.repeat(2)[..len];
+        check_flag(&[first_part, &id3v1, frames].concat(), DisclosureKind::Unchecked, "ID3");
+    }
+    assert_eq!(list_flags(&[frames, b"TAG", &[0xff; 200], frames].concat()), []);
+    assert_eq!(list_flags(&[header, frames, frames, &build_id3v1(b"Radio")].concat()), []);
+}
+
+#[test]
 #[should_panic(expected = "known issue: a tag inside the audio is not seen")]
-fn known_issue_tag_of_a_joined_part_is_missed_without_a_xing_header() {
-    let joined = [build_mp3(&[]), build_mp3(&[("COMM", b"\0eng\0Ivan Petrov")])].concat();
+fn known_issue_tag_of_a_joined_part_is_missed_if_the_xing_header_covers_it() {
+    let mut joined = [CLEAN_MP3, &build_mp3(&[("COMM", b"\0eng\0Ivan Petrov")])].concat();
+    let index = joined.windows(4).position(|name| matches!(name, b"Xing" | b"Info")).unwrap();
+    let len = (joined.len() - index) as u32;
+    joined[index + 12..index + 16].copy_from_slice(&len.to_be_bytes());
     assert!(!list_flags(&joined).is_empty(), "known issue: a tag inside the audio is not seen");
 }
 
 #[test]
-#[should_panic(expected = "known issue: an APE header is read as ID3v1")]
-fn known_issue_header_of_an_ape_tag_is_read_as_id3v1() {
+fn header_of_an_ape_tag_is_not_read_as_id3v1() {
     // The `TAG` of the header's `APETAGEX` lies 128 bytes before the end.
     let title = "t".repeat(53);
     let item = [&[53, 0, 0, 0, 0, 0, 0, 0], &b"Title\0"[..], title.as_bytes()].concat();
@@ -396,7 +420,10 @@ fn known_issue_header_of_an_ape_tag_is_read_as_id3v1() {
         [&b"APETAGEX\xd0\x07\0\0"[..], &[99, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, flags], &[0; 8]].concat()
     });
     let content = [build_mp3(&[]), header, item, footer].concat();
-    assert_eq!(parse_tags(&content).title, title, "known issue: an APE header is read as ID3v1");
+    for content in [&content[..], &content[10..]] {
+        let expected = Tags { title: title.clone(), duration_s: 3, ..Tags::default() };
+        assert_eq!((parse_tags(content), list_flags(content)), (expected, Vec::new()));
+    }
 }
 
 #[test]
@@ -418,7 +445,8 @@ fn user_defined_album_artist_is_shown() {
 
 #[test]
 fn converted_title_of_short_russian_words_is_decoded() {
-    for title in ["Ты и я", "Он и мы, ч. 2", "Да"] {
+    for title in ["Ты и я", "Он и мы, ч. 2", "Да", "«Да»", "«Я»", "«Он и я»", "Том\u{a0}5"]
+    {
         let text = String::from_iter(WINDOWS_1251.encode(title).0.iter().copied().map(char::from));
         let frame = [b"\x03", text.as_bytes()].concat();
         assert_eq!(parse_tags(&build_mp3(&[("TIT2", &frame)])).title, title);
@@ -426,9 +454,39 @@ fn converted_title_of_short_russian_words_is_decoded() {
 }
 
 #[test]
+fn quotation_marks_and_no_break_spaces_of_a_unicode_title_are_no_russian_letters() {
+    for title in ["§\u{a0}5 Gesetz", "©\u{a0}1974", "5\u{a0}£", "«Öö»", "«\u{a0}Été à Paris\u{a0}»"]
+    {
+        let frame = [b"\x03", title.as_bytes()].concat();
+        assert_eq!(parse_tags(&build_mp3(&[("TIT2", &frame)])).title, title);
+    }
+}
+
+#[test]
+fn id3v1_title_that_is_cut_at_any_byte_of_utf_8_is_not_flagged() {
+    let mut flagged = Vec::new();
+    for word in ["é", "à Paris", "Рах и хор", "— 2", "日本", "🎙", "é и é"] {
+        for prefix_len in 18..30 {
+            let title =
+                format!("{}{word} talk of the evening", &"Interview ".repeat(3)[..prefix_len]);
+            let mut id3v1 = build_id3v1(b"");
+            id3v1[3..33].copy_from_slice(&title.as_bytes()[..30]);
+            let mp3 = build_mp3(&[("TIT2", &[b"\x03", title.as_bytes()].concat())]);
+            let untagged = build_mp3(&[]);
+            for (index, audio) in [&mp3[..], &untagged, &untagged[10..]].into_iter().enumerate() {
+                let flags = list_flags(&[audio, &id3v1].concat());
+                flagged.extend(flags.into_iter().map(|(_, text)| (index, title.clone(), text)));
+            }
+        }
+    }
+    assert_eq!(flagged, []);
+}
+
+#[test]
 #[should_panic(expected = "known issue: a short Unicode title is decoded again")]
 fn known_issue_short_unicode_title_is_decoded_as_russian() {
-    let title = "§\u{a0}5 Gesetz";
+    // A converter stores the Russian `За` in Windows-1251 as the same characters.
+    let title = "Çà";
     let frame = [b"\x03", title.as_bytes()].concat();
     let tags = parse_tags(&build_mp3(&[("TIT2", &frame)]));
     assert_eq!(tags.title, title, "known issue: a short Unicode title is decoded again");

@@ -23,7 +23,8 @@ const MAX_FRAME_COUNT: usize = 2048;
 /// Reads the ID3v1 tag, which a tagger may append to a file of any format.
 pub(in crate::library::tags) fn read_id3v1_tag(file: &File) -> Option<RawTags> {
     let start = file.metadata().ok()?.len().checked_sub(ID3V1_LEN)?;
-    let tag = read_array::<128>(file, start).filter(|tag| tag.starts_with(b"TAG"))?;
+    let tag = read_array::<128>(file, start)
+        .filter(|tag| tag.starts_with(b"TAG") && !has_ape_header_at_id3v1(file))?;
     // ID3v1.1 ends the comment with a zero and the track number.
     let comment_end = if tag[125] == 0 { 125 } else { 127 };
     let fields = [
@@ -33,6 +34,14 @@ pub(in crate::library::tags) fn read_id3v1_tag(file: &File) -> Option<RawTags> {
         (Field::Disclosure(DisclosureKind::Comment), 97..comment_end),
     ];
     RawTags::from_set(fields.map(|(field, range)| (field, convert_field(&tag[range]))).into())
+}
+
+/// Returns whether `file` ends with an APE tag whose `APETAGEX` has its `TAG` where ID3v1 starts.
+pub(in crate::library::tags) fn has_ape_header_at_id3v1(file: &File) -> bool {
+    let size = file.metadata().map_or(0, |metadata| metadata.len());
+    [ID3V1_LEN + 3, 32].into_iter().all(|distance| {
+        size.checked_sub(distance).and_then(|offset| read_array(file, offset)) == Some(*b"APETAGEX")
+    })
 }
 
 fn convert_field(bytes: &[u8]) -> String {

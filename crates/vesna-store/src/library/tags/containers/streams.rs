@@ -5,8 +5,8 @@ use std::fs::File;
 use super::audio_range::{find_id3_end, read_array};
 use super::id3::{HEADER_LEN, ID3V1_LEN, parse_tag_header};
 use super::{
-    ASF_SIGNATURE, Element, MATROSKA_SEGMENT, MATROSKA_SIGNATURE, MAX_ELEMENT_LEN,
-    iter_asf_objects, iter_ogg_pages, parse_big_endian,
+    ASF_SIGNATURE, Element, MATROSKA_SEGMENT, MATROSKA_SIGNATURE, iter_asf_objects, iter_ogg_pages,
+    parse_big_endian,
 };
 use crate::library::tags::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED};
 
@@ -25,9 +25,15 @@ const MAX_OGG_PAGE_LEN: u64 = 27 + 255 + 255 * 255;
 /// How many pages are searched for the start of a second recording. A page holds about a second.
 const MAX_SEARCHED_PAGE_COUNT: usize = 64;
 
+/// The step in bytes by which an MP3 file is searched for a tag.
+const SEARCHED_BLOCK_LEN: u64 = 64 << 10;
+
 /// Returns a picture for a video track, as which a conversion keeps a cover, and an unchecked
 /// object for a joined recording.
-pub(in crate::library::tags) fn list_extra_streams(file: &File) -> Option<RawTags> {
+pub(in crate::library::tags) fn list_extra_streams(
+    file: &File,
+    searches_audio: bool,
+) -> Option<RawTags> {
     let mut set = TagSet::new();
     if has_video_track(file) == Some(true) {
         set.push((Field::Disclosure(DisclosureKind::Picture), String::new()));
@@ -35,7 +41,7 @@ pub(in crate::library::tags) fn list_extra_streams(file: &File) -> Option<RawTag
     if has_chained_ogg_stream(file) == Some(true) {
         set.push((UNCHECKED, "Ogg".into()));
     }
-    if has_joined_id3_tag(file) == Some(true) {
+    if has_joined_id3_tag(file, searches_audio) == Some(true) {
         set.push((UNCHECKED, "ID3".into()));
     }
     RawTags::from_set(set)
@@ -90,25 +96,39 @@ fn has_chained_ogg_stream(file: &File) -> Option<bool> {
     )
 }
 
-/// Returns whether a tag follows the audio that the Xing header of an MP3 file announces.
-fn has_joined_id3_tag(file: &File) -> Option<bool> {
+/// Returns whether a tag follows the audio that the Xing header of an MP3 file announces. Without
+/// that header, all of the audio is searched if `searches_audio` is set.
+fn has_joined_id3_tag(file: &File, searches_audio: bool) -> Option<bool> {
     let start = find_id3_end(file).unwrap_or(0);
-    let frame = read_array::<64>(file, start).filter(|frame| frame[0] == 0xff)?;
+    // Padding may follow an ID3v2 tag.
+    let frame = read_array::<64>(file, start)
+        .filter(|frame| frame[0] == 0xff || (start > 0 && frame[0] == 0))?;
     // The name, the flags for the two counts, the count of frames and that of bytes.
     let header = (frame.windows(16))
-        .find(|header| matches!(&header[..4], b"Xing" | b"Info") && header[7] & 3 == 3)?;
-    let end = start + parse_big_endian(&header[12..]);
+        .find(|header| matches!(&header[..4], b"Xing" | b"Info") && header[7] & 3 == 3);
+    let announced_len = header.map(|header| parse_big_endian(&header[12..]));
+    let end = start + announced_len.or(searches_audio.then_some(0))?;
     let size = file.metadata().ok()?.len();
     // An ID3v1 tag is read only at the end of the file.
     let has_inner_id3v1 = end + ID3V1_LEN < size && read_array(file, end) == Some(*b"TAG");
-    let has_id3v2 = |start| {
-        let block = Element { end: size, ..Element::from_file(file, start) }.read_body();
+    let has_tag = |start: u64| {
+        let end = size.min(start + SEARCHED_BLOCK_LEN + ID3V1_LEN + 2);
+        let block = Element { end, ..Element::from_file(file, start) }.read_body();
         block.is_none_or(|block| {
-            block.windows(HEADER_LEN).any(|header| parse_tag_header(header).is_some())
+            (0..block.len()).any(|index| {
+                matches!(block[index], b'I' | b'T') && starts_with_inner_tag(&block[index..])
+            })
         })
     };
-    Some(
-        has_inner_id3v1
-            || (end..size).step_by(MAX_ELEMENT_LEN as usize - HEADER_LEN).any(has_id3v2),
-    )
+    Some(has_inner_id3v1 || (end..size).step_by(SEARCHED_BLOCK_LEN as usize).any(has_tag))
+}
+
+/// Returns whether `bytes` start with an ID3v2 tag, or with an ID3v1 tag before an MPEG frame.
+/// Random bytes do with a probability of 2e-13.
+fn starts_with_inner_tag(bytes: &[u8]) -> bool {
+    let is_year = |year: &[u8]| year.iter().all(|byte| matches!(byte, 0 | b' ' | b'0'..=b'9'));
+    bytes.get(..HEADER_LEN).and_then(parse_tag_header).is_some()
+        || (bytes.starts_with(b"TAG")
+            && matches!(bytes.get(ID3V1_LEN as usize..), Some([0xff, 0xe0..=0xff, ..]))
+            && is_year(&bytes[93..97]))
 }
