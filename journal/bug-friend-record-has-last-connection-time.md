@@ -18,6 +18,9 @@ No other encoding helps. A record that refuses the last dial and accepts the nex
 the stored number with this node's clock would lock out a friend whose clock has stood still, and every friend after a jump of this one.
 Serial numbers that are not times would help, but a restored disk image needs the clock to get past the numbers that it has forgotten.
 
+A combination was examined and not built: advancing the number with this node's clock, but only to the end of its day. The record would
+still show the day, and a jump of this clock or a friend's stopped clock would refuse that friend's dials for up to a day.
+
 **Cost.** None.
 
 **Test.** `known_issue_record_of_a_friend_has_the_time_of_its_last_connection`.

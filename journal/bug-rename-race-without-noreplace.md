@@ -9,6 +9,8 @@ download's name between the check and the rename.
 
 **Fix.** None; it is open. Creating the name exclusively first shows an empty file under a final name, which a crash would leave there,
 and a program that opens it without `O_EXCL` still loses its data. Copying into that file shows unverified content.
+The exclusive creation does not shorten the interval either: it only takes the place of the check, and protects no program that writes as
+`cp` does, or renames. A hard link is already tried first, and these file systems refuse it.
 
 **Cost.** None.
 

@@ -10,11 +10,13 @@ in plaintext below the mount point.
 **Fix.** It is also written for any subdirectory that has files and is no mount point: at the start, between the indexer's tasks, and at
 the shutdown.
 
-**Open.** Nothing marks files that a disk has hidden since before the upgrade, or the first files of a node that was killed before its next
-check. Looking below a mount point needs privileges.
+Earlier releases wrote no markers, and looking below a mount point needs privileges. So in a data directory without
+`mounts.checked.vesna`, every mounted subdirectory counts as marked: at the first start, at a restore, and in a wipe before either.
 
-**Cost.** Up to five more empty files. The wipe also names the directory and fails if the user has emptied it before the mount, until the
-marker is deleted.
+**Open.** Nothing marks the first files of a node that was killed before its next check.
+
+**Cost.** Up to six more empty files. The wipe also names the directory and fails if it was empty at the mount, or at a mount before the
+upgrade, until the marker is deleted.
 
 **Test.** In tests/disk: `wipe_names_a_directory_that_had_files_before_its_first_mount` and
-`known_issue_wipe_misses_files_below_a_disk_that_was_mounted_before_the_upgrade`.
+`wipe_names_a_disk_that_was_mounted_before_the_upgrade`.

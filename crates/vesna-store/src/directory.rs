@@ -141,7 +141,7 @@ impl DataDirectory {
             Some(passphrase) => passphrase::create_master_key(&path, passphrase)?,
             None => Cipher::PLAINTEXT,
         };
-        Self::new(&path, cipher, lock_file)
+        Self::new(&path, cipher, lock_file).inspect(Self::mark_checked_mounts)
     }
 
     /// Opens an initialized directory. `passphrase` must be given if and only if it has one.

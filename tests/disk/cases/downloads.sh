@@ -9,7 +9,8 @@ tests+=(reported_bytes_survive_a_power_loss download_is_not_saved_below_an_unmou
     original_with_the_inode_of_a_download_is_kept wipe_names_an_unmounted_bind_mount
     wipe_names_a_mount_point_that_was_used_without_its_disk restore_keeps_the_mount_markers
     wipe_names_a_directory_that_had_files_before_its_first_mount
-    known_issue_wipe_misses_files_below_a_disk_that_was_mounted_before_the_upgrade)
+    wipe_names_a_disk_that_was_mounted_before_the_upgrade wipe_succeeds_with_a_link_to_a_disk
+    wipe_names_a_linked_mount_point_that_was_used_without_its_disk)
 
 test_reported_bytes_survive_a_power_loss() {
     mount_image progress 128M
@@ -226,13 +227,42 @@ test_wipe_names_a_directory_that_had_files_before_its_first_mount() {
     umount enlarged/data/{partial,mirror}
 }
 
-test_known_issue_wipe_misses_files_below_a_disk_that_was_mounted_before_the_upgrade() {
-    cover_partial_download unmarked
-    # Release 0.2.0 writes no marker.
-    rm unmarked/data/partial.unmounted.vesna
-    run_quietly unmarked wipe --yes --downloads || fail "the known issue is fixed: $(<output)"
-    umount unmarked/data/partial
-    [[ $(ls unmarked/data/partial) ]] || fail "the known issue is fixed: no partial file remains"
+test_wipe_names_a_disk_that_was_mounted_before_the_upgrade() {
+    for name in unmarked upgraded; do
+        cover_partial_download $name
+        # Release 0.2.0 writes no marker.
+        rm -f $name/data/{partial.unmounted,mounts.checked}.vesna
+        if [[ $name == upgraded ]]; then
+            start_node $name
+            kill_node $name
+        fi
+        expect_incomplete_wipe $name "data/partial (unmount its disk"
+        umount $name/data/partial
+    done
+}
+
+test_wipe_succeeds_with_a_link_to_a_disk() {
+    cover_partial_download linked
+    umount linked/data/partial
+    mkdir linked-disk && mount -t tmpfs tmpfs linked-disk
+    mv linked/data/partial/* linked-disk
+    rmdir linked/data/partial && ln -s "$root/linked-disk" linked/data/partial
+    start_node linked
+    kill_node linked
+    run_quietly linked wipe --yes || fail "the wipe failed: $(<output)"
+    [[ -z $(ls -A linked-disk) ]] || fail "a partial file remains"
+    umount linked-disk
+}
+
+test_wipe_names_a_linked_mount_point_that_was_used_without_its_disk() {
+    cover_partial_download shadowed
+    umount shadowed/data/partial
+    mv shadowed/data/partial shadowed-disk && ln -s "$root/shadowed-disk" shadowed/data/partial
+    start_node shadowed
+    kill_node shadowed
+    mount -t tmpfs tmpfs shadowed-disk
+    expect_incomplete_wipe shadowed "data/partial (unmount its disk"
+    umount shadowed-disk
 }
 
 test_restore_keeps_the_mount_markers() {

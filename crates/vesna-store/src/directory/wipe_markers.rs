@@ -3,12 +3,16 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use super::{DataDirectory, SUBDIRECTORIES, build_file_path};
+use super::{DataDirectory, IDENTITY, SUBDIRECTORIES, build_file_path};
 use crate::error::IoResultExt;
 use crate::{Error, platform};
 
 /// The name of the marker that says that some downloads may have no record.
 const UNRECORDED_DOWNLOADS: &str = "downloads.unrecorded";
+
+/// The name of the marker that says that the subdirectories' markers are complete. Release 0.2.0 and
+/// earlier ones wrote none, and may have left files below any mount point.
+const CHECKED_MOUNTS: &str = "mounts.checked";
 
 /// The markers of a data directory, for the directory that replaces it.
 pub struct WipeMarkers(Vec<String>);
@@ -17,9 +21,14 @@ impl WipeMarkers {
     /// Reads them without the lock of `data_directory`.
     pub fn read(data_directory: &Path) -> Self {
         let names = (SUBDIRECTORIES.into_iter())
-            .flat_map(|name| [build_mount_marker_name(name), build_unmount_marker_name(name)])
-            .chain([UNRECORDED_DOWNLOADS.to_owned()]);
-        Self(names.filter(|name| build_file_path(data_directory, name).exists()).collect())
+            .flat_map(|name| {
+                let unmount_names =
+                    [false, true].map(|is_link| build_unmount_marker_name(name, is_link));
+                unmount_names.into_iter().chain([build_mount_marker_name(name)])
+            })
+            .chain([UNRECORDED_DOWNLOADS.to_owned()])
+            .filter(|name| build_file_path(data_directory, name).exists());
+        Self(names.chain(list_upgrade_markers(data_directory)).collect())
     }
 
     /// Durably creates them in `target`.
@@ -34,11 +43,16 @@ impl DataDirectory {
     /// files that a later mount would hide.
     /// After a failure, the next call tries again.
     pub(crate) fn mark_mount_points(&self) {
+        if !self.get_file_path(CHECKED_MOUNTS).exists()
+            && WipeMarkers(list_upgrade_markers(self.path())).save(self).is_ok()
+        {
+            self.mark_checked_mounts();
+        }
         for name in SUBDIRECTORIES {
             let marker_name = if has_mounted_disk(self.path(), name) {
                 build_mount_marker_name(name)
             } else if is_disk_unmounted(self.path(), name) || has_entries(&self.path().join(name)) {
-                build_unmount_marker_name(name)
+                select_unmount_marker_name(self.path(), name)
             } else {
                 continue;
             };
@@ -46,6 +60,11 @@ impl DataDirectory {
                 let _ = self.create_wipe_marker(&marker_name);
             }
         }
+    }
+
+    /// Records that no disk hides files without a marker. After a failure, a wipe names every mount.
+    pub(super) fn mark_checked_mounts(&self) {
+        let _ = self.create_wipe_marker(CHECKED_MOUNTS);
     }
 
     /// Durably records that the node may have saved downloads of which it has no record.
@@ -70,13 +89,33 @@ pub(super) fn is_disk_unmounted(data_directory: &Path, name: &str) -> bool {
         && !has_mounted_disk(data_directory, name)
 }
 
-/// Returns the mount points in `data_directory` that the node has also used without their disks.
+/// Returns the mount points in `data_directory` that the node may have used without their disks.
 /// A wipe cannot reach the files that a mounted disk hides.
 pub fn list_covered_directories(data_directory: &Path) -> Vec<PathBuf> {
+    let is_unchecked = has_unchecked_mounts(data_directory);
     (SUBDIRECTORIES.into_iter())
-        .filter(|name| build_file_path(data_directory, &build_unmount_marker_name(name)).exists())
+        .filter(|name| {
+            let marker_name = select_unmount_marker_name(data_directory, name);
+            is_unchecked || build_file_path(data_directory, &marker_name).exists()
+        })
         .filter(|name| has_mounted_disk(data_directory, name))
         .map(|name| data_directory.join(name))
+        .collect()
+}
+
+/// Returns whether `data_directory` has a node of a release that wrote no markers.
+fn has_unchecked_mounts(data_directory: &Path) -> bool {
+    build_file_path(data_directory, IDENTITY).exists()
+        && !build_file_path(data_directory, CHECKED_MOUNTS).exists()
+}
+
+/// Returns the names of the markers for the mount points that such a release may have used.
+fn list_upgrade_markers(data_directory: &Path) -> Vec<String> {
+    (SUBDIRECTORIES.into_iter())
+        .filter(|name| {
+            has_unchecked_mounts(data_directory) && has_mounted_disk(data_directory, name)
+        })
+        .map(|name| select_unmount_marker_name(data_directory, name))
         .collect()
 }
 
@@ -95,6 +134,14 @@ fn build_mount_marker_name(subdirectory_name: &str) -> String {
     format!("{subdirectory_name}.mounted")
 }
 
-fn build_unmount_marker_name(subdirectory_name: &str) -> String {
-    format!("{subdirectory_name}.unmounted")
+/// A link has a marker of its own, since its target hides no file of the directory that it replaced.
+fn select_unmount_marker_name(data_directory: &Path, subdirectory_name: &str) -> String {
+    build_unmount_marker_name(
+        subdirectory_name,
+        data_directory.join(subdirectory_name).is_symlink(),
+    )
+}
+
+fn build_unmount_marker_name(subdirectory_name: &str, is_link: bool) -> String {
+    format!("{subdirectory_name}{}.unmounted", if is_link { ".target" } else { "" })
 }

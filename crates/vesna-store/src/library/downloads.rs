@@ -28,6 +28,10 @@ use crate::{Error, Event, Relocation};
 /// The longest time from the last write of a download to its completion, in seconds.
 const MAX_SAVE_DURATION_S: u64 = 10 * 60;
 
+/// The usual bound of that time, in seconds, and the bytes for which it grows by a second.
+const USUAL_SAVE_DURATION_S: u64 = 20;
+const MIN_SAVE_BYTES_PER_S: u64 = 4_000_000;
+
 /// The most by which FAT rounds a modification time up, in seconds.
 const MAX_ROUNDING_ERROR_S: u64 = 2;
 
@@ -680,28 +684,51 @@ impl DownloadRecord {
     /// Returns the origin of the file with `stamp` and the downloaded content. Format version 1 has no
     /// version, and its `identity` follows any replacement, so only `saved_at_unix_s` is evidence.
     pub(super) fn resolve_file_origin(&self, stamp: Stamp) -> Origin {
-        let write_times_unix_s = self.saved_at_unix_s.saturating_sub(MAX_SAVE_DURATION_S)
-            ..=self.saved_at_unix_s + MAX_ROUNDING_ERROR_S;
         match self.resolve_origin() {
             // No file has `content` as its identity, so none counts as the download.
-            Origin::Created(id) if !write_times_unix_s.contains(&stamp.modified_unix_s()) => {
+            Origin::Created(id) if !self.has_times_of_download(stamp) => {
                 Origin::Duplicate(Some(id), self.content)
+            }
+            Origin::Imported if self.is_requested_long_after(stamp.modified_unix_s()) => {
+                Origin::Unknown
             }
             origin => origin,
         }
     }
 
+    /// Returns whether the times in `stamp` fit a completion at `saved_at_unix_s`. A move over the
+    /// download sets the change time, so only a file without a later one may have been saved slowly.
+    fn has_times_of_download(&self, stamp: Stamp) -> bool {
+        let build_range = |before_s: u64, after_s: u64| {
+            self.saved_at_unix_s.saturating_sub(before_s)..=self.saved_at_unix_s + after_s
+        };
+        let is_unchanged = stamp.get_change_time_unix_s().is_none_or(|time_unix_s| {
+            build_range(MAX_SAVE_DURATION_S, USUAL_SAVE_DURATION_S).contains(&time_unix_s)
+        });
+        let duration_s = match is_unchanged {
+            true => MAX_SAVE_DURATION_S,
+            false => {
+                MAX_SAVE_DURATION_S.min(USUAL_SAVE_DURATION_S + self.size / MIN_SAVE_BYTES_PER_S)
+            }
+        };
+        build_range(duration_s, MAX_ROUNDING_ERROR_S).contains(&stamp.modified_unix_s())
+    }
+
     /// Returns `origin`, unless 12702c6 has found the file. That release stored only the end of the
     /// offer, and `saved_at_unix_s` is the file's modification time.
     pub(super) fn resolve_origin(&self) -> Origin {
-        let latest_end_unix_s =
-            self.saved_at_unix_s + MAX_SAVE_DURATION_S + DOWNLOAD_OFFER_DURATION_S.end();
         match self.origin {
-            Origin::Imported if self.offered_until_unix_s > Some(latest_end_unix_s) => {
+            Origin::Imported if self.is_requested_long_after(self.saved_at_unix_s) => {
                 Origin::Unknown
             }
             origin => origin,
         }
+    }
+
+    /// Returns whether the offer ends too late for a download with `modified_unix_s`.
+    fn is_requested_long_after(&self, modified_unix_s: u64) -> bool {
+        self.offered_until_unix_s
+            > Some(modified_unix_s + MAX_SAVE_DURATION_S + DOWNLOAD_OFFER_DURATION_S.end())
     }
 
     /// Offers the file with `stamp` until `end_unix_s`, which [`Self::resolve_origin`] must not use.
@@ -734,5 +761,47 @@ impl DownloadRecord {
     pub(super) fn to_saved_file(&self) -> SavedFile {
         let Self { size, directory_count, .. } = *self;
         SavedFile { path: (&*self.saved_path).into(), size, directory_count }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, SystemTime};
+
+    use super::super::restrictions::Restrictions;
+    use super::*;
+
+    /// Returns whether a deletion refuses a new file of `size` bytes that fb2d487 has recorded
+    /// `record_age_s` before its last change, and `save_duration_s` after its last write.
+    fn is_download_kept(size: u64, record_age_s: u64, save_duration_s: i64) -> bool {
+        let (file, key) = (tempfile::NamedTempFile::new().unwrap(), Restrictions::default().key());
+        file.as_file().set_len(size).unwrap();
+        let saved_at_unix_s = Stamp::read(file.path()).unwrap().modified_unix_s() - record_age_s;
+        let age = Duration::from_secs(saved_at_unix_s.saturating_add_signed(-save_duration_s));
+        file.as_file().set_modified(SystemTime::UNIX_EPOCH + age).unwrap();
+        let saved = SavedFile { path: file.path().into(), size, directory_count: 0 };
+        let content = key.compute_fingerprint(Subject::Content(ContentHash([0; 32])));
+        let record = DownloadRecord {
+            origin: Origin::Created(CompletionId::FOREIGN),
+            identity: read_identity(file.path().as_os_str(), key),
+            ..DownloadRecord::new(&saved, content, 0, saved_at_unix_s)
+        };
+        record.is_origin_unknown(file.path().as_os_str(), key)
+    }
+
+    #[test]
+    fn slowly_saved_download_of_0_2_0_is_deleted_if_it_is_unchanged_or_large() {
+        assert!(!is_download_kept(1000, 0, 300));
+        assert!(!is_download_kept(400_000_000, 3600, 100));
+    }
+
+    /// An original that was written after the download, and moved over it, has the same record.
+    #[test]
+    #[should_panic(expected = "known issue: a touched download of 0.2.0 is kept")]
+    fn known_issue_download_of_0_2_0_that_was_touched_before_the_upgrade_is_kept() {
+        assert!(
+            !is_download_kept(1000, 3600, -3600),
+            "known issue: a touched download of 0.2.0 is kept"
+        );
     }
 }

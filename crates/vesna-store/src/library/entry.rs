@@ -149,6 +149,11 @@ impl Stamp {
         self.modified_ns / 1_000_000_000
     }
 
+    /// Returns the inode's change time, if the system reports one.
+    pub(super) fn get_change_time_unix_s(&self) -> Option<u64> {
+        (self.changed_ns != 0).then_some(self.changed_ns / 1_000_000_000)
+    }
+
     /// Returns the stamp of `path`, if that is a regular file.
     pub(super) fn read(path: &Path) -> Option<Self> {
         fs::symlink_metadata(path).ok().filter(Metadata::is_file).as_ref().map(Self::new)

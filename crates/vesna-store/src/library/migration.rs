@@ -7,8 +7,9 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::ffi::{OsStr, OsString};
+use std::io::Read;
 use std::num::NonZeroU32;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,7 @@ use super::index::{INDEX, open_index};
 use super::log::read_batches;
 use super::policy::Rules;
 use super::restrictions::{DownloadRecord, Restrictions, Verdict};
-use crate::directory::{Format, RESTRICTIONS};
+use crate::directory::{Cipher, Format, RESTRICTIONS};
 use crate::{DataDirectory, Error};
 
 /// A withdrawn file or directory in version 2 of the shares.
@@ -94,22 +95,36 @@ impl OldIndex {
     }
 
     fn read_file(directory: &DataDirectory, name: &str) -> Self {
+        let decode = |(version, reader)| Self::decode(version, reader, name, directory.cipher());
+        open_index(directory, name).map(decode).unwrap_or_default()
+    }
+
+    /// Decodes what follows the header with `version` in the file `name`.
+    pub(super) fn decode(version: u8, reader: impl Read, name: &str, cipher: &Cipher) -> Self {
         let mut index = Self::default();
-        match open_index(directory, name) {
-            Some((1, reader)) => {
+        match version {
+            1 => {
                 index.is_version_1 = true;
-                read_batches(reader, name, directory.cipher(), |record| {
-                    index.apply_record::<EntryV1>(record);
-                });
+                read_batches(reader, name, cipher, |record| index.apply_record::<EntryV1>(record));
             }
-            Some((2, reader)) => {
-                read_batches(reader, name, directory.cipher(), |record| {
-                    index.apply_record::<EntryV2>(record);
-                });
+            2 => {
+                read_batches(reader, name, cipher, |record| index.apply_record::<EntryV2>(record));
             }
             _ => {}
         }
         index
+    }
+
+    /// Returns the indexed files that a deletion would refuse after the migration, even if the list
+    /// of downloads has them.
+    pub(super) fn list_possible_originals(&self) -> HashSet<PathBuf> {
+        let mut restrictions = Restrictions::default();
+        self.import_restrictions(&mut Rules::default(), &mut restrictions);
+        let is_possible_original = |path: &&Arc<OsStr>| {
+            (restrictions.get_download(path))
+                .is_none_or(|record| record.is_origin_unknown(path, restrictions.key()))
+        };
+        self.entries.keys().filter(is_possible_original).map(PathBuf::from).collect()
     }
 
     fn apply_record<E: Into<EntryV2>>(&mut self, record: OldRecord<E>) {

@@ -1,18 +1,21 @@
 //! Finds the files of the recorded downloads on disk, for Delete and for the wipe.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::OsStr;
+use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use super::Library;
 use super::downloads::Origin;
 use super::entry::{Stamp, find_absent_mount_point};
 use super::fingerprint::FingerprintKey;
-use super::migration::is_old_index;
+use super::index::INDEX;
+use super::migration::{OldIndex, is_old_index};
 use super::policy::{self, Rules};
 use super::restrictions::{DownloadRecord, Restrictions, decode_restrictions};
 use super::saved_version::predates_first_release;
-use crate::directory::{RESTRICTIONS, build_file_path};
+use crate::directory::{Format, HEADER_LEN, RESTRICTIONS, build_file_path};
 use crate::{DetachedDocument, Error, RecordedFile, RecordedFileList};
 
 /// The records of the downloads in memory, to be decoded after a wipe has destroyed their file.
@@ -21,6 +24,8 @@ pub struct DetachedDownloads {
     /// They say whether `restrictions` must exist in the current format.
     shares: Result<Option<DetachedDocument>, Error>,
     restrictions_path: PathBuf,
+    /// The index, if it has a format that marks downloads.
+    old_index: Option<DetachedDocument>,
 }
 
 impl DetachedDownloads {
@@ -30,6 +35,20 @@ impl DetachedDownloads {
             restrictions: DetachedDocument::read(data_directory, RESTRICTIONS)?,
             shares: DetachedDocument::read(data_directory, policy::FORMAT),
             restrictions_path: build_file_path(data_directory, RESTRICTIONS),
+            old_index: read_old_index(data_directory),
+        })
+    }
+
+    /// Returns the canonical paths at which the index of an earlier release shows a file that may be
+    /// the user's own. A damaged index shows none.
+    pub fn list_possible_originals(
+        &self,
+        passphrase: Option<&str>,
+    ) -> Result<HashSet<PathBuf>, Error> {
+        let Some(document) = &self.old_index else { return Ok(HashSet::new()) };
+        document.decode_with(passphrase, |content, cipher, path| {
+            let (version, body) = Format::INDEX.split_header(content, &path)?;
+            Ok(OldIndex::decode(version, body, INDEX, cipher).list_possible_originals())
         })
     }
 
@@ -119,6 +138,14 @@ impl DownloadRecord {
             content,
         }
     }
+}
+
+/// Reads the index in `data_directory` if it has version 1 or 2. A current one would only delay a wipe.
+fn read_old_index(data_directory: &Path) -> Option<DetachedDocument> {
+    let (path, mut header) = (build_file_path(data_directory, INDEX), [0; HEADER_LEN]);
+    File::open(&path).ok()?.read_exact(&mut header).ok()?;
+    Format::INDEX.split_header(&header, &path).ok().filter(|&(version, _)| version <= 2)?;
+    DetachedDocument::read(data_directory, INDEX).ok()?
 }
 
 /// A record with a completion stays, since that has created the file which a later request found.

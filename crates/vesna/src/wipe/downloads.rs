@@ -80,6 +80,10 @@ impl DownloadRecords {
         let mut file_list = file_list.ok().flatten().unwrap_or_default();
         if let Ok(Some(mut requests)) = requests {
             let files = &mut file_list.files;
+            let originals = decode_document(&self.records, |records| {
+                records.list_possible_originals(passphrase)
+            })?;
+            let originals = originals.unwrap_or_default();
             if let Some(relocation) = Relocation::from_requests(&requests, &self.data_directory) {
                 requests.replace_paths(|path| relocation.find_new_path(path));
                 for recorded in files.iter_mut() {
@@ -96,7 +100,10 @@ impl DownloadRecords {
                 .iter_saved_files()
                 .filter(|(file, _)| paths.insert(resolve_path(&file.path)));
             files.extend(listed_files.map(|(file, hash)| {
-                RecordedFile::examine(file.clone(), hash, is_from_earlier_release)
+                let mut recorded =
+                    RecordedFile::examine(file.clone(), hash, is_from_earlier_release);
+                recorded.is_origin_unknown |= originals.contains(&resolve_path(&file.path));
+                recorded
             }));
         }
         Ok((file_list, damage))

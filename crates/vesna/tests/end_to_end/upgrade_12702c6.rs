@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::Path;
+use std::time::Duration;
 
 use serde_json::Value;
 
+use crate::download_identity::run_command;
 use crate::harness::{TestNode, wait_until};
 use crate::upgrade::{PASSPHRASE_OPTIONS, assert_same_fields, extract_archive, read_objects};
 
@@ -164,5 +166,25 @@ fn restored_backup_fetches_its_signed_collection_from_the_mirror() {
     for name in (1..=3).map(|episode| format!("episode {episode}.wav")) {
         let expected = publisher.read_file(&format!("radio/series/{name}"));
         assert!(publisher.read_file(&format!("{}/{name}", directory.trim_end())) == expected);
+    }
+}
+
+#[test]
+fn own_file_that_is_hours_older_than_its_request_is_named_and_kept() {
+    for is_started in [false, true] {
+        let Fixture { listener, .. } = &mut Fixture::extract();
+        let path = listener.resolve_path("data/downloads/Интервью 1975 publisher.wav");
+        let modified_time = path.metadata().unwrap().modified().unwrap() - Duration::from_hours(2);
+        File::options().write(true).open(&path).unwrap().set_modified(modified_time).unwrap();
+        if is_started {
+            listener.run(PASSPHRASE_OPTIONS);
+            listener.wait_for_indexing();
+        }
+        let arguments = [&["wipe", "--yes", "--downloads"], PASSPHRASE_OPTIONS].concat();
+        let (status, stderr) = run_command(listener, &arguments);
+        assert!(path.exists(), "deleted with is_started = {is_started}: {stderr}");
+        assert_eq!(status, Some(1), "{stderr}");
+        assert!(stderr.contains("publisher.wav (it may be your own file)"), "{stderr}");
+        assert!(!listener.resolve_path("data/downloads/Голоса").exists(), "{stderr}");
     }
 }

@@ -206,9 +206,16 @@ fn original_that_replaced_a_download_before_the_upgrade_is_named_and_kept() {
     }
 }
 
-/// A download on a remounted disk has the same record and the same metadata.
+#[test]
+fn original_written_a_minute_before_its_download_by_0_2_0_is_named_and_kept() {
+    for is_started in [false, true] {
+        assert!(is_original_kept(-60, is_started), "deleted with is_started = {is_started}");
+    }
+}
+
+/// A download that was restored with its times has the same record and the same metadata.
 #[test]
 #[should_panic(expected = "known issue: the original is deleted")]
 fn known_issue_original_written_just_before_its_download_by_0_2_0_is_deleted() {
-    assert!(is_original_kept(-60, true), "known issue: the original is deleted");
+    assert!(is_original_kept(-5, true), "known issue: the original is deleted");
 }
