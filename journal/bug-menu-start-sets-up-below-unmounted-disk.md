@@ -1,4 +1,4 @@
-# A start from the menu offers a set-up below an unmounted disk (open)
+# A start from the menu offers a set-up below an unmounted disk (partly fixed)
 
 **Found by** an independent test of the fixes of the operator's tools.
 
@@ -7,10 +7,13 @@ is changed.
 
 **Cause.** That state equals a first start.
 
-**Fix.** None. Only a record outside the data directory could tell them apart, and that would be a trace of the program on the system's
-disk. A login entry is such a record, but refusing because of it would leave a user who has deleted the directory by hand with a menu entry
-that does nothing.
+**Fix.** Without an identity, `start` refuses a data directory below a mount point that `/etc/fstab` lists and Linux has not mounted.
 
-**Cost.** None.
+**Open.** For any other disk, only a record outside the data directory could tell the states apart, and that would be a trace of the
+program on the system's disk. A login entry is such a record, but refusing because of it would leave a user who has deleted the directory
+by hand with a menu entry that does nothing.
 
-**Test.** `settings::known_issue_start_offers_a_set_up_below_an_unmounted_disk`.
+**Cost.** The refusal shows only in a terminal. Below an outdated line of `/etc/fstab`, the first set-up needs `vesna init`.
+
+**Test.** `start_refuses_a_set_up_below_a_listed_mount_point` in tests/disk, and
+`settings::known_issue_start_offers_a_set_up_below_an_unmounted_disk`.

@@ -10,7 +10,7 @@ tests+=(reported_bytes_survive_a_power_loss download_is_not_saved_below_an_unmou
     wipe_names_a_mount_point_that_was_used_without_its_disk restore_keeps_the_mount_markers
     wipe_names_a_directory_that_had_files_before_its_first_mount
     wipe_names_a_disk_that_was_mounted_before_the_upgrade wipe_succeeds_with_a_link_to_a_disk
-    wipe_names_a_linked_mount_point_that_was_used_without_its_disk)
+    wipe_names_a_linked_mount_point_that_was_used_without_its_disk start_refuses_a_set_up_below_a_listed_mount_point)
 
 test_reported_bytes_survive_a_power_loss() {
     mount_image progress 128M
@@ -280,4 +280,17 @@ test_restore_keeps_the_mount_markers() {
         fail "the restore failed"
     kill_node marked
     VESNA_PASSPHRASE_FILE=marked/passphrase expect_incomplete_wipe marked "data/partial (its disk"
+}
+
+test_start_refuses_a_set_up_below_a_listed_mount_point() {
+    mkdir "listed disk"
+    printf '%s\n' "tmpfs $root/listed\\040disk tmpfs noauto 0 0" >fstab
+    mount --bind fstab /etc/fstab
+    if BROWSER=true HOME=$root run_quietly "listed disk" start; then run_quietly "listed disk" stop; fi
+    [[ ! -e "listed disk/data" ]] || fail "a data directory was created below the mount point"
+    grep -qF "is not mounted" output || fail "the absent disk is not named: $(<output)"
+    mount -t tmpfs tmpfs "listed disk"
+    BROWSER=true HOME=$root run_quietly "listed disk" start || fail "a set-up is refused: $(<output)"
+    run_quietly "listed disk" stop
+    umount --lazy "listed disk" /etc/fstab
 }

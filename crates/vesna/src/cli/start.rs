@@ -39,6 +39,15 @@ pub(super) fn start_application(data_directory: PathBuf, arguments: StartArgumen
     if arguments.at_login {
         wait_for_identity(&data_directory)?;
     }
+    if !vesna_store::is_initialized(&data_directory)
+        && let Some(mount_point) = find_unmounted_ancestor(&data_directory)
+    {
+        bail!(
+            "there is no identity in {}, and the disk that /etc/fstab lists for {} is not mounted; mount it, or run `vesna init` to set up a node without it",
+            data_directory.display(),
+            mount_point.display()
+        );
+    }
     autostart::refresh_entry(&data_directory);
     if arguments.background {
         return daemon::run_node_from_page(&data_directory);
@@ -72,6 +81,30 @@ fn wait_for_identity(data_directory: &Path) -> Result<()> {
         thread::sleep(MOUNT_POLL_INTERVAL);
     }
     Ok(())
+}
+
+/// Returns a mount point at or above `path` that `/etc/fstab` lists, and that Linux has not mounted.
+fn find_unmounted_ancestor(path: &Path) -> Option<PathBuf> {
+    let path = path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok())?;
+    let mounted_paths = read_mount_points("/proc/self/mounts")?;
+    // A disk that is mounted between the two has `path`, whatever the listed one does.
+    (read_mount_points("/etc/fstab")?.into_iter())
+        .filter(|listed| listed.parent().is_some() && path.starts_with(listed))
+        .find(|listed| {
+            !mounted_paths
+                .iter()
+                .any(|mounted| mounted.starts_with(listed) && path.starts_with(mounted))
+        })
+}
+
+/// Returns the absolute mount points in the file at `table_path`, which has the format of `fstab`.
+fn read_mount_points(table_path: &str) -> Option<Vec<PathBuf>> {
+    let content = fs::read(table_path).ok()?;
+    let text = String::from_utf8_lossy(&content);
+    let lines = text.lines().filter(|line| !line.trim_start().starts_with('#'));
+    let fields = lines.filter_map(|line| line.split_ascii_whitespace().nth(1));
+    let paths = fields.map(|field| PathBuf::from(field.replace(r"\040", " ")));
+    Some(paths.filter(|path| path.is_absolute()).collect())
 }
 
 /// Starts a process that outlives this one and its terminal, and waits for its endpoint.
