@@ -76,6 +76,23 @@ test("a search that found no entry online is repeated until one is", async () =>
   await page.getByText(`${EPISODE_COUNT} recordings found`, { exact: true }).waitFor();
 });
 
+test("a continuation that found no entry online is repeated as a continuation", async () => {
+  const page = await openPage(anna);
+  const requests = [];
+  const states = ["incomplete", "offline", "complete"];
+  await page.route("**/api/search", (route) => {
+    const { more, search_id } = route.request().postDataJSON();
+    const state = states[requests.push([more, search_id]) - 1];
+    const can_continue = state === "incomplete";
+    const progress = { search_id: 7, state, can_continue, suggestions: [], order: [] };
+    return route.fulfill({ body: `${JSON.stringify(progress)}\n` });
+  });
+  await submitSearch(page, "хроника");
+  await clickButton(page, "Find more");
+  await page.getByText("Nothing found").waitFor();
+  assert.deepEqual(requests.at(-1), [true, 7]);
+});
+
 test("a second programme's link is not dropped silently", async () => {
   const page = await openPage(anna);
   const links = ["News", "Music"].map((title) => `vesna:vesna-key-${"ab".repeat(32)}/${title}`);

@@ -131,19 +131,32 @@ impl Downloads {
         files.map(|request| self.describe_request(request)).collect()
     }
 
-    /// Returns the ID of each request, and the text by which a search would find it.
+    /// Returns the ID of each request, and the text by which a search would find it. A request that
+    /// is saved under another name has a second item, right after its first, with that name.
     pub fn list_descriptions(&self) -> Vec<(u64, FileInfo)> {
-        let describe_file = |request: &Request| {
+        let get_saved_name = |request: &Request| {
+            Some(request.get_listed_path()?.file_name()?.to_string_lossy().into_owned())
+        };
+        let describe_file = |request: &Request, get_name: &dyn Fn(&Request) -> Option<String>| {
             let Label { name, mut directory, size } = request.label.clone();
+            let name = get_name(request).unwrap_or(name);
             if let Some(collection) =
                 request.member_of.and_then(|membership| self.requests.get(membership.id))
             {
-                directory = format!("{}/{directory}", collection.label.name);
+                let title = get_name(collection).unwrap_or_else(|| collection.label.name.clone());
+                directory = format!("{title}/{directory}");
             }
             let tags = request.tags.as_deref().cloned().unwrap_or_default();
             FileInfo { hash: request.hash, name, directory, size: size.unwrap_or(0), tags }
         };
-        self.requests.iter().map(|request| (request.id, describe_file(request))).collect()
+        let mut descriptions = Vec::with_capacity(self.requests.len());
+        for request in self.requests.iter() {
+            let labelled = describe_file(request, &|_| None);
+            let saved = Some(describe_file(request, &get_saved_name));
+            let saved = saved.filter(|saved| *saved != labelled);
+            descriptions.extend([labelled].into_iter().chain(saved).map(|file| (request.id, file)));
+        }
+        descriptions
     }
 
     /// Returns the number of running requests for files.
@@ -455,15 +468,13 @@ impl Downloads {
 
     fn describe_request(&self, request: &Request) -> Download {
         let Activity { bytes_per_s, circuit_count, stall, .. } = request.activity;
-        let directory = request.collection.as_ref().map(|collection| &*collection.directory);
-        let saved_path = request.saved_path().filter(|_| request.state.is_finished());
         Download {
             id: request.id,
             hash: request.hash,
             name: Some(request.label.name.clone()).filter(|name| !name.is_empty()),
             directory: request.label.directory.clone(),
             size: request.label.size,
-            path: directory.or(saved_path).or(request.output_path.as_deref()).map(Into::into),
+            path: request.get_listed_path().map(Into::into),
             state: request.state,
             presence: request.state.is_finished().then_some(request.presence),
             verified_bytes: request.verified_bytes,
@@ -485,6 +496,12 @@ impl Downloads {
 }
 
 impl Request {
+    fn get_listed_path(&self) -> Option<&Path> {
+        let directory = self.collection.as_ref().map(|collection| &*collection.directory);
+        let saved_path = self.saved_path().filter(|_| self.state.is_finished());
+        directory.or(saved_path).or(self.output_path.as_deref())
+    }
+
     pub(crate) fn is_signed(&self) -> bool {
         self.collection.as_ref().is_some_and(|collection| collection.publisher_key.is_some())
     }

@@ -90,8 +90,8 @@ impl Link {
     pub fn find_all(text: &str) -> Result<Vec<Self>, LinkError> {
         let text = text.replace(is_invisible, "").replace('\u{2028}', "\n");
         let mut links = find_prefixed_links(&text)?;
-        if links.is_empty() {
-            links = find_bare_hashes(&text);
+        if links.is_empty() || has_only_headings(&text, &links) {
+            links.extend(find_bare_hashes(&text));
         }
         if links.is_empty() {
             check_no_code(&text)?;
@@ -179,6 +179,17 @@ fn find_prefixed_links(text: &str) -> Result<Vec<Link>, LinkError> {
         }
     }
     Ok(links)
+}
+
+/// Returns whether each of `links` is a hash after white space, so that its scheme may be the end
+/// of a heading such as `Recordings in Vesna:`.
+fn has_only_headings(text: &str, links: &[Link]) -> bool {
+    links.iter().all(|link| matches!(link, Link::Content(_)))
+        && text
+            .to_ascii_lowercase()
+            .split(SCHEME)
+            .skip(1)
+            .all(|rest| rest.is_empty() || rest.starts_with(is_line_decoration))
 }
 
 fn find_bare_hashes(text: &str) -> Vec<Link> {
@@ -488,6 +499,17 @@ mod tests {
             (format!("vesna:{DIGITS}?name=%D0%AD%D1"), None),
         ] {
             assert_eq!(text.parse(), Ok(create_link(name)), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn heading_that_ends_with_the_scheme_hides_no_bare_hash() {
+        let hashes = [0xab, 0xcd, 0xef].map(|byte| ContentHash([byte; 32]));
+        let expected = Vec::from(hashes.map(|hash| Link::Content(hash.into())));
+        for (space, separator) in [("\n", "\n"), (" ", ", "), ("\r\n> ", "\r\n> ")] {
+            let list = hashes.map(|hash| hash.to_string()).join(separator);
+            let text = format!("Записи в Vesna:{space}{list}");
+            assert_eq!(Link::find_all(&text).unwrap(), expected, "{text:?}");
         }
     }
 

@@ -215,6 +215,7 @@ impl Searches {
                 .map(|(_, search)| search),
         }
         .ok_or(QueryError::NoSearchToContinue)?;
+        search.results.start_continuation(search_id.is_some());
         if context.protocol.continue_search(context.time, search.id) {
             search.paging_state = Some(PagingState::Paging);
         } else if search.paging_state == Some(PagingState::Incomplete) {

@@ -190,6 +190,7 @@ impl DownloadDriver {
             let query = SearchQuery::parse(&text);
             descriptions
                 .retain(|(_, file)| query.rank_file(file).is_ok_and(|rank| rank < Rank::Partial));
+            descriptions.dedup_by_key(|&mut (id, _)| id);
             descriptions
         };
         self.jobs.submit(JobKind::Filter, find_matches, |downloads, context, matches| {

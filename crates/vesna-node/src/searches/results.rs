@@ -45,6 +45,8 @@ struct ListedFile {
     directory: String,
     /// Whether the file is in `Results::changes`.
     is_pending: bool,
+    /// The value of `Results::continuation_count` when the file was first reported.
+    first_stream_index: Option<u32>,
 }
 
 pub(super) struct Results {
@@ -53,6 +55,9 @@ pub(super) struct Results {
     pub(super) near_misses: Vec<FileInfo>,
     results: BTreeMap<ContentHash, Box<ListedFile>>,
     changes: VecDeque<ContentHash>,
+    continuation_count: u32,
+    /// Changes of the files that were first reported before this stream are not reported.
+    min_stream_index: u32,
     unconfirmed_count: usize,
     newest_editions: NewestEditions,
     has_omissions: bool,
@@ -66,6 +71,8 @@ impl Results {
             near_misses: Vec::new(),
             results: BTreeMap::new(),
             changes: VecDeque::new(),
+            continuation_count: 0,
+            min_stream_index: 0,
             unconfirmed_count: 0,
             newest_editions: NewestEditions::default(),
             has_omissions: false,
@@ -103,7 +110,15 @@ impl Results {
             let directory = result.file.directory.clone();
             let path = EpisodePath::parse(&directory, &result.file.name);
             let alternatives = Vec::new();
-            let listed = ListedFile { result, path, alternatives, directory, is_pending: true };
+            let (is_pending, first_stream_index) = (true, None);
+            let listed = ListedFile {
+                result,
+                path,
+                alternatives,
+                directory,
+                is_pending,
+                first_stream_index,
+            };
             self.results.insert(hash, listed.into());
             self.changes.push_back(hash);
         }
@@ -137,14 +152,26 @@ impl Results {
         rows.into_iter().map(apply_directory).collect()
     }
 
+    /// Starts the next stream. Unless its client `has_earlier_results`, it would take a change of
+    /// one for a new result, and so gets none.
+    pub(super) fn start_continuation(&mut self, has_earlier_results: bool) {
+        self.continuation_count += 1;
+        self.min_stream_index = if has_earlier_results { 0 } else { self.continuation_count };
+    }
+
     /// Returns the next result that is new or has changed.
     pub(super) fn poll_change(&mut self) -> Option<SearchResult> {
-        let listed = self.results.get_mut(&self.changes.pop_front()?)?;
-        listed.is_pending = false;
-        let mut result = listed.result.clone();
-        result.file.directory.clone_from(&listed.directory);
-        add_other_name(&mut result, &listed.result.file);
-        Some(result)
+        loop {
+            let listed = self.results.get_mut(&self.changes.pop_front()?)?;
+            listed.is_pending = false;
+            let stream_index = *listed.first_stream_index.get_or_insert(self.continuation_count);
+            if stream_index >= self.min_stream_index {
+                let mut result = listed.result.clone();
+                result.file.directory.clone_from(&listed.directory);
+                add_other_name(&mut result, &listed.result.file);
+                return Some(result);
+            }
+        }
     }
 
     pub(super) fn len(&self) -> usize {

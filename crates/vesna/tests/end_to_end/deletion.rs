@@ -199,6 +199,18 @@ fn list_has_dates_and_is_filtered_by_the_words_that_found_a_download() {
     }
 }
 
+#[test]
+fn list_is_filtered_by_the_name_under_which_a_download_was_saved() {
+    let [downloader, source] = &start_line();
+    let hash = source.share_file("REC_0001.mp3", b"interview");
+    let link = format!("vesna:{hash}?name=Interview+0001.mp3");
+    downloader.expect_success(&["get", &link, "--output", "Сахаров 0001.mp3"]);
+    for word in ["Сахаров", "interview", "0001"] {
+        assert_eq!(downloader.query_json(&["download", "list", word]).len(), 1, "{word}");
+    }
+    assert!(downloader.query_json(&["download", "list", "Бродский"]).is_empty());
+}
+
 /// Returns a node that has saved `usb/a.mp3`, and was killed before its list had the completion.
 fn lose_completion() -> TestNode {
     let [mut node, source] = start_line();

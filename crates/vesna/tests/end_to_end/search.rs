@@ -87,6 +87,26 @@ fn append_remaining_pages(node: &TestNode, word: &str, results: &mut Vec<Value>)
 }
 
 #[test]
+fn continuation_repeats_no_result_whose_directory_has_changed() {
+    const FILE_COUNT: usize = 2500;
+    let [anna, boris, vera] = start_line();
+    let write_series = |node: &TestNode, directory: &str, step: usize| {
+        for number in (1..=FILE_COUNT).step_by(step) {
+            let path = format!("radio/{directory}/новости {number}.mp3");
+            node.write_file(&path, number.to_string().as_bytes());
+        }
+        node.expect_success(&["share", "add", "radio"]);
+    };
+    write_series(&boris, "Радио", 1);
+    write_series(&vera, "Архив", 2);
+    let mut results = anna.query_json(&["search", "новости"]);
+    let first_page_len = results.len();
+    append_remaining_pages(&anna, "новости", &mut results);
+    assert!(results.len() > first_page_len);
+    assert_eq!(HashSet::<&str>::from_iter(list_names(&results)).len(), results.len());
+}
+
+#[test]
 fn continuation_while_offline_keeps_the_search() {
     const FILE_COUNT: usize = 1500;
     let [anna, mut boris, vera] = start_line();

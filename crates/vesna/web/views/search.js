@@ -166,8 +166,11 @@ export class SearchView {
     }
     if (signal.aborted) return;
     // No entry came online within the timeout, and the search still waits for one.
-    if (this.#state === "offline") await this.#readUpdates(false, signal);
-    else if (this.#isWaiting()) this.#state = "incomplete";
+    if (this.#state === "offline") {
+      // A new search orders only its own results, and Download all would omit the earlier rows.
+      if (!more) this.#list.clear();
+      await this.#readUpdates(more, signal);
+    } else if (this.#isWaiting()) this.#state = "incomplete";
   }
 
   /** @param {Suggestion} suggestion */
