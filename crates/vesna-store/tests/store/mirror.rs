@@ -186,3 +186,38 @@ fn announcement_replaces_a_description_that_was_listed_to_suppress_it() {
     let shard = fixture.start_mirror().read_shard(catalog.iter_shard_hashes().next().unwrap());
     assert_eq!(shard.files(), [revocation.to_file_info()]);
 }
+
+#[test]
+fn copy_that_the_disk_refused_to_hide_or_delete_is_not_offered_after_a_restart() {
+    for is_deleted in [false, true] {
+        let mut fixture = Fixture::new().start_mirror();
+        let recording = fixture.add_copy("withdrawn.mp3", 100);
+        let path = list_copy_files(&fixture.get_path("")).remove(0);
+        let content = fs::read(&path).unwrap();
+        fixture.add_copy("listed.mp3", 100);
+        // A directory under the name of the copy fails each write and unlink, also for root.
+        fs::remove_file(&path).unwrap();
+        fs::create_dir(&path).unwrap();
+        match is_deleted {
+            true => fixture.store.mirror().delete_copy(&recording.info.hash),
+            false => fixture.store.mirror().commit_copy(recording.info.clone(), false),
+        }
+        fixture.wait_for_mirror();
+        assert_eq!(fixture.store.mirror().get_failed_write_count(), 1);
+        // The file is unreadable at the first restart, and intact at the second.
+        let fixture = fixture.restart(|_| {}).start_mirror();
+        let mut fixture = fixture
+            .restart(|_| fs::remove_dir(&path).and_then(|()| fs::write(&path, &content)).unwrap())
+            .start_mirror();
+        assert_eq!(fixture.search("mp3"), ["listed.mp3"], "is_deleted: {is_deleted}");
+        assert_eq!(fixture.serve(&recording), Err(ReadError::Unavailable));
+
+        // The disk has taken the change by now, so the record is erased.
+        assert!(!fixture.get_path("data/mirror-retractions.vesna").exists());
+        let mut fixture = fixture.restart(|_| {}).start_mirror();
+        assert_eq!(fixture.search("mp3"), ["listed.mp3"]);
+        fixture.store.mirror().commit_copy(recording.info.clone(), true);
+        fixture.wait_for_mirror();
+        assert_eq!(fixture.restart(|_| {}).start_mirror().serve(&recording), Ok(()));
+    }
+}

@@ -676,27 +676,37 @@ fn returning_disk_offers_no_former_name() {
     wait_until(|| search_names(&stranger) == expected_names);
 }
 
-#[test]
-fn returning_disk_offers_no_hidden_directory_of_a_deleted_file() {
-    let [mut publisher, mut custodian, stranger] = start_line();
+fn list_directories(stranger: &TestNode) -> Vec<serde_json::Value> {
+    let rows = stranger.query_json(&["search", "эфир"]);
+    Vec::from_iter(rows.iter().map(|row| row["directory"].clone()))
+}
+
+/// Releases two episodes, deletes the first, and hides their directory while the disk is absent.
+fn hide_directory_without_the_disk(
+    publisher: &TestNode,
+    custodian: &mut TestNode,
+    stranger: &TestNode,
+) {
     (1..=2).for_each(|number| {
         _ = publisher.share_file(&format!("Ivanov/Эфир {number}.mp3"), &[number])
     });
-    start_deposit(&publisher, &custodian);
-    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 2, 0]);
     fs::remove_file(publisher.resolve_path("radio/Ivanov/Эфир 1.mp3")).unwrap();
     publisher.expect_success(&["share", "add", "radio"]);
-    wait_until(|| get_status(&publisher)["own"]["missing"]["file_count"] == 1);
+    wait_until(|| get_status(publisher)["own"]["missing"]["file_count"] == 1);
     custodian.stop_process();
     publisher.expect_success(&["share", "add", "radio", "--no-directory-names"]);
-    swap_deposit_directory(&custodian);
+    swap_deposit_directory(custodian);
     custodian.run(&[]);
     stranger.wait_for_friends();
-    let list_directories = || {
-        let rows = stranger.query_json(&["search", "эфир"]);
-        Vec::from_iter(rows.iter().map(|row| row["directory"].clone()))
-    };
-    wait_until(|| list_directories() == [""]);
+    wait_until(|| list_directories(stranger) == [""]);
+}
+
+#[test]
+fn returning_disk_offers_no_hidden_directory_of_a_deleted_file() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    hide_directory_without_the_disk(&publisher, &mut custodian, &stranger);
     publisher.stop_process();
     custodian.stop_process();
     swap_deposit_directory(&custodian);
@@ -708,5 +718,117 @@ fn returning_disk_offers_no_hidden_directory_of_a_deleted_file() {
     assert_eq!(search_names(&stranger), ["Эфир 3.mp3"]);
     publisher.run(&[]);
     wait_until(|| search_names(&stranger).len() == 3);
-    assert!(!json!(list_directories()).to_string().contains("Ivanov"));
+    assert!(!json!(list_directories(&stranger)).to_string().contains("Ivanov"));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn disk_that_returns_after_30_days_withholds_a_withdrawn_file_that_had_not_fitted() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    start_deposit(&publisher, &custodian);
+    publisher.share_file("Эфир 1.mp3", b"first");
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    publisher.share_file("Эфир large.mp3", &generate_content(150_000));
+    wait_for_deposit(&publisher, "complete", [0, 1, 1, 0]);
+    publisher.share_file("Эфир 3.mp3", b"third");
+    wait_for_deposit(&publisher, "complete", [0, 2, 1, 0]);
+    custodian.expect_success(&["deposit", "accept", "previous", "--quota-gb", "0.00014"]);
+    restart_with_other_directory(&publisher, &mut custodian);
+    let wait_for_counts = |expected_counts: [u64; 3]| {
+        wait_until(|| {
+            let own = &get_status(&publisher)["own"];
+            let counts = ["queued", "waiting", "released"].map(|name| &own[name]["file_count"]);
+            json!(counts) == json!(expected_counts)
+        });
+    };
+    wait_for_counts([1, 1, 1]);
+    custodian.stop_process();
+    custodian.set_clock_offset(7);
+    custodian.run(&[]);
+    wait_for_counts([1, 0, 2]);
+    expire_substitute(&custodian);
+    custodian.expect_success(&["deposit", "accept", "previous", "--quota-gb", "0.5"]);
+    wait_for_counts([0, 1, 2]);
+    publisher.expect_success(&["share", "remove", "radio/Эфир large.mp3"]);
+    wait_until(|| get_status(&custodian)["stored"][0]["file_count"] == 2);
+    publisher.kill();
+    custodian.stop_process();
+    swap_deposit_directory(&custodian);
+    custodian.set_clock_offset(14);
+    custodian.run(&[]);
+    wait_until(|| search_names(&stranger).contains(&"Эфир 3.mp3".into()));
+    assert_eq!(search_names(&stranger), ["Эфир 1.mp3", "Эфир 3.mp3"]);
+}
+
+#[test]
+fn disk_that_returns_after_30_days_withholds_a_file_that_a_restored_publisher_withdrew() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    deposit_episodes(&publisher, &custodian);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+    custodian.stop_process();
+    swap_deposit_directory(&custodian);
+    restore_backup(&mut publisher);
+    custodian.run(&[]);
+    publisher.share_file("Эфир 2.mp3", b"second");
+    wait_for_deposit(&publisher, "complete", [0, 1, 0, 0]);
+    publisher.expect_success(&["share", "remove", "radio/Эфир 2.mp3"]);
+    wait_until(|| get_status(&custodian)["stored"][0]["file_count"] == 0);
+    publisher.kill();
+    expire_substitute(&custodian);
+    custodian.stop_process();
+    swap_deposit_directory(&custodian);
+    custodian.run(&[]);
+    wait_until(|| !search_names(&stranger).is_empty());
+    assert_eq!(search_names(&stranger), ["Эфир 1.mp3"]);
+}
+
+#[test]
+fn deleted_file_whose_directory_was_hidden_without_the_disk_stays_released_after_a_restore() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    hide_directory_without_the_disk(&publisher, &mut custodian, &stranger);
+    custodian.stop_process();
+    restore_backup(&mut publisher);
+    swap_deposit_directory(&custodian);
+    custodian.run(&[]);
+    publisher.share_file("Эфир 2.mp3", &[2]);
+    wait_until(|| {
+        let own = &get_status(&publisher)["own"];
+        own["state"] == "complete" && own["missing"]["file_count"] == 1
+    });
+    let withheld_count = get_status(&publisher)["own"]["withheld"]["file_count"].take();
+    assert_eq!(withheld_count, 0, "the deleted file is withheld");
+    wait_until(|| list_directories(&stranger) == ["", ""]);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn returning_disk_releases_a_renamed_file_in_its_turn_while_the_publisher_is_offline() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    start_deposit(&publisher, &custodian);
+    publisher.expect_success(&["deposit", "schedule", "--daily", "12:00", "--count", "1"]);
+    // The schedule's first release is over a day away while the custodian's clock is behind.
+    wait_for_deposit(&publisher, "complete", [0, 0, 0, 0]);
+    custodian.stop_process();
+    custodian.set_clock_offset(-3);
+    custodian.run(&[]);
+    for number in 1..=2 {
+        publisher.share_file(&format!("Эфир {number}.mp3"), &[number]);
+        wait_for_deposit(&publisher, "complete", [0, number.into(), 0, 0]);
+    }
+    custodian.stop_process();
+    wait_for_state(&publisher, "offline");
+    rename_path(&publisher, "radio/Эфир 1.mp3", "radio/Эфир renamed.mp3");
+    publisher.expect_success(&["share", "add", "radio"]);
+    swap_deposit_directory(&custodian);
+    custodian.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 2, 0, 0]);
+    publisher.kill();
+    custodian.stop_process();
+    assert!(!has_trace(&custodian.resolve_path("data"), "renamed"));
+    swap_deposit_directory(&custodian);
+    custodian.set_clock_offset(2);
+    custodian.run(&[]);
+    wait_until(|| !search_names(&stranger).is_empty());
+    assert!(search_names(&stranger).contains(&"Эфир renamed.mp3".into()), "the file is skipped");
 }

@@ -933,3 +933,27 @@ fn known_issue_edition_that_is_withheld_at_a_restore_does_not_return() {
     let released_count = get_status(&publisher)["own"]["released"]["file_count"].take();
     assert_eq!(released_count, 3, "known issue: the edition stays withheld");
 }
+
+#[test]
+fn emptied_custodian_gets_a_superseded_catalog_from_before_a_lost_ledger() {
+    let [maintainer, custodian] = &mut start_line();
+    maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
+    maintainer.expect_success(&["catalog", "add", &maintainer.share_file("Эфир 1.mp3", b"first")]);
+    start_deposit(maintainer, custodian);
+    wait_for_deposit(maintainer, "complete", [0, 0, 3, 0]);
+    maintainer.expect_success(&["catalog", "add", &maintainer.share_file("Эфир 2.mp3", b"second")]);
+    wait_for_deposit(maintainer, "complete", [0, 3, 3, 0]);
+    maintainer.stop_process();
+    maintainer.write_file("data/ledger.vesna", b"damaged");
+    maintainer.run(&[]);
+    maintainer.wait_for_friends();
+    wait_for_deposit(maintainer, "complete", [0, 3, 3, 0]);
+    maintainer.stop_process();
+    custodian.stop_process();
+    crate::deposit_faults::swap_deposit_directory(custodian);
+    custodian.run(&[]);
+    maintainer.run(&[]);
+    wait_until_complete(maintainer);
+    assert_eq!(count_stored_files(custodian), 6, "the released catalog is lost");
+    wait_for_deposit(maintainer, "complete", [0, 3, 3, 0]);
+}

@@ -535,3 +535,29 @@ fn read_only_mirror_hides_a_withdrawn_file_and_stores_the_edition_later() {
     mirror.run(&[]);
     wait_for_mirror(&mirror, "hidden_count", 1);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "known issue: the withdrawn file is offered")]
+fn known_issue_mirror_that_can_write_nothing_forgets_a_withdrawal_at_a_restart() {
+    let [mut maintainer, mut mirror, stranger] = start_line();
+    mirror.stop_process();
+    mirror.run_with_faulty_disk();
+    mirror.wait_for_friends();
+    let name = "Эфир 1.mp3";
+    let link = mirror_files(&maintainer, &mirror, &[name]);
+    wait_for_settled_mirror(&mirror);
+    mirror.set_writes_failing(true);
+    maintainer.expect_success(&["share", "remove", "radio"]);
+    maintainer.expect_success(&["catalog", "remove", &blake3::hash(name.as_bytes()).to_hex()]);
+    // This command starts a lookup, and may fail to store its result.
+    mirror.build_command(&["mirror", "follow", &link]).output().unwrap();
+    wait_for_mirror(&mirror, "hidden_count", 1);
+    maintainer.kill();
+    mirror.kill();
+    mirror.run(&[]);
+    wait_for_mirror(&mirror, "copy_count", 1);
+    mirror.share_file("Эфир 2.mp3", b"proves that the mirror answers");
+    wait_until(|| search_names(&stranger).contains(&"Эфир 2.mp3".into()));
+    assert_eq!(search_names(&stranger).len(), 1, "known issue: the withdrawn file is offered");
+}

@@ -223,3 +223,38 @@ fn edit_before_the_library_is_shared_again_withholds_the_old_version() {
     testbed.run_until_idle();
     assert_eq!((&*testbed.list_offered(), count_copies(&testbed)), ("b", 3));
 }
+
+#[test]
+fn hidden_directory_withholds_a_released_edition_that_the_custodian_cannot_send_back() {
+    // A share of the subdirectory itself has no directory name either, and hides none.
+    for (old_directory, hides_directory_names, is_withheld) in
+        [("Ivanov", true, true), ("Ivanov", false, false), ("", true, false)]
+    {
+        for is_shared_before_list in [false, true] {
+            let mut testbed = Testbed::start_deposit();
+            testbed.custodian.disk.has_legacy_reports = true;
+            testbed.publisher.disk.directory = old_directory.into();
+            testbed.add_file("a", 1);
+            testbed.add_edition(&["a"], 1);
+            testbed.run_until_idle();
+            let content = testbed.publisher.disk.library["a"].clone();
+            restore_publisher(&mut testbed, false);
+            if !is_shared_before_list {
+                reconnect_nodes(&mut testbed);
+            }
+            let disk = testbed.change_library();
+            disk.hides_directory_names = hides_directory_names;
+            disk.library.insert("b".into(), content);
+            testbed.run_until_idle();
+            testbed.restart_publisher();
+            testbed.run_until_idle();
+            let expected = if is_withheld { "b".into() } else { format!("b {EDITION}") };
+            assert_eq!(
+                testbed.list_offered(),
+                expected,
+                "{old_directory}, {is_shared_before_list}"
+            );
+            assert_eq!(count_copies(&testbed), 2);
+        }
+    }
+}

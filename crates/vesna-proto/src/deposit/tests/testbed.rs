@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use crate::deposit::message::Message;
+use crate::deposit::message::{Message, Response};
 use crate::deposit::*;
 use crate::tree::{self, Tree};
 use crate::{CHUNK_LEN, ChunkSet, ContentHash, FileInfo, Lane, LinkId, Tags, Time};
@@ -21,6 +21,9 @@ pub(super) const START_UNIX_S: u64 = 1_799_366_400;
 
 pub(super) const EDITION: &str = "series.vesna-collection";
 
+/// The length of a report of release 0.2.0.
+const LEGACY_REPORT_LEN: usize = 41;
+
 const STEP: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Default)]
@@ -30,6 +33,12 @@ pub(super) struct Disk {
     pub(super) rejects_accounts: bool,
     pub(super) is_library_unmounted: bool,
     pub(super) may_lack_disk: bool,
+    /// Whether the custodian's reports lack the flags that release 0.2.0 does not send.
+    pub(super) has_legacy_reports: bool,
+    /// The directory of each recording in `library`.
+    pub(super) directory: String,
+    /// Whether the share of `library` sends no directory names.
+    pub(super) hides_directory_names: bool,
     /// The arguments of [`CustodianStorage::withhold_absent_files`].
     pub(super) absent_hashes: Vec<ContentHash>,
     pub(super) library: BTreeMap<String, Vec<u8>>,
@@ -183,7 +192,10 @@ impl PublisherStorage for Disk {
                     FileOrigin::Collection { name: name.clone(), directory: Some(String::new()) },
                 )
             },
-            false => LibraryFile::new(describe_file(name, content), FileOrigin::Path(name.clone())),
+            false => LibraryFile::new(
+                FileInfo { directory: self.directory.clone(), ..describe_file(name, content) },
+                FileOrigin::Path(name.clone()),
+            ),
         });
         files.collect()
     }
@@ -311,7 +323,13 @@ impl Node {
         });
         for (link, bytes) in control.iter().chain(bulk.iter().rev()) {
             assert!(bytes.len() <= crate::MAX_MESSAGE_LEN);
-            receiver.queues.handle_message(*link, bytes, LINE_RATE).unwrap();
+            let is_legacy_report = self.disk.has_legacy_reports
+                && matches!(
+                    Message::decode(bytes),
+                    Ok(Some(Message::Response(Ok(Response::Report(_)))))
+                );
+            let len = if is_legacy_report { LEGACY_REPORT_LEN } else { bytes.len() };
+            receiver.queues.handle_message(*link, &bytes[..len], LINE_RATE).unwrap();
         }
         let messages = bulk.iter().map(|(_, bytes)| Message::decode(bytes).unwrap());
         let padding_count = messages.filter(|message| *message == Some(Message::Padding)).count();
