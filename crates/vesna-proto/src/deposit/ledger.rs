@@ -637,10 +637,11 @@ impl Ledger {
         self.records.get(hash).map(|record| (self.to_stored(record), record.digest.is_some()))
     }
 
-    /// Returns whether `stored` was last stored for release under another serial.
-    pub(super) fn has_other_serial(&self, stored: &StoredFile) -> bool {
+    /// Returns whether `stored` was last stored for release under another serial, or may have one
+    /// from a lost ledger on an absent disk.
+    pub(super) fn may_have_other_serial(&self, stored: &StoredFile) -> bool {
         let serial = self.records.get(&stored.file.hash).and_then(Record::get_release_serial);
-        serial.is_some_and(|serial| serial != stored.serial)
+        serial.map_or(self.is_list_partial, |serial| serial != stored.serial)
     }
 
     /// Returns the size of `hash`, if the custodian has it.

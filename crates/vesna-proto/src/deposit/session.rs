@@ -131,7 +131,9 @@ impl Session {
         let is_withholding = next_file.as_ref().is_some_and(|(stored, has_content)| {
             *has_content && stored.serial == StoredFile::WITHHELD_SERIAL
         });
-        if (report.may_lack_disk || report.can_withhold_absent) && !is_withholding {
+        // A disk may return after `may_lack_disk` has ended.
+        let can_withhold_absent = report.may_lack_disk || report.can_withhold_absent;
+        if can_withhold_absent && !is_withholding {
             let hashes = self.absent_hashes.difference(&self.confirmed_absent_hashes);
             let hashes = Vec::from_iter(hashes.copied().take(u8::MAX.into()));
             if !hashes.is_empty() {
@@ -166,9 +168,9 @@ impl Session {
             }
             Some(transfer) if !transfer.is_complete() => None,
             // A tombstone with the new serial would not match the copy on an absent disk.
-            _ if report.may_lack_disk
+            _ if can_withhold_absent
                 && !has_content
-                && ledger.has_other_serial(&stored)
+                && ledger.may_have_other_serial(&stored)
                 && !self.confirmed_absent_hashes.contains(&stored.file.hash) =>
             {
                 Some(Request::WithholdAbsent(vec![stored.file.hash]))
