@@ -11,7 +11,7 @@ mod copy_file;
 mod index;
 mod verification;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -83,6 +83,8 @@ pub struct CopyStore {
     open_files: Mutex<Lru<Arc<CopyFile>>>,
     /// The files that have left `index`, and whose unlink has not succeeded.
     pending_deletions: Mutex<HashMap<CopyId, ContentHash>>,
+    /// The copies that are not offered, although their files may say so, since a write has failed.
+    pending_hides: Mutex<BTreeSet<ContentHash>>,
     /// The files that are under another key, or of a newer version.
     foreign_ids: Mutex<HashSet<CopyId>>,
     external_change_count: AtomicU64,
@@ -100,6 +102,7 @@ impl CopyStore {
             index: Mutex::default(),
             open_files: Mutex::new(Lru::new()),
             pending_deletions: Mutex::default(),
+            pending_hides: Mutex::default(),
             foreign_ids: Mutex::default(),
             external_change_count: AtomicU64::new(0),
             verification: Mutex::default(),
@@ -164,7 +167,12 @@ impl CopyStore {
                     self.pending_deletions.lock().insert(id, file.hash);
                     true
                 }
-                Ok(Some(description)) => {
+                Ok(Some(mut description)) => {
+                    if description.state == CopyState::Offered
+                        && self.pending_hides.lock().contains(&description.file.hash)
+                    {
+                        description.state = CopyState::Hidden;
+                    }
                     self.remove_from_index(&description.file.hash);
                     self.insert_complete(id, description);
                     true
@@ -317,6 +325,7 @@ impl CopyStore {
             let id = id.ok_or(io::ErrorKind::InvalidInput)?;
             if !state.is_offered() {
                 self.index.lock().hide(&file.hash);
+                self.pending_hides.lock().insert(file.hash);
             }
             // A cached handle would still accept writes to a file that has been unlinked.
             match self.open_whole_file(id, file.size) {
@@ -327,6 +336,7 @@ impl CopyStore {
                 copy => {
                     copy?.replace_description(description)?;
                     self.insert_complete(id, description.clone());
+                    self.pending_hides.lock().remove(&file.hash);
                 }
             }
         }
@@ -337,7 +347,30 @@ impl CopyStore {
     /// longer offered, and every call for `hash` fails until its file is unlinked.
     pub fn delete_copy(&self, hash: &ContentHash) -> io::Result<()> {
         self.remove_from_index(hash);
+        self.pending_hides.lock().remove(hash);
         self.unlink_pending(|_, other_hash| other_hash == hash)
+    }
+
+    /// Returns the copies that were hidden or deleted, and that the next [`Self::load`] may offer.
+    pub(crate) fn list_unwritten_retractions(&self) -> BTreeSet<ContentHash> {
+        let mut hashes = BTreeSet::from_iter(self.pending_deletions.lock().values().copied());
+        // The other files are duplicates.
+        hashes.retain(|hash| self.get_description(hash).is_none());
+        hashes.extend(self.pending_hides.lock().iter());
+        hashes
+    }
+
+    /// Makes [`Self::load`] hide the copies of `hashes`, from [`Self::list_unwritten_retractions`].
+    pub(crate) fn set_pending_hides(&mut self, hashes: BTreeSet<ContentHash>) {
+        *self.pending_hides.get_mut() = hashes;
+    }
+
+    /// Repeats the failed writes that hide a copy.
+    pub(crate) fn write_pending_hides(&self) -> io::Result<()> {
+        let hashes = self.pending_hides.lock().clone();
+        let copies = hashes.iter().filter_map(|hash| self.get_description(hash));
+        let copies = Vec::from_iter(copies.filter(|copy| copy.state == CopyState::Hidden));
+        if copies.is_empty() { Ok(()) } else { self.commit_copies(&copies) }
     }
 
     /// Deletes the copies of `hashes`, and returns when no later [`Self::load`] could find one.

@@ -39,6 +39,9 @@ const STATE_DOCUMENTS: [&str; 2] = [MIRROR_STATE, "mirror-state-copy"];
 /// The name of the document with the editions and shards that the disk of the copies has refused.
 const MIRROR_BUFFERS: &str = "mirror-buffers";
 
+/// The name of the document with the copies that their disk has refused to hide or to delete.
+const MIRROR_RETRACTIONS: &str = "mirror-retractions";
+
 /// The name of the document with the purges. It outlasts the state, the key and the copies.
 pub const MIRROR_PURGES: &str = "mirror-purges";
 
@@ -119,6 +122,8 @@ struct Cache {
     buffers: MetadataBuffers,
     /// The descriptions in [`MIRROR_BUFFERS`].
     saved_buffers: BTreeMap<ContentHash, CopyDescription>,
+    /// The content of [`MIRROR_RETRACTIONS`].
+    saved_retractions: BTreeSet<ContentHash>,
 }
 
 impl Mirror {
@@ -181,6 +186,8 @@ impl Mirror {
                 // The next check tries again.
                 let _ = shared.write_buffers();
                 let _ = shared.save_buffers();
+                let _ = shared.get_copies().map(|copies| copies.write_pending_hides());
+                let _ = shared.save_retractions();
                 Ok(())
             });
         }
@@ -229,7 +236,8 @@ impl Mirror {
             let Some(copies) = shared.get_copies() else { return Ok(()) };
             let result = update(&copies).add_context("write in", copies.path());
             shared.failed_write_count.fetch_add(result.is_err().into(), Ordering::Relaxed);
-            result
+            // A failure may leave a record to write, and a success one to erase.
+            result.and(shared.save_retractions())
         });
     }
 
@@ -296,6 +304,9 @@ impl SharedMirror {
             let mut copies = CopyStore::new(path.clone(), &*self.load_key(&path)?);
             // A file that was fetched again while its disk was absent keeps its generation.
             copies.keeps_min_owner_data = true;
+            let saved_retractions: BTreeSet<ContentHash> =
+                self.directory.load_replaceable(MIRROR_RETRACTIONS)?.unwrap_or_default();
+            copies.set_pending_hides(saved_retractions.clone());
             let copies = Arc::new(copies);
             let saved_purges: Option<MirrorState> =
                 self.directory.load_replaceable(MIRROR_PURGES)?;
@@ -314,6 +325,7 @@ impl SharedMirror {
                 saved_purges,
                 saved_buffers: buffers.list_committed(),
                 buffers,
+                saved_retractions,
                 ..Cache::default()
             };
             copies.load(&self.is_stopping).add_context("read", &path)?;
@@ -371,6 +383,20 @@ impl SharedMirror {
                 false => self.directory.save(MIRROR_BUFFERS, &buffers)?,
             }
             self.cache.lock().saved_buffers = descriptions;
+        }
+        Ok(())
+    }
+
+    /// Updates [`MIRROR_RETRACTIONS`], if the unwritten retractions have changed.
+    fn save_retractions(&self) -> Result<(), Error> {
+        let Some(copies) = self.get_copies() else { return Ok(()) };
+        let hashes = copies.list_unwritten_retractions();
+        if hashes != self.cache.lock().saved_retractions {
+            match hashes.is_empty() {
+                true => self.directory.destroy_document(MIRROR_RETRACTIONS)?,
+                false => self.directory.save(MIRROR_RETRACTIONS, &hashes)?,
+            }
+            self.cache.lock().saved_retractions = hashes;
         }
         Ok(())
     }
@@ -434,6 +460,7 @@ impl SharedMirror {
         let path = self.directory.path().join(MIRROR_DIRECTORY);
         CopyStore::delete_directory(&path).add_context("delete", &path)?;
         self.directory.destroy_document(MIRROR_BUFFERS)?;
+        self.directory.destroy_document(MIRROR_RETRACTIONS)?;
         // Release fb2d487 kept the purges in the state alone.
         let state: Option<MirrorState> = self.directory.load_replaceable(MIRROR_STATE)?;
         if let Some(purges) = state.as_ref().and_then(MirrorState::extract_purges)

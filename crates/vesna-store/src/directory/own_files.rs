@@ -28,6 +28,7 @@ const FILE_NAMES: &[&str] = &[
     "mirror-key",
     "mirror-key-copy",
     "mirror-purges",
+    "mirror-retractions",
     "mirror-state",
     "mirror-state-copy",
     "reserve",
