@@ -307,6 +307,10 @@ impl PublisherStorage for DepositStore {
         self.sources.library.find_directory_depth(path)
     }
 
+    fn has_hidden_directory(&self, path: &Path) -> bool {
+        self.sources.library.has_hidden_directory(path)
+    }
+
     fn examine_members<'a>(
         &self,
         directory: Option<&Path>,

@@ -179,6 +179,12 @@ struct Record {
     /// Whether it is missing, and the custodian's copy has a directory name that was hidden since.
     #[serde(default, skip_serializing_if = "is_default")]
     has_outdated_directory: bool,
+    /// The number of directory names in the custodian's description.
+    #[serde(default, skip_serializing_if = "is_default")]
+    stored_depth: u16,
+    /// [`PublisherStorage::has_hidden_directory`], if the custodian may have more directory names.
+    #[serde(skip)]
+    has_hidden_directory: bool,
     /// The files of this ledger that a shard lists. They are read when a file does not fit.
     #[serde(skip)]
     listed_hashes: Option<Vec<ContentHash>>,
@@ -199,6 +205,10 @@ struct Record {
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
+}
+
+fn count_directory_names(file: &FileInfo) -> u16 {
+    file.directory.split_terminator('/').count().try_into().unwrap_or(u16::MAX)
 }
 
 impl Record {
@@ -229,6 +239,8 @@ impl Record {
             exempt_hashes: BTreeSet::new(),
             was_blocked: false,
             has_outdated_directory: false,
+            stored_depth: 0,
+            has_hidden_directory: false,
             listed_hashes: None,
             is_retained: false,
             adopted_members: None,
@@ -588,6 +600,7 @@ impl Ledger {
                 .filter(|&serial| serial <= self.peak_released_serial)
                 .filter(|_| stored.serial == StoredFile::WITHHELD_SERIAL && !record.was_blocked);
             record.was_blocked = false;
+            record.stored_depth = count_directory_names(&stored.file);
             record.has_outdated_directory &= stored.file != record.file;
             (record.serial, record.digest) = (Some(stored.serial), Some(stored.compute_digest()));
         }

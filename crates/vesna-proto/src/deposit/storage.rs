@@ -305,6 +305,11 @@ pub trait PublisherStorage {
     /// Returns how many of the directories above `path` may be named, if a share covers it.
     fn get_directory_depth(&self, path: &Path) -> Option<usize>;
 
+    /// Returns whether a share without directory names has the file at `path` in a subdirectory.
+    fn has_hidden_directory(&self, _path: &Path) -> bool {
+        false
+    }
+
     /// Returns the hash and the state of each member, if `content` is a collection. It lists
     /// `directory`, if that is known. `get_last_path` returns where a share last had a hash.
     fn examine_members<'a>(

@@ -85,6 +85,15 @@ impl Library {
         policy.find_share(path).map(|_| policy.get_directory_depth(path).into())
     }
 
+    /// Implements [`vesna_proto::deposit::PublisherStorage::has_hidden_directory`].
+    pub(crate) fn has_hidden_directory(&self, path: &Path) -> bool {
+        let policy = self.get_policy();
+        let mut shares = policy.iter_shares(path).map(|index| &policy.shares()[index]);
+        shares.any(|share| {
+            !share.directory_names && path.parent().is_some_and(|parent| parent != share.path)
+        })
+    }
+
     /// Returns what the rules, the index and the disk say about each of `files`.
     pub(crate) fn explain_absences(&self, files: &[AbsentFile]) -> Vec<Absence> {
         let (policy, is_indexing) = (self.get_policy(), self.is_indexing());

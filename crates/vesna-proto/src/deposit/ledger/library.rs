@@ -35,6 +35,7 @@ impl Ledger {
         self.find_retained_shards(storage);
         self.parse_adopted_collections(storage);
         self.examine_members(storage);
+        self.find_hidden_directories(storage);
         if has_report {
             self.apply_report();
         } else {

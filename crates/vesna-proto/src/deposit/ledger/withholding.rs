@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{FileState, Ledger, Record};
+use super::{FileState, Ledger, Record, count_directory_names};
 use crate::deposit::{FileOrigin, MemberPathState, PublisherStorage, StoredFile};
 use crate::{ContentHash, FileInfo, MAX_FETCHED_SIZE};
 
@@ -39,6 +39,16 @@ impl Ledger {
             self.records.entry(hash).and_modify(|record| {
                 (record.member_states, record.has_verified_paths) = (states, has_verified_paths);
             });
+        }
+    }
+
+    /// Sets [`Record::has_hidden_directory`].
+    pub(super) fn find_hidden_directories(&mut self, storage: &impl PublisherStorage) {
+        for record in self.records.values_mut() {
+            let path = record.origin.as_ref().and_then(FileOrigin::get_path);
+            record.has_hidden_directory = (record.digest.is_none()
+                || record.has_shorter_directory())
+                && path.is_some_and(|path| storage.has_hidden_directory(path));
         }
     }
 
@@ -120,12 +130,19 @@ impl Ledger {
         }
     }
 
-    /// Hides the adopted collections that could not be read, and may have a recording's former name.
+    /// Hides the adopted collections that could not be read, and may have a recording's former name
+    /// or, even after their release, a hidden directory name.
     /// Withdraws those that wait and are superseded, since the successor may take back a member.
     pub(in crate::deposit) fn hide_unread_collections(&mut self) {
         let released_serial = self.peak_released_serial.max(self.released_serial);
         let mut hashes = self.list_adopted_after(released_serial, Record::has_unsent_rename);
         hashes.retain(|hash| self.records[hash].member_states.is_none());
+        let mut records = self.records.values();
+        if records.any(|record| record.has_hidden_directory && record.has_shorter_directory()) {
+            hashes.append(&mut self.select_hashes(|record| {
+                record.is_unread_collection() && record.content.is_empty()
+            }));
+        }
         self.hide_files(&hashes);
         let superseded_hashes = self.select_hashes(|record| {
             record.is_unread_collection()
@@ -259,6 +276,10 @@ impl Record {
 
     fn is_unreleased_collection(&self, released_serial: u64) -> bool {
         self.is_collection() && !self.was_released(released_serial)
+    }
+
+    fn has_shorter_directory(&self) -> bool {
+        count_directory_names(&self.file) < self.stored_depth
     }
 
     /// Returns whether the custodian has this file under another description than the library.

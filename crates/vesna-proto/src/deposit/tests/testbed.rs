@@ -226,6 +226,10 @@ impl PublisherStorage for Disk {
         None
     }
 
+    fn has_hidden_directory(&self, _path: &Path) -> bool {
+        self.hides_directory_names
+    }
+
     fn examine_members<'a>(
         &self,
         _directory: Option<&Path>,
