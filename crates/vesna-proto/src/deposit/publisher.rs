@@ -396,6 +396,7 @@ impl Publisher {
                     self.session.handle_collection_chunk(&mut self.ledger, index, response);
                 self.ledger.parse_adopted_collections(storage);
                 if has_read_all {
+                    self.save_at.get_or_insert(now + compute_save_delay(&self.ledger));
                     self.read_library(storage);
                 }
             }

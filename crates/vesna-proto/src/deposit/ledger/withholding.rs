@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{FileState, Ledger, Record, count_directory_names};
-use crate::deposit::{FileOrigin, MemberPathState, PublisherStorage, StoredFile};
+use crate::deposit::{FileKind, FileOrigin, MemberPathState, PublisherStorage, StoredFile};
 use crate::{ContentHash, FileInfo, MAX_FETCHED_SIZE};
 
 /// The most bytes of adopted collections that are read from the custodian and kept in memory.
@@ -86,7 +86,7 @@ impl Ledger {
     }
 
     /// Returns a collection whose content is unknown, except `skipped_hashes`. The waiting ones are
-    /// first, and then the superseded ones.
+    /// first, and then the superseded ones. The parts of a superseded catalog follow them.
     pub(in crate::deposit) fn find_unread_collection(
         &self,
         skipped_hashes: &BTreeSet<ContentHash>,
@@ -112,7 +112,32 @@ impl Ledger {
                 record.successor.is_some(),
             )
         };
-        unread.max_by_key(get_priority).map(|record| &record.file)
+        let record = unread.max_by_key(get_priority).or_else(|| {
+            let free_len = MAX_ADOPTED_CONTENT_LEN.saturating_sub(total_len);
+            self.find_unread_catalog_part(skipped_hashes, free_len)
+        });
+        record.map(|record| &record.file)
+    }
+
+    /// Returns a released and superseded shard or catalog that only the custodian has, if all of
+    /// them fit in `free_len` bytes. Catalogs are last, so one that can be sent has its shards.
+    fn find_unread_catalog_part(
+        &self,
+        skipped_hashes: &BTreeSet<ContentHash>,
+        free_len: u64,
+    ) -> Option<&Record> {
+        let parts = self.records.values().filter(|record| {
+            matches!(record.get_kind(), FileKind::Shard | FileKind::Catalog)
+                && record.members.is_none()
+                && record.is_superseded
+                && record.get_state(self.released_serial) == FileState::Released
+                && !record.must_be_withheld()
+                && !record.can_be_sent()
+        });
+        let total_len: u64 = parts.clone().map(|record| record.file.size).sum();
+        let part = parts.min_by_key(|record| record.is_catalog())?;
+        (total_len <= free_len && part.file.size > 0 && !skipped_hashes.contains(&part.file.hash))
+            .then_some(part)
     }
 
     pub(in crate::deposit) fn set_adopted_content(&mut self, hash: ContentHash, content: Vec<u8>) {
