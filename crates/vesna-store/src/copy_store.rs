@@ -168,7 +168,7 @@ impl CopyStore {
                     true
                 }
                 Ok(Some(mut description)) => {
-                    if description.state == CopyState::Offered
+                    if description.state.is_offered()
                         && self.pending_hides.lock().contains(&description.file.hash)
                     {
                         description.state = CopyState::Hidden;

@@ -863,8 +863,8 @@ fn emptied_custodian_gets_a_released_edition_from_before_a_restore() {
 }
 
 #[test]
-fn change_of_custodian_is_refused_while_only_the_custodian_has_the_released_catalog() {
-    let [_successor, maintainer, custodian] = &mut start_line();
+fn new_custodian_gets_a_released_catalog_that_only_the_former_one_had() {
+    let [successor, maintainer, custodian] = &mut start_line();
     maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
     start_deposit(maintainer, custodian);
     wait_for_deposit(maintainer, "complete", [0, 0, 1, 0]);
@@ -876,12 +876,14 @@ fn change_of_custodian_is_refused_while_only_the_custodian_has_the_released_cata
     maintainer.run(&[]);
     maintainer.wait_for_friends();
     wait_for_deposit(maintainer, "complete", [0, 3, 1, 0]);
-    let (request, hash) = (["deposit", "request", "previous"], edition["hash"].as_str().unwrap());
-    let output = maintainer.build_command(&request).output().unwrap();
-    assert!(!output.status.success(), "the change deletes the released edition");
-    assert!(String::from_utf8(output.stderr).unwrap().contains(hash));
-    maintainer.expect_success(&["deposit", "withdraw", hash]);
-    maintainer.expect_success(&request);
+    successor.expect_success(&["mirror", "quota", "1"]);
+    maintainer.expect_success(&["deposit", "request", "previous"]);
+    wait_until(|| get_status(successor)["requests"] == json!(["next"]));
+    successor.expect_success(&["deposit", "accept", "next", "--quota-gb", "1"]);
+    wait_for_deposit(maintainer, "complete", [0, 3, 1, 0]);
+    let files = maintainer.query_json(&["deposit", "files"]);
+    let released = files.iter().find(|file| file["state"] == "released").unwrap();
+    assert_eq!(released["hash"], edition["hash"]);
 }
 
 /// Releases an edition with two episodes in one directory.

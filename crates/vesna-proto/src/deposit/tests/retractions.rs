@@ -258,3 +258,40 @@ fn hidden_directory_withholds_a_released_edition_that_the_custodian_cannot_send_
         }
     }
 }
+
+#[test]
+fn change_of_custodian_is_refused_while_only_the_custodian_has_the_released_catalog() {
+    let (mut testbed, name) = (Testbed::start_deposit(), "archive.vesna-catalog");
+    testbed.custodian.disk.has_legacy_reports = true;
+    testbed.add_file(name, 1);
+    testbed.run_until_idle();
+    let hash = get_hash(&testbed, name);
+    testbed.add_file(name, 2);
+    testbed.run_until_idle();
+    restore_publisher(&mut testbed, true);
+    reconnect_nodes(&mut testbed);
+    let other = Some(CustodianLink::new(LINK, OTHER_KEY));
+    let result = testbed.set_custodian(other);
+    assert!(matches!(result, Err(ChoiceError::MissingEdition(found)) if found == hash));
+    let Node { deposits, disk, .. } = &mut testbed.publisher;
+    assert_eq!(deposits.publisher.withdraw_missing_files(disk, Some(hash)).unwrap(), 1);
+    testbed.set_custodian(other).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known issue: the released catalog is lost")]
+fn known_issue_emptied_custodian_lacks_a_superseded_catalog_that_was_not_read_back() {
+    let (mut testbed, name) = (Testbed::start_deposit(), "archive.vesna-catalog");
+    testbed.custodian.disk.has_legacy_reports = true;
+    for chunk_count in [1, 2] {
+        testbed.add_file(name, chunk_count);
+        testbed.run_until_idle();
+    }
+    restore_publisher(&mut testbed, true);
+    reconnect_nodes(&mut testbed);
+    assert_eq!(testbed.list_offered(), name);
+    testbed.custodian.disk.copies.clear();
+    testbed.restart_custodian();
+    testbed.run_until_idle();
+    assert_eq!(testbed.list_offered(), name, "known issue: the released catalog is lost");
+}
