@@ -13,9 +13,12 @@ use vesna_proto::{ContentHash, FileInfo};
 
 use super::substitute::{Change, Retraction, compute_fingerprint};
 use super::{DepositStore, convert_error};
+use crate::directory::Cipher;
 use crate::{CopyDescription, CopyStore};
 
 const SUBSTITUTES: &str = "deposit-substitutes";
+
+const PATH_LABEL: &str = "deposit path";
 
 /// The deposits that have a substitute. The value is `None` while that is in use.
 type Substitutes = BTreeMap<DepositId, Option<CoveredChanges>>;
@@ -37,6 +40,24 @@ struct ChangedFile {
     serial: Option<u64>,
     /// The fingerprint of the directory and the name, unless the file is withheld.
     path: Option<ContentHash>,
+    /// The directory and the name, encrypted. Without them, a copy under another path is withheld.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", with = "hex")]
+    sealed_path: Vec<u8>,
+}
+
+impl ChangedFile {
+    fn new(serial: Option<u64>) -> Self {
+        Self { serial, path: None, sealed_path: Vec::new() }
+    }
+
+    fn set_path(&mut self, key: &[u8; 32], file: &FileInfo) {
+        let path = Some(compute_path_fingerprint(key, file));
+        if std::mem::replace(&mut self.path, path) != path {
+            let plaintext = serde_json::to_vec(&(&file.directory, &file.name)).ok();
+            let sealed = plaintext.and_then(|text| derive_cipher(key).seal(PATH_LABEL, &text).ok());
+            self.sealed_path = sealed.unwrap_or_default();
+        }
+    }
 }
 
 impl CoveredChanges {
@@ -69,8 +90,24 @@ impl CoveredChanges {
     /// Records the path of `stored`, and its serial unless the file has a record.
     pub(super) fn record_path(&mut self, key: &[u8; 32], stored: &StoredFile) {
         let entry = self.files.entry(compute_fingerprint(key, &stored.file.hash));
-        entry.or_insert(ChangedFile { serial: Some(stored.serial), path: None }).path =
-            Some(compute_path_fingerprint(key, &stored.file));
+        entry.or_insert(ChangedFile::new(Some(stored.serial))).set_path(key, &stored.file);
+    }
+
+    /// Gives the copies in `store` their last recorded paths. They keep their serials and states.
+    pub(super) fn rename_copies(&self, key: &[u8; 32], store: &CopyStore) -> io::Result<()> {
+        let rename_copy = |mut copy: CopyDescription| {
+            let changed = self.files.get(&compute_fingerprint(key, &copy.file.hash))?;
+            let plaintext = derive_cipher(key).open(PATH_LABEL, &changed.sealed_path)?;
+            (copy.file.directory, copy.file.name) = serde_json::from_slice(&plaintext).ok()?;
+            Some(copy)
+        };
+        let copies = store.list_copies().into_iter().filter(|copy| {
+            copy.state != CopyState::Partial
+                && copy.owner_data != StoredFile::WITHHELD_SERIAL
+                && self.is_renamed(key, &copy.file)
+        });
+        let copies = Vec::from_iter(copies.filter_map(rename_copy));
+        if copies.is_empty() { Ok(()) } else { store.commit_copies(&copies) }
     }
 
     /// Records `change` of the file `hash`, before it is made in `store`.
@@ -96,12 +133,14 @@ impl CoveredChanges {
                     }
                 };
                 if is_changed || recorded.is_some() {
-                    let path = Some(compute_path_fingerprint(key, file));
-                    self.files.insert(fingerprint, ChangedFile { serial, path });
+                    let mut changed =
+                        ChangedFile { serial, ..recorded.unwrap_or(ChangedFile::new(None)) };
+                    changed.set_path(key, file);
+                    self.files.insert(fingerprint, changed);
                 }
             }
             (Change::Retract(Retraction::Withhold), _) => {
-                self.files.insert(fingerprint, ChangedFile { serial, path: None });
+                self.files.insert(fingerprint, ChangedFile::new(serial));
             }
             (Change::Retract(Retraction::Delete), Some(serial)) => {
                 self.tombstones.insert((serial, prefix[0]));
@@ -162,6 +201,10 @@ impl DepositStore {
         update(&mut new)?;
         if new == old { Ok(()) } else { self.save_map(SUBSTITUTES, &new) }
     }
+}
+
+fn derive_cipher(key: &[u8; 32]) -> Cipher {
+    Cipher::from_key(blake3::derive_key("vesna 3 deposit path", key).into())
 }
 
 fn get_prefix(fingerprint: &ContentHash) -> [u8; 2] {

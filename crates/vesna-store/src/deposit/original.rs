@@ -60,6 +60,21 @@ impl DepositStore {
         Ok(original.is_expired.then_some(original.changes))
     }
 
+    /// Returns whether the original directory of `id` has a record, expired or not.
+    pub(super) fn has_original_changes(&self, id: DepositId) -> bool {
+        self.load_originals().is_ok_and(|originals| originals.contains_key(&id))
+    }
+
+    /// Applies the recorded renames to `store`, which has the original directory of `id`.
+    pub(super) fn rename_original_copies(
+        &self,
+        id: DepositId,
+        store: &CopyStore,
+    ) -> io::Result<()> {
+        let Some(original) = self.load_originals()?.remove(&id) else { return Ok(()) };
+        original.changes.rename_copies(&*self.load_key()?, store)
+    }
+
     /// Returns the copies in `store` that were renamed in another directory of `id`.
     pub(super) fn list_renamed_copies(
         &self,

@@ -109,10 +109,11 @@ impl DepositStore {
         // Until the next check, `store` has the index of a substitute that a mount has covered.
         let kinds @ [kind, _] = [self.read_directory_kind(id), self.get_loaded_kind(id)];
         let mut covered_result = Ok(());
-        if kind == DirectoryKind::Original {
+        // A record that could not be erased follows the changes, or it would undo a later rename.
+        if kind == DirectoryKind::Original || matches!(self.load_covered_changes(id), Ok(Some(_))) {
             covered_result = self.record_covered_changes(id, &changes);
         }
-        if kinds != [DirectoryKind::Original; 2] {
+        if kinds != [DirectoryKind::Original; 2] || self.has_original_changes(id) {
             covered_result = self.record_original_changes(id, &changes).and(covered_result);
         }
         apply(&store)?;
@@ -162,6 +163,12 @@ impl DepositStore {
         let covered_changes = match is_substitute {
             true => self.load_covered_changes(id)?,
             false => self.load_original_changes(id)?,
+        };
+        // A copy whose rename fails is withheld below.
+        let _ = match &covered_changes {
+            _ if !is_substitute => self.rename_original_copies(id, store),
+            Some(changes) => self.load_key().and_then(|key| changes.rename_copies(&key, store)),
+            None => Ok(()),
         };
         let rename_result =
             self.list_renamed_copies(id, store).and_then(|copies| withhold_copies(store, copies));

@@ -396,12 +396,12 @@ fn copies_below_the_mount_point_get_edits_and_renames_and_the_others_stay() {
     custodian.run(&[]);
     stranger.wait_for_friends();
     wait_until(|| !search_names(&stranger).is_empty());
-    assert_eq!(search_names(&stranger), ["Эфир deleted.mp3", "Эфир unchanged.mp3"]);
+    let expected_names = ["Эфир deleted.mp3", "Эфир public.mp3", "Эфир unchanged.mp3"];
+    assert_eq!(search_names(&stranger), expected_names);
     assert_eq!(get_status(&custodian)["stored"][0]["file_count"], 4);
     publisher.run(&[]);
-    wait_until(|| {
-        search_names(&stranger) == ["Эфир deleted.mp3", "Эфир public.mp3", "Эфир unchanged.mp3"]
-    });
+    wait_for_state(&publisher, "complete");
+    assert_eq!(search_names(&stranger), expected_names);
 }
 
 #[cfg(target_os = "linux")]
@@ -671,9 +671,10 @@ fn returning_disk_offers_no_former_name() {
     custodian.run(&[]);
     stranger.wait_for_friends();
     wait_until(|| !search_names(&stranger).is_empty());
-    assert_eq!(search_names(&stranger), ["Эфир 3.mp3"]);
+    assert_eq!(search_names(&stranger), expected_names);
     publisher.run(&[]);
-    wait_until(|| search_names(&stranger) == expected_names);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 0]);
+    assert_eq!(search_names(&stranger), expected_names);
 }
 
 fn list_directories(stranger: &TestNode) -> Vec<serde_json::Value> {
@@ -806,12 +807,9 @@ fn deleted_file_whose_directory_was_hidden_without_the_disk_stays_released_after
 fn returning_disk_releases_a_renamed_file_in_its_turn_while_the_publisher_is_offline() {
     let [mut publisher, mut custodian, stranger] = start_line();
     start_deposit(&publisher, &custodian);
-    publisher.expect_success(&["deposit", "schedule", "--daily", "12:00", "--count", "1"]);
-    // The schedule's first release is over a day away while the custodian's clock is behind.
-    wait_for_deposit(&publisher, "complete", [0, 0, 0, 0]);
-    custodian.stop_process();
-    custodian.set_clock_offset(-3);
-    custodian.run(&[]);
+    let hour = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3600 + 12) % 24;
+    let time = format!("{hour:02}:00");
+    publisher.expect_success(&["deposit", "schedule", "--daily", &time, "--count", "1"]);
     for number in 1..=2 {
         publisher.share_file(&format!("Эфир {number}.mp3"), &[number]);
         wait_for_deposit(&publisher, "complete", [0, number.into(), 0, 0]);
@@ -827,8 +825,8 @@ fn returning_disk_releases_a_renamed_file_in_its_turn_while_the_publisher_is_off
     custodian.stop_process();
     assert!(!has_trace(&custodian.resolve_path("data"), "renamed"));
     swap_deposit_directory(&custodian);
-    custodian.set_clock_offset(2);
+    custodian.set_clock_offset(1);
     custodian.run(&[]);
     wait_until(|| !search_names(&stranger).is_empty());
-    assert!(search_names(&stranger).contains(&"Эфир renamed.mp3".into()), "the file is skipped");
+    assert_eq!(search_names(&stranger), ["Эфир renamed.mp3"]);
 }

@@ -452,7 +452,8 @@ fn known_issue_clock_that_jumps_ahead_twice_pauses_releases() {
     assert_eq!(offered[4], "a b", "known issue: releases pause");
 }
 
-/// Renames `a` to `renamed` while the custodian lacks its disk, which returns with that copy withheld.
+/// Renames `a` to `renamed` while the custodian lacks its disk, which returns with that copy withheld,
+/// as it does if the write of the new name fails.
 fn rename_without_disk(testbed: &mut Testbed) {
     let mut copies = std::mem::take(&mut testbed.custodian.disk.copies);
     testbed.custodian.disk.may_lack_disk = true;
@@ -485,17 +486,6 @@ fn renamed_and_deleted_file_on_a_returning_disk_stays_released() {
     rename_without_disk(&mut testbed);
     testbed.change_library().deleted_names.insert("renamed".into());
     assert_eq!(run_at(&mut testbed, 13 * HOUR_S as i64), "renamed");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the renamed file is skipped")]
-fn known_issue_returning_disk_skips_a_renamed_file_while_the_publisher_is_offline() {
-    let mut testbed = deposit_embargoed(&["a", "b"]);
-    rename_without_disk(&mut testbed);
-    testbed.disconnect();
-    testbed.custodian.queues.handle_link_up(crate::LinkId::from_bytes([4; 6]));
-    let offered = [0, 12].map(|hour| run_at(&mut testbed, hour * HOUR_S as i64));
-    assert_ne!(offered[1], "b", "known issue: the renamed file is skipped");
 }
 
 /// Empties the deposit, and lets the publisher refill it up to a quota of 10 chunks.
