@@ -159,6 +159,16 @@ impl CustodianStorage for DepositStore {
         self.apply_changes(id, changes, |_| Ok(()))
     }
 
+    fn rename_absent_files(&mut self, id: DepositId, files: &[StoredFile]) -> io::Result<()> {
+        // The record of a covered substitute has no path for a file that this directory lacks.
+        let is_original = self.read_directory_kind(id) == DirectoryKind::Original;
+        let changes = files.iter().map(|stored| match is_original {
+            true => (stored.file.hash, Change::Retract(Retraction::Withhold)),
+            false => (stored.file.hash, Change::Describe(stored)),
+        });
+        self.apply_changes(id, changes, |_| Ok(()))
+    }
+
     fn verify_files(&mut self, id: DepositId) {
         if let Ok(store) = self.find_store(id)
             && !self.has_disk_changed(id)

@@ -312,6 +312,9 @@ impl Custodian {
             Request::WithholdAbsent(hashes) => {
                 storage.withhold_absent_files(self.find_deposit(link)?.1.id, &hashes)?;
             }
+            Request::RenameAbsent(files) => {
+                storage.rename_absent_files(self.find_deposit(link)?.1.id, &files)?;
+            }
             Request::Release { serial } => {
                 let (_, inventory) = self.find_deposit(link)?;
                 inventory.release_files(storage, serial)?;
@@ -340,6 +343,7 @@ impl Custodian {
             digest,
             can_read: true,
             can_withhold_absent: true,
+            can_rename_absent: true,
             may_lack_disk: storage.may_lack_disk(id),
         }))
     }

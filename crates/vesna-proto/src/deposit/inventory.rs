@@ -77,13 +77,7 @@ impl Inventory {
 
     pub(super) fn list_page(&self, after: Option<ContentHash>) -> Vec<StoredFile> {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        let mut len = 0;
-        let files = self.files.range((start, Bound::Unbounded)).map_while(|(_, stored)| {
-            let is_included = len < PAGE_LEN;
-            len += stored.to_bytes().len();
-            is_included.then(|| stored.clone())
-        });
-        files.collect()
+        collect_page(self.files.range((start, Bound::Unbounded)).map(|(_, stored)| stored))
     }
 
     /// Replaces the incomplete file by one that fits in `free_bytes`. Returns its first absent chunk.
@@ -243,6 +237,17 @@ impl Inventory {
             self.digest ^= stored.compute_digest();
         }
     }
+}
+
+/// Returns the first of `files`, up to [`PAGE_LEN`].
+pub(super) fn collect_page<'a>(files: impl Iterator<Item = &'a StoredFile>) -> Vec<StoredFile> {
+    let mut len = 0;
+    let files = files.map_while(|stored| {
+        let is_included = len < PAGE_LEN;
+        len += stored.to_bytes().len();
+        is_included.then(|| stored.clone())
+    });
+    files.collect()
 }
 
 /// Returns whether `file` is neither a shard, which has no name, nor an edition or a statement.

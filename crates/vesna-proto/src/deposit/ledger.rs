@@ -328,7 +328,7 @@ impl Ledger {
     /// Returns the files to withhold that the custodian has stored for release, and no longer lists.
     pub(super) fn list_absent_withheld_files(&self) -> BTreeSet<ContentHash> {
         let mut hashes = self.select_hashes(|record| {
-            (record.must_be_withheld() || (record.has_outdated_directory && record.is_missing()))
+            record.must_be_withheld()
                 && record.digest.is_none()
                 && record.get_release_serial().is_some()
         });
@@ -336,6 +336,21 @@ impl Ledger {
             self.inherited_retractions.iter().filter(|hash| !self.records.contains_key(hash)),
         );
         hashes
+    }
+
+    /// Returns the missing files that the custodian no longer lists, and has stored under a directory
+    /// name that was hidden since.
+    pub(super) fn list_absent_renamed_files(&self) -> Vec<StoredFile> {
+        let records = self.records.values().filter(|record| {
+            record.has_outdated_directory
+                && record.is_missing()
+                && record.digest.is_none()
+                && !record.must_be_withheld()
+        });
+        let describe_record = |record: &Record| {
+            Some(StoredFile { file: record.file.clone(), serial: record.get_release_serial()? })
+        };
+        records.filter_map(describe_record).collect()
     }
 
     /// Returns whether the deposit may have files that this ledger does not know.

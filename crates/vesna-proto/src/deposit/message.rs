@@ -13,10 +13,12 @@
 //!  9 padding   zeros                                                       -> padding reply
 //! 10 read      hash (32) | index (4)                                          -> content
 //! 11 withhold  count (1) | hashes                                             -> report
+//! 12 rename    count (1) | files                                              -> report
 //! 16 done
 //! 17 refused   reason (1)
 //! 18 report    quota (8) | used (8) | released serial (8) | digest (16) | 1, if it answers read
 //!              | 1, if it may lack its disk | 1, if it always answers withhold
+//!              | 1, if it answers rename
 //! 19 page      count (1) | files
 //! 20 ready     index of the first absent chunk (4)
 //! 21 padding reply
@@ -91,6 +93,8 @@ pub(super) enum Request {
     },
     /// Withholds files that the custodian does not list, if they return with its disk.
     WithholdAbsent(Vec<ContentHash>),
+    /// Renames files that the custodian does not list, if they return with its disk.
+    RenameAbsent(Vec<StoredFile>),
 }
 
 /// From a custodian.
@@ -120,6 +124,8 @@ pub(super) struct Report {
     pub(super) may_lack_disk: bool,
     /// Whether [`Request::WithholdAbsent`] is sent even without `may_lack_disk`.
     pub(super) can_withhold_absent: bool,
+    /// Whether the custodian answers [`Request::RenameAbsent`].
+    pub(super) can_rename_absent: bool,
 }
 
 /// Why a custodian did not do what it was asked.
@@ -251,6 +257,11 @@ impl Request {
                 write_hashes(hashes, output);
                 11
             }
+            Self::RenameAbsent(files) => {
+                output.push(files.len() as u8);
+                files.iter().for_each(|stored| stored.encode(output));
+                12
+            }
         }
     }
 
@@ -274,6 +285,7 @@ impl Request {
             8 => Self::End { key: DepositKey(reader.read_array()?) },
             10 => Self::Read { hash: read_hash(reader)?, index: reader.read_u32()? },
             11 => Self::WithholdAbsent(reader.read_list(read_hash)?),
+            12 => Self::RenameAbsent(reader.read_list(StoredFile::decode)?),
             _ => return Ok(None),
         }))
     }
@@ -297,8 +309,13 @@ impl Response {
                 output.extend(values.into_iter().flat_map(u64::to_be_bytes));
                 output.extend(report.digest.to_be_bytes());
                 output.extend(
-                    [report.can_read, report.may_lack_disk, report.can_withhold_absent]
-                        .map(u8::from),
+                    [
+                        report.can_read,
+                        report.may_lack_disk,
+                        report.can_withhold_absent,
+                        report.can_rename_absent,
+                    ]
+                    .map(u8::from),
                 );
                 18
             }
@@ -329,6 +346,7 @@ impl Response {
                 can_read: reader.read_u8() == Ok(1),
                 may_lack_disk: reader.read_u8() == Ok(1),
                 can_withhold_absent: reader.read_u8() == Ok(1),
+                can_rename_absent: reader.read_u8() == Ok(1),
             }),
             19 => Self::Page(reader.read_list(StoredFile::decode)?),
             20 => Self::Ready { next_index: reader.read_u32()? },

@@ -3,10 +3,11 @@
 //! In order of precedence, it presents its key, withdraws, compares the two lists, releases, and
 //! sends files. Only chunks overlap, so a response always answers the last request.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::message::{Refusal, Report, Request, Response};
+use super::inventory::collect_page;
+use super::message::{Digest, Refusal, Report, Request, Response};
 use super::{Ledger, MAX_FILE_COUNT, PublisherStorage, StoredFile};
 use crate::{CHUNK_LEN, ContentHash, FileInfo, Time, tree};
 
@@ -31,6 +32,10 @@ pub(super) struct Session {
     absent_hashes: BTreeSet<ContentHash>,
     /// Those of `absent_hashes` that the custodian has recorded.
     confirmed_absent_hashes: BTreeSet<ContentHash>,
+    /// The files to rename that the custodian does not list. It is built with `queue`.
+    absent_renames: BTreeMap<Digest, StoredFile>,
+    /// The keys of `absent_renames` that the custodian has recorded.
+    confirmed_renames: BTreeSet<Digest>,
     /// The adopted collection that is being read, and its verified content so far.
     collection_read: Option<(FileInfo, Vec<u8>)>,
     /// Whether the last request is for `collection_read`.
@@ -139,6 +144,12 @@ impl Session {
             if !hashes.is_empty() {
                 return Some(Request::WithholdAbsent(hashes));
             }
+            let renames = self.absent_renames.iter();
+            let renames = renames.filter(|(digest, _)| !self.confirmed_renames.contains(digest));
+            let files = collect_page(renames.map(|(_, stored)| stored));
+            if !files.is_empty() {
+                return Some(Request::RenameAbsent(files));
+            }
         }
         if let Some((file, content)) = self.collection_read.as_ref().filter(|_| !is_withholding) {
             self.is_reading_collection = true;
@@ -215,6 +226,9 @@ impl Session {
             }
             (Request::WithholdAbsent(hashes), Response::Report(_)) => {
                 self.confirmed_absent_hashes.extend(hashes);
+            }
+            (Request::RenameAbsent(files), Response::Report(_)) => {
+                self.confirmed_renames.extend(files.iter().map(StoredFile::compute_digest));
             }
             (Request::Chunk { .. }, Response::Done)
             | (Request::Release { .. }, Response::Report(_)) => {}
@@ -308,6 +322,13 @@ impl Session {
         }
         ledger.remove_unlisted();
         self.absent_hashes = ledger.list_absent_withheld_files();
+        let mut renamed_files = ledger.list_absent_renamed_files();
+        if !self.report.is_some_and(|report| report.can_rename_absent) {
+            self.absent_hashes.extend(renamed_files.drain(..).map(|stored| stored.file.hash));
+        }
+        self.absent_renames =
+            renamed_files.into_iter().map(|stored| (stored.compute_digest(), stored)).collect();
+        self.confirmed_renames.retain(|digest| self.absent_renames.contains_key(digest));
         self.confirmed_absent_hashes.retain(|hash| self.absent_hashes.contains(hash));
         let queue = ledger.build_queue(self.refused_size.unwrap_or(u64::MAX));
         self.transfer.take_if(|transfer| queue.front() != Some(&transfer.hash));

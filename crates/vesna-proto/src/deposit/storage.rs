@@ -83,6 +83,11 @@ pub trait CustodianStorage {
         Ok(())
     }
 
+    /// Durably records that `files` are renamed, or else withheld, if an absent disk returns with them.
+    fn rename_absent_files(&mut self, id: DepositId, files: &[StoredFile]) -> io::Result<()> {
+        self.withhold_absent_files(id, &Vec::from_iter(files.iter().map(|stored| stored.file.hash)))
+    }
+
     /// Checks a bounded part of the files of an open deposit for damage.
     fn verify_files(&mut self, _id: DepositId) {}
 

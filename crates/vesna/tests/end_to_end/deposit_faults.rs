@@ -702,6 +702,7 @@ fn hide_directory_without_the_disk(
     custodian.run(&[]);
     stranger.wait_for_friends();
     wait_until(|| list_directories(stranger) == [""]);
+    wait_for_state(publisher, "complete");
 }
 
 #[test]
@@ -716,10 +717,10 @@ fn returning_disk_offers_no_hidden_directory_of_a_deleted_file() {
     wait_until(|| get_status(&custodian)["stored"][0]["file_count"] == 2);
     custodian.share_file("Эфир 3.mp3", b"proves that the custodian answers");
     wait_until(|| search_names(&stranger).contains(&"Эфир 3.mp3".into()));
-    assert_eq!(search_names(&stranger), ["Эфир 3.mp3"]);
+    assert_eq!(list_directories(&stranger), ["", "", ""]);
     publisher.run(&[]);
-    wait_until(|| search_names(&stranger).len() == 3);
-    assert!(!json!(list_directories(&stranger)).to_string().contains("Ivanov"));
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 1]);
+    assert_eq!(list_directories(&stranger), ["", "", ""]);
 }
 
 #[cfg(target_os = "linux")]

@@ -455,9 +455,10 @@ fn report_without_its_last_bytes_announces_no_reading() {
         can_read: true,
         may_lack_disk: true,
         can_withhold_absent: true,
+        can_rename_absent: true,
         ..Report::default()
     })
     .encode();
-    let decoded = Message::decode(&bytes[..bytes.len() - 3]).unwrap();
+    let decoded = Message::decode(&bytes[..bytes.len() - 4]).unwrap();
     assert_eq!(decoded, Some(wrap_report(Report::default())));
 }
