@@ -106,6 +106,9 @@ pub struct Ledger {
     /// Whether `may_lack_disk` was ever set for this deposit.
     #[serde(default, skip_serializing_if = "is_default")]
     has_lacked_disk: bool,
+    /// Whether this replaces a lost ledger, whose serials an absent disk may have.
+    #[serde(default, skip_serializing_if = "is_default")]
+    is_replacement: bool,
     /// Whether a decision was made that the next start could not make again.
     #[serde(skip)]
     pub(super) needs_save: bool,
@@ -311,6 +314,7 @@ impl Ledger {
         Self {
             is_backlog_closed: true,
             is_list_lost: id.is_some(),
+            is_replacement: id.is_some(),
             inherited_retractions: choice.retracted_hashes.clone(),
             ..Self::new(id)
         }
@@ -669,7 +673,13 @@ impl Ledger {
     /// from a lost ledger on an absent disk.
     pub(super) fn may_have_other_serial(&self, stored: &StoredFile) -> bool {
         let serial = self.records.get(&stored.file.hash).and_then(Record::get_release_serial);
-        serial.map_or(self.is_list_partial, |serial| serial != stored.serial)
+        serial.map_or(self.is_replacement, |serial| serial != stored.serial)
+    }
+
+    /// Returns whether `stored` was last stored for release under the same serial.
+    pub(super) fn has_same_serial(&self, stored: &StoredFile) -> bool {
+        let serial = self.records.get(&stored.file.hash).and_then(Record::get_release_serial);
+        serial == Some(stored.serial)
     }
 
     /// Returns the size of `hash`, if the custodian has it.

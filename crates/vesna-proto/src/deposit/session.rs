@@ -186,6 +186,15 @@ impl Session {
             {
                 Some(Request::WithholdAbsent(vec![stored.file.hash]))
             }
+            // The custodian cannot tell that a copy below its mount point may have another path.
+            _ if report.can_rename_absent
+                && !report.may_lack_disk
+                && !has_content
+                && ledger.has_same_serial(&stored)
+                && !self.confirmed_renames.contains(&stored.compute_digest()) =>
+            {
+                Some(Request::RenameAbsent(vec![stored]))
+            }
             _ => Some(Request::Commit(stored.into())),
         }
     }

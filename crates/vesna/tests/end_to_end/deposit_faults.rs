@@ -764,25 +764,36 @@ fn disk_that_returns_after_30_days_withholds_a_withdrawn_file_that_had_not_fitte
 
 #[test]
 fn disk_that_returns_after_30_days_withholds_a_file_that_a_restored_publisher_withdrew() {
-    let [mut publisher, mut custodian, stranger] = start_line();
-    deposit_episodes(&publisher, &custodian);
-    publisher.expect_success(&["deposit", "release"]);
-    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
-    custodian.stop_process();
-    swap_deposit_directory(&custodian);
-    restore_backup(&mut publisher);
-    custodian.run(&[]);
-    publisher.share_file("Эфир 2.mp3", b"second");
-    wait_for_deposit(&publisher, "complete", [0, 1, 0, 0]);
-    publisher.expect_success(&["share", "remove", "radio/Эфир 2.mp3"]);
-    wait_until(|| get_status(&custodian)["stored"][0]["file_count"] == 0);
-    publisher.kill();
-    expire_substitute(&custodian);
-    custodian.stop_process();
-    swap_deposit_directory(&custodian);
-    custodian.run(&[]);
-    wait_until(|| !search_names(&stranger).is_empty());
-    assert_eq!(search_names(&stranger), ["Эфир 1.mp3"]);
+    for is_shared_after_expiry in [true, false] {
+        let [mut publisher, mut custodian, stranger] = start_line();
+        deposit_episodes(&publisher, &custodian);
+        publisher.expect_success(&["deposit", "release"]);
+        wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+        custodian.stop_process();
+        swap_deposit_directory(&custodian);
+        restore_backup(&mut publisher);
+        custodian.run(&[]);
+        wait_for_deposit(&publisher, "complete", [0, 0, 0, 0]);
+        if is_shared_after_expiry {
+            expire_substitute(&custodian);
+            custodian.stop_process();
+            wait_for_state(&publisher, "offline");
+            custodian.run(&[]);
+        }
+        publisher.share_file("Эфир 2.mp3", b"second");
+        wait_for_deposit(&publisher, "complete", [0, 1, 0, 0]);
+        publisher.expect_success(&["share", "remove", "radio/Эфир 2.mp3"]);
+        wait_until(|| get_status(&custodian)["stored"][0]["file_count"] == 0);
+        publisher.kill();
+        if !is_shared_after_expiry {
+            expire_substitute(&custodian);
+        }
+        custodian.stop_process();
+        swap_deposit_directory(&custodian);
+        custodian.run(&[]);
+        wait_until(|| !search_names(&stranger).is_empty());
+        assert_eq!(search_names(&stranger), ["Эфир 1.mp3"]);
+    }
 }
 
 #[test]
@@ -830,4 +841,28 @@ fn returning_disk_releases_a_renamed_file_in_its_turn_while_the_publisher_is_off
     custodian.run(&[]);
     wait_until(|| !search_names(&stranger).is_empty());
     assert_eq!(search_names(&stranger), ["Эфир renamed.mp3"]);
+}
+
+#[test]
+fn copy_that_is_only_below_the_mount_point_gets_its_rename() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    deposit_episodes(&publisher, &custodian);
+    swap_and_refill_deposit(&publisher, &mut custodian);
+    publisher.share_file("Эфир secret.mp3", b"third");
+    publisher.expect_success(&["deposit", "release"]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 0]);
+    custodian.stop_process();
+    wait_for_state(&publisher, "offline");
+    rename_path(&publisher, "radio/Эфир secret.mp3", "radio/Эфир 3.mp3");
+    publisher.expect_success(&["share", "add", "radio"]);
+    swap_deposit_directory(&custodian);
+    custodian.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 0]);
+    publisher.kill();
+    custodian.stop_process();
+    swap_deposit_directory(&custodian);
+    custodian.run(&[]);
+    stranger.wait_for_friends();
+    wait_until(|| !search_names(&stranger).is_empty());
+    assert_eq!(search_names(&stranger), ["Эфир 1.mp3", "Эфир 2.mp3", "Эфир 3.mp3"]);
 }
