@@ -10,4 +10,4 @@
 
 **Test.** `restarted_mirror_keeps_the_edition_that_its_disk_refused` in `tests/disk`.
 
-**Cost.** The document `mirror-buffers`, with up to 32 MiB of content. The withdrawn copy is offered from the start until the first review. The new edition is served only once the disk has taken it.
+**Cost.** The document `mirror-buffers`, with up to 32 MiB of content. The new edition is served only once the disk has taken it.

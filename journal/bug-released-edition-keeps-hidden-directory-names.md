@@ -13,7 +13,7 @@ only a subdirectory, or a copy elsewhere, withholds nothing.
 
 **Cost.** Each reading of the library parses the collections that it no longer lists. After each start, a restored publisher reads up to
 16 MiB of collections into memory, until it has made them again. Released ones beyond that limit are not examined, nor are
-those at a custodian of 0.2.0, which cannot send them back.
+those at a custodian of 0.2.0, which cannot send them back. [All of those are withheld](bug-unreadable-edition-keeps-hidden-directory-names.md).
 
 **Tests.** `released_collection_is_withheld_while_its_directory_names_are_hidden`,
 `hidden_directory_names_withhold_a_released_edition_after_a_restore` and

@@ -1,14 +1,16 @@
-# A restore leaves a deleted file withheld (open)
+# A restore left a deleted file withheld
 
 **Found by** an independent test of 65f0674.
 
 **Symptom.** A publisher deleted a released file, hid directory names while the custodian lacked its disk, and restored a backup. The
 returning disk kept the file, but never served it again.
 
-**Cause.** By reading: `WithholdAbsent` overwrites the serial, which only the lost ledger knew.
+**Cause.** `WithholdAbsent` overwrites the serial, which only the lost ledger knew.
 
-**Fix.** None was tried. Before 65f0674, the file was served with its hidden name, which is worse.
+**Fix.** The new request `RenameAbsent` carries the path without the hidden names, and the
+[returning disk renames its copy](bug-returning-deposit-disk-loses-serials.md).
 
-**Cost.** None.
+**Cost.** One request and one flag of the report are new. A custodian without the flag gets `WithholdAbsent`, if it answers that. A missing
+file whose only copy is below the mount point is still withheld there.
 
-**Test.** None yet.
+**Test.** `deleted_file_whose_directory_was_hidden_without_the_disk_stays_released_after_a_restore`.

@@ -1,4 +1,4 @@
-# A returning deposit disk lost the serials of renamed files (partly fixed)
+# A returning deposit disk lost the serials of renamed files
 
 **Found by:** an independent test of recent fixes.
 
@@ -12,4 +12,4 @@
 
 **Cost.** The ledger has the optional field `has_lacked_disk`. If it is set, an old ledger cannot tell such a copy from one that a newer ledger renamed and withheld, unless that also added a file.
 
-**Open.** Until the publisher connects, the schedule skips the withheld copy: `known_issue_returning_disk_skips_a_renamed_file_while_the_publisher_is_offline`. A fix needs a stored state that hides a copy and keeps its serial, and was not attempted. Undoing e216018 would publish names that the user took back, which is worse.
+**Second fix.** Until the publisher connected, the schedule skipped the withheld copy, and released the next episode early. The record for the unreachable directory now has each path, encrypted under the key of the deposits, and the custodian renames the copy itself. It withholds one only if that write fails. Those records are two to three times as large, with the optional field `sealed_path`. The test is `returning_disk_releases_a_renamed_file_in_its_turn_while_the_publisher_is_offline`.

@@ -10,4 +10,4 @@
 
 **Test.** `returning_disk_offers_no_former_name` and `disk_that_returns_after_30_days_gets_the_last_change_of_each_file`.
 
-**Cost.** `deposit-originals` has two keyed hashes for each stored file, and is rewritten for each arrival, also on a replacement disk. A renamed file is withheld [until the publisher connects](bug-returning-deposit-disk-loses-serials.md).
+**Cost.** `deposit-originals` has two keyed hashes for each stored file, and is rewritten for each arrival, also on a replacement disk. Withholding a renamed file [reordered the releases](bug-returning-deposit-disk-loses-serials.md), so it is now renamed.

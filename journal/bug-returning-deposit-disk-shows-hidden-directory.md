@@ -10,4 +10,4 @@
 
 **Test.** `returning_disk_offers_no_hidden_directory_of_a_deleted_file`.
 
-**Cost.** The file is withheld until then. The ledger has the optional field `has_outdated_directory`.
+**Cost.** The file was withheld until then, and [is now renamed](bug-restore-withholds-a-deleted-file.md). The ledger has the optional field `has_outdated_directory`.
