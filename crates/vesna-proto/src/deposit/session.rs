@@ -58,6 +58,9 @@ pub(super) struct Transfer {
     hash: ContentHash,
     size: u64,
     next_index: u32,
+    /// The serial for which an unreachable copy was withheld or renamed before the commit. It is kept
+    /// here, since the queue may be rebuilt during each round trip while the library is indexed.
+    recorded_serial: Option<u64>,
 }
 
 impl Transfer {
@@ -173,30 +176,28 @@ impl Session {
             return Some(Request::Release { serial });
         }
         let (stored, has_content) = next_file?;
-        match &self.transfer {
+        let is_recorded = match &mut self.transfer {
             None if !has_content => {
-                Some(Request::Start { hash: stored.file.hash, size: stored.file.size })
+                return Some(Request::Start { hash: stored.file.hash, size: stored.file.size });
             }
-            Some(transfer) if !transfer.is_complete() => None,
+            Some(transfer) if !transfer.is_complete() => return None,
+            Some(transfer) if !has_content => {
+                transfer.recorded_serial.replace(stored.serial) == Some(stored.serial)
+            }
+            _ => true,
+        };
+        if !is_recorded {
             // A tombstone with the new serial would not match the copy on an absent disk.
-            _ if can_withhold_absent
-                && !has_content
-                && ledger.may_have_other_serial(&stored)
-                && !self.confirmed_absent_hashes.contains(&stored.file.hash) =>
-            {
-                Some(Request::WithholdAbsent(vec![stored.file.hash]))
+            if can_withhold_absent && ledger.may_have_other_serial(&stored) {
+                return Some(Request::WithholdAbsent(vec![stored.file.hash]));
             }
             // The custodian cannot tell that a copy below its mount point may have another path.
-            _ if report.can_rename_absent
-                && !report.may_lack_disk
-                && !has_content
-                && ledger.has_same_serial(&stored)
-                && !self.confirmed_renames.contains(&stored.compute_digest()) =>
+            if report.can_rename_absent && !report.may_lack_disk && ledger.has_same_serial(&stored)
             {
-                Some(Request::RenameAbsent(vec![stored]))
+                return Some(Request::RenameAbsent(vec![stored]));
             }
-            _ => Some(Request::Commit(stored.into())),
         }
+        Some(Request::Commit(stored.into()))
     }
 
     pub(super) fn handle_response(
@@ -220,11 +221,12 @@ impl Session {
             }
             (Request::List { .. }, Response::Page(page)) => self.handle_page(ledger, page)?,
             (&Request::Start { hash, size }, Response::Ready { next_index }) => {
-                self.transfer = Some(Transfer { hash, size, next_index });
+                self.transfer = Some(Transfer { hash, size, next_index, recorded_serial: None });
                 ledger.started_hash = Some(hash);
             }
             (Request::Commit(stored), Response::Report(_)) => {
                 ledger.record_stored(stored);
+                self.confirmed_absent_hashes.remove(&stored.file.hash);
                 // An earlier release did not include a lost file that is stored only now.
                 self.requested_serial = self.requested_serial.min(stored.serial.saturating_sub(1));
                 self.finish_file();
