@@ -758,6 +758,7 @@ fn disk_that_returns_after_30_days_withholds_a_withdrawn_file_that_had_not_fitte
     swap_deposit_directory(&custodian);
     custodian.set_clock_offset(14);
     custodian.run(&[]);
+    stranger.wait_for_friends();
     wait_until(|| search_names(&stranger).contains(&"Эфир 3.mp3".into()));
     assert_eq!(search_names(&stranger), ["Эфир 1.mp3", "Эфир 3.mp3"]);
 }
@@ -791,6 +792,7 @@ fn disk_that_returns_after_30_days_withholds_a_file_that_a_restored_publisher_wi
         custodian.stop_process();
         swap_deposit_directory(&custodian);
         custodian.run(&[]);
+        stranger.wait_for_friends();
         wait_until(|| !search_names(&stranger).is_empty());
         assert_eq!(search_names(&stranger), ["Эфир 1.mp3"]);
     }
@@ -811,6 +813,7 @@ fn deleted_file_whose_directory_was_hidden_without_the_disk_stays_released_after
     });
     let withheld_count = get_status(&publisher)["own"]["withheld"]["file_count"].take();
     assert_eq!(withheld_count, 0, "the deleted file is withheld");
+    stranger.wait_for_friends();
     wait_until(|| list_directories(&stranger) == ["", ""]);
 }
 
@@ -839,6 +842,7 @@ fn returning_disk_releases_a_renamed_file_in_its_turn_while_the_publisher_is_off
     swap_deposit_directory(&custodian);
     custodian.set_clock_offset(1);
     custodian.run(&[]);
+    stranger.wait_for_friends();
     wait_until(|| !search_names(&stranger).is_empty());
     assert_eq!(search_names(&stranger), ["Эфир renamed.mp3"]);
 }

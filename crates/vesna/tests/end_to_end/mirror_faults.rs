@@ -540,7 +540,7 @@ fn read_only_mirror_hides_a_withdrawn_file_and_stores_the_edition_later() {
 #[test]
 #[should_panic(expected = "known issue: the withdrawn file is offered")]
 fn known_issue_mirror_that_can_write_nothing_forgets_a_withdrawal_at_a_restart() {
-    let [mut maintainer, mut mirror, stranger] = start_line();
+    let [mut maintainer, mut mirror, mut stranger] = start_line();
     mirror.stop_process();
     mirror.run_with_faulty_disk();
     mirror.wait_for_friends();
@@ -554,8 +554,11 @@ fn known_issue_mirror_that_can_write_nothing_forgets_a_withdrawal_at_a_restart()
     mirror.build_command(&["mirror", "follow", &link]).output().unwrap();
     wait_for_mirror(&mirror, "hidden_count", 1);
     maintainer.kill();
+    stranger.stop_process();
     mirror.kill();
     mirror.run(&[]);
+    stranger.run(&[]);
+    stranger.wait_for_friends();
     wait_for_mirror(&mirror, "copy_count", 1);
     mirror.share_file("Эфир 2.mp3", b"proves that the mirror answers");
     wait_until(|| search_names(&stranger).contains(&"Эфир 2.mp3".into()));
