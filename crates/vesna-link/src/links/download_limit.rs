@@ -48,8 +48,10 @@ pub(crate) fn divide_limit(now: Instant, limit: Option<f64>, peers: &mut [Peer])
         *demand = demand.min(remainder / (count - index) as f64);
         remainder -= *demand;
     }
+    // Equal parts of the remainder would keep a friend that sends only searches below their rate.
+    let total_share: f64 = demands.iter().map(|&(share, _)| share).sum();
     for (share, peer) in demands {
-        let rate = limit.map(|_| share + remainder / count as f64);
+        let rate = limit.map(|_| share + remainder * share / total_share);
         let is_changed = match (peer.download_share.rate, rate) {
             (Some(old), Some(new)) => !(0.98 * old..1.05 * old).contains(&new),
             (old, new) => old != new,

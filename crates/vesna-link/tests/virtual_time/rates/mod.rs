@@ -136,6 +136,34 @@ fn limits_hold_and_drop_no_link() {
     }
 }
 
+/// Returns the part of one friend's 83 kbit/s of searches that arrives beside eight idle friends.
+fn measure_search_ratio(download_limit_kbit: u64) -> f64 {
+    let [limited, unlimited] =
+        [Some(download_limit_kbit * 1000), None].map(|download_bits_per_s| {
+            let mut star = Star::new(3, Line::FIBER, &[Line::FIBER; 9]);
+            star.network.nodes.iter_mut().for_each(|node| node.search_len = 0);
+            star.network.nodes[1].search_len = 450;
+            let limits = RateLimits { upload_bits_per_s: None, download_bits_per_s };
+            star.network.nodes[0].links.set_rate_limits(limits);
+            star.network.run_for(30.0);
+            star.network.get_friend(star.ends[0][0]).search_delays.clear();
+            star.network.run_for(30.0);
+            star.network.get_friend(star.ends[0][0]).search_delays.len() as f64
+        });
+    limited / unlimited
+}
+
+#[test]
+fn unused_download_limit_goes_to_the_friend_that_sends_searches() {
+    assert_ratio(measure_search_ratio(300), 1.0, 0.98, 1.1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: idle friends keep their shares")]
+fn known_issue_idle_friends_starve_searches_under_a_small_download_limit() {
+    assert!(measure_search_ratio(200) >= 0.98, "known issue: idle friends keep their shares");
+}
+
 #[test]
 fn a_busy_node_wakes_once_a_tick_and_an_idle_one_rarely() {
     for (search_len, max_iteration_count) in [(450, 220), (0, 120)] {

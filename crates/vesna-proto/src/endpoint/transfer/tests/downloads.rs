@@ -141,6 +141,24 @@ fn circuit_that_passes_only_keepalives_shows_as_congested_within_15_s_and_stays_
 }
 
 #[test]
+#[should_panic(expected = "known issue: no chunk and no `congested` break in 30 s")]
+fn known_issue_break_of_a_starved_circuit_restarts_its_timeout() {
+    let mut testbed = Testbed::new(1);
+    start_slow_download(&mut testbed);
+    testbed.is_delivered = |cell| cell.kind != Kind::Data;
+    testbed.run_for(18.0);
+    testbed.refusal = Some(BreakReason::LinkDown);
+    testbed
+        .wait_until(6.0, |testbed| !list_breaks(&testbed.downloader.resources.events).is_empty());
+    testbed.refusal = None;
+    testbed.run_for(12.0);
+    assert!(
+        list_breaks(&testbed.downloader.resources.events).contains(&BreakReason::Congested),
+        "known issue: no chunk and no `congested` break in 30 s"
+    );
+}
+
+#[test]
 fn holder_whose_keepalives_arrive_is_no_longer_reported_as_missing() {
     let (mut testbed, hash) = start_silent_download();
     testbed.wait_until(26.0, |testbed| is_not_found(testbed, hash));

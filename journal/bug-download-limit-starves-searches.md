@@ -1,0 +1,18 @@
+# A download limit hid a node's files while most of it was unused (partly fixed)
+
+**Found by** an independent record of clients' requests, checked against the promises.
+
+**Symptom.** With `relay = false`, nine friends, `download_limit_kbit = 128` and 400 searches a second, none of 10 searches found the node's
+file. It received 20 to 26 kbit/s, and needed 50. A relay was found by 40% at 1,000 kbit/s.
+
+**Cause.** Searches may use half of a friend's share, and a share counted as full only at three quarters. The unused part of the limit was
+divided equally, so the entry got a third of what the idle friends left.
+
+**Fix.** The unused part is divided in proportion to the demands. What stays open: each idle friend keeps at least 8 kbit/s, which is
+promised, and searches keep to half of a share, which protects downloads. So with eight idle friends, the limit must be twice the searches'
+rate plus 85 kbit/s. A relay needs twice the flood.
+
+**Cost.** An idle friend that starts to send has a smaller share until the next division, one second at most.
+
+**Test.** `unused_download_limit_goes_to_the_friend_that_sends_searches`, which delivered 81% before, and
+`known_issue_idle_friends_starve_searches_under_a_small_download_limit`.
