@@ -262,7 +262,13 @@ impl Friends {
         link.addresses.clone_from(&state.record.link.addresses);
         let previous_link = std::mem::replace(&mut state.record.link, link);
         if !was_established && let Some(fingerprint) = state.get_proved_fingerprint() {
-            self.trust.add_friend(fingerprint);
+            // A friend that has another record is not new, and the user may have refused it as an entry.
+            let states = self.states.iter();
+            if states.filter(|state| state.get_proved_fingerprint() == Some(fingerprint)).count()
+                == 1
+            {
+                self.trust.add_friend(fingerprint);
+            }
         }
         Some(LinkUpdate { previous_link, previous_trust, updated_trust: self.trust.clone() })
     }

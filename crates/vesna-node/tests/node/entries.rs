@@ -71,3 +71,21 @@ fn provisioned_node_has_the_given_entries_or_else_its_first_two_friends() {
     let spec = NodeSpec { friends, entries: vec![4], ..NodeSpec::default() };
     assert!(provision_node(&node.resolve_path("other"), &spec).is_err());
 }
+
+#[test]
+fn refused_entry_fills_no_vacancy_when_its_second_link_connects() {
+    let [anna, boris, vera] = [(); 3].map(|()| TestNode::start());
+    connect((&anna, "Anna"), (&boris, "Boris"));
+    let safety_number = boris.get_friend("Anna").safety_number.unwrap();
+    anna.verify_friend("Boris".into(), safety_number, Some(false)).wait().unwrap();
+
+    // Like the second of two mutual invites, this proves a fingerprint that another record has.
+    let code = anna.create_invite("Borya".into()).wait().unwrap().code;
+    boris.remove_friend("Anna".into()).wait().unwrap();
+    boris.accept_invite("Anna".into(), code).wait().unwrap();
+    wait_until(|| anna.get_friend("Borya").online);
+    assert_eq!(list_entry_names(&anna), Vec::<String>::new());
+
+    connect((&anna, "Anna"), (&vera, "Vera"));
+    assert_eq!(list_entry_names(&anna), ["Vera"]);
+}
