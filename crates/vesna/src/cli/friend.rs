@@ -116,11 +116,14 @@ fn create_invite(client: &Client, name: FriendName, format: Format) -> Result<()
     }
     format.print_result(&invite, &invite.code)?;
     let lifetime_s = invite.expires_at_unix_s.saturating_sub(vesna_node::get_unix_time());
+    let address_text = match invite.addresses.is_empty() {
+        true => "no address".to_owned(),
+        false => format!("your address ({})", invite.addresses.join(", ")),
+    };
     print_notice(format_args!(
-        "Send this code to {} privately. It works once, within {}, and names your address ({}).",
+        "Send this code to {} privately. It works once, within {}, and names {address_text}.",
         invite.name,
         HumanDuration(Duration::from_secs(lifetime_s)),
-        invite.addresses.join(", ")
     ));
     let StatusResponse { status, .. } = client.get("status")?;
     if status.friends.entry_vacancy_count > 0 {

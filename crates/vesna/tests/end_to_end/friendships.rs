@@ -1,9 +1,11 @@
 //! Changes of the friend list under kills and a failing disk.
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::backup::{export_to_new_home, import_and_run};
+use crate::downloads::connect_client;
 use crate::harness::{TestNode, start_line, wait_until};
+use crate::operator::change_settings;
 
 /// Returns the stored part of each friend's description.
 fn list_friends(node: &TestNode) -> Vec<[Value; 4]> {
@@ -60,4 +62,13 @@ fn inviter_has_stored_the_address_of_a_friend_that_it_reports_online() {
     import_and_run(&mut copy);
     copy.expect_success(&["friend", "restore", "Boris"]);
     wait_until(|| copy.query_json(&["friend", "list"])[0]["online"] == true);
+}
+
+#[test]
+fn invite_behind_a_proxy_says_that_it_names_no_address() {
+    let node = TestNode::start();
+    change_settings(&connect_client(&node), &json!({ "proxy": "127.0.0.1:9" })).unwrap();
+    let output = node.build_command(&["friend", "invite", "Boris"]).output().unwrap();
+    let notices = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && notices.contains("names no address"), "{notices}");
 }

@@ -17,7 +17,7 @@ use crate::harness::{TestNode, WAIT_TIMEOUT, generate_content, start_line, wait_
 
 const PASSPHRASE: [&str; 2] = ["--passphrase-file", "passphrase.txt"];
 
-fn change_settings(client: &Client, changes: &Value) -> anyhow::Result<Value> {
+pub(crate) fn change_settings(client: &Client, changes: &Value) -> anyhow::Result<Value> {
     Ok(client.call(Method::PATCH, "settings", changes)?)
 }
 
