@@ -97,9 +97,13 @@ pub(crate) struct Collection {
     #[serde(skip)]
     pub(crate) is_directory_absent: bool,
     /// Of the signed paths whose files have vanished without a command. Any other listed file that
-    /// is no member is declined, and so are these in the next edition.
+    /// is neither a member nor cancelled is declined, and so are these in the next edition.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) lost_paths: BTreeSet<Fingerprint>,
+    /// Of the hashes and paths of the files that were cancelled when the collection left the list.
+    /// They are no members, but are not declined, in later editions too.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) cancelled_fingerprints: BTreeSet<Fingerprint>,
     /// Whether the pending reload selects `lost_paths`.
     pub(crate) selects_lost_paths: bool,
     /// The earlier form of `lost_paths`: whether that has every path that is no member.

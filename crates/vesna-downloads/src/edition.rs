@@ -43,7 +43,7 @@ impl Fingerprint {
     }
 
     /// Returns the fingerprints of `hash` and of `path`.
-    fn from_file(hash: &ContentHash, path: &str) -> [Self; 2] {
+    pub(crate) fn from_file(hash: &ContentHash, path: &str) -> [Self; 2] {
         [&hash.0, path.as_bytes()].map(Self::new)
     }
 }
@@ -57,6 +57,8 @@ struct EarlierEdition {
     vacated_paths: BTreeSet<Fingerprint>,
     /// Of the files that are members, and are neither gone nor retracted.
     kept_fingerprints: BTreeSet<Fingerprint>,
+    /// See [`Collection::cancelled_fingerprints`].
+    cancelled_fingerprints: BTreeSet<Fingerprint>,
     /// The IDs of the members that the new edition has not taken over, by hash and path.
     member_ids: BTreeMap<(ContentHash, String), u64>,
     /// The members that it cannot take over: duplicates, altered ones, and those being removed.
@@ -64,16 +66,26 @@ struct EarlierEdition {
 }
 
 impl EarlierEdition {
-    /// Returns whether `member` is new, or is a correction or another copy of a file that is kept.
+    /// Returns whether `member` is new or cancelled, or is a correction or another copy of a file that
+    /// is kept.
     ///
     /// The author of an unsigned collection must not learn from corrections which files are kept.
     fn is_addition(&self, member: &Member, is_signed: bool) -> bool {
         let [hash, path] = Fingerprint::from_file(&member.hash, &member.label.to_path());
         let is_declined = |fingerprint| {
-            self.fingerprints.contains(fingerprint) && !self.kept_fingerprints.contains(fingerprint)
+            self.fingerprints.contains(fingerprint)
+                && !self.kept_fingerprints.contains(fingerprint)
+                && !self.cancelled_fingerprints.contains(fingerprint)
         };
         !(is_declined(&hash)
             || (is_signed && is_declined(&path) && !self.vacated_paths.contains(&path)))
+    }
+
+    /// Returns the fingerprints of `member` if it is a cancelled file, or the correction of one.
+    fn find_cancelled_file(&self, member: &Member, is_signed: bool) -> Option<[Fingerprint; 2]> {
+        let fingerprints = Fingerprint::from_file(&member.hash, &member.label.to_path());
+        let is_cancelled = fingerprints.iter().any(|own| self.cancelled_fingerprints.contains(own));
+        (is_cancelled && self.is_addition(member, is_signed)).then_some(fingerprints)
     }
 
     /// Returns whether `member` is new content for the path of a file that is kept.
@@ -158,6 +170,7 @@ impl Downloads {
         let same_ids: Vec<Option<u64>> =
             listing.members.iter().map(|member| earlier.take_same_member(member)).collect();
         let (file_count, mut correction_ids) = (same_ids.len(), Vec::new());
+        let mut cancelled_fingerprints = BTreeSet::new();
         for (index, (member, same_id)) in listing.members.into_iter().zip(same_ids).enumerate() {
             // The corrected file is retracted now, and no later request would replace it.
             let is_correction = is_signed && earlier.is_correction(&member);
@@ -170,6 +183,7 @@ impl Downloads {
                     Selection::Added => earlier.is_addition(&member, is_signed),
                     _ => selection.contains(&member.label),
                 });
+            let cancelled_file = earlier.find_cancelled_file(&member, is_signed);
             let Member { hash, label } = member;
             let old_id = same_id.or_else(|| {
                 is_signed.then(|| earlier.take_renamed_member(&self.requests, hash))?
@@ -180,8 +194,11 @@ impl Downloads {
             correction_ids.extend(member_id.filter(|_| is_required));
             if let Some(member_id) = member_id {
                 self.assign_member(now, member_id, Membership { id, index }, label, is_signed);
+            } else {
+                cancelled_fingerprints.extend(cancelled_file.into_iter().flatten());
             }
         }
+        self.update_collection(id, |found| found.cancelled_fingerprints = cancelled_fingerprints);
         let unlisted_ids = earlier.member_ids.into_values().chain(earlier.unusable_ids);
         for (member_id, index) in unlisted_ids.zip(file_count..) {
             self.retract_member(now, member_id, Membership { id, index }, is_signed);
@@ -260,6 +277,7 @@ impl Downloads {
             self.iter_collections().filter(|(_, collection)| collection.directory == directory)
         {
             earlier.fingerprints.extend(&collection.fingerprints);
+            earlier.cancelled_fingerprints.extend(&collection.cancelled_fingerprints);
             let renamed_hashes: BTreeSet<_> = (listed_files.clone())
                 .filter(|[hash, path]| collection.hashes_by_path.get(path) != Some(hash))
                 .map(|[hash, _]| hash)

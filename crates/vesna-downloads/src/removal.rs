@@ -80,6 +80,8 @@ impl Downloads {
             self.requests.update(id, |request| request.is_retained = false);
         }
         file_ids.union(&member_ids).for_each(|&id| _ = self.set_lost(id, false));
+        file_ids.iter().for_each(|&id| _ = self.set_cancelled(id, false));
+        member_ids.iter().for_each(|&id| _ = self.set_cancelled(id, true));
         self.start_removals(now, &file_ids, removal);
         self.start_removals(now, &member_ids, Removal::KeepFile);
         self.refresh_collections(now);
@@ -135,6 +137,7 @@ impl Downloads {
     pub fn remove_copies(&mut self, now: Time, ids: &BTreeSet<u64>, removal: Removal) {
         ids.iter().for_each(|&id| self.set_retained(id, false, false));
         ids.iter().for_each(|&id| _ = self.set_lost(id, false));
+        ids.iter().for_each(|&id| _ = self.set_cancelled(id, false));
         self.start_removals(now, ids, removal);
         self.refresh_collections(now);
     }

@@ -17,7 +17,7 @@ pub enum Selection {
     /// Every file. Those that are completed are verified again.
     All,
     /// The files that the last opened edition did not list, the corrections of files that the node
-    /// has, and the unfinished and altered ones.
+    /// has, and the unfinished, cancelled and altered ones.
     Added,
     /// The files with these paths in the collection, or below them.
     #[serde(untagged)]
@@ -26,7 +26,7 @@ pub enum Selection {
 
 impl Selection {
     /// Returns whether the path of `label` allows the file to be selected.
-    pub(crate) fn contains(&self, label: &Label) -> bool {
+    pub fn contains(&self, label: &Label) -> bool {
         let Self::Paths(paths) = self else { return true };
         (list_spellings(label).iter().flat_map(|path| iter_prefixes(path)))
             .any(|prefix| paths.contains(prefix))
@@ -85,6 +85,26 @@ impl Downloads {
         })
     }
 
+    /// Sets whether `member_id`, which is about to be removed, is in its collection's
+    /// `cancelled_fingerprints`. Only a member in the state [`DownloadState::Cancelled`] is added.
+    pub(crate) fn set_cancelled(&mut self, member_id: u64, is_cancelled: bool) -> Option<()> {
+        let member = (self.requests.get(member_id))
+            .filter(|member| !member.is_retracted && member.removal.is_none())?;
+        let is_cancelled = is_cancelled && member.state == DownloadState::Cancelled;
+        let [hash, path] = Fingerprint::from_file(&member.hash, &member.label.to_path());
+        let id = member.member_of?.id;
+        (self.get_collection(id)?.cancelled_fingerprints.contains(&path) != is_cancelled).then(
+            || {
+                self.update_collection(id, |collection| match is_cancelled {
+                    true => collection.cancelled_fingerprints.extend([hash, path]),
+                    false => {
+                        collection.cancelled_fingerprints.retain(|own| ![hash, path].contains(own))
+                    }
+                });
+            },
+        )
+    }
+
     pub(crate) fn list_lost_paths(&self, id: u64) -> BTreeSet<Fingerprint> {
         self.get_collection(id).map(|found| found.lost_paths.clone()).unwrap_or_default()
     }
@@ -108,7 +128,8 @@ impl Downloads {
             Selection::All => members.count() < collection.listed_file_count,
             _ => selection.find_unmatched_path(members.map(|member| &member.label)).is_some(),
         };
-        let lacks_lost_files = *selection == Selection::Added && collection.selects_lost_paths;
+        let lacks_lost_files = *selection == Selection::Added
+            && (collection.selects_lost_paths || !collection.cancelled_fingerprints.is_empty());
         if !(lacks_members || lacks_lost_files) {
             // Another command may be waiting for its own selection.
             if request.is_expanded() || request.state != DownloadState::Running {

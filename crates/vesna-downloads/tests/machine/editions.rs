@@ -1,8 +1,8 @@
 use std::path::{Path, PathBuf};
 
 use vesna_downloads::{
-    Action, CollectionListing, DownloadFailure, DownloadState, Downloads, FileMove, Presence,
-    Recovery, Removal, Selection,
+    Action, CollectionListing, DownloadFailure, DownloadState, Downloads, FileMove, NewRequest,
+    Presence, Recovery, Removal, Selection,
 };
 
 use crate::collections::{
@@ -284,4 +284,56 @@ fn outdated_move_takes_no_path_from_its_latest_download() {
         harness.downloads.handle_file_changes(harness.now, &[change]);
         assert_eq!(harness.downloads.list_saved_files().len(), expected_count);
     }
+}
+
+/// Returns a node that has completed file 0 of 4, cancelled file 1 alone, and then cancelled edition
+/// 1 and removed it from the list.
+fn remove_cancelled_edition() -> Harness {
+    let mut harness = Harness::new();
+    let id = open_collection(&mut harness, 1001, create_edition(1, 4));
+    complete_episodes(&mut harness, 0..1);
+    let member_id = harness.downloads.list_by_hash(create_hash(1))[0].id;
+    for removed_id in [member_id, id, id] {
+        harness.downloads.remove_requests(harness.now, &[removed_id], Removal::KeepFile).unwrap();
+        harness.confirm_removals();
+    }
+    harness.restart();
+    assert_eq!(harness.downloads.list_downloads(), []);
+    assert!(!harness.serialize_list().contains("2.mp3"));
+    harness
+}
+
+#[test]
+fn repeated_request_fetches_the_cancelled_files_of_a_removed_collection() {
+    for selection in [None, Some(Selection::Added)] {
+        let mut harness = remove_cancelled_edition();
+        harness.start(NewRequest { selection, ..create_hash(1001).into() });
+        assert!(harness.transfers.contains_key(&create_hash(1001)), "expected a reload");
+        deliver_collection(&mut harness, 1001, create_edition(1, 4));
+        // The harness verifies a completed file by fetching it.
+        harness.transfers.remove(&create_hash(0));
+        assert_transfers(&harness, 2..4);
+    }
+}
+
+#[test]
+fn next_edition_fetches_the_cancelled_files_of_a_removed_collection() {
+    let mut harness = remove_cancelled_edition();
+    open_collection(&mut harness, 1002, create_edition(2, 5));
+    assert_transfers(&harness, 2..5);
+}
+
+#[test]
+fn cancelled_file_outlasts_another_selection_and_deleted_one_stays_declined() {
+    let mut harness = remove_cancelled_edition();
+    start_selection(&mut harness, 1001, Selection::Paths(["2.mp3".to_owned()].into()));
+    deliver_collection(&mut harness, 1001, create_edition(1, 4));
+    assert_transfers(&harness, [2]);
+    complete_episodes(&mut harness, 2..3);
+    let member_id = harness.downloads.list_by_hash(create_hash(2))[0].id;
+    harness.downloads.remove_requests(harness.now, &[member_id], Removal::DeleteFile).unwrap();
+    harness.confirm_removals();
+
+    open_collection(&mut harness, 1002, create_edition(2, 4));
+    assert_transfers(&harness, [3]);
 }

@@ -462,3 +462,28 @@ fn request_for_a_replaced_edition_is_moved_after_a_restart() {
     wait_until(|| is_completed() || list_downloads(&listener)[0]["stall"] == "not_found");
     assert!(is_completed(), "a restart leaves the request for a replaced edition");
 }
+
+#[test]
+fn selection_succeeds_while_another_file_is_waiting_paused_or_cancelled() {
+    let [listener, publisher] = start_line();
+    let link = publish_edition(&publisher, FIRST_EDITION);
+    // Without a holder for `03.mp3`, the collection cannot complete.
+    let directory = blake3::hash(format!("{FIRST_EDITION:?}").as_bytes());
+    fs::remove_file(publisher.resolve_path(format!("{directory}/03.mp3"))).unwrap();
+    let (status, stderr) = run_command(&listener, &["get", &link]);
+    assert!(status == Some(1) && stderr.contains("no reachable node shares 1 of"), "{stderr}");
+    let id = find_id(&listener, "News");
+    let arguments = ["get", &link, "--only", "02.mp3"];
+    let output = listener.expect_success(&arguments);
+    assert!(output.trim_end().ends_with(DIRECTORY), "{output}");
+    for command in ["pause", "cancel"] {
+        listener.expect_success(&["download", command, &id]);
+        fs::remove_file(listener.resolve_path(DIRECTORY).join("02.mp3")).unwrap();
+        assert_eq!(listener.expect_success(&arguments), output);
+        assert_directory(&listener, &FIRST_EDITION[..2]);
+    }
+
+    listener.expect_success(&["download", "delete", &find_id(&listener, "02.mp3")]);
+    listener.write_file(&format!("{DIRECTORY}/02.mp3"), b"own file");
+    assert_eq!(run_command(&listener, &arguments).0, Some(1));
+}

@@ -98,6 +98,13 @@ impl<'a> Watcher<'a> {
                 if let Some(selection @ Selection::Paths(_)) = &item.members
                     && watched.download.collection.is_some()
                 {
+                    if result.is_err() && self.is_selection_completed(watched, selection)? {
+                        if is_resolving(&watched.download) {
+                            self.read_event()?;
+                            continue;
+                        }
+                        result = Ok(());
+                    }
                     result = result.and_then(|()| self.check_selection(id, selection));
                 }
                 return Ok(Some((watched.download.clone(), result)));
@@ -122,6 +129,29 @@ impl<'a> Watcher<'a> {
             .find(|new| new.id != id && new.collection.is_some() && new.path == old.path))
     }
 
+    /// Returns whether all members of `selection` are completed without a name conflict, and the
+    /// collection has the state of another member.
+    fn is_selection_completed(&self, watched: &Watched, selection: &Selection) -> Result<bool> {
+        let parent = &watched.download;
+        let DownloadList { downloads } = self.client.get("downloads")?;
+        let members = downloads.iter().filter(|download| {
+            download.member_of.is_some_and(|membership| membership.id == parent.id)
+                && !download.is_retracted
+        });
+        let (selected, others): (Vec<_>, Vec<_>) =
+            members.partition(|member| selection.contains(&get_label(member)));
+        let has_same_state =
+            |member: &&Download| member.state == parent.state && member.failure == parent.failure;
+        if watched.is_removed
+            || selected.is_empty()
+            || selected.iter().any(|member| member.state != DownloadState::Completed)
+            || !others.iter().any(has_same_state)
+        {
+            return Ok(false);
+        }
+        Ok(!selected.iter().any(|member| has_name_conflict(parent, member)))
+    }
+
     /// Fails if the collection `id` has no completed file for one of the paths of `selection`.
     fn check_selection(&self, id: u64, selection: &Selection) -> Result<()> {
         let DownloadList { downloads } = self.client.get("downloads")?;
@@ -130,11 +160,7 @@ impl<'a> Watcher<'a> {
                 && download.state == DownloadState::Completed
                 && !download.is_retracted
         });
-        let labels = Vec::from_iter(members.map(|Download { name, directory, size, .. }| Label {
-            name: name.unwrap_or_default(),
-            directory,
-            size,
-        }));
+        let labels = Vec::from_iter(members.map(|member| get_label(&member)));
         selection.find_unmatched_path(labels.iter()).map_or(Ok(()), |path| {
             Err(anyhow!("{path:?} was not saved: the newest opened edition does not list it, or its download was removed"))
         })
@@ -301,6 +327,20 @@ fn request_batch(
             result => return Ok(result?),
         }
     }
+}
+
+fn get_label(Download { name, directory, size, .. }: &Download) -> Label {
+    Label { name: name.clone().unwrap_or_default(), directory: directory.clone(), size: *size }
+}
+
+/// Returns whether `parent` is signed, and another file has the path that it lists for `member`.
+/// The node checks that only when the whole collection is completed.
+fn has_name_conflict(parent: &Download, member: &Download) -> bool {
+    let Label { name, directory, .. } = get_label(member);
+    let listed_path = parent.path.as_ref().map(|path| path.join(directory).join(name));
+    parent.collection.as_ref().is_some_and(|summary| summary.publisher_key.is_some())
+        && listed_path != member.path
+        && listed_path.is_some_and(|path| path.symlink_metadata().is_ok())
 }
 
 fn is_resolving(download: &Download) -> bool {
