@@ -91,7 +91,7 @@ impl Searches {
         let claim = self.claims.iter().rfind(|claim| claim.file.hash == request.hash);
         if let Some(Claim { file, .. }) = claim {
             let FileInfo { name, directory, size, tags, .. } = file.clone();
-            request.default_label = Some(Label { name, directory, size: Some(size) });
+            request.default_label.get_or_insert(Label { name, directory, size: Some(size) });
             request.tags = tags;
         }
     }

@@ -52,6 +52,8 @@ pub struct DownloadItem {
     pub directory: Option<String>,
     pub size: Option<u64>,
     pub members: Option<Selection>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_default_name: bool,
     #[serde(flatten, skip_serializing, deserialize_with = "check_other_fields")]
     pub other_fields: (),
 }
@@ -148,7 +150,9 @@ impl DownloadItem {
             return Err(ApiError::invalid_input("members must have at least one path"));
         }
         let label = name.map(|name| Label { name, directory, size: self.size });
-        Ok(NewRequest { output_path, label, selection: self.members, ..hash.into() })
+        let (label, default_label) =
+            if self.is_default_name { (None, label) } else { (label, None) };
+        Ok(NewRequest { output_path, label, default_label, selection: self.members, ..hash.into() })
     }
 }
 

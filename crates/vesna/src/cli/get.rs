@@ -143,6 +143,8 @@ fn convert_result(SearchResult { file, .. }: SearchResult) -> DownloadItem {
         name: Some(file.name),
         directory: Some(file.directory),
         size: Some(file.size),
+        // A repeated search may get its answer from a holder that has another name or directory.
+        is_default_name: true,
         ..create_item(file.hash.to_string())
     }
 }

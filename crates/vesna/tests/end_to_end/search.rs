@@ -238,3 +238,20 @@ fn fetching_all_results_fails_if_the_list_stays_incomplete() {
     assert!(notices.contains("search is incomplete") && !notices.contains("--more"), "{notices}");
     assert!(notices.contains("too busy") && notices.contains("too many files"), "{notices}");
 }
+
+#[test]
+fn fetching_all_results_again_saves_no_copy_under_the_directory_of_another_holder() {
+    let [boris, anna, vera] = start_line();
+    for (holder, directory) in [(&boris, "Радио"), (&vera, "Архив")] {
+        holder.write_file(&format!("radio/{directory}/хроника.mp3"), b"episode");
+    }
+    boris.expect_success(&["share", "add", "radio"]);
+    let first_path = anna.expect_success(&["get", "--search", "хроника"]);
+    assert!(first_path.contains("Радио"), "{first_path}");
+
+    boris.expect_success(&["share", "remove", "radio"]);
+    vera.expect_success(&["share", "add", "radio"]);
+    assert_eq!(anna.expect_success(&["get", "--search", "хроника"]), first_path);
+    anna.expect_success(&["get", "--search", "хроника", "--output", "other"]);
+    assert_eq!(anna.read_file("other/Архив/хроника.mp3"), b"episode");
+}

@@ -1,0 +1,16 @@
+# A repeated `get --search` saved a series twice
+
+**Found by** an independent test of the clients.
+
+**Symptom.** Two holders had one series in different directories. Repeating `get --search` saved it again, under the other directory.
+
+**Cause.** A result has the name and directory of whichever holder answers first. `get` sent them as the user's choice, and a request
+with another chosen name is another request.
+
+**Fix.** `get --search` marks its items with `is_default_name`. Like a bare hash, such an item repeats any request that has its hash and
+its output path.
+
+**Cost.** An optional field of the API. Results that are new in the repeated search may still get the other directory. The JSON lines
+of `get -` remain chosen names, since a script may have edited them.
+
+**Test.** `fetching_all_results_again_saves_no_copy_under_the_directory_of_another_holder`.
