@@ -82,6 +82,11 @@ pub enum Error {
          that title with --title to continue it, or remove the collection first"
     )]
     CollectionFilesChanged { title: String },
+    #[error(
+        "the title {title:?} has a directory name that its share does not send; give a title with \
+         --title"
+    )]
+    CollectionNeedsTitle { title: String },
     #[error("{path:?} already exists and has other content")]
     DestinationExists { path: PathBuf },
     #[error("{path:?} holds the node's keys and other state; choose another directory")]
@@ -155,6 +160,7 @@ impl Error {
             | Self::InclusionNotInShare { .. }
             | Self::CollectionNotInShare { .. }
             | Self::CollectionNeedsDirectoryNames { .. }
+            | Self::CollectionNeedsTitle { .. }
             | Self::SavingAmongKeys { .. }
             | Self::SavingInCollection { .. }
             | Self::Collection(_) => ErrorKind::InvalidInput,

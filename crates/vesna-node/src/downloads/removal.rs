@@ -356,8 +356,9 @@ impl DownloadDriver {
             if library.get_download(&path).is_none_or(|saved| !saved.content.matches_hash(hash))
                 && copies.iter().all(|copy| copy.exact_path != path)
             {
-                // The next scan offers it.
-                copies.push(OtherCopy::new(hash, CopyKind::OwnFile, Some(path), true));
+                // The next scan offers it, unless its content is restricted.
+                let is_offered = !library.is_content_restricted(hash);
+                copies.push(OtherCopy::new(hash, CopyKind::OwnFile, Some(path), is_offered));
             }
         }
         let to_planned = |(path, presence): (&Path, _)| PlannedFile {

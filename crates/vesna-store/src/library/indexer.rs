@@ -125,12 +125,20 @@ impl Indexer<'_> {
         let reporter = Reporter::new(self.library, reports);
         schedule.update_shares(|control| reporter.start(control, &jobs))?;
         self.announce_changes();
+        let entry_revision = self.revision;
         Hashing { index, is_cancelled: &schedule.is_cancelled, reporter: &reporter }.run_jobs(jobs);
         self.predecessors.mark_short_files(index);
         // Another scan at once would not help with a download that this one could not read.
         self.library.update_presences();
         let is_collected = self.collect_garbage();
         self.announce_changes();
+        if reporter.has_outdated_omission() {
+            schedule.restart_scan(|_| {});
+        }
+        // The decisions on a deleted download may have waited for the files that are indexed now.
+        if self.revision != entry_revision && index.restrictions.read().has_erased_decisions() {
+            reporter.request_retry();
+        }
         schedule.update_shares(|control| reporter.finish(control))?;
         self.unsketched_paths = index.list_unsketched_paths();
 

@@ -274,7 +274,7 @@ fn is_similar_to_restricted(
     let file = open_regular_file(path).ok()?;
     let audio = AudioSummary::from_file(&file, stamp.size, restrictions.key(), || false).ok()?;
     let is_approved = restrictions.is_approved_edit(audio, stamp, previous);
-    Some(!is_approved && restrictions.find_similar_restriction(audio.sketch).is_some())
+    Some(!is_approved && !restrictions.list_similar_restrictions(audio).is_empty())
 }
 
 fn build_omission(path: PathBuf, reason: OmissionReason, file: Option<PreviewFile>) -> PreviewItem {

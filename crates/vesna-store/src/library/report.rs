@@ -37,6 +37,19 @@ impl<'a> Reporter<'a> {
         self.needs_retry.store(true, Ordering::Relaxed);
     }
 
+    /// Returns whether a file is reported with a restriction that a later job has ended, as the
+    /// grant for one file does for each copy of it.
+    pub(super) fn has_outdated_omission(&self) -> bool {
+        use OmissionReason::{Changed, Download, Unreviewed, WithdrawnCopy};
+        let reports = self.reports.lock();
+        let mut omissions = reports.iter().flat_map(|report| &report.omissions.listed);
+        omissions.any(|omission| {
+            matches!(omission.reason, Changed | Unreviewed | WithdrawnCopy | Download)
+                && (self.library.index.table.read().find_by_path(omission.path.as_os_str()))
+                    .is_some_and(|(_, slot)| slot.reason.is_none())
+        })
+    }
+
     pub(super) fn start(&self, control: &mut Control, jobs: &[Job]) {
         let reports = &self.reports.lock();
         control.shares.iter_mut().for_each(|share| share.progress = Some(IndexProgress::default()));

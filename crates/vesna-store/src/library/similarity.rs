@@ -99,7 +99,8 @@ impl Index {
     }
 
     /// Returns the restriction because of which `file`, which `job` has found to have `hash`,
-    /// needs a review as an edit. A new share accepts it only if it was approved before.
+    /// needs a review as an edit. A new share, or a withdrawn directory that is shared again,
+    /// accepts it only if it was approved before.
     pub(super) fn check_similarity(
         &self,
         job: &Job,
@@ -110,12 +111,14 @@ impl Index {
         let previous = self.get_entry(&job.path);
         let is_known = previous.as_ref().is_some_and(|previous| previous.hash() == hash)
             || self.table.read().find_by_hash(&hash).any(|slot| slot.offer == Offer::ByName);
+        let ended_ids = self.restrictions.read().list_ended_withdrawals(job.stamp);
         let key = {
             let restrictions = self.restrictions.read();
+            let mut ids = restrictions.find_restrictions(Subject::Content(hash));
+            ids.extend(restrictions.find_inherited(job.stamp, previous.as_ref()));
             if is_known
                 || !restrictions.has_sketches()
-                || !restrictions.find_restrictions(Subject::Content(hash)).is_empty()
-                || !restrictions.find_inherited(job.stamp, previous.as_ref()).is_empty()
+                || ids.iter().any(|id| !ended_ids.contains(id))
                 || job.share_index.is_none()
             {
                 return Ok(None);
@@ -125,18 +128,22 @@ impl Index {
         let audio = AudioSummary::from_file(file, job.stamp.size, key, is_cancelled);
         job.check_stamp(file)?;
         let audio = audio?;
-        let Some(id) = self.restrictions.read().find_similar_restriction(audio.sketch) else {
+        let ids = self.restrictions.read().list_similar_restrictions(audio);
+        let Some(&id) = ids.iter().find(|id| !ended_ids.contains(id)).or(ids.first()) else {
             return Ok(None);
         };
-        let mut is_approved = false;
+        let mut is_approved = ended_ids.contains(&id);
         self.update_restrictions(&job.path, None, |restrictions| {
-            is_approved = restrictions.is_approved_edit(audio, job.stamp, previous.as_ref());
+            is_approved |= restrictions.is_approved_edit(audio, job.stamp, previous.as_ref());
             // Once the user has accepted this content, its sketch approves the next edit.
             restrictions.add_sketch(id, hash, audio);
             if !is_approved
                 && restrictions.find_decisions(Subject::ApprovedContent(hash)).is_empty()
             {
                 restrictions.remove_implied_grant(job.stamp);
+                if !ended_ids.is_empty() {
+                    restrictions.require_review(id, hash, job.stamp.size);
+                }
             }
         });
         Ok((!is_approved).then_some(id))

@@ -75,9 +75,39 @@ impl AudioHasher {
     }
 }
 
+/// Computes a [`Sketch`].
+#[derive(Clone, Copy)]
+struct SketchBuilder<'a> {
+    table: &'a [u64; 256],
+    minima: [u64; BUCKET_COUNT],
+    largest_minimum: u64,
+    last_hash: u64,
+}
+
+impl<'a> SketchBuilder<'a> {
+    fn new(table: &'a [u64; 256]) -> Self {
+        Self { table, minima: [u64::MAX; BUCKET_COUNT], largest_minimum: u64::MAX, last_hash: 0 }
+    }
+
+    fn add_bytes(&mut self, bytes: &[u8]) {
+        let mut hash = self.last_hash;
+        for &byte in bytes {
+            hash = (hash << 1).wrapping_add(self.table[usize::from(byte)]);
+            let index = (hash >> 32) as usize % BUCKET_COUNT;
+            if hash < self.largest_minimum && hash < self.minima[index] {
+                self.minima[index] = hash;
+                self.largest_minimum = self.minima.into_iter().fold(0, u64::max);
+            }
+        }
+        self.last_hash = hash;
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct AudioSummary {
     pub(super) sketch: Sketch,
+    /// The sketch with the headers of Ogg pages and MP4 fragments, as earlier versions stored it.
+    pub(super) legacy_sketch: Option<Sketch>,
     /// It is `None` if a part of the audio was not read.
     pub(super) digest: Option<AudioDigest>,
 }
@@ -93,32 +123,34 @@ impl AudioSummary {
         let range = tags::find_audio_range(file, size);
         let end = range.end.min(range.start + MAX_SKETCHED_LEN);
         if end - range.start < MIN_SKETCHED_LEN {
-            return Ok(Self { sketch: Sketch::EMPTY, digest: None });
+            return Ok(Self { sketch: Sketch::EMPTY, legacy_sketch: None, digest: None });
         }
         let mut table = [[0; 8]; 256];
         let mut output = blake3::Hasher::new_keyed(&key.0).update(b"sketch").finalize_xof();
         output.fill(table.as_flattened_mut());
         let table = table.map(u64::from_le_bytes);
 
-        let (mut minima, mut largest_minimum) = ([u64::MAX; BUCKET_COUNT], u64::MAX);
-        let (mut last_hash, mut hasher) = (0_u64, AudioHasher::new(key));
-        tags::visit_packets(file, range.start..end, is_cancelled, |bytes, is_ogg_header| {
-            if !is_ogg_header {
+        let (mut builder, mut legacy_builder) = (SketchBuilder::new(&table), None);
+        let mut hasher = AudioHasher::new(key);
+        tags::visit_packets(file, range.start..end, is_cancelled, |bytes, is_header| {
+            if is_header {
+                legacy_builder.get_or_insert(builder);
+            } else {
                 hasher.add_bytes(bytes);
+                builder.add_bytes(bytes);
             }
-            let mut hash = last_hash;
-            for &byte in bytes {
-                hash = (hash << 1).wrapping_add(table[usize::from(byte)]);
-                let index = (hash >> 32) as usize % BUCKET_COUNT;
-                if hash < largest_minimum && hash < minima[index] {
-                    minima[index] = hash;
-                    largest_minimum = minima.into_iter().fold(0, u64::max);
-                }
-            }
-            last_hash = hash;
+            legacy_builder.iter_mut().for_each(|builder| builder.add_bytes(bytes));
         })?;
-        let digest = (end == range.end).then(|| hasher.into_digest());
-        Ok(Self { sketch: Sketch::from_minima(minima), digest })
+        Ok(Self {
+            sketch: Sketch::from_minima(builder.minima),
+            legacy_sketch: legacy_builder.map(|builder| Sketch::from_minima(builder.minima)),
+            digest: (end == range.end).then(|| hasher.into_digest()),
+        })
+    }
+
+    /// Returns whether the audio is similar to that of `stored`, which any version has computed.
+    pub(super) fn is_similar_to(self, stored: Sketch) -> bool {
+        self.legacy_sketch.into_iter().chain([self.sketch]).any(|own| own.is_similar_to(stored))
     }
 }
 
@@ -228,6 +260,29 @@ mod tests {
         assert_eq!(compute_digest(&build_file(&audio, 250)), expected);
         audio[100_000] ^= 1;
         assert_ne!(compute_digest(&build_file(&audio, 10)), expected);
+    }
+
+    #[test]
+    fn stored_sketch_with_the_headers_of_pages_or_fragments_still_matches() {
+        let summarize_content = |content: &[u8]| {
+            let mut file = tempfile::tempfile().unwrap();
+            file.write_all(content).unwrap();
+            let (size, key) = (content.len() as u64, FingerprintKey([0; 32]));
+            AudioSummary::from_file(&file, size, key, || false).unwrap()
+        };
+        let page_header = [&b"OggS\0\0\x01"[..], &[0; 19], &[1, 80]].concat();
+        let formats: [(Vec<u8>, &[u8], usize); 2] = [
+            ([&b"OggS"[..], &[0; 23]].concat(), &page_header, 27),
+            (b"\0\0\0\x08ftyp".into(), b"\0\0\0\x08moof\0\0\0\x58mdat", 24),
+        ];
+        for (mut content, header, audio_offset) in formats {
+            let audio = generate_content(0, 80 * 2000);
+            content.extend(audio.chunks(80).flat_map(|packet| [header, packet].concat()));
+            // Earlier versions read the range of the audio like a file of an unknown format.
+            let stored = summarize_content(&[&[0], &content[audio_offset..]].concat()).sketch;
+            let summary = summarize_content(&content);
+            assert!(summary.is_similar_to(stored) && !summary.sketch.is_similar_to(stored));
+        }
     }
 
     #[test]

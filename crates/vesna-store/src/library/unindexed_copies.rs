@@ -7,9 +7,15 @@ use vesna_proto::ContentHash;
 use walkdir::{DirEntry, WalkDir};
 
 use super::entry::Stamp;
+use super::fingerprint::Subject;
 use super::{Library, compute_file_hash, rules};
 
 impl Library {
+    /// Returns whether a share withholds each new file with `hash`.
+    pub fn is_content_restricted(&self, hash: ContentHash) -> bool {
+        !self.index.restrictions.read().find_restrictions(Subject::Content(hash)).is_empty()
+    }
+
     /// Passes `report_copy` each shared file that has one of the hashes of `sizes_by_hash`, and that
     /// the index lacks. It walks all shares, and reads only unindexed files of those sizes.
     pub fn find_unindexed_copies(

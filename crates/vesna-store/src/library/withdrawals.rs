@@ -14,6 +14,7 @@ use super::file_table::Slot;
 use super::fingerprint::{Fingerprint, Subject};
 use super::index::Index;
 use super::job::{Job, Work};
+use super::open::open_regular_file;
 use super::policy::{Policy, Rule};
 use super::private_directories::{PrivateDirectories, read_parent_id, read_sample};
 use super::restrictions::{DecisionId, Restrictions, Verdict};
@@ -142,8 +143,12 @@ impl Library {
             self.mark_private_parents(scan, &mut draft.restrictions);
             self.require_reviews(policy, &mut scan.jobs, &mut draft.restrictions);
             let seen = self.list_seen_fingerprints(policy, scan, &draft.restrictions);
-            draft.restrictions.expire_decisions(&seen, scan.is_complete(), self.get_unix_time());
+            let has_erased = draft.restrictions.has_erased_decisions();
+            let has_unread_file = has_erased && scan.jobs.iter().any(may_be_edit);
+            let (is_complete, now_unix_s) = (scan.is_complete(), self.get_unix_time());
+            draft.restrictions.expire_decisions(&seen, is_complete, has_unread_file, now_unix_s);
             transaction.apply_draft(draft);
+            self.schedule.lock().is_purge_requested |= has_erased && !has_unread_file;
         }
         Some(())
     }
@@ -305,6 +310,14 @@ impl Library {
             .filter(|&fingerprint| restrictions.is_marked(fingerprint))
             .collect()
     }
+}
+
+/// Returns whether the file of `job` has yet to be compared with the sketches, and can be.
+fn may_be_edit(job: &Job) -> bool {
+    job.is_new_content
+        && job.share_index.is_some()
+        && job.stamp.size >= MIN_SKETCHED_LEN
+        && open_regular_file(job.path()).is_ok()
 }
 
 /// Makes the new files wait for a review that have the directory or the name of a withdrawn file

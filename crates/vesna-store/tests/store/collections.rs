@@ -263,3 +263,75 @@ fn imported_key_outranks_the_editions_after_a_clock_that_was_ahead() {
     successor.library().publishers().import_key(&content, "five random words", false).unwrap();
     assert!(create_collection(&successor, true).unwrap().claim.serial > lost_serial);
 }
+
+fn set_directory_names(fixture: &mut Fixture, directory_names: bool) {
+    let options = ShareOptions { directory_names: Some(directory_names), ..Default::default() };
+    fixture.index_share_with("share", options);
+}
+
+#[test]
+fn collection_is_outdated_while_its_title_has_hidden_directory_names() {
+    let mut fixture = Fixture::new();
+    fixture.write_recording("share/Автор/Книга/1.ogg", 10);
+    fixture.index_share("share");
+    let own = create_collection(&fixture, true).unwrap();
+    set_directory_names(&mut fixture, false);
+    assert_eq!(fixture.search("автор"), [""; 0]);
+    let mut fixture = fixture.restart_and_scan(|_| {});
+    assert_eq!(fixture.library().list_collections()[0].state, CollectionState::Outdated);
+    assert!(create_collection(&fixture, true).is_err());
+    set_directory_names(&mut fixture, true);
+    assert!(fetch_collection(&mut fixture, &own).is_ok());
+
+    set_directory_names(&mut fixture, false);
+    fixture.library().create_collection(&own.path, Some(&own.title), true).unwrap();
+    let mut fixture = fixture.restart_and_scan(|_| {});
+    fixture.write_recording("share/Автор/Книга/2.ogg", 10);
+    let next = create_collection(&fixture, true).unwrap();
+    assert_eq!(fetch_collection(&mut fixture, &next).unwrap().title, own.title);
+}
+
+#[test]
+fn hidden_directory_name_is_no_default_title() {
+    let mut fixture = Fixture::new();
+    fixture.write_recording("share/Автор/Книга/1.ogg", 10);
+    set_directory_names(&mut fixture, false);
+    assert!(create_collection(&fixture, false).is_err());
+    let path = fixture.get_path("share/Автор/Книга");
+    let own = fixture.library().create_collection(&path, Some("Книга"), false).unwrap();
+    assert_eq!(own.state, CollectionState::Offered);
+}
+
+/// Replaces a listed file by an edit under a new name, withdraws that, and returns the state.
+fn withdraw_replacement(is_indexed_before_deletion: bool) -> CollectionState {
+    let mut fixture = share_series();
+    let own = create_collection(&fixture, false).unwrap();
+    let (original_path, edit_path) = (own.path.join(EPISODES[0]), own.path.join("edit.ogg"));
+    let edit = [fs::read(&original_path).unwrap(), b"TAG".into()].concat();
+    if is_indexed_before_deletion {
+        fs::write(&edit_path, &edit).unwrap();
+        fixture.index_share("share");
+    }
+    let mut fixture = fixture.restart_and_scan(|_| {
+        if !is_indexed_before_deletion {
+            fs::write(&edit_path, &edit).unwrap();
+        }
+        fs::remove_file(&original_path).unwrap();
+    });
+    assert_eq!(fixture.library().list_collections()[0].state, CollectionState::Incomplete);
+    fixture.library().remove_share(&edit_path).unwrap();
+    fixture.index_share("share");
+    fixture.library().list_collections()[0].state
+}
+
+#[test]
+fn withdrawing_the_replacement_of_a_deleted_file_makes_its_collection_outdated() {
+    assert_eq!(withdraw_replacement(false), CollectionState::Outdated);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the collection names the withdrawn recording")]
+fn known_issue_collection_names_a_file_that_was_deleted_after_its_edit_was_indexed() {
+    let is_outdated = withdraw_replacement(true) == CollectionState::Outdated;
+    assert!(is_outdated, "known issue: the collection names the withdrawn recording");
+}

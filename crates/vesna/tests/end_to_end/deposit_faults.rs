@@ -870,3 +870,15 @@ fn copy_that_is_only_below_the_mount_point_gets_its_rename() {
     wait_until(|| !search_names(&stranger).is_empty());
     assert_eq!(search_names(&stranger), ["Эфир 1.mp3", "Эфир 2.mp3", "Эфир 3.mp3"]);
 }
+
+#[test]
+fn custodian_withholds_a_collection_whose_title_has_hidden_directory_names() {
+    let [publisher, custodian, stranger] = start_line();
+    publisher.share_file("Эфир/1.mp3", b"first");
+    publisher.expect_success(&["collection", "create", "radio/Эфир"]);
+    start_deposit(&publisher, &custodian);
+    wait_until(|| search_names(&stranger) == ["1.mp3", "Эфир.vesna-collection"]);
+    publisher.expect_success(&["share", "add", "radio", "--no-directory-names"]);
+    custodian.share_file("Эфир 2.mp3", b"proves that the custodian answers");
+    wait_until(|| search_names(&stranger) == ["Эфир 2.mp3"]);
+}

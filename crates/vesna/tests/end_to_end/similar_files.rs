@@ -338,3 +338,127 @@ fn known_issue_excerpt_of_a_withdrawn_file_is_offered() {
     let is_offered = share_and_list(&node, &[]).len() > 1;
     assert!(!is_offered, "known issue: an excerpt of a withdrawn file is offered");
 }
+
+#[test]
+fn edit_of_a_withdrawn_file_needs_a_review_when_its_directory_is_shared_again() {
+    for is_read_while_withdrawn in [true, false] {
+        let (node, path) = (start_with_withdrawal(WITNESS), "radio/private/edit.mp3");
+        let report = generate_content(100_000);
+        node.write_file("radio/private/report.mp3", &report);
+        node.expect_success(&["share", "remove", "radio/private"]);
+        share_and_list(&node, &[]);
+        node.write_file(path, &edit_content(&node.read_file(WITNESS)));
+        node.write_file("radio/private/short.mp3", &edit_content(&report));
+        if is_read_while_withdrawn {
+            share_and_list(&node, &[]);
+        }
+        node.expect_success(&["share", "add", "radio/private"]);
+        let expected = ["private/report.mp3", "private/short.mp3", "public/song.mp3"];
+        assert_eq!(share_and_list(&node, &[]), expected);
+
+        node.expect_success(&["share", "accept", path]);
+        node.expect_success(&["share", "remove", "radio/private"]);
+        share_and_list(&node, &[]);
+        node.expect_success(&["share", "add", "radio/private"]);
+        assert_eq!(share_and_list(&node, &[]).len(), 4);
+    }
+}
+
+#[test]
+fn unread_edit_needs_a_review_after_its_download_is_deleted() {
+    let content = generate_content(200_000);
+    let node = start_with_download(&content);
+    node.write_file("radio/edit.mp3", &edit_content(&content));
+    node.expect_success(&["download", "delete", "1"]);
+    node.expect_success(&["share", "add", "radio"]);
+    assert_eq!(list_public_names(&node), ["/song.mp3"]);
+}
+
+#[test]
+fn deletion_erases_the_marks_of_a_download_after_an_unrelated_file_is_read() {
+    let (node, other) = (start_with_download(&generate_content(200_000)), TestNode::start());
+    other.share_file("song.mp3", b"song");
+    node.write_file("radio/new.mp3", &generate_content(200_001));
+    node.expect_success(&["download", "delete", "1"]);
+    node.expect_success(&["share", "add", "radio"]);
+    let read_size = |node: &TestNode| node.read_file("data/restrictions.vesna").len();
+    wait_until(|| read_size(&node) <= read_size(&other));
+}
+
+/// Returns an Ogg file with `audio` in pages of `segment_count` segments of 40 bytes.
+fn build_ogg(audio: &[u8], segment_count: u8) -> Vec<u8> {
+    let header = [&b"OggS\0\0\x01"[..], &[0; 19], &[segment_count]].concat();
+    let segment_lens = vec![40; segment_count.into()];
+    let pages = (audio.chunks(40 * segment_lens.len()))
+        .flat_map(|body| [&header, &segment_lens, body].concat());
+    Vec::from_iter([&b"OggS"[..], &[0; 23]].concat().into_iter().chain(pages))
+}
+
+/// Returns an MP4 file with `audio` in fragments of `fragment_len` bytes.
+fn build_mp4(audio: &[u8], fragment_len: usize) -> Vec<u8> {
+    let build_box =
+        |name: &[u8], body: &[u8]| [&(body.len() as u32 + 8).to_be_bytes(), name, body].concat();
+    let fragments = audio.chunks(fragment_len).enumerate().flat_map(|(index, body)| {
+        [build_box(b"moof", &index.to_be_bytes().repeat(12)), build_box(b"mdat", body)].concat()
+    });
+    Vec::from_iter(build_box(b"ftyp", b"M4A ").into_iter().chain(fragments))
+}
+
+/// Withdraws `original`, and returns whether the library offers `edit` in a new share.
+fn is_offered_in_new_share(original: &[u8], edit: &[u8]) -> bool {
+    let node = TestNode::start();
+    node.write_file("memo.ogg", original);
+    node.expect_success(&["share", "add", "memo.ogg"]);
+    node.expect_success(&["share", "remove", "memo.ogg"]);
+    node.write_file("radio/edit.ogg", edit);
+    node.share_file("song.mp3", b"song");
+    list_public_names(&node) != ["/song.mp3"]
+}
+
+#[test]
+fn remux_of_a_withdrawn_file_with_short_pages_or_fragments_needs_a_review() {
+    let (audio, other) = (generate_content(200_000), generate_content(240_000));
+    let originals = [build_ogg(&audio, 2), build_mp4(&audio, 100)];
+    let edits = [build_ogg(&audio, 250), build_mp4(&audio, audio.len())];
+    let results = [0, 1].map(|index| is_offered_in_new_share(&originals[index], &edits[index]));
+    assert_eq!(results, [false; 2]);
+    assert!(is_offered_in_new_share(&originals[0], &build_ogg(&other, 2)));
+    assert!(is_offered_in_new_share(&originals[1], &build_mp4(&other, 100)));
+}
+
+#[test]
+fn original_in_a_larger_container_needs_a_review_if_it_overwrites_its_accepted_cut() {
+    let (node, path) = (start_with_withdrawal(WITNESS), "radio/public/redacted.webm");
+    let build_webm = |audio: &[u8]| {
+        let header = b"\x1a\x45\xdf\xa3\x80\x18\x53\x80\x67\x3f\xff\xff\x1f\x43\xb6\x75\xff";
+        let blocks = audio.chunks(80).flat_map(|packet| [b"\xa3\xd4\x81\0\0\x80", packet].concat());
+        Vec::from_iter(header.iter().copied().chain(blocks))
+    };
+    node.write_file(path, &build_webm(&node.read_file(WITNESS)[800..]));
+    node.expect_success(&["share", "add", path]);
+    assert_eq!(share_and_list(&node, &[]).len(), 2);
+    node.write_file(path, &build_webm(&node.read_file(WITNESS)));
+    assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"]);
+}
+
+#[test]
+fn deletion_reports_an_unread_copy_of_a_download_as_not_offered() {
+    let content = generate_content(200_000);
+    let node = start_with_download(&content);
+    node.write_file("radio/copy.mp3", &content);
+    let output = node.build_command(&["download", "delete", "1"]).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(stderr.contains("A copy remains") && !stderr.contains("can fetch it"), "{stderr}");
+    assert_eq!(share_and_list(&node, &[]), ["/song.mp3"]);
+}
+
+#[test]
+fn copy_is_reported_as_left_out_only_while_it_is_not_offered() {
+    let node = start_with_withdrawal(WITNESS);
+    node.write_file("radio/copy.mp3", &node.read_file(WITNESS));
+    assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"]);
+    assert_eq!(node.query_json(&["share", "omitted"]).len(), 2);
+    node.expect_success(&["share", "add", WITNESS]);
+    assert_eq!(list_public_names(&node).len(), 3);
+    assert_eq!(node.query_json(&["share", "omitted"]).len(), 0);
+}

@@ -41,6 +41,11 @@ impl Library {
             if !has_title && previous.as_ref().is_some_and(|old| old.record.was_unshared) {
                 return Err(Error::CollectionFilesChanged { title: title.clone() });
             }
+            let is_title_approved = self.has_hidden_names(&root, &title);
+            let was_approved = previous.as_ref().is_some_and(|old| old.record.is_title_approved);
+            if is_title_approved && !has_title && !was_approved {
+                return Err(Error::CollectionNeedsTitle { title: title.clone() });
+            }
             let was_signed = (previous.iter())
                 .any(|previous| previous.announcement.is_some() && !previous.record.is_fetched);
             if let Some(old) = previous.as_ref().and_then(|previous| previous.get_own())
@@ -49,7 +54,7 @@ impl Library {
             {
                 return Err(Error::CollectionTitleChanged { title: old.title.clone() });
             }
-            let created = if is_signed || was_signed {
+            let mut created = if is_signed || was_signed {
                 self.release_title(offerings, &title)?;
                 self.restore_redirects(offerings);
                 self.sign_collection(&root, &title, &members, previous)?
@@ -57,6 +62,9 @@ impl Library {
                 let file = describe_unsigned(&Collection::parse(&content)?, &content);
                 Arc::new(Record::new(Some(&root), &title, file, &content).into())
             };
+            if created.record.is_title_approved != is_title_approved {
+                created = Arc::new(Record { is_title_approved, ..created.record.clone() }.into());
+            }
             offerings.push(created.clone());
             Ok(created)
         })?;
@@ -72,12 +80,21 @@ impl Library {
             return previous.record.title.clone();
         }
         let depth = self.get_policy().get_directory_depth(&root.join("file")).max(1);
-        let mut names: Vec<String> =
-            root.iter().rev().take(depth.into()).map(decode_name).collect();
-        names.reverse();
-        let title = names.join(" - ");
-        let start = title.ceil_char_boundary(title.len().saturating_sub(MAX_TITLE_LEN));
-        normalize_title(&title[start..])
+        derive_title(&root, depth.into())
+    }
+
+    /// Returns whether `title` consists of the last names of the directory `root`, and a share
+    /// hides one of those. The name of the outermost share is never sent, so it is not hidden.
+    pub(super) fn has_hidden_names(&self, root: &Path, title: &str) -> bool {
+        let policy = self.get_policy();
+        let shares = Vec::from_iter(policy.iter_shares(root).map(|index| &policy.shares()[index]));
+        let sent_count = usize::from(policy.get_directory_depth(&root.join("file")));
+        let name_count =
+            shares.last().map_or(0, |share| root.iter().count() - share.path.iter().count());
+        shares.iter().any(|share| !share.directory_names)
+            && (1..=name_count)
+                .find(|&count| derive_title(root, count) == title)
+                .is_some_and(|count| count > sent_count)
     }
 
     /// Returns the next edition, or `previous` if that says the same and is known to be the newest.
@@ -163,4 +180,13 @@ impl Library {
         members.sort_by(|left, right| natord::compare_ignore_case(&left.path, &right.path));
         Ok(members)
     }
+}
+
+/// Returns the title that consists of the last `name_count` names of `root`.
+fn derive_title(root: &Path, name_count: usize) -> String {
+    let mut names: Vec<String> = root.iter().rev().take(name_count).map(decode_name).collect();
+    names.reverse();
+    let title = names.join(" - ");
+    let start = title.ceil_char_boundary(title.len().saturating_sub(MAX_TITLE_LEN));
+    normalize_title(&title[start..])
 }

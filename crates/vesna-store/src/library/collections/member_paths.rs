@@ -18,10 +18,22 @@ impl Library {
         content: &[u8],
         get_last_path: impl Fn(&ContentHash) -> Option<&'a Path>,
     ) -> Option<Vec<(ContentHash, MemberPathState)>> {
-        let examine_member = |member: &CollectionMember| {
-            (member.hash, self.examine_member(root, member, get_last_path(&member.hash)))
+        let Collection { title, members, .. } = Collection::parse(content).ok()?;
+        // After a restore, no record says whether the user has approved the title.
+        let offerings = self.collections.offerings.get_snapshot();
+        let is_title_hidden = offerings.iter().any(|offering| {
+            offering.path().filter(|&path| Some(path) == root).is_some_and(|path| {
+                match offering.record.title == title {
+                    true => offering.has_hidden_title(self),
+                    false => self.has_hidden_names(path, &title),
+                }
+            })
+        });
+        let examine_member = |member: &CollectionMember| match is_title_hidden {
+            true => (member.hash, MemberPathState::Hidden),
+            false => (member.hash, self.examine_member(root, member, get_last_path(&member.hash))),
         };
-        Some(Collection::parse(content).ok()?.members.iter().map(examine_member).collect())
+        Some(members.iter().map(examine_member).collect())
     }
 
     /// Implements [`vesna_proto::deposit::PublisherStorage::verify_member_paths`].

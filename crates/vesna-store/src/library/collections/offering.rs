@@ -21,6 +21,9 @@ pub(super) struct Record {
     #[serde(default, with = "crate::path_format::optional")]
     pub(super) path: Option<PathBuf>,
     pub(super) title: String,
+    /// Whether the user has given `title` although it has directory names that were hidden then.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_title_approved: bool,
     pub(super) file: FileInfo,
     /// Empty while the collection is outdated.
     #[serde(with = "hex")]
@@ -70,6 +73,7 @@ impl Record {
         Self {
             path: path.map(Path::to_owned),
             title: title.to_owned(),
+            is_title_approved: false,
             file,
             content: content.to_vec(),
             sealed_content: Vec::new(),
@@ -129,9 +133,18 @@ impl Offering {
             absent_hashes
                 .retain(|hash| library.index.table.read().find_by_hash(hash).next().is_none());
             self.members().is_empty()
+                || self.has_hidden_title(library)
                 || !self.members().iter().all(is_shared)
                 || library.index.restrictions.read().has_withdrawn_edit(absent_hashes)
         })
+    }
+
+    /// Returns whether this is the user's own collection, and its title has directory names that
+    /// the user has hidden since.
+    pub(super) fn has_hidden_title(&self, library: &Library) -> bool {
+        let Record { title, is_title_approved, is_fetched, .. } = &self.record;
+        !(*is_title_approved || *is_fetched)
+            && self.path().is_some_and(|root| library.has_hidden_names(root, title))
     }
 
     /// Returns whether the index has one of the members in the directory, even on an absent disk.

@@ -189,7 +189,8 @@ impl Offering {
             (None, _) => return None,
         };
         let Edition { announcement, content } = edition.ok()?;
-        Some(Record::new(self.path(), title, announcement.to_file_info(), &content))
+        let record = Record::new(self.path(), title, announcement.to_file_info(), &content);
+        Some(Record { is_title_approved: self.record.is_title_approved, ..record })
     }
 }
 

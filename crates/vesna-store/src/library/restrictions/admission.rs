@@ -251,6 +251,35 @@ impl Restrictions {
         }
     }
 
+    /// Returns the withdrawals of directories that the user has ended for the file with `stamp`,
+    /// without naming that file.
+    pub(in crate::library) fn list_ended_withdrawals(&self, stamp: Stamp) -> Vec<DecisionId> {
+        let mut ids = Vec::new();
+        for (_, grant) in self.find_grants(stamp) {
+            match grant {
+                Grant::Directory(id) => ids.push(id),
+                Grant::File => return Vec::new(),
+                Grant::Metadata | Grant::Change | Grant::Download => {}
+            }
+        }
+        ids
+    }
+
+    /// Marks `hash`, which has `size`, as a possible edit of what the decision `id` restricts, so
+    /// that no [`Grant::Directory`] accepts it.
+    pub(in crate::library) fn require_review(
+        &mut self,
+        id: DecisionId,
+        hash: ContentHash,
+        size: u64,
+    ) {
+        self.add_mark(id, Subject::UnreviewedContent(hash));
+        self.add_mark(id, Subject::SuspectedContent(hash));
+        let review_id = self.get_or_create_review();
+        self.add_mark(review_id, Subject::UnreviewedContent(hash));
+        self.add_mark(review_id, Subject::Size(size));
+    }
+
     pub(in crate::library) fn has_grant(&self, stamp: Stamp) -> bool {
         !self.find_grants(stamp).is_empty()
     }

@@ -22,10 +22,12 @@ impl Verdict {
 
 impl Restrictions {
     /// Expires what a scan has not `seen`. `is_complete` says whether every shared file is indexed.
+    /// With `has_unread_file`, the decisions on deleted downloads stay, since that may be an edit.
     pub(in crate::library) fn expire_decisions(
         &mut self,
         seen: &HashSet<Fingerprint>,
         is_complete: bool,
+        has_unread_file: bool,
         now_unix_s: u64,
     ) {
         self.expire_tombstones(now_unix_s);
@@ -45,8 +47,11 @@ impl Restrictions {
                 || fingerprint.is_name_hint()
                 || (fingerprint.is_state() && is_complete)
                 || (decision.verdict == Verdict::Accepted && is_complete);
+            let is_expired = |time| {
+                time + RETENTION_S <= now_unix_s && !(has_unread_file && time == ERASED_UNIX_S)
+            };
             (is_transient && !seen.contains(&fingerprint))
-                || decision.unused_since_unix_s.is_some_and(|time| time + RETENTION_S <= now_unix_s)
+                || decision.unused_since_unix_s.is_some_and(is_expired)
         };
         let obsolete_marks =
             Vec::from_iter(self.marks.iter().copied().filter(|&(fingerprint, id)| {
@@ -60,8 +65,13 @@ impl Restrictions {
         empty_ids.into_iter().for_each(|id| self.make_change(Change::Decision(id, None)));
     }
 
+    /// Returns whether a decision on a deleted download has yet to expire.
+    pub(in crate::library) fn has_erased_decisions(&self) -> bool {
+        self.decisions.values().any(|decision| decision.unused_since_unix_s == Some(ERASED_UNIX_S))
+    }
+
     /// Erases the record of the deleted download at the canonical `path`. The decisions on it
-    /// expire at the next scan, unless that finds a withheld copy or edit.
+    /// expire at the next scan without new files, unless that finds a withheld copy or edit.
     pub(in crate::library) fn erase_download(&mut self, path: &Path) {
         let Some(content) = self.get_download(path.as_os_str()).map(|record| record.content) else {
             return;

@@ -72,10 +72,10 @@ impl Restrictions {
         self.set_mark(id, build_mark(AUDIO_DIGEST_TAG, &key, &digest), true);
     }
 
-    /// Returns the sketch marks of the restricted contents that are similar to `sketch`.
+    /// Returns the sketch marks of the restricted contents that are similar to `audio`.
     fn iter_similar_marks(
         &self,
-        sketch: Sketch,
+        audio: AudioSummary,
     ) -> impl Iterator<Item = (Fingerprint, DecisionId)> {
         let is_restricted = |&(mark, id): &(Fingerprint, DecisionId)| {
             let prefix = build_prefix(CONTENT_TAG, &mark.0[1..=SKETCH_KEY_LEN]);
@@ -85,16 +85,16 @@ impl Restrictions {
                     .any(|record| !record.is_shared && record.content.0.starts_with(&prefix))
         };
         (self.iter_marks(&[SKETCH_TAG]))
-            .filter(move |&(mark, _)| extract_sketch(mark).is_similar_to(sketch))
+            .filter(move |&(mark, _)| audio.is_similar_to(extract_sketch(mark)))
             .filter(is_restricted)
     }
 
-    /// Returns a decision that restricts content similar to `sketch`.
-    pub(in crate::library) fn find_similar_restriction(
+    /// Returns the decisions that restrict content similar to `audio`.
+    pub(in crate::library) fn list_similar_restrictions(
         &self,
-        sketch: Sketch,
-    ) -> Option<DecisionId> {
-        self.iter_similar_marks(sketch).next().map(|(_, id)| id)
+        audio: AudioSummary,
+    ) -> Vec<DecisionId> {
+        self.iter_similar_marks(audio).map(|(_, id)| id).collect()
     }
 
     /// Returns whether the file with `audio` and `stamp` is an edit of unrestricted content: that of
@@ -124,7 +124,7 @@ impl Restrictions {
             let mut digests = self.iter_digests(&mark.0[1..=SKETCH_KEY_LEN]).peekable();
             digests.peek().is_some() && digests.all(|(other, _)| other == Some(digest))
         };
-        audio.digest == Some(digest) || self.iter_similar_marks(audio.sketch).all(has_same_audio)
+        audio.digest == Some(digest) || self.iter_similar_marks(audio).all(has_same_audio)
     }
 
     /// Records the content of `entry`, whose file has both a new path and new content, if that is
@@ -179,8 +179,9 @@ mod tests {
             restrictions.set_mark(id, sketch_mark, true);
             restrictions.set_mark(id, build_mark(b'L', &key, &2000_u64.to_le_bytes()), true);
         }
-        assert_eq!(restrictions.find_similar_restriction(sketch), Some(id));
-        let audio = AudioSummary { sketch, digest: AudioDigest::from_bytes([0xff; 6]) };
+        let digest = AudioDigest::from_bytes([0xff; 6]);
+        let audio = AudioSummary { sketch, legacy_sketch: None, digest };
+        assert_eq!(restrictions.list_similar_restrictions(audio), [id]);
         assert!(!restrictions.is_edit_of(audio, restrictions.compute_content_key(redaction)));
     }
 
@@ -200,7 +201,7 @@ mod tests {
             restrictions.add_sketch(
                 id,
                 hash,
-                AudioSummary { sketch: Sketch([1; 12]), digest: None },
+                AudioSummary { sketch: Sketch([1; 12]), legacy_sketch: None, digest: None },
             );
             assert!(restrictions.list_unsketched_ids(hash).is_empty());
         }

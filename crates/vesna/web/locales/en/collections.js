@@ -85,6 +85,7 @@ export const COLLECTIONS = {
     "Another title would end the permanent link of “{title}”. If you want that, remove the collection first.",
   "error.collection_files_changed":
     "This folder had the collection “{title}”, and now has other files. Enter that title to continue it, or remove the collection first.",
+  "error.collection_needs_title": "The title “{title}” has a hidden folder name. Enter a title.",
   "error.mistyped_publisher_key": "The key is incomplete or mistyped. Copy it again.",
   "error.no_publishing_key": "You have no publishing key yet. Signing a collection creates one.",
   "error.publishing_key_exists": "This computer already has another publishing key.",

@@ -1,6 +1,6 @@
 //! Separates the packets of audio from the headers between them, which a muxer rewrites.
 //!
-//! A packet of speech has about 100 bytes. Ogg has one header for many, which a sketch includes.
+//! A packet of speech has about 100 bytes. An Ogg page or an MP4 fragment may have only one.
 
 use std::fs::File;
 use std::io;
@@ -29,26 +29,39 @@ const MATROSKA_CLUSTER_FIELDS: [u64; 9] =
 const MATROSKA_SEGMENT_CHILDREN: [u64; 5] =
     [0x114d_9b74, 0x1c53_bb6b, 0x1254_c367, 0x1043_a770, 0x1941_a469];
 
+/// The boxes that may follow the media data of an MP4 fragment.
+const MP4_FRAGMENT_BOXES: [&[u8]; 7] =
+    [b"moof", b"styp", b"sidx", b"prft", b"mfra", b"free", b"moov"];
+const MP4_HEADER_LEN: u64 = 8;
+
 /// The length of a header, and that of the audio after it.
 type FrameLens = (u64, u64);
 
 /// Passes `visit` the audio in `range` of `file`. All bytes after an invalid header count as audio.
-/// The header of an Ogg page is passed too, with `true`. Fails once `is_cancelled` returns true.
+/// The header of an Ogg page or of an MP4 fragment is passed too, with `true`. Fails once
+/// `is_cancelled` returns true.
 pub(in crate::library) fn visit_packets(
     file: &File,
     mut range: Range<u64>,
     is_cancelled: impl Fn() -> bool,
     mut visit: impl FnMut(&[u8], bool),
 ) -> io::Result<()> {
-    let signature = read_array(file, find_id3_end(file).unwrap_or(0));
+    let start = find_id3_end(file).unwrap_or(0);
+    let signature = read_array(file, start);
+    // The range of an MP4 file starts after the header of its first `mdat` box.
+    let first_box_lens = (range.start.checked_sub(MP4_HEADER_LEN))
+        .filter(|_| read_array(file, start + 4) == Some(*b"ftyp"))
+        .and_then(|offset| parse_mp4_frame(&read_array::<8>(file, offset)?));
     let mut asf_parser = AsfParser::default();
     let mut parse_frame = |bytes: &[u8]| match signature.as_ref()? {
+        _ if first_box_lens.is_some() => parse_mp4_frame(bytes),
         MATROSKA_SIGNATURE => parse_matroska_frame(bytes),
         ASF_SIGNATURE => asf_parser.parse_frame(bytes),
         b"OggS" => parse_ogg_frame(bytes),
         _ => parse_adts_frame(bytes),
     };
-    let (mut buffer, mut header_len, mut audio_len) = (Vec::new(), 0, 0);
+    let (mut buffer, mut header_len) = (Vec::new(), 0);
+    let mut audio_len = first_box_lens.map_or(0, |(_, audio_len)| audio_len);
     while !range.is_empty() {
         if is_cancelled() {
             return Err(io::ErrorKind::Interrupted.into());
@@ -59,7 +72,7 @@ pub(in crate::library) fn visit_packets(
         let mut rest = &buffer[..];
         loop {
             let header = take_bytes(&mut rest, &mut header_len);
-            if signature == Some(*b"OggS") {
+            if !header.is_empty() && (signature == Some(*b"OggS") || first_box_lens.is_some()) {
                 visit(header, true);
             }
             visit(take_bytes(&mut rest, &mut audio_len), false);
@@ -92,6 +105,14 @@ fn parse_ogg_frame(bytes: &[u8]) -> Option<FrameLens> {
     let segment_count = *bytes.get(26).filter(|_| bytes.starts_with(b"OggS"))?;
     let segment_lens = bytes.get(27..27 + usize::from(segment_count))?;
     Some((27 + u64::from(segment_count), segment_lens.iter().copied().map(u64::from).sum()))
+}
+
+fn parse_mp4_frame(bytes: &[u8]) -> Option<FrameLens> {
+    let body_len = parse_big_endian(bytes.get(..4)?).checked_sub(MP4_HEADER_LEN)?;
+    match bytes.get(4..8)? {
+        b"mdat" => Some((MP4_HEADER_LEN, body_len)),
+        name => MP4_FRAGMENT_BOXES.contains(&name).then_some((MP4_HEADER_LEN + body_len, 0)),
+    }
 }
 
 fn parse_matroska_frame(bytes: &[u8]) -> Option<FrameLens> {
