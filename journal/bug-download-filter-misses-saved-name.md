@@ -9,6 +9,9 @@ left.
 
 **Fix.** It also reads the saved name, and that of a collection's directory.
 
+**Regression.** An independent test of the fix found that `News 2` then matched every episode of a collection that was saved as `News (2)`.
+A number up to 255 in the last parentheses of a saved name is now ignored (`filter_does_not_match_the_suffix_of_a_name_that_was_taken`).
+
 **Cost.** None measured.
 
 **Test.** `list_is_filtered_by_the_name_under_which_a_download_was_saved`

@@ -135,7 +135,9 @@ impl Downloads {
     /// is saved under another name has a second item, right after its first, with that name.
     pub fn list_descriptions(&self) -> Vec<(u64, FileInfo)> {
         let get_saved_name = |request: &Request| {
-            Some(request.get_listed_path()?.file_name()?.to_string_lossy().into_owned())
+            Some(remove_collision_suffix(
+                &request.get_listed_path()?.file_name()?.to_string_lossy(),
+            ))
         };
         let describe_file = |request: &Request, get_name: &dyn Fn(&Request) -> Option<String>| {
             let Label { name, mut directory, size } = request.label.clone();
@@ -492,6 +494,17 @@ impl Downloads {
             is_in_library: false,
             publisher_name: None,
         }
+    }
+}
+
+/// Returns `name` without the ` (2)` that a taken name gets, which would match an episode's number.
+fn remove_collision_suffix(name: &str) -> String {
+    let parts = name.rsplit_once(" (").and_then(|(stem, rest)| Some((stem, rest.split_once(')')?)));
+    match parts {
+        Some((stem, (number, extension))) if number.parse::<u8>().is_ok() => {
+            format!("{stem}{extension}")
+        }
+        _ => name.to_owned(),
     }
 }
 

@@ -211,6 +211,20 @@ fn list_is_filtered_by_the_name_under_which_a_download_was_saved() {
     assert!(downloader.query_json(&["download", "list", "Бродский"]).is_empty());
 }
 
+#[test]
+fn filter_does_not_match_the_suffix_of_a_name_that_was_taken() {
+    let [downloader, source] = &start_line();
+    source.write_file("radio/Episode 1.mp3", b"first");
+    source.write_file("radio/Episode 2.mp3", b"second");
+    source.expect_success(&["share", "add", "radio"]);
+    let link = source.expect_success(&["collection", "create", "radio", "--title", "News"]);
+    downloader.write_file("saved/News/own.mp3", b"own");
+    downloader.expect_success(&["get", link.trim(), "--output", "saved/"]);
+    assert_eq!(downloader.read_file("saved/News (2)/Episode 1.mp3"), b"first");
+    let found = downloader.query_json(&["download", "list", "News", "2"]);
+    assert_eq!(Vec::from_iter(found.iter().map(|download| &download["name"])), ["Episode 2.mp3"]);
+}
+
 /// Returns a node that has saved `usb/a.mp3`, and was killed before its list had the completion.
 fn lose_completion() -> TestNode {
     let [mut node, source] = start_line();
