@@ -83,6 +83,10 @@ pub(crate) struct Collection {
     pub(crate) fingerprints: BTreeSet<Fingerprint>,
     /// Of every directory that a [`Selection`] may name. Earlier releases did not store them.
     pub(crate) directory_fingerprints: Option<BTreeSet<Fingerprint>>,
+    /// For each of `directory_fingerprints`, the number of listed files below it, if the collection
+    /// is unsigned. Earlier releases did not store them.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) file_counts_by_directory: BTreeMap<Fingerprint, usize>,
     /// For the fingerprint of each path that a signed collection lists, that of its hash.
     pub(crate) hashes_by_path: BTreeMap<Fingerprint, Fingerprint>,
     /// The fingerprints of [`CollectionListing::sanitized_files`], if the collection is signed.

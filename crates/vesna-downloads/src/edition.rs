@@ -347,15 +347,7 @@ fn build_collection(listing: &CollectionListing, directory: &Path) -> Collection
     let sanitized_files = (listing.sanitized_files.iter())
         .filter(|_| listing.publisher_key.is_some())
         .map(|(path, hash)| Fingerprint::from_file(hash, path));
-    let mut directory_fingerprints = BTreeSet::new();
-    for path in listing.members.iter().map(|member| member.label.to_path()) {
-        let directories = iter_prefixes(&path).filter(|prefix| *prefix != path);
-        directory_fingerprints
-            .extend(directories.map(|prefix| Fingerprint::new(prefix.as_bytes())));
-        if directory_fingerprints.len() > MAX_DIRECTORY_FINGERPRINT_COUNT {
-            break;
-        }
-    }
+    let file_counts = count_files_by_directory(listing.members.iter().map(|member| &member.label));
     Collection {
         directory: directory.to_owned(),
         publisher_key: listing.publisher_key.clone(),
@@ -365,8 +357,26 @@ fn build_collection(listing: &CollectionListing, directory: &Path) -> Collection
         fingerprints: fingerprints.flatten().collect(),
         hashes_by_path: signed_fingerprints.map(|[hash, path]| (path, hash)).collect(),
         sanitized_files: sanitized_files.map(|[hash, path]| (path, hash)).collect(),
-        directory_fingerprints: Some(directory_fingerprints)
-            .filter(|set| set.len() <= MAX_DIRECTORY_FINGERPRINT_COUNT),
+        directory_fingerprints: file_counts.as_ref().map(|counts| counts.keys().copied().collect()),
+        file_counts_by_directory: (file_counts.filter(|_| listing.publisher_key.is_none()))
+            .unwrap_or_default(),
         ..Collection::default()
     }
+}
+
+/// Returns the number of `labels` below each directory, or `None` if there are more directories than
+/// [`MAX_DIRECTORY_FINGERPRINT_COUNT`].
+pub(crate) fn count_files_by_directory<'a>(
+    labels: impl Iterator<Item = &'a Label>,
+) -> Option<BTreeMap<Fingerprint, usize>> {
+    let mut file_counts = BTreeMap::new();
+    for path in labels.map(Label::to_path) {
+        for prefix in iter_prefixes(&path).filter(|prefix| *prefix != path) {
+            *file_counts.entry(Fingerprint::new(prefix.as_bytes())).or_default() += 1;
+        }
+        if file_counts.len() > MAX_DIRECTORY_FINGERPRINT_COUNT {
+            return None;
+        }
+    }
+    Some(file_counts)
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 use vesna_proto::Time;
 
-use crate::edition::Fingerprint;
+use crate::edition::{Fingerprint, count_files_by_directory};
 use crate::request::Request;
 use crate::{DownloadFailure, DownloadState, Downloads, Label, NewRequest, Presence, RequestError};
 
@@ -128,6 +128,7 @@ impl Downloads {
             Selection::All => members.count() < collection.listed_file_count,
             _ => selection.find_unmatched_path(members.map(|member| &member.label)).is_some(),
         };
+        let lacks_members = lacks_members || self.has_partial_directory(id, selection);
         let lacks_lost_files = *selection == Selection::Added
             && (collection.selects_lost_paths || !collection.cancelled_fingerprints.is_empty());
         if !(lacks_members || lacks_lost_files) {
@@ -143,6 +144,21 @@ impl Downloads {
             request.add_selection(Some(selection.clone()));
         });
         self.change_state(now, id, DownloadState::Running);
+    }
+
+    /// Returns whether `selection` has a directory of the unsigned collection `id` with a file that
+    /// is no member. In a signed collection, the user may have deleted that file.
+    fn has_partial_directory(&self, id: u64, selection: &Selection) -> bool {
+        let (Selection::Paths(paths), Some(collection)) = (selection, self.get_collection(id))
+        else {
+            return false;
+        };
+        let members = self.requests.iter_members(id).filter(|member| !member.is_retracted);
+        let member_counts =
+            count_files_by_directory(members.map(|member| &member.label)).unwrap_or_default();
+        (paths.iter().flat_map(|path| [path.clone(), path.nfd().collect()]))
+            .map(|path| Fingerprint::new(path.as_bytes()))
+            .any(|key| collection.file_counts_by_directory.get(&key) > member_counts.get(&key))
     }
 
     /// Ends a reload of the collection `id` that has failed for a path which it does not list.

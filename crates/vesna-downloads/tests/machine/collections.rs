@@ -295,3 +295,35 @@ fn members_go_on_after_a_restart_while_their_collection_is_fetched_again() {
     harness.restart();
     assert_transfers(&harness, 1..4);
 }
+
+/// Completes `extras/0.mp3`, selects `extras`, and returns the node if it reads the collection again.
+fn select_partial_directory(listing: &mut CollectionListing) -> Option<Harness> {
+    listing.members[..2].iter_mut().for_each(|member| member.label.directory = "extras".into());
+    let mut harness = Harness::new();
+    start_selection(&mut harness, 1000, Selection::Paths(["extras/0.mp3".to_owned()].into()));
+    deliver_collection(&mut harness, 1000, listing.clone());
+    harness.receive_file(0, EPISODE_SIZE);
+    harness.save_file();
+    harness.restart();
+    start_selection(&mut harness, 1000, Selection::Paths(["extras".to_owned()].into()));
+    harness.transfers.contains_key(&create_hash(1000)).then_some(harness)
+}
+
+#[test]
+fn selected_directory_that_has_one_member_gets_its_other_files() {
+    let mut listing = create_listing(0..3, None);
+    let mut harness = select_partial_directory(&mut listing).expect("expected a reload");
+    deliver_collection(&mut harness, 1000, listing);
+    // The harness verifies a completed file by fetching it.
+    assert_transfers(&harness, 0..2);
+
+    start_selection(&mut harness, 1000, Selection::Paths(["extras/".to_owned()].into()));
+    assert_transfers(&harness, 0..2);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the other files are not fetched")]
+fn known_issue_selected_signed_directory_that_has_one_member_gets_no_other_file() {
+    let harness = select_partial_directory(&mut create_listing(0..3, Some("key")));
+    assert!(harness.is_some(), "known issue: the other files are not fetched");
+}
