@@ -14,8 +14,10 @@ use super::{Choice, DepositId, FileOrigin, Member, MemberPathState, PublisherSto
 use crate::tree::Tree;
 use crate::{ContentHash, FileInfo};
 
+mod catalogs;
 mod editions;
 mod library;
+mod paths;
 mod quota;
 mod withholding;
 
@@ -109,6 +111,9 @@ pub struct Ledger {
     /// Whether this replaces a lost ledger, whose serials an absent disk may have.
     #[serde(default, skip_serializing_if = "is_default")]
     is_replacement: bool,
+    /// The recordings that were withdrawn before their release, while an unreleased shard lists them.
+    #[serde(default, skip_serializing_if = "is_default")]
+    secret_hashes: BTreeSet<ContentHash>,
     /// Whether a decision was made that the next start could not make again.
     #[serde(skip)]
     pub(super) needs_save: bool,
@@ -185,6 +190,18 @@ struct Record {
     /// The number of directory names in the custodian's description.
     #[serde(default, skip_serializing_if = "is_default")]
     stored_depth: u16,
+    /// Where a missing recording would be now: its directory was renamed, or it has no `origin`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    inferred_origin: Option<FileOrigin>,
+    /// The directory in the custodian's description, if the library has had it since its adoption.
+    #[serde(default, skip_serializing_if = "is_default")]
+    adopted_directory: Option<String>,
+    /// The origin of the last collection that has replaced this one, even if that is deleted.
+    #[serde(default, skip_serializing_if = "is_default")]
+    successor_origin: Option<FileOrigin>,
+    /// Whether it is an unreleased shard or catalog that lists one of [`Ledger::secret_hashes`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    lists_secret_file: bool,
     /// [`PublisherStorage::has_hidden_directory`], if the custodian may have more directory names.
     #[serde(skip)]
     has_hidden_directory: bool,
@@ -243,6 +260,10 @@ impl Record {
             was_blocked: false,
             has_outdated_directory: false,
             stored_depth: 0,
+            inferred_origin: None,
+            adopted_directory: None,
+            successor_origin: None,
+            lists_secret_file: false,
             has_hidden_directory: false,
             listed_hashes: None,
             is_retained: false,
@@ -259,8 +280,8 @@ impl Record {
     }
 
     fn is_file_in(&self, directory: &Path) -> bool {
-        let path = self.origin.as_ref().and_then(FileOrigin::get_path);
-        path.is_some_and(|path| path.starts_with(directory))
+        let origins = self.origin.iter().chain(&self.inferred_origin);
+        origins.filter_map(FileOrigin::get_path).any(|path| path.starts_with(directory))
     }
 
     /// Returns whether the library has the content, or it is that of a superseded edition or
@@ -275,6 +296,7 @@ impl Record {
     fn must_be_withheld(&self) -> bool {
         self.is_withheld
             || self.names_withdrawn_file
+            || self.lists_secret_file
             || self.is_hidden
             || (self.rank.is_none()
                 && !self.has_verified_paths
@@ -586,6 +608,9 @@ impl Ledger {
                     && self.released_serial < stored.serial
                     && stored.serial <= self.due_serial
                     && !released_hashes.contains(&hash);
+                if was_list_lost && record.origin.is_some() {
+                    record.adopted_directory = Some(stored.file.directory.clone());
+                }
                 let is_retracted = retractions.contains(&hash);
                 // The content may have been shared again since a backup, so nothing is deleted.
                 record.is_hidden |= is_retracted && record.rank.is_none();

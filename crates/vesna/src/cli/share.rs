@@ -19,7 +19,7 @@ use super::output::{
     Format, ProgressDisplay, format_count, format_size, is_interactive, print_notice,
 };
 use crate::api::Client;
-use crate::api::types::{MAX_PAGE_LEN, PathRequest, ShareList, ShareRequest};
+use crate::api::types::{CatalogList, MAX_PAGE_LEN, PathRequest, ShareList, ShareRequest};
 
 const UPGRADE_NOTICE: &str = "This version offers less than the last one did: only the recordings \
     in your shares, and none of your earlier downloads. `vesna share omitted` lists what the \
@@ -28,6 +28,8 @@ const UPGRADE_NOTICE: &str = "This version offers less than the last one did: on
 
 const WITHDRAWAL_NOTICE: &str = "Your custodian serves its copies until you are both online, and \
     then deletes them. `vesna deposit status` shows what it still has.";
+const CATALOG_NOTICE: &str = "If your catalog lists a withdrawn file, run `vesna catalog remove`. If \
+    that file was never released, your custodian withholds new editions of the catalog until then.";
 const UNSAVED_ERROR: &str = "the withdrawal could not be stored in the data directory, so a restart \
     would undo it; make room on that disk, and the running node stores it by itself";
 
@@ -296,6 +298,10 @@ fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
         ));
     }
     super::deposit::print_custodian_notice(client, WITHDRAWAL_NOTICE)?;
+    let catalogs = client.get::<CatalogList>("catalogs");
+    if catalogs.is_ok_and(|list| !list.catalogs.is_empty()) {
+        super::deposit::print_custodian_notice(client, CATALOG_NOTICE)?;
+    }
     ensure!(removal.is_saved, UNSAVED_ERROR);
     Ok(())
 }

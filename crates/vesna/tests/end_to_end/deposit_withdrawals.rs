@@ -12,7 +12,7 @@ use crate::withdrawals::{append_tag, rename_path};
 
 const CREATE_EDITION: [&str; 6] = ["collection", "create", "radio", "--sign", "--title", "Серия"];
 
-fn count_stored_files(custodian: &TestNode) -> u64 {
+pub(crate) fn count_stored_files(custodian: &TestNode) -> u64 {
     get_status(custodian)["stored"][0]["file_count"].as_u64().unwrap_or(0)
 }
 
@@ -22,7 +22,7 @@ fn count_files_below(path: &Path) -> usize {
 }
 
 /// Waits until the custodian has confirmed every change that the library has seen.
-fn wait_until_complete(publisher: &TestNode) {
+pub(crate) fn wait_until_complete(publisher: &TestNode) {
     publisher.wait_for_indexing();
     wait_until(|| {
         let own = &get_status(publisher)["own"];

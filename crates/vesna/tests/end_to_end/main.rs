@@ -14,6 +14,7 @@ mod connections;
 mod deletion;
 mod demo;
 mod deposit_faults;
+mod deposit_origins;
 mod deposit_withdrawals;
 mod deposits;
 mod download_identity;

@@ -33,6 +33,22 @@ impl Ledger {
         }
     }
 
+    /// Sets [`Record::successor_origin`] of each superseded collection.
+    pub(super) fn record_successor_origins(&mut self) {
+        for hash in self.select_hashes(|old| old.is_collection() && old.successor.is_some()) {
+            let successors = std::iter::successors(self.records.get(&hash), |record| {
+                self.records.get(&record.successor?).filter(|new| new.is_collection())
+            });
+            let Some(last) = successors.take(self.records.len()).skip(1).last() else { continue };
+            let origin = last.successor_origin.as_ref().or(last.origin.as_ref()).cloned();
+            if let Some(old) =
+                self.records.get_mut(&hash).filter(|old| old.successor_origin != origin)
+            {
+                (old.successor_origin, self.needs_save) = (origin, true);
+            }
+        }
+    }
+
     /// Returns the shards of the deposit, which the library keeps for an empty or a new custodian.
     pub fn iter_shard_hashes(&self) -> impl Iterator<Item = ContentHash> {
         let shards = self.records.values().filter(|record| record.get_kind() == FileKind::Shard);
@@ -111,6 +127,7 @@ impl Ledger {
                 })
         };
         (old.names_withdrawn_file && is_retracted())
+            || (old.lists_secret_file && is_report_current && !was_released)
             || self.is_usable(new)
             || match old.get_state(self.released_serial) {
                 FileState::Waiting => {

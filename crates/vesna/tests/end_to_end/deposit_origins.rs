@@ -1,0 +1,281 @@
+//! A command reaches the deposited files that the library no longer has under their paths.
+
+use std::fs;
+
+use crate::deposit_withdrawals::{count_stored_files, restore_backup, wait_until_complete};
+use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
+use crate::harness::{TestNode, start_line, wait_until};
+
+/// Returns the state and the directory of the deposited file with `content`.
+fn get_description(publisher: &TestNode, content: &str) -> [String; 2] {
+    let hash = blake3::hash(content.as_bytes()).to_string();
+    let files = publisher.query_json(&["deposit", "files"]);
+    let file = files.iter().find(|file| file["hash"] == hash).expect("the deposit has the file");
+    ["state", "directory"].map(|key| file[key].as_str().unwrap_or_default().to_owned())
+}
+
+fn create_edition(publisher: &TestNode, directory: &str) -> String {
+    let arguments = ["collection", "create", directory, "--sign", "--title", "Серия"];
+    publisher.query_json(&arguments)[0]["stable_link"].as_str().unwrap().to_owned()
+}
+
+/// Renames a directory, and waits until the deposit has the file `present` in `directory`.
+fn rename_directory(publisher: &TestNode, old_path: &str, new_path: &str, directory: &str) {
+    fs::rename(publisher.resolve_path(old_path), publisher.resolve_path(new_path)).unwrap();
+    wait_until(|| get_description(publisher, "present")[1] == directory);
+    wait_until_complete(publisher);
+}
+
+/// Releases two files in each of two directories, and deletes one file of each.
+fn deposit_missing_files(publisher: &TestNode, custodian: &TestNode) {
+    let files =
+        [("ivanov", "deleted"), ("ivanov", "present"), ("other", "older"), ("other", "newer")];
+    for (directory, name) in files {
+        publisher.share_file(&format!("{directory}/Эфир {name}.mp3"), name.as_bytes());
+    }
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 4, 0]);
+    for path in ["radio/ivanov/Эфир deleted.mp3", "radio/other/Эфир older.mp3"] {
+        fs::remove_file(publisher.resolve_path(path)).unwrap();
+    }
+    wait_for_deposit(publisher, "complete", [0, 0, 4, 2]);
+}
+
+/// Restores a backup of `publisher`, and returns the path of its former share.
+fn restore_publisher(publisher: &mut TestNode) -> (tempfile::TempDir, String) {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("radio");
+    publisher.stop_process();
+    fs::rename(publisher.resolve_path("radio"), &path).unwrap();
+    publisher.run(&[]);
+    restore_backup(publisher);
+    (directory, path.to_str().unwrap().to_owned())
+}
+
+#[test]
+fn removal_of_a_collection_deletes_the_edition_from_before_a_rename() {
+    for withdraws_successor in [false, true] {
+        let [publisher, custodian] = &start_line();
+        publisher.share_file("evening/Эфир 1.mp3", b"present");
+        create_edition(publisher, "radio/evening");
+        start_deposit(publisher, custodian);
+        wait_for_deposit(publisher, "complete", [0, 0, 2, 0]);
+        rename_directory(publisher, "radio/evening", "radio/night", "night");
+        publisher.share_file("night/Эфир 2.mp3", b"second");
+        create_edition(publisher, "radio/night");
+        wait_for_deposit(publisher, "complete", [0, 2, 2, 0]);
+        if withdraws_successor {
+            publisher.expect_success(&["share", "remove", "radio/night/Эфир 2.mp3"]);
+        }
+        publisher.expect_success(&["collection", "remove", "radio/night"]);
+        wait_until_complete(publisher);
+        assert_eq!(count_stored_files(custodian), if withdraws_successor { 1 } else { 2 });
+    }
+}
+
+#[test]
+fn removal_of_a_renamed_directory_withholds_its_missing_file() {
+    for waits_for_scan in [true, false] {
+        let [mut publisher, custodian, stranger] = start_line();
+        deposit_missing_files(&publisher, &custodian);
+        rename_directory(&publisher, "radio/ivanov", "radio/first", "first");
+        publisher.stop_process();
+        publisher.run(&[]);
+        if waits_for_scan {
+            rename_directory(&publisher, "radio/first", "radio/misc", "misc");
+        } else {
+            publisher.wait_for_indexing();
+            fs::rename(publisher.resolve_path("radio/first"), publisher.resolve_path("radio/misc"))
+                .unwrap();
+        }
+        publisher.expect_success(&["share", "remove", "radio/misc"]);
+        wait_until_complete(&publisher);
+        assert_eq!(get_description(&publisher, "deleted")[0], "withheld");
+        assert_eq!(search_names(&stranger), ["Эфир newer.mp3", "Эфир older.mp3"]);
+    }
+}
+
+#[test]
+fn renamed_share_hides_the_directory_name_of_its_missing_file() {
+    let [publisher, custodian] = &start_line();
+    deposit_missing_files(publisher, custodian);
+    fs::rename(publisher.resolve_path("radio"), publisher.resolve_path("archive")).unwrap();
+    publisher.expect_success(&["share", "add", "archive", "--no-directory-names"]);
+    wait_until(|| get_description(publisher, "present")[1].is_empty());
+    wait_until_complete(publisher);
+    assert_eq!(get_description(publisher, "deleted"), ["released", ""]);
+}
+
+#[test]
+fn removal_of_a_moved_file_keeps_the_missing_files_of_its_former_directory() {
+    let [publisher, custodian] = &start_line();
+    deposit_missing_files(publisher, custodian);
+    fs::create_dir(publisher.resolve_path("radio/private")).unwrap();
+    let [old_path, new_path] =
+        ["ivanov", "private"].map(|name| format!("radio/{name}/Эфир present.mp3"));
+    rename_directory(publisher, &old_path, &new_path, "private");
+    publisher.expect_success(&["share", "remove", "radio/private"]);
+    wait_until_complete(publisher);
+    assert_eq!(get_description(publisher, "deleted"), ["released", "ivanov"]);
+}
+
+#[test]
+fn removal_after_a_restore_withholds_the_missing_files_of_its_directory() {
+    let [mut publisher, custodian] = start_line();
+    deposit_missing_files(&publisher, &custodian);
+    let (_directory, path) = restore_publisher(&mut publisher);
+    wait_for_deposit(&publisher, "complete", [0, 0, 4, 4]);
+    publisher.expect_success(&["share", "add", &path]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 4, 2]);
+    publisher.expect_success(&["share", "remove", &format!("{path}/ivanov")]);
+    wait_until_complete(&publisher);
+    assert_eq!(get_description(&publisher, "deleted")[0], "withheld");
+    assert_eq!(get_description(&publisher, "older")[0], "released");
+}
+
+#[test]
+fn share_that_is_added_before_the_list_hides_the_directory_name_of_its_missing_file() {
+    let [mut publisher, mut custodian] = start_line();
+    deposit_missing_files(&publisher, &custodian);
+    custodian.stop_process();
+    let (_directory, path) = restore_publisher(&mut publisher);
+    publisher.expect_success(&["share", "add", &path, "--no-directory-names"]);
+    wait_until(|| get_status(&publisher)["own"]["queued"]["file_count"] == 2);
+    custodian.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 4, 2]);
+    assert_eq!(get_description(&publisher, "deleted"), ["released", ""]);
+}
+
+/// Restores a publisher that has released three files, shares one of them again, and removes that share.
+fn remove_partly_restored_share(publisher: &mut TestNode, custodian: &TestNode, is_deleted: bool) {
+    for name in ["present", "older", "newer"] {
+        publisher.share_file(&format!("Эфир {name}.mp3"), name.as_bytes());
+    }
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 3, 0]);
+    if is_deleted {
+        for path in ["radio/Эфир older.mp3", "radio/Эфир newer.mp3"] {
+            fs::remove_file(publisher.resolve_path(path)).unwrap();
+        }
+        wait_for_deposit(publisher, "complete", [0, 0, 3, 2]);
+    }
+    restore_backup(publisher);
+    publisher.share_file("Эфир present.mp3", b"present");
+    wait_for_deposit(publisher, "complete", [0, 0, 3, 2]);
+    publisher.expect_success(&["share", "remove", "radio"]);
+    wait_until_complete(publisher);
+}
+
+#[test]
+fn removal_of_one_recovered_file_keeps_the_archive_served() {
+    let [mut publisher, custodian] = start_line();
+    remove_partly_restored_share(&mut publisher, &custodian, false);
+    assert_eq!(get_description(&publisher, "older")[0], "released");
+}
+
+#[test]
+#[should_panic(expected = "the missing file is served")]
+fn known_issue_removal_after_a_restore_skips_a_majority_of_missing_files() {
+    let [mut publisher, custodian] = start_line();
+    remove_partly_restored_share(&mut publisher, &custodian, true);
+    assert_eq!(get_description(&publisher, "older")[0], "withheld", "the missing file is served");
+}
+
+#[test]
+#[should_panic(expected = "the missing file is served")]
+fn known_issue_removal_skips_a_renamed_directory_that_has_only_missing_files() {
+    let [publisher, custodian] = &start_line();
+    deposit_missing_files(publisher, custodian);
+    fs::remove_file(publisher.resolve_path("radio/ivanov/Эфир present.mp3")).unwrap();
+    wait_for_deposit(publisher, "complete", [0, 0, 4, 3]);
+    fs::rename(publisher.resolve_path("radio/ivanov"), publisher.resolve_path("radio/misc"))
+        .unwrap();
+    publisher.expect_success(&["share", "remove", "radio/misc"]);
+    wait_until_complete(publisher);
+    assert_eq!(get_description(publisher, "deleted")[0], "withheld", "the missing file is served");
+}
+
+#[test]
+#[should_panic(expected = "the withdrawn file is deposited again")]
+fn known_issue_withdrawn_file_returns_with_its_share() {
+    let [mut publisher, custodian] = start_line();
+    deposit_missing_files(&publisher, &custodian);
+    let [path, absent_path] = ["radio", "absent"].map(|name| publisher.resolve_path(name));
+    publisher.stop_process();
+    fs::rename(&path, &absent_path).unwrap();
+    publisher.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 4, 4]);
+    publisher.expect_success(&["deposit", "withdraw", &blake3::hash(b"present").to_string()]);
+    publisher.stop_process();
+    fs::rename(&absent_path, &path).unwrap();
+    publisher.run(&[]);
+    wait_until(|| get_status(&publisher)["own"]["missing"]["file_count"] == 2);
+    wait_until_complete(&publisher);
+    let file_count = publisher.query_json(&["deposit", "files"]).len();
+    assert_eq!(file_count, 3, "the withdrawn file is deposited again");
+}
+
+/// Returns whether `stranger` can fetch a shard of `publisher` that has `name`.
+fn is_name_in_shard(publisher: &TestNode, stranger: &TestNode, name: &str) -> bool {
+    let files = publisher.query_json(&["deposit", "files"]);
+    let mut shards = files.iter().filter(|file| file["name"] == "" && file["state"] == "released");
+    shards.any(|shard| {
+        let hash = shard["hash"].as_str().unwrap();
+        stranger.expect_success(&["get", hash, "--output", hash]);
+        stranger.read_file(hash).windows(name.len()).any(|window| window == name.as_bytes())
+    })
+}
+
+#[test]
+fn catalog_that_names_a_file_withdrawn_before_its_release_is_withheld() {
+    let [publisher, custodian, stranger] = &start_line();
+    let add_file = |name: &str| {
+        let hash = publisher.share_file(&format!("{name}.mp3"), name.as_bytes());
+        publisher.expect_success(&["catalog", "add", &hash]);
+        wait_until_complete(publisher);
+        hash
+    };
+    let release_files = || {
+        wait_until_complete(publisher);
+        publisher.expect_success(&["deposit", "release"]);
+        wait_until(|| get_status(publisher)["own"]["waiting"]["file_count"] == 0);
+        wait_until_complete(publisher);
+    };
+    publisher.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
+    let public_hash = publisher.share_file("public.mp3", b"public");
+    publisher.expect_success(&["catalog", "add", &public_hash]);
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 3, 0]);
+
+    let hash = add_file("witness");
+    publisher.expect_success(&["share", "remove", "radio/witness.mp3"]);
+    release_files();
+    assert!(!is_name_in_shard(publisher, stranger, "witness"), "the name is released");
+    add_file("later");
+    release_files();
+    assert_eq!(get_status(publisher)["own"]["withheld"]["file_count"], 2);
+
+    // The name of a released file is public, and withholds nothing.
+    publisher.expect_success(&["catalog", "remove", &hash]);
+    publisher.expect_success(&["share", "remove", "radio/public.mp3"]);
+    release_files();
+    assert_eq!(get_status(publisher)["own"]["withheld"]["file_count"], 0);
+    assert!(is_name_in_shard(publisher, stranger, "later"));
+}
+
+#[test]
+#[should_panic(expected = "the name is released")]
+fn known_issue_catalog_names_a_file_deleted_before_its_release() {
+    let [publisher, custodian, stranger] = &start_line();
+    publisher.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
+    publisher.expect_success(&["catalog", "add", &publisher.share_file("public.mp3", b"public")]);
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 3, 0]);
+    publisher.expect_success(&["catalog", "add", &publisher.share_file("witness.mp3", b"witness")]);
+    wait_for_deposit(publisher, "complete", [0, 3, 3, 0]);
+    fs::remove_file(publisher.resolve_path("radio/witness.mp3")).unwrap();
+    wait_until(|| get_status(publisher)["own"]["withheld"]["file_count"] != 0);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_until(|| get_status(publisher)["own"]["waiting"]["file_count"] == 0);
+    assert!(!is_name_in_shard(publisher, stranger, "witness"), "the name is released");
+}
