@@ -38,16 +38,8 @@ pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
 
 /// Like [`replace_file`], but fails if the absolute `path` exists, and touches no other file.
 pub fn create_file(path: &Path, content: &[u8]) -> io::Result<()> {
-    create_file_with(path, |file| file.write_all(content))
-}
-
-/// Like [`create_file`], with the content that `write_content` writes.
-pub fn create_file_with(
-    path: &Path,
-    write_content: impl FnOnce(&mut File) -> io::Result<()>,
-) -> io::Result<()> {
     let name = format!(".vesna-{}.part", hex::encode(generate_bytes::<16>()?));
-    write_file(path, &path.with_file_name(name), WriteMode::Create, write_content)
+    write_file(path, &path.with_file_name(name), WriteMode::Create, |file| file.write_all(content))
 }
 
 /// Writes `temporary_path` with `write_content`, and renames it to `path`.

@@ -67,6 +67,7 @@ impl DepositStore {
         let choice = load_choice(&self.directory)?;
         let ledger: Ledger = self.directory.load_replaceable(LEDGER)?.unwrap_or_default();
         self.sources.catalogs.set_deposited_shards(ledger.iter_shard_hashes().collect());
+        *self.sources.missing_hashes.write() = ledger.list_missing_stored_hashes();
         Ok(Deposits::new(Custodian::new(accounts), Publisher::new(choice, ledger, seed)))
     }
 
@@ -273,6 +274,7 @@ impl PublisherStorage for DepositStore {
     }
 
     fn save_ledger(&mut self, ledger: &Ledger) -> io::Result<()> {
+        *self.sources.missing_hashes.write() = ledger.list_missing_stored_hashes();
         self.save_document(LEDGER, ledger)?;
         self.sources.catalogs.set_deposited_shards(ledger.iter_shard_hashes().collect());
         Ok(())

@@ -37,6 +37,7 @@ pub use self::passphrase::{
     unseal_archive,
 };
 pub(crate) use self::shared_document::SharedDocument;
+pub use self::temporary::create_recorded_file;
 pub use self::wipe::{destroy_keys, discard_volatile_state, list_unreachable_paths, wipe};
 pub use self::wipe_markers::{WipeMarkers, has_unrecorded_downloads, list_covered_directories};
 use crate::atomic_file::{WriteMode, write_file};

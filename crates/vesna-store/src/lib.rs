@@ -23,7 +23,7 @@ mod platform;
 mod store;
 mod tree_file;
 
-pub use atomic_file::{REPLACEMENT_SUFFIX, create_file, create_file_with, replace_file};
+pub use atomic_file::{REPLACEMENT_SUFFIX, create_file, replace_file};
 pub use catalogs::{CatalogChange, CatalogError, CatalogUpdate, Catalogs, OwnCatalog};
 pub use collection::{
     Announcement, COLLECTION_MAGIC, COLLECTION_SUFFIX, Collection, CollectionClaim,
@@ -36,8 +36,8 @@ pub use deposit::{DepositStore, read_custodian_choice};
 pub use directory::{
     ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat,
     FRIENDS, IDENTITY, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS, SHARES,
-    WipeMarkers, add_passphrase, change_passphrase, check_passphrase, destroy_keys,
-    discard_volatile_state, has_passphrase, has_unrecorded_downloads, is_initialized,
+    WipeMarkers, add_passphrase, change_passphrase, check_passphrase, create_recorded_file,
+    destroy_keys, discard_volatile_state, has_passphrase, has_unrecorded_downloads, is_initialized,
     list_covered_directories, list_unreachable_paths, seal_archive, unseal_archive, wipe,
 };
 pub use download::{

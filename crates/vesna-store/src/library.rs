@@ -112,6 +112,8 @@ pub struct Library {
     previewed_files: Mutex<Arc<PreviewedFiles>>,
     /// The commands that the deposit has not seen.
     removals: Mutex<Vec<Removal>>,
+    /// The files that are being written, as of the last scan.
+    unread_edits: Mutex<deposit::UnreadEdits>,
     schedule: Arc<Schedule>,
     stamp_checker: StampChecker,
     share_downloads: AtomicBool,
@@ -137,6 +139,7 @@ impl Library {
             collections: Collections::load(&directory)?,
             previewed_files: Mutex::default(),
             removals: Mutex::default(),
+            unread_edits: Mutex::default(),
             stamp_checker: StampChecker::new(),
             schedule: Arc::new(Schedule::new(policy)),
             share_downloads: AtomicBool::new(share_downloads),

@@ -149,6 +149,11 @@ impl Store {
         self.sources.deposits.find_released(hash).is_some()
     }
 
+    /// Returns whether the node's own deposit has `hash`, and the library no longer does.
+    pub fn has_missing_deposited_file(&self, hash: &ContentHash) -> bool {
+        self.has_custodian() && self.sources.missing_hashes.read().contains(hash)
+    }
+
     /// Returns whether a custodian serves the library in place of this node.
     pub fn has_custodian(&self) -> bool {
         self.sources.get_served_library().is_none()

@@ -5,7 +5,9 @@ use std::io;
 use std::path::Path;
 
 use vesna_proto::ContentHash;
-use vesna_proto::deposit::{ChoiceError, CustodianLink, RecoveryError, Schedule};
+use vesna_proto::deposit::{
+    ChoiceError, CustodianLink, FileState, PublisherStorage, RecoveryError, Schedule,
+};
 
 use super::{DepositFriend, DepositWorker};
 use crate::Error;
@@ -34,13 +36,26 @@ impl DepositWorker {
         self.set_custodian(None)
     }
 
-    pub(crate) fn release_files(&mut self) -> Result<(), Error> {
+    pub(crate) fn read_library(&mut self) {
+        self.deposits.publisher.handle_library_change();
+        self.deposits.publisher.refresh_ledger(&mut self.store);
+    }
+
+    /// Without `is_index_current`, it is unknown whether a missing file was deleted or edited.
+    pub(crate) fn release_files(&mut self, is_index_current: bool) -> Result<(), Error> {
         self.check_custodian()?;
         self.deposits
             .publisher
             .get_progress()
             .quota_bytes
             .ok_or(DepositError::CustodianUnavailable)?;
+        if !is_index_current || self.store.is_indexing() {
+            self.read_library();
+            let mut files = self.deposits.publisher.iter_files();
+            if files.any(|file| file.is_missing && file.state == FileState::Waiting) {
+                return Err(DepositError::ReleaseNeedsScan.into());
+            }
+        }
         let result = self.deposits.publisher.release_files(&mut self.store);
         result.map_err(|cause| self.create_write_error(cause))
     }
@@ -117,10 +132,14 @@ impl DepositWorker {
 
     /// Fails if the custodian has the only copies of files from the share at `path`.
     pub(crate) fn check_share_removal(&mut self, path: &Path) -> Result<(), Error> {
-        match self.deposits.publisher.count_only_copies(&mut self.store, path) {
+        match self.count_only_copies(path) {
             0 => Ok(()),
             count => Err(DepositError::DepositHasMissingFiles { count }.into()),
         }
+    }
+
+    pub(crate) fn count_only_copies(&mut self, path: &Path) -> usize {
+        self.deposits.publisher.count_only_copies(&mut self.store, path)
     }
 
     pub(crate) fn accept_deposit(
@@ -168,12 +187,15 @@ impl DepositWorker {
                 ChoiceError::MissingEdition(hash) => {
                     DepositError::DepositHasMissingEdition { hash }.into()
                 }
+                ChoiceError::WithheldEdition(name) => {
+                    DepositError::DepositHasWithheldEdition { name }.into()
+                }
                 ChoiceError::Io(cause) => self.create_write_error(cause),
             }
         })
     }
 
-    fn check_custodian(&self) -> Result<(), DepositError> {
+    pub(crate) fn check_custodian(&self) -> Result<(), DepositError> {
         self.deposits.publisher.choice().custodian.map(drop).ok_or(DepositError::NoCustodian)
     }
 

@@ -20,6 +20,9 @@ pub struct DepositStatus {
     pub former_custodians: Vec<String>,
     /// The earlier custodians that keep files which this node does not know, as with an old disk.
     pub former_custodians_with_unknown_files: Vec<String>,
+    /// The earlier custodians that are no longer friends, and have not confirmed that deletion.
+    #[serde(default)]
+    pub removed_former_custodian_count: usize,
     /// The friends that ask this node to be their custodian.
     pub requests: Vec<String>,
     /// The deposits that this node stores.
@@ -87,6 +90,10 @@ impl DepositWorker {
                 .collect(),
             former_custodians: list_formers(FormerState::Pending),
             former_custodians_with_unknown_files: list_formers(FormerState::HasUnknownFiles),
+            removed_former_custodian_count: publisher
+                .iter_former_links()
+                .filter(|&link| friends.iter().all(|friend| friend.link != link))
+                .count(),
             requests: list_names(&|link| {
                 custodian.iter_requesting_links().any(|other| other == link)
             }),

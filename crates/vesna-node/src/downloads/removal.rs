@@ -345,6 +345,11 @@ impl DownloadDriver {
                     ));
                 }
             }
+            if store.has_missing_deposited_file(&hash)
+                && !copies.iter().any(|copy| (copy.hash, copy.kind) == (hash, CopyKind::Custodian))
+            {
+                copies.push(OtherCopy::new(hash, CopyKind::Custodian, None, true));
+            }
             if store.has_mirror_copy(&hash) {
                 copies.push(OtherCopy::new(hash, CopyKind::Mirror, None, !store.has_custodian()));
             }

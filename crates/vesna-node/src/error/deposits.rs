@@ -37,6 +37,16 @@ pub(crate) enum DepositError {
     )]
     DepositHasMissingEdition { hash: ContentHash },
     #[error(
+        "your node would serve {name:?}, which names a file that you took back; run \
+         `vesna collection create` for its directory, or `vesna collection remove`"
+    )]
+    DepositHasWithheldEdition { name: String },
+    #[error(
+        "nothing was released, because a waiting file is missing or has changed and the library is \
+         still being indexed; try again when `vesna status` shows no indexing"
+    )]
+    ReleaseNeedsScan,
+    #[error(
         "{hash} is not a deposited file that is missing from your library; withdraw a file that \
          you have with `vesna share remove`"
     )]
@@ -87,6 +97,8 @@ impl Cause for DepositError {
             | Self::DepositHasMissingFiles { .. }
             | Self::DepositListLost
             | Self::DepositHasMissingEdition { .. }
+            | Self::DepositHasWithheldEdition { .. }
+            | Self::ReleaseNeedsScan
             | Self::MissingFilesChanged
             | Self::DepositNeedsMirror
             | Self::MirrorHasDeposits => ErrorKind::Conflict,

@@ -2,12 +2,42 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use crate::command::Command;
 use crate::deposits::{DepositFriend, DepositWorker};
 use crate::{ContentHash, DepositPage, DepositStatus, Error, Handle, ReleaseSchedule, Reply};
 
+/// For how long a command waits for a scan.
+const SCAN_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Replaces `SCAN_TIMEOUT` while files are hashed, which may delay the scan by hours.
+const INDEXING_SCAN_TIMEOUT: Duration = Duration::from_secs(5);
+
 impl Handle {
+    /// Makes the deposit follow the files that have changed on the disk since the last scan.
+    pub async fn refresh_deposit(&self) -> Result<(), Error> {
+        let has_custodian = self.call_deposits(|worker, _| Ok(worker.check_custodian().is_ok()));
+        if has_custodian.await?
+            && self.query_library(|library| Ok(library.has_changed_files())).await?
+        {
+            self.refresh_index().await?;
+            self.call_deposits(|worker, _| {
+                worker.read_library();
+                Ok(())
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    fn refresh_index(&self) -> Reply<bool> {
+        self.query_library(|library| {
+            let timeout = if library.is_indexing() { INDEXING_SCAN_TIMEOUT } else { SCAN_TIMEOUT };
+            Ok(library.refresh_index(timeout))
+        })
+    }
+
     /// Returns the node's own deposit, and those that it stores.
     pub fn get_deposit_status(&self) -> Reply<DepositStatus> {
         self.change_deposits(|_, _| Ok(()))
@@ -29,8 +59,9 @@ impl Handle {
     }
 
     /// Releases the deposited files now, and the queued ones as soon as they are all deposited.
-    pub fn release_deposit(&self) -> Reply<DepositStatus> {
-        self.change_deposits(|worker, _| worker.release_files())
+    pub async fn release_deposit(&self) -> Result<DepositStatus, Error> {
+        let is_index_current = self.refresh_index().await?;
+        self.change_deposits(move |worker, _| worker.release_files(is_index_current)).await
     }
 
     /// Ends the padding of the last transfer, which a friend that pings the node can see.
@@ -85,6 +116,23 @@ impl Handle {
             self.call_deposits(move |worker, _| worker.check_share_removal(&path)).await?;
         }
         Ok(())
+    }
+
+    /// Withholds the deposited files from `path`, which is in a share and no longer exists. Returns
+    /// whether the deposit has any.
+    pub async fn withhold_deleted_path(&self, path: PathBuf) -> Result<bool, Error> {
+        let path = self.change_library(move |library| Ok(library.find_deleted_path(&path)));
+        let Some(path) = path.await? else { return Ok(false) };
+        let deleted_path = path.clone();
+        let count = self.call_deposits(move |worker, _| Ok(worker.count_only_copies(&path)));
+        if count.await? == 0 {
+            return Ok(false);
+        }
+        self.change_library(move |library| {
+            library.remove_deleted_path(deleted_path);
+            Ok(true)
+        })
+        .await
     }
 
     /// Returns when the deposit has durably recorded each earlier [`Self::remove_share`] and

@@ -96,6 +96,9 @@ pub enum ChoiceError {
     /// The new custodian could not get this released edition, whose successor waits.
     #[error("only the custodian has the released edition {0}")]
     MissingEdition(ContentHash),
+    /// Without a custodian, the node would serve the withheld collection with this name.
+    #[error("the library offers the withheld collection {0}")]
+    WithheldEdition(String),
     /// The choice could not be saved.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -193,6 +196,10 @@ impl Publisher {
                 0 if self.ledger.may_lack_files() => return Err(ChoiceError::ListLost),
                 0 => {}
                 count => return Err(ChoiceError::MissingFiles(count)),
+            }
+            if let Some(file) = self.ledger.find_withheld_edition().filter(|_| custodian.is_none())
+            {
+                return Err(ChoiceError::WithheldEdition(file.name.clone()));
             }
             // Without a custodian, the node serves the successor at once.
             if let Some(hash) =

@@ -3,7 +3,7 @@
 //! The endpoint reaches them through this type alone, and only the deposits while the node has a
 //! custodian.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -61,6 +61,8 @@ pub(crate) struct Sources {
     pub(crate) catalogs: Arc<Catalogs>,
     pub(super) mirror: Arc<SharedMirror>,
     pub(super) has_custodian: AtomicBool,
+    /// The missing files of the node's own deposit, as of the last ledger that was loaded or saved.
+    pub(crate) missing_hashes: RwLock<BTreeSet<ContentHash>>,
     pub(crate) deposits: Arc<OpenDeposits>,
     has_mirror: AtomicBool,
 }
@@ -78,6 +80,7 @@ impl Sources {
             catalogs,
             mirror,
             has_custodian: choice.custodian.is_some().into(),
+            missing_hashes: RwLock::default(),
             deposits,
             has_mirror: false.into(),
         }

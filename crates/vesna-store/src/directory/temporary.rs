@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use tempfile::TempPath;
 
 use super::{DataDirectory, generate_bytes, list_content_files};
+use crate::atomic_file::{WriteMode, write_file};
 use crate::error::IoResultExt;
 use crate::platform;
 
@@ -29,22 +30,49 @@ impl DataDirectory {
         &self,
         directory: &Path,
     ) -> io::Result<(File, TemporaryPath)> {
-        let name = hex::encode(generate_bytes::<32>()?);
-        let record_directory = self.path().join(RECORD_DIRECTORY);
-        platform::create_durable_directory(&record_directory)?;
-        let record_path = TempPath::try_from_path(record_directory.join(&name))?;
-        let mut record = platform::build_private_options().open(&record_path)?;
-        record.write_all(&serde_json::to_vec(directory)?)?;
-        record.sync_all()?;
-        platform::sync_parent(&record_path)?;
-
-        let path = build_temporary_path(directory, &name);
+        let (path, record_path) = record_temporary_path(self.path(), directory)?;
         let file = File::create_new(&path)?;
         Ok((
             file,
             TemporaryPath { path: TempPath::try_from_path(path)?, _record_path: record_path },
         ))
     }
+}
+
+/// Creates the absolute `path` with `write_content`, unless it exists. If the process is killed,
+/// the next start or a wipe of `data_directory` deletes the partial file.
+pub fn create_recorded_file(
+    data_directory: &Path,
+    path: &Path,
+    write_content: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
+    let directory = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
+    let (temporary_path, record_path) = record_temporary_path(data_directory, directory)?;
+    // The node must be able to use what an administrator's command has created.
+    #[cfg(unix)]
+    for owned_path in record_path.ancestors().take(2) {
+        use std::os::unix::fs::{MetadataExt, lchown};
+        let _ = lchown(owned_path, Some(fs::metadata(data_directory)?.uid()), None);
+    }
+    let result = write_file(path, &temporary_path, WriteMode::Create, write_content);
+    drop(record_path);
+    result
+}
+
+/// Returns a random hidden path in `directory`, and the path of its durable record.
+fn record_temporary_path(
+    data_directory: &Path,
+    directory: &Path,
+) -> io::Result<(PathBuf, TempPath)> {
+    let name = hex::encode(generate_bytes::<32>()?);
+    let record_directory = data_directory.join(RECORD_DIRECTORY);
+    platform::create_durable_directory(&record_directory)?;
+    let record_path = TempPath::try_from_path(record_directory.join(&name))?;
+    let mut record = platform::build_private_options().open(&record_path)?;
+    record.write_all(&serde_json::to_vec(directory)?)?;
+    record.sync_all()?;
+    platform::sync_parent(&record_path)?;
+    Ok((build_temporary_path(directory, &name), record_path))
 }
 
 /// Deletes the recorded files of a data directory that no node uses. The record of a file whose

@@ -4,19 +4,89 @@ use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use vesna_proto::ContentHash;
 use vesna_proto::deposit::{Absence, AbsentFile, FileOrigin, LibraryFile, Removal};
 
-use super::entry::{Entry, Stamp, find_absent_mount_point};
+use super::entry::{Entry, FileState, Stamp, find_absent_mount_point};
 use super::file_table::{Slot, State};
 use super::fingerprint::Subject;
+use super::job::Job;
 use super::policy::{Policy, Rule};
 use super::restrictions::Verdict;
-use super::{Library, Offer, rules};
+use super::{Library, Offer, compute_file_hash, rules};
 use crate::Event;
 
+/// What is known about the files that a scan has postponed, because they may still be written.
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct UnreadEdits {
+    /// The paths that no longer have the content of their entries.
+    overwritten_paths: HashSet<PathBuf>,
+    /// The identifiers of the non-empty files whose paths have no entry.
+    unindexed_ids: HashSet<u64>,
+    /// The files that have a new time, and still the content of their entries.
+    unchanged_states: HashSet<FileState>,
+}
+
 impl Library {
+    /// Returns whether a file that is offered by name differs from its entry. It reads each stamp.
+    pub fn has_changed_files(&self) -> bool {
+        self.iter_changed_entries().next().is_some()
+    }
+
+    /// Scans the shares, and returns whether the index is current. After `timeout`, it only stops
+    /// offering the files that have changed.
+    pub fn refresh_index(&self, timeout: Duration) -> bool {
+        let is_scanned = self.schedule.wait_for_new_scan(timeout);
+        if !is_scanned {
+            self.iter_changed_entries()
+                .for_each(|entry| self.suspend_entry(&entry, State::Missing));
+        }
+        is_scanned
+    }
+
+    fn iter_changed_entries(&self) -> impl Iterator<Item = Entry> {
+        self.index.iter_entries().filter(|entry| {
+            let is_offered = (self.index.table.read().find_by_path(&entry.path))
+                .is_some_and(|(_, slot)| slot.current_offer() == Offer::ByName);
+            is_offered && !entry.is_unchanged_on_disk()
+        })
+    }
+
+    /// Records which of the postponed `jobs` replace indexed content, so that a deposit withholds
+    /// that before the quiet period ends. A file that has the size of its entry is hashed.
+    pub(super) fn record_unread_edits(&self, jobs: &[Job]) {
+        let (previous, mut edits) = (self.unread_edits.lock().clone(), UnreadEdits::default());
+        let is_cancelled = || self.schedule.is_cancelled.load(Ordering::Relaxed);
+        for job in jobs.iter().filter(|job| job.share_index.is_some() && job.stamp.size > 0) {
+            let Some(entry) = self.index.get_entry(&job.path) else {
+                edits.unindexed_ids.extend(job.stamp.file_id());
+                continue;
+            };
+            let is_unchanged = if entry.stamp.size != job.stamp.size
+                || previous.overwritten_paths.contains(job.path())
+            {
+                Ok(false)
+            } else if previous.unchanged_states.contains(&job.stamp.state()) {
+                Ok(true)
+            } else {
+                compute_file_hash(job.path(), is_cancelled).map(|hash| hash == entry.hash())
+            };
+            match is_unchanged {
+                Ok(true) => _ = edits.unchanged_states.insert(job.stamp.state()),
+                Ok(false) => _ = edits.overwritten_paths.insert(job.path().into()),
+                // The next scan tries again.
+                Err(_) => {}
+            }
+        }
+        if edits != previous {
+            *self.unread_edits.lock() = edits;
+            self.events.push(Event::LibraryChanged);
+        }
+    }
+
     /// Returns the files that are offered by name, in the order of their paths.
     pub(crate) fn list_deposit_files(&self) -> Vec<LibraryFile> {
         let mut files = Vec::new();
@@ -35,6 +105,17 @@ impl Library {
         let root = self.resolve_known_path(path);
         let shares = self.list_shares().into_iter().filter(|share| share.is_missing);
         shares.map(|share| share.path).filter(|path| path.starts_with(&root)).collect()
+    }
+
+    /// Returns the canonical form of `path`, if that is in a share and does not exist.
+    pub fn find_deleted_path(&self, path: &Path) -> Option<PathBuf> {
+        let path = self.resolve_known_path(path);
+        (!path.exists() && self.get_policy().find_share(&path).is_some()).then_some(path)
+    }
+
+    /// Makes the deposit withhold its files from the canonical `path`, which no longer exists.
+    pub fn remove_deleted_path(&self, path: PathBuf) {
+        self.record_removal(Removal { path, hashes: Vec::new(), has_files: true });
     }
 
     /// Returns the removal of the canonical `path`, with the files that are there now. Those among
@@ -106,6 +187,7 @@ impl Library {
                 }
             });
         }
+        let edits = self.unread_edits.lock().clone();
         let explain_absence = |AbsentFile { hash, path, file_id }: &AbsentFile| {
             if self.has_content_withdrawal(hash) {
                 return Absence::Withdrawn;
@@ -114,6 +196,16 @@ impl Library {
             match path.as_ref().map(|path| self.examine_path(&policy, path, hash)) {
                 Some(Absence::Deleted | Absence::ShareDeleted | Absence::Overwritten)
                     if current_hash.is_some_and(|current_hash| current_hash != *hash) =>
+                {
+                    Absence::Edited
+                }
+                Some(Absence::Unknown)
+                    if path.as_ref().is_some_and(|path| edits.overwritten_paths.contains(path)) =>
+                {
+                    Absence::Overwritten
+                }
+                Some(Absence::Deleted)
+                    if file_id.is_some_and(|id| edits.unindexed_ids.contains(&id)) =>
                 {
                     Absence::Edited
                 }

@@ -119,6 +119,7 @@ impl Indexer<'_> {
         let withheld_paths = self.predecessors.set_unread_files(&scan.jobs, index);
         let unfinished_jobs = self.take_unfinished_jobs(&mut scan, &withheld_paths)?;
         let walk_duration = started_at.elapsed();
+        self.library.record_unread_edits(&unfinished_jobs);
         self.postpone_jobs(unfinished_jobs, &mut scan);
 
         let Scan { jobs, reports, needs_retry, .. } = scan;
@@ -140,6 +141,7 @@ impl Indexer<'_> {
             reporter.request_retry();
         }
         schedule.update_shares(|control| reporter.finish(control))?;
+        schedule.finish_scan();
         self.unsketched_paths = index.list_unsketched_paths();
 
         let periodic_pause = (walk_duration * PERIODIC_PAUSE_FACTOR).min(6 * WATCHED_SCAN_INTERVAL);

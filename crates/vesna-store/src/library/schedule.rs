@@ -24,6 +24,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) struct Schedule {
     control: Mutex<Control>,
     control_changed: Condvar,
+    scan_finished: Condvar,
     /// Ends the running scan. Set only while `control` is locked.
     pub(super) is_cancelled: AtomicBool,
 }
@@ -42,6 +43,7 @@ impl Schedule {
         Self {
             control: Mutex::new(control),
             control_changed: Condvar::new(),
+            scan_finished: Condvar::new(),
             is_cancelled: AtomicBool::new(false),
         }
     }
@@ -76,6 +78,24 @@ impl Schedule {
         }
     }
 
+    /// Requests a scan after the running one, and returns whether it has finished within `timeout`.
+    pub(super) fn wait_for_new_scan(&self, timeout: Duration) -> bool {
+        let mut control = self.lock();
+        let running_scan_number = control.started_scan_number;
+        control.is_scan_requested = true;
+        self.control_changed.notify_one();
+        let is_pending =
+            |control: &mut Control| control.finished_scan_number <= running_scan_number;
+        !self.scan_finished.wait_while_for(&mut control, is_pending, timeout).timed_out()
+    }
+
+    /// Records that the last [`Task::Scan`] has run to its end.
+    pub(super) fn finish_scan(&self) {
+        let mut control = self.lock();
+        control.finished_scan_number = control.started_scan_number;
+        self.scan_finished.notify_all();
+    }
+
     /// Returns the next task when it is due, or `None` when the library is stopping.
     ///
     /// A scan starts at `periodic_at`. A change causes an earlier one, but not before `earliest_at`.
@@ -89,6 +109,7 @@ impl Schedule {
             });
             if control.is_scan_requested || scan_at <= now {
                 (control.is_scan_requested, control.changed_at) = (false, None);
+                control.started_scan_number += 1;
                 self.is_cancelled.store(false, Ordering::Relaxed);
                 return Some(Task::Scan(control.policy.clone()));
             }
@@ -109,6 +130,8 @@ pub(super) struct Control {
     pub(super) shares: Vec<ShareState>,
     /// A scan starts at once.
     is_scan_requested: bool,
+    started_scan_number: u64,
+    finished_scan_number: u64,
     /// A file was withdrawn or deleted, and its name must leave the log.
     pub(super) is_purge_requested: bool,
     pub(super) is_stopping: bool,

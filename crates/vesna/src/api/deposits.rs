@@ -27,6 +27,12 @@ pub struct RecoveredChunk {
 }
 
 #[derive(Deserialize)]
+struct StatusQuery {
+    #[serde(default)]
+    refresh: bool,
+}
+
+#[derive(Deserialize)]
 struct PageQuery {
     offset: Option<usize>,
     limit: Option<usize>,
@@ -55,7 +61,10 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/deposits/stored/{id}", delete(delete_deposit))
 }
 
-async fn get_status(app: App) -> StatusResult {
+async fn get_status(app: App, Query(query): Query<StatusQuery>) -> StatusResult {
+    if query.refresh {
+        app.node.refresh_deposit().await?;
+    }
     Ok(Json(app.node.get_deposit_status().await?))
 }
 
@@ -64,6 +73,7 @@ async fn request_deposit(app: App, Input(request): Input<NameRequest>) -> Status
 }
 
 async fn stop_deposit(app: App) -> StatusResult {
+    app.node.refresh_deposit().await?;
     Ok(Json(app.node.stop_deposit().await?))
 }
 

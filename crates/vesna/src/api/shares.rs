@@ -132,7 +132,12 @@ const SKETCH_TIMEOUT: Duration = Duration::from_secs(20);
 async fn remove_share(app: App, Input(request): Input<PathRequest>) -> JsonResult<ShareRemoval> {
     let path = resolve_path("path", &request.path)?;
     app.node.check_share_removal(path.clone()).await?;
-    let mut removal = app.node.remove_share(path).await?;
+    let mut removal = match app.node.remove_share(path.clone()).await {
+        Err(_) if app.node.withhold_deleted_path(path).await? => {
+            ShareRemoval { is_saved: true, ..ShareRemoval::default() }
+        }
+        result => result?,
+    };
     removal.is_saved &= app.node.save_deposit_removals().await.is_ok();
     removal.mirror_hashes =
         app.node.find_mirror_copies(removal.hashes.iter().copied().collect()).await?;

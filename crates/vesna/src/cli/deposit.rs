@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, value_parser};
 use ureq::http::Method;
-use vesna_node::{ContentHash, DepositPage, DepositState, DepositStatus, ReleaseSchedule};
+use vesna_node::{
+    ContentHash, DepositPage, DepositState, DepositStatus, DepositedFileState, ReleaseSchedule,
+};
 
 pub(super) use self::description::describe_state;
 use self::description::{describe_file, describe_status};
@@ -19,7 +21,9 @@ use super::make_absolute;
 use super::mirror::parse_quota;
 use super::output::{Format, confirm_action, is_interactive, print_json, print_line, print_notice};
 use crate::api::Client;
-use crate::api::types::{DepositAcceptance, NameRequest, RecoveredChunk, StatusResponse};
+use crate::api::types::{
+    DepositAcceptance, NameRequest, RecoveredChunk, ShareList, StatusResponse,
+};
 
 /// How long `request` waits for the custodian's node to answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -110,10 +114,15 @@ impl Confirmation {
     }
 }
 
-pub(super) fn run_command(client: &Client, command: DepositCommand, format: Format) -> Result<()> {
+pub(super) fn run_command(
+    client: &Client,
+    data_directory: &Path,
+    command: DepositCommand,
+    format: Format,
+) -> Result<()> {
     let status = match command {
         DepositCommand::Request { name } => request_deposit(client, name)?,
-        DepositCommand::Status => client.get("deposits")?,
+        DepositCommand::Status => client.get("deposits?refresh=true")?,
         DepositCommand::Files => {
             let page: DepositPage = client.get("deposits/own/files")?;
             return page
@@ -137,7 +146,9 @@ pub(super) fn run_command(client: &Client, command: DepositCommand, format: Form
             let suffix = hash.map(|hash| format!("/{hash}")).unwrap_or_default();
             client.call(Method::DELETE, &format!("deposits/own/missing{suffix}"), &())?
         }
-        DepositCommand::Recover { hash, path } => return recover_file(client, hash, &path, format),
+        DepositCommand::Recover { hash, path } => {
+            return recover_file(client, data_directory, hash, &path, format);
+        }
         DepositCommand::Stop(confirmation) => {
             confirmation.require_confirmation(SERVING_NOTICE)?;
             client.call(Method::DELETE, "deposits/own", &())?
@@ -194,12 +205,29 @@ fn request_deposit(client: &Client, name: String) -> Result<DepositStatus> {
 }
 
 /// Creates the file `path` with the custodian's copy of `hash`, and prints its absolute path.
-fn recover_file(client: &Client, hash: ContentHash, path: &Path, format: Format) -> Result<()> {
+fn recover_file(
+    client: &Client,
+    data_directory: &Path,
+    hash: ContentHash,
+    path: &Path,
+    format: Format,
+) -> Result<()> {
     let path = make_absolute(path)?;
     ensure!(path.symlink_metadata().is_err(), "{} exists; choose another name", path.display());
     let page: DepositPage = client.get("deposits/own/files")?;
     let file = (page.files.into_iter().find(|listed| listed.file.hash == hash))
         .with_context(|| format!("your deposit has no file {hash}; see `vesna deposit files`"))?;
+    if file.state == DepositedFileState::Withheld {
+        let directory = path.parent().and_then(|parent| parent.canonicalize().ok());
+        let target = directory.zip(path.file_name()).map(|(directory, name)| directory.join(name));
+        let target = target.as_deref().unwrap_or(&path);
+        let shares = client.get::<ShareList>("shares")?.shares;
+        ensure!(
+            shares.iter().all(|share| !target.starts_with(&share.path)),
+            "{} is in a share, which would publish this withheld file; choose another directory",
+            path.display()
+        );
+    }
     let write_content = |output: &mut File| {
         let (mut index, mut size) = (0, 0);
         while size < file.file.size {
@@ -210,7 +238,7 @@ fn recover_file(client: &Client, hash: ContentHash, path: &Path, format: Format)
         }
         Ok(())
     };
-    vesna_store::create_file_with(&path, write_content)
+    vesna_store::create_recorded_file(data_directory, &path, write_content)
         .with_context(|| format!("cannot recover the file as {}", path.display()))?;
     format.print_result(
         &serde_json::json!({ "path": path.to_string_lossy() }),

@@ -110,7 +110,9 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         Command::Search(arguments) => search::run_search(&connect_to_network()?, arguments, format),
         Command::Get(arguments) => get::run_get(&connect_to_network()?, arguments, format),
         Command::Download(command) => download::run_command(&connect()?, command, format),
-        Command::Deposit(command) => deposit::run_command(&connect()?, command, format),
+        Command::Deposit(command) => {
+            deposit::run_command(&connect()?, &find_existing_directory()?, command, format)
+        }
         Command::Catalog(command) => {
             catalog::run_command(&connect()?.without_timeout(), command, format)
         }

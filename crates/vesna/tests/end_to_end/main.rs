@@ -13,6 +13,7 @@ mod concurrent_gets;
 mod connections;
 mod deletion;
 mod demo;
+mod deposit_commands;
 mod deposit_faults;
 mod deposit_origins;
 mod deposit_withdrawals;

@@ -42,6 +42,32 @@ impl Ledger {
         }
     }
 
+    /// Returns the files that the custodian has stored, and that the library no longer has.
+    pub fn list_missing_stored_hashes(&self) -> BTreeSet<ContentHash> {
+        self.select_hashes(|record| record.is_missing() && record.serial.is_some())
+    }
+
+    /// Counts the files that the custodian is to withhold or to rename, and has not confirmed.
+    pub(in crate::deposit) fn count_pending_changes(&self) -> usize {
+        let is_pending = |record: &&Record| match record.serial {
+            Some(StoredFile::WITHHELD_SERIAL) => false,
+            Some(_) => {
+                record.digest.is_some() && (record.must_be_withheld() || record.has_unsent_rename())
+            }
+            // The confirmation of its commit may have been lost.
+            None => record.may_be_stored && record.rank.is_none() && record.must_be_withheld(),
+        };
+        self.records.values().filter(is_pending).count()
+    }
+
+    /// Returns a collection that the library offers, and that only the deposit withholds.
+    pub(in crate::deposit) fn find_withheld_edition(&self) -> Option<&FileInfo> {
+        let record = self.records.values().find(|record| {
+            record.rank.is_some() && record.is_collection() && record.names_withdrawn_file
+        });
+        record.map(|record| &record.file)
+    }
+
     /// Sets [`Record::has_hidden_directory`].
     pub(super) fn find_hidden_directories(&mut self, storage: &impl PublisherStorage) {
         for record in self.records.values_mut() {

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Publisher;
+use super::{FormerState, Publisher};
+use crate::LinkId;
 use crate::deposit::session::Transfer;
 use crate::deposit::{DepositedFile, FileState, Refusal};
 
@@ -58,6 +59,9 @@ pub struct DepositProgress {
     pub is_list_lost: bool,
     /// The number of withdrawals that the custodian has not confirmed. That of a lost list counts as one.
     pub withdrawal_count: usize,
+    /// The number of files that the custodian is to withhold or to rename, and has not confirmed.
+    #[serde(default)]
+    pub pending_change_count: usize,
     /// Whether the waiting files are released as soon as none is queued, and not by the schedule.
     pub has_backlog: bool,
     /// Whether padding hides the end of the last transfer while the custodian is online.
@@ -93,6 +97,7 @@ impl Publisher {
             is_list_lost: self.ledger.may_lack_files(),
             withdrawal_count: self.ledger.withdrawals.len()
                 + usize::from(self.ledger.is_list_abandoned),
+            pending_change_count: self.ledger.count_pending_changes(),
             has_backlog: self.ledger.has_backlog(),
             is_padding: self.ledger.is_padding,
             quota_bytes: report.map(|report| report.quota_bytes),
@@ -110,6 +115,12 @@ impl Publisher {
             state,
             is_missing,
         })
+    }
+
+    /// Returns the links of the earlier custodians that have not confirmed their deletions.
+    pub fn iter_former_links(&self) -> impl Iterator<Item = LinkId> {
+        let links = self.choice.former_custodians.iter().map(|former| former.custodian.link());
+        links.filter(|&link| self.get_former_state(link) == Some(FormerState::Pending))
     }
 
     /// Returns what the two sides are doing.

@@ -24,6 +24,10 @@ pub(super) fn describe_status(status: &DepositStatus) -> Vec<Row> {
         let advice = "`vesna deposit request` for that friend lists them";
         ("Former", format!("{name} keeps files that this node does not know; {advice}"))
     }));
+    rows.extend((0..status.removed_former_custodian_count).map(|_| {
+        let note = "a removed friend keeps your earlier deposit until you are friends again";
+        ("Former", note.to_owned())
+    }));
     rows.extend(status.requests.iter().map(|name| {
         ("Request", format!("{name} asks you to store a deposit; see `vesna deposit accept`"))
     }));
@@ -98,6 +102,11 @@ fn describe_own_deposit(OwnDeposit { custodian, schedule, progress, .. }: &OwnDe
     if progress.withdrawal_count > 0 {
         let files = format_count(progress.withdrawal_count as u64, "file");
         rows.push(("Withdrawn", format!("{files}, which the custodian has not deleted yet")));
+    }
+    if progress.pending_change_count > 0 {
+        let files = format_count(progress.pending_change_count as u64, "file");
+        let note = "which the custodian has not withheld or renamed yet; leave the node running";
+        rows.push(("Pending", format!("{files}, {note}")));
     }
     if progress.is_list_lost {
         rows.push((

@@ -48,6 +48,7 @@ export const DEPOSITS = {
   "deposit.nextRelease": "Next release: {time}. Files in it, at most: {count}.",
   "deposit.quota": "Space used: {used} of {quota}",
   "deposit.withdrawals": "Withdrawn, but not yet deleted by the custodian: {count}",
+  "deposit.pendingChanges": "Not yet withheld or renamed by the custodian: {count}",
   "deposit.missing": "Gone from your library, but not withdrawn: {count} ({size})",
   "deposit.withheld": "Kept by the custodian and sent to nobody: {count} ({size})",
   "deposit.listLost":
@@ -105,6 +106,10 @@ export const DEPOSITS = {
     "Your custodian would delete files that are gone from your library ({count}). Put them back or withdraw them first.",
   "error.deposit_list_lost":
     "The list of your deposited files is lost, so your custodian might delete their only copies. Wait until the custodian connects and has its disk, or withdraw the missing files first.",
+  "error.deposit_has_withheld_edition":
+    "Your node would publish the collection “{name}”, which names a file that you took back. Make that collection again, or remove it.",
+  "error.release_needs_scan":
+    "Nothing was released: a waiting file is missing or has changed, and the library is still being indexed. Try again when that has ended.",
   "error.deposit_has_missing_edition":
     "Only your custodian has a released edition whose successor still waits. Change the custodian after that release, or give the edition up with the command vesna deposit withdraw {hash}.",
   "error.missing_files_changed":

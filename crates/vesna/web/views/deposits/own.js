@@ -133,6 +133,8 @@ function listFacts(own) {
     translate(own.has_backlog ? "deposit.backlog" : "deposit.nextRelease", release),
     own.quota_bytes !== null && translate("deposit.quota", quota),
     own.withdrawal_count > 0 && translate("deposit.withdrawals", { count: own.withdrawal_count }),
+    own.pending_change_count > 0 &&
+      translate("deposit.pendingChanges", { count: own.pending_change_count }),
     own.is_padding && translate("deposit.padding"),
     own.is_list_lost && translate("deposit.listLost"),
     own.missing.file_count > 0 && translate("deposit.missing", toParameters(own.missing)),

@@ -23,6 +23,7 @@ import { Resource, status } from "../../lib/resources.js";
  * @property {FileTotals} withheld
  * @property {number} sent_bytes
  * @property {number} withdrawal_count
+ * @property {number} pending_change_count
  * @property {boolean} has_backlog
  * @property {boolean} is_padding
  * @property {boolean} is_list_lost

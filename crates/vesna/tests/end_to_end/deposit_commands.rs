@@ -1,0 +1,215 @@
+//! The commands of a publisher, right after a change of the library.
+
+use std::fs::{self, File};
+use std::io::Write;
+
+use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
+use crate::harness::{TestNode, generate_content, start_line, wait_until};
+
+const FILE_NAME: &str = "Эфир 1.mp3";
+const FILE_PATH: &str = "radio/Эфир 1.mp3";
+
+/// Releases `FILE_PATH` and another file, and returns the hash of the first.
+fn release_two_files(publisher: &TestNode, custodian: &TestNode) -> String {
+    publisher.share_file("Новости.mp3", b"news");
+    let hash = publisher.share_file(FILE_NAME, b"original");
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 2, 0]);
+    hash
+}
+
+/// Deposits `FILE_PATH` as a waiting file after a released one, and returns its hash.
+fn deposit_waiting_file(publisher: &TestNode, custodian: &TestNode) -> String {
+    publisher.share_file("Новости.mp3", b"news");
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
+    let hash = publisher.share_file(FILE_NAME, b"original");
+    wait_for_deposit(publisher, "complete", [0, 1, 1, 0]);
+    hash
+}
+
+fn get_file_state(publisher: &TestNode, hash: &str) -> String {
+    let files = publisher.query_json(&["deposit", "files"]);
+    files.iter().find(|file| file["hash"] == hash).unwrap()["state"].as_str().unwrap().into()
+}
+
+/// Moves a new file with `content` over `FILE_PATH`, and returns it open for writing.
+fn replace_file(publisher: &TestNode, content: &[u8]) -> File {
+    let path = publisher.resolve_path("new.mp3");
+    let mut file = File::create(&path).unwrap();
+    file.write_all(content).unwrap();
+    fs::rename(path, publisher.resolve_path(FILE_PATH)).unwrap();
+    file
+}
+
+/// Returns the state of `hash` when the custodian has confirmed what `deposit status` shows.
+fn get_confirmed_state(publisher: &TestNode, hash: &str) -> String {
+    wait_until(|| get_status(publisher)["own"]["state"] == "complete");
+    get_file_state(publisher, hash)
+}
+
+#[test]
+fn release_right_after_a_deletion_withholds_the_file() {
+    let [publisher, custodian] = &start_line();
+    let hash = deposit_waiting_file(publisher, custodian);
+    fs::remove_file(publisher.resolve_path(FILE_PATH)).unwrap();
+    publisher.expect_success(&["deposit", "release"]);
+    assert_eq!(get_confirmed_state(publisher, &hash), "withheld");
+}
+
+#[test]
+fn release_right_after_a_replacement_withholds_the_original() {
+    for content in ["cut", "redacted"] {
+        let [publisher, custodian] = &start_line();
+        let hash = deposit_waiting_file(publisher, custodian);
+        let _open_file = replace_file(publisher, content.as_bytes());
+        publisher.expect_success(&["deposit", "release"]);
+        assert_eq!(get_confirmed_state(publisher, &hash), "withheld", "{content}");
+    }
+}
+
+#[test]
+fn file_that_is_rewritten_with_the_same_content_is_not_withheld() {
+    let [publisher, custodian] = &start_line();
+    let hash = deposit_waiting_file(publisher, custodian);
+    let _open_file = replace_file(publisher, b"original");
+    publisher.expect_success(&["deposit", "release"]);
+    assert_eq!(get_confirmed_state(publisher, &hash), "released");
+}
+
+#[test]
+fn status_right_after_an_edit_shows_the_pending_withholding() {
+    let [publisher, mut custodian] = start_line();
+    deposit_waiting_file(&publisher, &custodian);
+    custodian.stop_process();
+    publisher.write_file(FILE_PATH, b"cut");
+    let status = publisher.expect_success(&["deposit", "status"]);
+    assert!(status.contains("1 file, which the custodian has not withheld"), "{status}");
+    custodian.run(&[]);
+    wait_until(|| get_status(&publisher)["own"]["pending_change_count"] == 0);
+}
+
+#[test]
+fn replacement_that_is_renamed_during_its_quiet_period_withholds_the_original() {
+    let [publisher, custodian] = &start_line();
+    let hash = release_two_files(publisher, custodian);
+    let _open_file = replace_file(publisher, b"cut");
+    wait_until(|| get_status(publisher)["own"]["missing"]["file_count"] == 1);
+    fs::rename(publisher.resolve_path(FILE_PATH), publisher.resolve_path("radio/cut.mp3")).unwrap();
+    assert_eq!(get_confirmed_state(publisher, &hash), "withheld");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the original counts as deleted")]
+fn known_issue_file_is_replaced_and_renamed_between_two_scans() {
+    let [mut publisher, custodian] = start_line();
+    let hash = release_two_files(&publisher, &custodian);
+    publisher.stop_process();
+    replace_file(&publisher, b"cut");
+    fs::rename(publisher.resolve_path(FILE_PATH), publisher.resolve_path("radio/cut.mp3")).unwrap();
+    publisher.run(&[]);
+    publisher.wait_for_indexing();
+    let state = get_confirmed_state(&publisher, &hash);
+    assert_eq!(state, "withheld", "known issue: the original counts as deleted");
+}
+
+#[test]
+fn withheld_file_is_not_recovered_into_a_share() {
+    let [publisher, custodian] = &start_line();
+    let hash = release_two_files(publisher, custodian);
+    publisher.write_file(FILE_PATH, b"cut");
+    wait_until(|| get_file_state(publisher, &hash) == "withheld");
+    for path in ["radio/old.mp3", "data/../radio/old.mp3"] {
+        publisher.expect_failure(&["deposit", "recover", &hash, path], "is in a share");
+    }
+    publisher.expect_success(&["deposit", "recover", &hash, "old.mp3"]);
+    assert_eq!(publisher.read_file("old.mp3"), b"original");
+}
+
+#[cfg(unix)]
+#[test]
+fn wipe_deletes_the_partial_file_of_a_killed_recovery() {
+    use crate::harness::send_signal;
+
+    let [publisher, custodian] = &start_line();
+    let hash = publisher.share_file(FILE_NAME, &generate_content(40_000));
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
+    let directory = publisher.resolve_path("documents");
+    fs::create_dir(&directory).unwrap();
+    let count_files = || fs::read_dir(&directory).unwrap().count();
+    send_signal("STOP", custodian.get_process_id());
+    let mut command = publisher.build_command(&["deposit", "recover", &hash, "documents/old.mp3"]);
+    let mut recovery = command.spawn().unwrap();
+    wait_until(|| count_files() == 1);
+    recovery.kill().unwrap();
+    recovery.wait().unwrap();
+    send_signal("CONT", custodian.get_process_id());
+    publisher.expect_success(&["wipe", "--yes"]);
+    assert_eq!(count_files(), 0);
+}
+
+#[test]
+fn stop_is_refused_while_an_offered_edition_names_a_withdrawn_file() {
+    let [publisher, custodian] = &start_line();
+    deposit_waiting_file(publisher, custodian);
+    let create_edition = ["collection", "create", "radio", "--sign", "--title", "Серия"];
+    publisher.expect_success(&create_edition);
+    wait_for_deposit(publisher, "complete", [0, 2, 1, 0]);
+    fs::remove_file(publisher.resolve_path(FILE_PATH)).unwrap();
+    wait_until(|| get_status(publisher)["own"]["missing"]["file_count"] == 1);
+    publisher.expect_success(&["deposit", "withdraw", "--missing"]);
+    let output = publisher.build_command(&["deposit", "stop"]).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && stderr.contains("that you took back"), "{stderr}");
+    publisher.expect_success(&create_edition);
+    publisher.expect_success(&["deposit", "stop"]);
+}
+
+#[test]
+fn removal_of_a_deleted_path_withholds_its_deposited_file() {
+    let [publisher, custodian, stranger] = &start_line();
+    let hash = release_two_files(publisher, custodian);
+    fs::remove_file(publisher.resolve_path(FILE_PATH)).unwrap();
+    wait_for_deposit(publisher, "complete", [0, 0, 2, 1]);
+    publisher.expect_failure(&["share", "remove", "radio/mistyped.mp3"], "is not shared");
+    publisher.expect_success(&["share", "remove", FILE_PATH]);
+    assert_eq!(get_confirmed_state(publisher, &hash), "withheld");
+    assert_eq!(search_names(stranger), [""; 0]);
+}
+
+#[test]
+fn removal_of_a_deleted_directory_withholds_its_deposited_file() {
+    let [publisher, custodian] = &start_line();
+    publisher.write_file("radio/Новости.mp3", b"news");
+    publisher.write_file("radio/Иванов/Эфир.mp3", b"original");
+    publisher.expect_success(&["share", "add", "radio"]);
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 2, 0]);
+    fs::remove_dir_all(publisher.resolve_path("radio/Иванов")).unwrap();
+    wait_for_deposit(publisher, "complete", [0, 0, 2, 1]);
+    publisher.expect_success(&["share", "remove", "radio/Иванов"]);
+    assert_eq!(get_confirmed_state(publisher, &blake3::hash(b"original").to_hex()), "withheld");
+}
+
+#[test]
+fn status_shows_the_pending_deletion_of_a_removed_custodian() {
+    let [publisher, mut custodian] = start_line();
+    release_two_files(&publisher, &custodian);
+    custodian.stop_process();
+    publisher.expect_success(&["deposit", "stop"]);
+    publisher.expect_success(&["friend", "remove", "next"]);
+    let status = publisher.expect_success(&["deposit", "status"]);
+    assert!(status.contains("a removed friend keeps your earlier deposit"), "{status}");
+}
+
+#[test]
+fn deletion_of_all_copies_withdraws_a_missing_deposited_file() {
+    let [publisher, custodian] = &start_line();
+    let hash = release_two_files(publisher, custodian);
+    publisher.expect_success(&["get", &hash]);
+    fs::remove_file(publisher.resolve_path(FILE_PATH)).unwrap();
+    wait_for_deposit(publisher, "complete", [0, 0, 2, 1]);
+    publisher.expect_success(&["download", "delete", "1", "--all-copies"]);
+    assert_eq!(get_status(publisher)["own"]["released"]["file_count"], 1);
+}

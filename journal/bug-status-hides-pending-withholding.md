@@ -1,0 +1,16 @@
+# `deposit status` showed nothing pending while an original was still due
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** After an edit of a waiting file, the status said that the custodian had the whole library. The publisher stopped the node, and
+the custodian released the original.
+
+**Cause.** A file in its quiet period withheld nothing, and the status counted only unconfirmed deletions.
+
+**Fix.** [A scan reports the edit at once](bug-release-publishes-just-deleted-file.md). The command compares each offered file with the
+disk, and scans if one differs. The status counts unconfirmed withholdings and renames. The page shows that count, and relies on the node's
+own scans.
+
+**Cost.** One `stat` for each file, at `deposit status` and `deposit stop`.
+
+**Test.** `deposit_commands::status_right_after_an_edit_shows_the_pending_withholding`. Before, no line was printed.
