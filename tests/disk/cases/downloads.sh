@@ -283,9 +283,12 @@ test_restore_keeps_the_mount_markers() {
 }
 
 test_start_refuses_a_set_up_below_a_listed_mount_point() {
-    mkdir "listed disk"
     printf '%s\n' "tmpfs $root/listed\\040disk tmpfs noauto 0 0" >fstab
     mount --bind fstab /etc/fstab
+    if BROWSER=true HOME=$root run_quietly "listed disk" start; then run_quietly "listed disk" stop; fi
+    [[ ! -e "listed disk" ]] || fail "the absent mount point was created"
+    grep -qF "is not mounted" output || fail "the absent disk is not named: $(<output)"
+    mkdir "listed disk"
     if BROWSER=true HOME=$root run_quietly "listed disk" start; then run_quietly "listed disk" stop; fi
     [[ ! -e "listed disk/data" ]] || fail "a data directory was created below the mount point"
     grep -qF "is not mounted" output || fail "the absent disk is not named: $(<output)"

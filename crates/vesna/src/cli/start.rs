@@ -85,7 +85,11 @@ fn wait_for_identity(data_directory: &Path) -> Result<()> {
 
 /// Returns a mount point at or above `path` that `/etc/fstab` lists, and that Linux has not mounted.
 fn find_unmounted_ancestor(path: &Path) -> Option<PathBuf> {
-    let path = path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok())?;
+    let path = std::path::absolute(path).ok()?;
+    // The mount point may be among the components that do not exist.
+    let path = path.ancestors().find_map(|ancestor| {
+        Some(ancestor.canonicalize().ok()?.join(path.strip_prefix(ancestor).ok()?))
+    })?;
     let mounted_paths = read_mount_points("/proc/self/mounts")?;
     // A disk that is mounted between the two has `path`, whatever the listed one does.
     (read_mount_points("/etc/fstab")?.into_iter())
