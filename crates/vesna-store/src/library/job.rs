@@ -131,8 +131,10 @@ impl Job {
             });
         }
         let is_marked = !index.restrictions.read().find_decisions(unreviewed).is_empty();
-        let was_clean = previous.is_some_and(|previous| !previous.needs_review);
-        let (tags, disclosures) = tags::read_metadata(file, self.path(), !was_clean);
+        let was_clean = previous.as_ref().is_some_and(|previous| !previous.needs_review);
+        // An earlier version may have offered the content without a search of its audio.
+        let was_searched = was_clean && previous.as_ref().is_some_and(Entry::has_current_tags);
+        let (tags, disclosures) = tags::read_metadata(file, self.path(), !was_searched);
         let is_flagged = disclosures.iter().any(tags::Disclosure::needs_review);
         // Content that was offered before it was flagged stays offered under any path.
         if was_clean && is_flagged && !is_marked && !is_restricted {
@@ -158,6 +160,17 @@ mod tests {
 
     #[test]
     fn offered_content_that_an_upgrade_flags_is_accepted() {
+        check_upgrade(include_bytes!("../../tests/samples/disclosures/full.mp3"));
+    }
+
+    #[test]
+    fn offered_joined_mp3_is_accepted_at_an_upgrade() {
+        let frames = [&[0xff, 0xfb, 0x94, 0][..], &[0; 380]].concat().repeat(125);
+        check_upgrade(&[&b"ID3\x03\0\0\0\0\0\0"[..], &frames].concat().repeat(2));
+    }
+
+    /// Asserts that a copy of the flagged `content` is withheld only if its old entry was.
+    fn check_upgrade(content: &[u8]) {
         for was_withheld in [false, true] {
             let root = tempfile::tempdir().unwrap();
             let directory = DataDirectory::create(&root.path().join("data"), None).unwrap();
@@ -168,8 +181,7 @@ mod tests {
             };
             let index = Index::load(directory, rules).unwrap().0;
             let (path, hash) = (root.path().join("talk.mp3"), ContentHash([1; 32]));
-            std::fs::write(&path, include_bytes!("../../tests/samples/disclosures/full.mp3"))
-                .unwrap();
+            std::fs::write(&path, content).unwrap();
             let file = File::open(&path).unwrap();
             let stamp = Stamp::new(&file.metadata().unwrap());
             let old_entry = Entry::new(path.as_os_str().into(), hash, stamp);
