@@ -17,6 +17,10 @@ use super::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED, containers};
 /// cache. The parser would otherwise search all of a damaged file for audio frames, at 100 MB/s.
 const MAX_SEEK_COUNT: u64 = 1024;
 
+/// The bytes that are buffered across seeks if those are unlimited. lofty seeks several times for
+/// each frame of raw AAC, and each seek discards its own buffer.
+const SEEK_BUFFER_LEN: usize = 64 << 10;
+
 /// The longest gap between an ID3 tag and the audio with which the tag is still checked.
 const MAX_PADDING_LEN: usize = 64 << 10;
 
@@ -141,8 +145,11 @@ pub(super) fn read_skipped_fields(file: &File) -> Option<RawTags> {
     Some(RawTags { sets: vec![set], duration_s: 0.0 })
 }
 
-fn parse_audio(file: &File, options: ParseOptions, max_seek_count: u64) -> Option<TaggedFile> {
-    let mut file = SeekLimitedFile { file, remaining_seek_count: max_seek_count };
+fn parse_audio(mut file: &File, options: ParseOptions, max_seek_count: u64) -> Option<TaggedFile> {
+    file.rewind().ok()?;
+    let buffer_len = if max_seek_count > MAX_SEEK_COUNT { SEEK_BUFFER_LEN } else { 0 };
+    let reader = BufReader::with_capacity(buffer_len, file);
+    let mut file = SeekLimitedFile { reader, offset: 0, remaining_seek_count: max_seek_count };
     // Only the relaxed mode skips a date that is not in ISO format.
     let audio = [ParsingMode::BestAttempt, ParsingMode::Relaxed].into_iter().find_map(|mode| {
         file.rewind().ok()?;
@@ -154,24 +161,40 @@ fn parse_audio(file: &File, options: ParseOptions, max_seek_count: u64) -> Optio
 }
 
 struct SeekLimitedFile<'a> {
-    file: &'a File,
+    reader: BufReader<&'a File>,
+    /// The position of `reader`.
+    offset: u64,
     remaining_seek_count: u64,
 }
 
 impl Read for SeekLimitedFile<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.file.read(buffer)
+        self.reader.read(buffer).inspect(|&len| self.offset += len as u64)
     }
 }
 
 impl Seek for SeekLimitedFile<'_> {
     fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
         // lofty concludes from this error that the file has no ID3v1 tag.
-        if position == SeekFrom::End(-128) && containers::has_ape_header_at_id3v1(self.file) {
+        if position == SeekFrom::End(-128)
+            && containers::has_ape_header_at_id3v1(self.reader.get_ref())
+        {
             return Err(io::ErrorKind::InvalidInput.into());
         }
         self.remaining_seek_count =
             self.remaining_seek_count.checked_sub(1).ok_or(io::ErrorKind::QuotaExceeded)?;
-        self.file.seek(position)
+        let target = match position {
+            SeekFrom::Start(offset) => i64::try_from(offset).ok(),
+            SeekFrom::Current(distance) => distance.checked_add_unsigned(self.offset),
+            SeekFrom::End(_) => None,
+        };
+        self.offset = match target.filter(|&target| target >= 0) {
+            Some(target) => {
+                self.reader.seek_relative(target - self.offset as i64)?;
+                target as u64
+            }
+            None => self.reader.seek(position)?,
+        };
+        Ok(self.offset)
     }
 }

@@ -498,3 +498,39 @@ fn tag_with_too_many_frames_is_unchecked() {
     let frames = Vec::from_iter(bodies.iter().map(|body| ("TXXX", body.as_bytes())));
     check_flag(&build_mp3(&frames), DisclosureKind::Unchecked, "ID3");
 }
+
+#[test]
+fn audio_range_excludes_an_ape_tag_and_its_header() {
+    let (mp3, tag) = (build_mp3(&[]), build_ape_tag("REPLAYGAIN_TRACK_GAIN", "-1.2 dB"));
+    let (item, footer) = tag.split_at(tag.len() - 32);
+    let [header, flagged_footer] =
+        [0xa0, 0x80].map(|flags| [&footer[..23], &[flags], &footer[24..]].concat());
+    for tag in [&tag, &[&header, item, &flagged_footer].concat()] {
+        for id3v1 in [Vec::new(), build_id3v1(b"Radio")] {
+            let (mut file, content) =
+                (tempfile::tempfile().unwrap(), [&mp3[..], tag, &id3v1].concat());
+            file.write_all(&content).unwrap();
+            assert_eq!(find_audio_range(&file, content.len() as u64), 10..mp3.len() as u64);
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn aac_file_is_read_a_bounded_number_of_times() {
+    let get_read_bytes = || -> usize {
+        let counters = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counters.split_whitespace().nth(1).unwrap().parse().unwrap()
+    };
+    // ADTS frames of 400 bytes, each with 1,024 samples at 48 kHz.
+    let content =
+        [&[0xff, 0xf1, 0x4c, 0x80, 0x32, 0x1f, 0xfc][..], &[1; 393]].concat().repeat(9375);
+    let mut file = tempfile::tempfile().unwrap();
+    file.write_all(&content).unwrap();
+    let start_bytes = get_read_bytes();
+    let tags = read_metadata(&file, Path::new("a.aac"), true).0.unwrap();
+    let read_bytes = get_read_bytes() - start_bytes;
+    // lofty estimates the 200 s from a rounded bit rate.
+    assert_eq!(tags.duration_s, 205);
+    assert!(read_bytes < 4 * content.len(), "{read_bytes} bytes read of {}", content.len());
+}

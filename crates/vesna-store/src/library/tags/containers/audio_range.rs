@@ -21,7 +21,7 @@ const APE_FOOTER_DISTANCES: [u64; 2] = [32, 32 + 128];
 pub(in crate::library) fn find_audio_range(file: &File, size: u64) -> Range<u64> {
     let start = find_id3_end(file).unwrap_or(0);
     let range = find_payload(file, start)
-        .unwrap_or_else(|| start..find_ape_start(file, size).unwrap_or(size));
+        .unwrap_or_else(|| start..find_ape_header(file, size).unwrap_or(size));
     Some(range.start..range.end.min(size)).filter(|range| !range.is_empty()).unwrap_or(0..size)
 }
 
@@ -42,6 +42,13 @@ pub(super) fn find_ape_start(file: &File, size: u64) -> Option<u64> {
             read_array::<32>(file, offset).filter(|bytes| bytes.starts_with(b"APETAGEX"))?;
         (offset + 32).checked_sub(take_integer(&mut &footer[12..], 4)?)
     })
+}
+
+/// Like [`find_ape_start`], but includes the optional header, which the footer's size omits.
+fn find_ape_header(file: &File, size: u64) -> Option<u64> {
+    let items_start = find_ape_start(file, size)?;
+    let is_header = |&offset: &u64| read_array(file, offset) == Some(*b"APETAGEX");
+    Some(items_start.checked_sub(32).filter(is_header).unwrap_or(items_start))
 }
 
 /// Returns the offsets of the audio in the container at `start`. Its end may exceed the file's.
