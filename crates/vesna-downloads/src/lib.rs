@@ -42,7 +42,7 @@ pub use moves::{RETRACTED_SUFFIX, get_retracted_directory};
 pub use presence::{FileChange, Presence};
 pub use recovery::FileRecord;
 pub use removal::{DeletedFile, Removal};
-pub use replacement::{EditionFallback, FallbackSelection};
+pub use replacement::{EditionFallback, EditionRank, FallbackSelection};
 pub use request::{Label, NewRequest};
 pub use selection::Selection;
 pub use signed_names::NameCheck;

@@ -364,15 +364,21 @@ impl Downloads {
             tags,
             selection,
             stable_link,
+            edition_rank,
         } = new;
         let id = same_id.unwrap_or_else(|| {
             let label = label.clone().or(default_label).unwrap_or_default();
             self.requests.add(hash, output_path, label)
         });
-        self.set_hash(now, id, hash);
+        if !edition_rank.as_ref().is_some_and(|rank| self.is_older_edition(id, rank)) {
+            self.set_hash(now, id, hash);
+        }
         // A request that a hash link shares keeps its hash, whichever command was the first.
         if same_id.is_none() || stable_link.is_none() {
             self.set_stable_link(id, stable_link);
+        }
+        if let Some(rank) = edition_rank {
+            self.set_edition_rank(id, *rank);
         }
         self.requests.update(id, |request| {
             request.mount_point = mount_point.or(request.mount_point.take());

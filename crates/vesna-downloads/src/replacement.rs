@@ -26,7 +26,38 @@ pub enum FallbackSelection {
     Hashes(Option<Vec<ContentHash>>),
 }
 
+/// Orders the results of the lookups of one stable link. A later lookup finds an older edition if
+/// the holders of the newer one are offline.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EditionRank {
+    /// The stable link that was looked up.
+    pub link: String,
+    /// The serials of the redirects from the key of `link` on, which take precedence over `serial`.
+    pub statement_serials: Vec<u64>,
+    /// The serial of the edition.
+    pub serial: u64,
+}
+
 impl Downloads {
+    /// Returns whether `rank` is that of an older edition than the request `id` waits for.
+    pub fn is_older_edition(&self, id: u64, rank: &EditionRank) -> bool {
+        let stored = self.requests.get(id).and_then(|request| request.edition_rank.as_deref());
+        stored.is_some_and(|stored| {
+            rank.link == stored.link
+                && (&rank.statement_serials, rank.serial)
+                    < (&stored.statement_serials, stored.serial)
+        })
+    }
+
+    /// Stores `rank` as that of the hash of `id`, if that has a fallback to its link and no newer rank.
+    pub fn set_edition_rank(&mut self, id: u64, rank: EditionRank) {
+        let is_waiting =
+            self.requests.get(id).is_some_and(|request| request.has_fallback_link(&rank.link));
+        if is_waiting && !self.is_older_edition(id, &rank) {
+            self.requests.update(id, |request| request.edition_rank = Some(rank.into()));
+        }
+    }
+
     /// Stores `fallback` with the request `id` and returns true, if it waits for its collection and
     /// does not have that fallback yet.
     pub fn add_fallback(&mut self, id: u64, fallback: EditionFallback) -> bool {
@@ -45,16 +76,19 @@ impl Downloads {
             .collect()
     }
 
-    /// Makes `id` a request for `hash`, if it is running, only a stable link has asked for it, and
-    /// its collection has not arrived.
-    pub fn replace_hash(&mut self, now: Time, id: u64, hash: ContentHash) {
-        if self.requests.get(id).is_some_and(|request| self.can_replace_hash(request, hash)) {
+    /// Makes `id` a request for `hash`, if it is running, only a stable link has asked for it, its
+    /// collection has not arrived, and `rank` is not that of an older edition.
+    pub fn replace_hash(&mut self, now: Time, id: u64, hash: ContentHash, rank: EditionRank) {
+        if self.requests.get(id).is_some_and(|request| self.can_replace_hash(request, hash))
+            && !self.is_older_edition(id, &rank)
+        {
             self.set_hash(now, id, hash);
+            self.set_edition_rank(id, rank);
         }
     }
 
     /// Returns the requests for `link` that wait for another edition than the unopened collection
-    /// `id`, in its destination, and that [`Self::replace_hash`] would change.
+    /// `id`, in its destination, and that [`Self::replace_hash`] may change.
     pub fn list_replaceable_ids(&self, id: u64, link: &str) -> Vec<u64> {
         let Some(unopened) = self.requests.get(id).filter(|request| request.is_renamable()) else {
             return Vec::new();
@@ -88,6 +122,7 @@ impl Downloads {
     /// been opened. They would undo what the user selects or deletes there from now on.
     /// A running request for the stable link keeps it, since it opens the newest edition anyway.
     pub fn discard_fallbacks(&mut self, id: u64, link: &str) {
+        self.requests.update(id, |request| request.edition_rank = None);
         let Some(opened) = self.requests.get(id) else { return };
         let waiting = self.requests.iter_top_level().filter(|request| {
             request.output_path == opened.output_path

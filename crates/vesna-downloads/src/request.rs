@@ -9,7 +9,8 @@ use vesna_proto::{ContentHash, StallReason, Tags};
 use crate::collection::Collection;
 use crate::removal::RemovalStage;
 use crate::{
-    DownloadFailure, DownloadState, EditionFallback, Membership, Presence, SavedFile, Selection,
+    DownloadFailure, DownloadState, EditionFallback, EditionRank, Membership, Presence, SavedFile,
+    Selection,
 };
 
 /// An argument of [`crate::Downloads::start_requests`].
@@ -32,6 +33,8 @@ pub struct NewRequest {
     pub selection: Option<Selection>,
     /// The stable link that has resolved to `hash`. Without it, no other edition satisfies the request.
     pub stable_link: Option<String>,
+    /// The rank of that lookup. A request for `stable_link` that waits for a newer edition keeps it.
+    pub edition_rank: Option<Box<EditionRank>>,
 }
 
 impl From<ContentHash> for NewRequest {
@@ -45,6 +48,7 @@ impl From<ContentHash> for NewRequest {
             tags: Tags::default(),
             selection: None,
             stable_link: None,
+            edition_rank: None,
         }
     }
 }
@@ -114,6 +118,9 @@ pub(crate) struct Request {
     pub(crate) is_selection_merged: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) fallbacks: Vec<EditionFallback>,
+    /// The rank of `hash`, until the collection arrives.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) edition_rank: Option<Box<EditionRank>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) collection: Option<Box<Collection>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -196,6 +203,7 @@ impl Request {
             other_selection: None,
             is_selection_merged: false,
             fallbacks: Vec::new(),
+            edition_rank: None,
             collection: None,
             member_of: None,
             is_hidden: false,

@@ -14,7 +14,7 @@ use std::path::Path;
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use vesna_downloads::{EditionFallback, Environment, StoredRequests};
+use vesna_downloads::{EditionFallback, EditionRank, Environment, StoredRequests};
 use vesna_proto::{ContentHash, DownloadStatus, FileInfo, StallReason, Time};
 use vesna_store::{Offer, Relocation};
 
@@ -153,16 +153,44 @@ impl DownloadDriver {
         self.get_downloads(context, ids)
     }
 
-    pub(crate) fn add_fallback(&mut self, id: u64, fallback: EditionFallback) -> bool {
-        self.machine.add_fallback(id, fallback)
+    pub(crate) fn add_fallback(
+        &mut self,
+        context: &Context,
+        id: u64,
+        fallback: EditionFallback,
+    ) -> bool {
+        let hash = self.machine.get_download(id).ok().map(|download| download.hash);
+        let rank = hash.and_then(|hash| context.resolver.find_recent_rank(hash, &fallback.link));
+        let is_new = self.machine.add_fallback(id, fallback);
+        if let Some(rank) = rank {
+            self.machine.set_edition_rank(id, rank);
+        }
+        is_new
+    }
+
+    pub(crate) fn is_older_edition(
+        &self,
+        context: &Context,
+        id: u64,
+        hash: ContentHash,
+        link: &str,
+    ) -> bool {
+        let rank = context.resolver.find_recent_rank(hash, link);
+        rank.is_some_and(|rank| self.machine.is_older_edition(id, &rank))
     }
 
     pub(crate) fn list_fallbacks(&self) -> Vec<(u64, EditionFallback)> {
         self.machine.list_fallbacks()
     }
 
-    pub(crate) fn replace_hash(&mut self, context: &mut Context, id: u64, hash: ContentHash) {
-        self.machine.replace_hash(context.time, id, hash);
+    pub(crate) fn replace_hash(
+        &mut self,
+        context: &mut Context,
+        id: u64,
+        hash: ContentHash,
+        rank: EditionRank,
+    ) {
+        self.machine.replace_hash(context.time, id, hash, rank);
         self.run_actions(context);
     }
 

@@ -59,8 +59,9 @@ pub use searches::{
 pub use series::{Gap, NextEpisode, find_next_episode};
 pub use status::{PortMapping, Status, TrafficSample};
 pub use vesna_downloads::{
-    CollectionSummary, Download, DownloadFailure, DownloadState, EditionFallback, FailureCause,
-    FallbackSelection, Label, Membership, NewRequest, Presence, Removal, Selection, StoredRequests,
+    CollectionSummary, Download, DownloadFailure, DownloadState, EditionFallback, EditionRank,
+    FailureCause, FallbackSelection, Label, Membership, NewRequest, Presence, Removal, Selection,
+    StoredRequests,
 };
 pub use vesna_link::Transport;
 pub use vesna_proto::deposit::{

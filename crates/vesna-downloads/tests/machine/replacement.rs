@@ -1,4 +1,4 @@
-use vesna_downloads::{NewRequest, Selection};
+use vesna_downloads::{EditionRank, NewRequest, Selection};
 
 use crate::collections::{assert_transfers, create_listing, deliver_collection, open_collection};
 use crate::harness::{Harness, create_hash, create_request};
@@ -13,7 +13,7 @@ fn can_replace_first(requests: [NewRequest; 2]) -> bool {
     let mut harness = Harness::new();
     let [id, _] = requests.map(|request| harness.start(request));
     harness.restart();
-    harness.downloads.replace_hash(harness.now, id, create_hash(1002));
+    harness.downloads.replace_hash(harness.now, id, create_hash(1002), EditionRank::default());
     harness.get(id).hash == create_hash(1002)
 }
 
@@ -47,7 +47,7 @@ fn known_issue_stable_link_waits_in_a_request_that_a_hash_link_shares() {
     let mut harness = Harness::new();
     let id = harness.start(create_link_request(1001, Selection::Added));
     harness.start(create_request(1001, "series"));
-    harness.downloads.replace_hash(harness.now, id, create_hash(1002));
+    harness.downloads.replace_hash(harness.now, id, create_hash(1002), EditionRank::default());
     assert!(
         harness.get(id).hash == create_hash(1002),
         "known issue: the stable link keeps waiting"
@@ -65,7 +65,7 @@ fn can_replace_after_other_edition(is_paused: bool) -> bool {
     harness.downloads.discard_fallbacks(opened_id, "vesna:key/series");
     harness.downloads.resume_requests(harness.now, &[id]).unwrap();
     harness.run_actions();
-    harness.downloads.replace_hash(harness.now, id, create_hash(1003));
+    harness.downloads.replace_hash(harness.now, id, create_hash(1003), EditionRank::default());
     harness.get(id).hash == create_hash(1003)
 }
 
@@ -93,7 +93,12 @@ fn stable_link_takes_the_edition_that_a_hash_link_requests_and_both_keep_their_f
         requests.rotate_left(usize::from(!is_stable_first));
         let ids = requests.map(|request| harness.start(request));
         let stable_id = ids[usize::from(!is_stable_first)];
-        harness.downloads.replace_hash(harness.now, stable_id, create_hash(1002));
+        harness.downloads.replace_hash(
+            harness.now,
+            stable_id,
+            create_hash(1002),
+            EditionRank::default(),
+        );
         assert_eq!(harness.get(stable_id).hash, create_hash(1002));
         for _ in ids {
             harness.restart();
@@ -118,4 +123,38 @@ fn running_file_that_the_next_edition_renames_stays_requested() {
     deliver_collection(&mut harness, 1002, listing);
     let downloads = harness.downloads.list_downloads();
     assert!(downloads.iter().any(|download| download.name.as_deref() == Some("renamed.mp3")));
+}
+
+fn create_rank(statement_serials: &[u64], serial: u64) -> EditionRank {
+    let (link, statement_serials) = ("vesna:key/series".to_owned(), statement_serials.to_vec());
+    EditionRank { link, statement_serials, serial }
+}
+
+#[test]
+fn neither_a_lookup_nor_a_repetition_moves_a_request_to_an_older_edition() {
+    let create_ranked_request = |number, rank| NewRequest {
+        edition_rank: Some(Box::new(rank)),
+        ..create_link_request(number, Selection::Added)
+    };
+    let steps = [
+        (1002, create_rank(&[], 4), 1001),
+        (1003, create_rank(&[], 7), 1003),
+        (1004, create_rank(&[], 6), 1003),
+        // A redirect outranks every edition of the earlier key.
+        (1005, create_rank(&[8], 1), 1005),
+        (1006, create_rank(&[], 9), 1005),
+    ];
+    for is_repetition in [false, true] {
+        let mut harness = Harness::new();
+        let id = harness.start(create_ranked_request(1001, create_rank(&[], 5)));
+        for (number, rank, expected_number) in steps.clone() {
+            harness.restart();
+            match is_repetition {
+                true => assert_eq!(harness.start(create_ranked_request(number, rank)), id),
+                false => harness.downloads.replace_hash(harness.now, id, create_hash(number), rank),
+            }
+            harness.run_actions();
+            assert_eq!(harness.get(id).hash, create_hash(expected_number), "{number}");
+        }
+    }
 }

@@ -10,6 +10,7 @@ use super::DownloadDriver;
 use super::actions::to_failure_cause;
 use super::lookups::Lookup;
 use crate::context::Context;
+use crate::editions::to_edition_rank;
 use crate::{Download, EditionStatus, Resolution};
 
 /// The content of the request `id`, which the state machine has not been given yet.
@@ -62,11 +63,16 @@ impl DownloadDriver {
         let listing = self.build_listing(context, &read, resolution);
         let ReadCollection { id, collection, content, vacant_directory } = read;
         let hash = ContentHash::from_content(&content);
-        if let Some(Resolution { link, edition: Some(newest), .. }) = resolution
+        if let Some(resolution @ Resolution { link, edition: Some(newest), .. }) = resolution
             && newest.hash == hash
         {
             for waiting_id in self.machine.list_replaceable_ids(id, &link.to_string()) {
-                self.machine.replace_hash(context.time, waiting_id, hash);
+                self.machine.replace_hash(
+                    context.time,
+                    waiting_id,
+                    hash,
+                    to_edition_rank(resolution),
+                );
             }
         }
         let is_reloaded = self.machine.find_edition(id).is_some();

@@ -12,8 +12,8 @@ use crate::documents::Document;
 use crate::downloads::DownloadDriver;
 use crate::error::downloads::DownloadCommandError;
 use crate::{
-    ContentReader, DeleteOptions, DeletionPlan, Download, EditionFallback, Error, Handle,
-    NewRequest, OtherCopy, Removal, Reply,
+    ContentReader, DeleteOptions, DeletionPlan, Download, EditionFallback, EditionRank, Error,
+    Handle, NewRequest, OtherCopy, Removal, Reply,
 };
 
 impl Handle {
@@ -74,8 +74,17 @@ impl Handle {
 
     /// Stores `fallback` until the collection of the request `id` arrives. Returns whether it is new.
     pub fn add_edition_fallback(&self, id: u64, fallback: EditionFallback) -> Reply<bool> {
-        self.call_and_save(Command::Downloads, Document::Downloads, move |downloads, _| {
-            Ok(downloads.add_fallback(id, fallback))
+        self.call_and_save(Command::Downloads, Document::Downloads, move |downloads, context| {
+            Ok(downloads.add_fallback(context, id, fallback))
+        })
+    }
+
+    /// Returns whether `hash`, a recent result for `link`, is older than the edition that `id` waits for.
+    pub fn is_older_edition(&self, id: u64, hash: ContentHash, link: String) -> Reply<bool> {
+        self.request(|responder| {
+            Command::Downloads(Box::new(move |driver, context| {
+                responder.send(Ok(driver.is_older_edition(context, id, hash, &link)))
+            }))
         })
     }
 
@@ -86,10 +95,16 @@ impl Handle {
         })
     }
 
-    /// Makes `id` a request for the edition `hash`, if it still waits for its collection.
-    pub fn replace_requested_edition(&self, id: u64, hash: ContentHash) -> Reply<()> {
+    /// Makes `id` a request for the edition `hash`, if it still waits for its collection and
+    /// `rank` is not that of an older edition.
+    pub fn replace_requested_edition(
+        &self,
+        id: u64,
+        hash: ContentHash,
+        rank: EditionRank,
+    ) -> Reply<()> {
         self.call_and_save(Command::Downloads, Document::Downloads, move |downloads, context| {
-            downloads.replace_hash(context, id, hash);
+            downloads.replace_hash(context, id, hash, rank);
             Ok(())
         })
     }

@@ -179,9 +179,9 @@ async fn start_download(
     app: App,
     Input(mut request): Input<DownloadRequest>,
 ) -> JsonResult<Download> {
-    let links = resolve_stable_links(&app, std::slice::from_mut(&mut request.item)).await?;
+    let ranks = resolve_stable_links(&app, std::slice::from_mut(&mut request.item)).await?;
     let request = request.item.into_request(resolve_output(request.output)?)?;
-    Ok(Json(start_with_fallbacks(&app, vec![request], links).await?.remove(0)))
+    Ok(Json(start_with_fallbacks(&app, vec![request], ranks).await?.remove(0)))
 }
 
 /// The `output` of several items is a directory, whether it exists or not.
@@ -189,12 +189,12 @@ async fn start_downloads(
     app: App,
     Input(mut batch): Input<DownloadBatch>,
 ) -> Result<DownloadList, ApiError> {
-    let links = resolve_stable_links(&app, &mut batch.items).await?;
+    let ranks = resolve_stable_links(&app, &mut batch.items).await?;
     let has_several_items = batch.items.len() > 1;
     let output_path = resolve_output(batch.output)?
         .map(|path| if has_several_items { path.join("") } else { path });
     let requests = batch.items.into_iter().map(|item| item.into_request(output_path.clone()));
-    let downloads = start_with_fallbacks(&app, requests.collect::<Result<_, _>>()?, links).await?;
+    let downloads = start_with_fallbacks(&app, requests.collect::<Result<_, _>>()?, ranks).await?;
     Ok(DownloadList { downloads })
 }
 

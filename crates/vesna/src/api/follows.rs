@@ -4,7 +4,7 @@
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::{EditionListing, FollowStatus, Link, LinkError, StableLink};
+use vesna_node::{EditionListing, EditionRank, FollowStatus, Link, LinkError, StableLink};
 
 use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult};
@@ -40,26 +40,27 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/follows/remove", post(remove_follow))
 }
 
-/// Replaces each stable link in `items` by the link of its newest edition, and returns the stable
-/// link of each item.
+/// Replaces each stable link in `items` by the link of its newest edition, and returns the rank
+/// of each such edition, which has the stable link.
 pub(super) async fn resolve_stable_links(
     app: &App,
     items: &mut [DownloadItem],
-) -> Result<Vec<Option<StableLink>>, ApiError> {
-    let (mut resolutions, mut links) = (Vec::new(), vec![None; items.len()]);
+) -> Result<Vec<Option<Box<EditionRank>>>, ApiError> {
+    let (mut resolutions, mut ranks) = (Vec::new(), vec![None; items.len()]);
     for (index, item) in items.iter_mut().enumerate() {
         if let Link::Stable(link) = item.hash.parse()? {
-            links[index] = Some(link.clone());
-            resolutions.push((item, app.node.resolve_link(link)));
+            resolutions.push((index, item, app.node.resolve_link(link)));
         }
     }
-    for (item, resolution) in resolutions {
-        let file = resolution.await?.require_checked_collection()?.to_file_info();
+    for (index, item, resolution) in resolutions {
+        let resolved = resolution.await?;
+        let file = resolved.require_checked_collection()?.to_file_info();
+        ranks[index] = Some(resolved.to_edition_rank().into());
         (item.hash, item.name) = (file.hash.to_string(), Some(file.name));
         // Repeating the link must restore no file that the user has deleted.
         item.members.get_or_insert(vesna_node::Selection::Added);
     }
-    Ok(links)
+    Ok(ranks)
 }
 
 fn parse_stable_link(text: &str) -> Result<StableLink, LinkError> {

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use serde::{Deserialize, Serialize};
 use vesna_node::{
-    ContentHash, Download, DownloadState, EditionFallback, EditionListing, FallbackSelection, Link,
-    NewRequest, Removal, Selection, StableLink,
+    ContentHash, Download, DownloadState, EditionFallback, EditionListing, EditionRank,
+    FallbackSelection, Link, NewRequest, Removal, Selection,
 };
 
 use super::error::ApiError;
@@ -49,14 +49,15 @@ pub(super) async fn replace_edition(
     Ok(Json(task.await.unwrap_or(Ok(None))?))
 }
 
-/// Starts `requests`. Each that has one of `links` follows that until its collection arrives.
+/// Starts `requests`. Each that has one of `ranks` follows its link until its collection arrives.
 pub(super) async fn start_with_fallbacks(
     app: &App,
     mut requests: Vec<NewRequest>,
-    links: Vec<Option<StableLink>>,
+    ranks: Vec<Option<Box<EditionRank>>>,
 ) -> Result<Vec<Download>, ApiError> {
-    for (request, link) in requests.iter_mut().zip(links) {
-        request.stable_link = link.map(|link| link.to_string());
+    for (request, rank) in requests.iter_mut().zip(ranks) {
+        request.stable_link = rank.as_ref().map(|rank| rank.link.clone());
+        request.edition_rank = rank;
     }
     if requests.iter().all(|request| request.stable_link.is_none()) {
         return Ok(app.node.start_downloads(requests).await?);
@@ -117,9 +118,9 @@ async fn run_replacement(
         }
     }
     let FallbackSelection::Hashes(hashes) = selection else {
-        let newest =
-            app.node.resolve_link(link).await?.require_checked_collection()?.to_file_info();
-        app.node.replace_requested_edition(id, newest.hash).await?;
+        let resolved = app.node.resolve_link(link).await?;
+        let hash = resolved.require_checked_collection()?.hash;
+        app.node.replace_requested_edition(id, hash, resolved.to_edition_rank()).await?;
         return Ok(None);
     };
     let newest = app.node.show_collection(Link::Stable(link)).await?;
@@ -135,7 +136,7 @@ async fn run_replacement(
         // The task for another selection of the same request has replaced it.
         None => downloads.iter().any(|download| download.hash == newest.hash && download.id > id),
     };
-    if !is_due {
+    if !is_due || app.node.is_older_edition(id, newest.hash, fallback.link).await? {
         return Ok(None);
     }
     let selection = hashes.map_or(Selection::All, |hashes| select_hashes(&newest, &hashes));

@@ -9,6 +9,7 @@ use crate::downloads::{connect_client, list_downloads};
 use crate::edition_files::{
     FIRST_EDITION, Files, assert_directory, get_stable_link, publish_edition,
 };
+use crate::editions::{capture_offers, serve_offers, show_files};
 use crate::harness::{TestNode, start_line, wait_until};
 
 #[test]
@@ -84,6 +85,23 @@ fn deleted_collection_does_not_return_through_an_earlier_request() {
         (list_downloads(&listener).iter()).any(|row| row["stall"] == "not_found" || row["id"] != id)
     });
     assert!(list_downloads(&listener).iter().all(|row| row["id"] == id));
+}
+
+#[test]
+fn selection_from_a_shown_edition_does_not_move_to_an_older_one() {
+    let [listener, _relay, mut publisher] = start_line();
+    publish_edition(&publisher, &FIRST_EDITION[..2]);
+    let old_offers = capture_offers(&publisher);
+    let item = json!({ "hash": publish_edition(&publisher, FIRST_EDITION) });
+    let link = get_stable_link(&publisher);
+    assert_eq!(show_files(&listener, &link).len(), FIRST_EDITION.len());
+    serve_offers(&mut publisher, old_offers);
+    publisher.wait_for_friends();
+    let client = connect_client(&listener);
+    let download = client.post::<Value>("downloads", &item).unwrap();
+    let body = json!({ "id": download["id"], "link": link, "hashes": null });
+    assert_eq!(client.post::<Value>("downloads/replace-edition", &body).unwrap(), Value::Null);
+    assert_eq!(list_downloads(&listener)[0]["hash"], download["hash"]);
 }
 
 #[test]
