@@ -9,6 +9,7 @@ use vesna_proto::{ContentHash, FileInfo, StallReason, Time};
 
 use crate::list::RequestList;
 use crate::request::{Activity, Request};
+use crate::signed_names::remove_name_number;
 use crate::transfer::Transfer;
 use crate::{
     Action, Change, CompletionId, Download, DownloadFailure, DownloadState, FileRecord, Label,
@@ -135,9 +136,10 @@ impl Downloads {
     /// is saved under another name has a second item, right after its first, with that name.
     pub fn list_descriptions(&self) -> Vec<(u64, FileInfo)> {
         let get_saved_name = |request: &Request| {
-            Some(remove_collision_suffix(
-                &request.get_listed_path()?.file_name()?.to_string_lossy(),
-            ))
+            let path = request.get_listed_path()?;
+            // The number that a taken name gets would match an episode's.
+            let path = remove_name_number(path).unwrap_or_else(|| path.to_owned());
+            Some(path.file_name()?.to_string_lossy().into_owned())
         };
         let describe_file = |request: &Request, get_name: &dyn Fn(&Request) -> Option<String>| {
             let Label { name, mut directory, size } = request.label.clone();
@@ -500,17 +502,6 @@ impl Downloads {
             is_in_library: false,
             publisher_name: None,
         }
-    }
-}
-
-/// Returns `name` without the ` (2)` that a taken name gets, which would match an episode's number.
-fn remove_collision_suffix(name: &str) -> String {
-    let parts = name.rsplit_once(" (").and_then(|(stem, rest)| Some((stem, rest.split_once(')')?)));
-    match parts {
-        Some((stem, (number, extension))) if number.parse::<u8>().is_ok() => {
-            format!("{stem}{extension}")
-        }
-        _ => name.to_owned(),
     }
 }
 

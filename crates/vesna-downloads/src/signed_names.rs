@@ -211,7 +211,7 @@ impl Collection {
 }
 
 /// Returns `a.mp3` for the `path` `a (2).mp3`, or `None` if its name has no such number.
-fn remove_name_number(path: &Path) -> Option<PathBuf> {
+pub(crate) fn remove_name_number(path: &Path) -> Option<PathBuf> {
     let (stem, suffix) = path.file_name()?.to_str()?.rsplit_once(" (")?;
     let (number, extension) = suffix.split_once(')')?;
     number.parse::<u8>().is_ok().then(|| path.with_file_name(format!("{stem}{extension}")))
