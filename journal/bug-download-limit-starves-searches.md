@@ -8,11 +8,14 @@ file. It received 20 to 26 kbit/s, and needed 50. A relay was found by 40% at 1,
 **Cause.** Searches may use half of a friend's share, and a share counted as full only at three quarters. The unused part of the limit was
 divided equally, so the entry got a third of what the idle friends left.
 
-**Fix.** The unused part is divided in proportion to the demands. What stays open: each idle friend keeps at least 8 kbit/s, which is
-promised, and searches keep to half of a share, which protects downloads. So with eight idle friends, the limit must be twice the searches'
-rate plus 85 kbit/s. A relay needs twice the flood.
+**Fix.** The unused part first raises shares below 256 kbit/s to 2.5 times their use, and only the rest is divided equally. A first attempt
+divided it all by demand. An independent test showed that a steady download then held it, and that a small file from another friend took 7
+to 9 s instead of 3 to 5. What stays open, with the symptom above: each idle friend keeps at least 8 kbit/s, which is promised, and searches
+keep to half of a share, which protects downloads. So with eight idle friends, the limit must be twice the searches' rate plus 85 kbit/s. A
+relay needs twice the flood.
 
-**Cost.** An idle friend that starts to send has a smaller share until the next division, one second at most.
+**Cost.** None measured.
 
-**Test.** `unused_download_limit_goes_to_the_friend_that_sends_searches`, which delivered 81% before, and
+**Test.** `unused_download_limit_goes_to_the_friend_that_sends_searches`, which delivered 81% before;
+`steady_download_leaves_the_unused_limit_to_idle_friends`, which fails on the first attempt; and
 `known_issue_idle_friends_starve_searches_under_a_small_download_limit`.

@@ -12,6 +12,9 @@ use crate::transport::signal::Signal;
 /// The time between two divisions of the limit.
 pub(crate) const DIVISION_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The share whose half carries an entry's summaries at over twice the peak: 256 kbit/s.
+const MAX_SEARCH_SHARE: f64 = 32_000.0;
+
 /// One friend's share.
 #[derive(Default)]
 pub(crate) struct DownloadShare {
@@ -48,10 +51,13 @@ pub(crate) fn divide_limit(now: Instant, limit: Option<f64>, peers: &mut [Peer])
         *demand = demand.min(remainder / (count - index) as f64);
         remainder -= *demand;
     }
-    // Equal parts of the remainder would keep a friend that sends only searches below their rate.
-    let total_share: f64 = demands.iter().map(|&(share, _)| share).sum();
+    // Searches stop at half of a share, so small shares first grow to 2.5 times their use.
+    let get_increase = |share: f64| (share * 2.0 / 3.0).min(MAX_SEARCH_SHARE - share).max(0.0);
+    let total_increase: f64 = demands.iter().map(|&(share, _)| get_increase(share)).sum();
+    let scale = if total_increase > remainder { remainder / total_increase } else { 1.0 };
+    remainder -= scale * total_increase;
     for (share, peer) in demands {
-        let rate = limit.map(|_| share + remainder * share / total_share);
+        let rate = limit.map(|_| share + scale * get_increase(share) + remainder / count as f64);
         let is_changed = match (peer.download_share.rate, rate) {
             (Some(old), Some(new)) => !(0.98 * old..1.05 * old).contains(&new),
             (old, new) => old != new,

@@ -159,6 +159,21 @@ fn unused_download_limit_goes_to_the_friend_that_sends_searches() {
 }
 
 #[test]
+fn steady_download_leaves_the_unused_limit_to_idle_friends() {
+    let mut star = Star::new(3, Line::FIBER, &[Line::FIBER; 2]);
+    star.network.nodes.iter_mut().for_each(|node| node.search_len = 0);
+    star.network.run_for(5.0);
+    let limits = RateLimits { upload_bits_per_s: None, download_bits_per_s: Some(4_000_000) };
+    star.network.nodes[0].links.set_rate_limits(limits);
+    for _ in 0..400 {
+        star.network.get_friend(star.ends[0][1]).bulk_count += 1;
+        star.network.run_for(0.1);
+    }
+    let idle_bits_per_s = star.network.get_friend(star.ends[1][1]).bits_per_s;
+    assert!(idle_bits_per_s >= 500_000, "{idle_bits_per_s}");
+}
+
+#[test]
 #[should_panic(expected = "known issue: idle friends keep their shares")]
 fn known_issue_idle_friends_starve_searches_under_a_small_download_limit() {
     assert!(measure_search_ratio(200) >= 0.98, "known issue: idle friends keep their shares");
