@@ -6,7 +6,7 @@
 
 **Cause.** The compared lengths included the containers' headers, so the original counted as shorter than its cut.
 
-**Fix.** [The digest of the audio](bug-original-is-offered-over-its-accepted-redaction.md) has replaced the lengths. The script of the
+**Fix.** [The digest of the audio](bug-withdrawn-original-is-offered-over-its-accepted-redaction.md) has replaced the lengths. The script of the
 finder then found 0 of 8 originals.
 
 **Cost.** None besides that of the digest.
