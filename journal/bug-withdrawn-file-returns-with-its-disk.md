@@ -1,4 +1,4 @@
-# A withdrawn file was deposited again when its disk returned (open)
+# A withdrawn file was deposited again when its disk returned
 
 **Found by** an independent test of the operator's tools.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Only the ledger had the withdrawal, and it takes any file that the library lists.
 
-**Open.** The command must also withdraw the file in the library, as `share remove FILE` does.
+**Fix.** The command also withdraws each indexed file with that hash whose disk or share is absent, as `share remove FILE` does.
+`--missing` is unchanged: it gives up the custodian's copies, as before `deposit stop`, and would otherwise withdraw a whole unplugged library.
 
-**Test.** `known_issue_withdrawn_file_returns_with_its_share`.
+**Cost.** Such a file is offered again only after `share add FILE`.
+
+**Test.** `withdrawn_file_does_not_return_with_its_share`.

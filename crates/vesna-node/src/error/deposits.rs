@@ -38,7 +38,8 @@ pub(crate) enum DepositError {
     DepositHasMissingEdition { hash: ContentHash },
     #[error(
         "your node would serve {name:?}, which names a file that you took back; run \
-         `vesna collection create` for its directory, or `vesna collection remove`"
+         `vesna collection create` for its directory, or `vesna collection remove`; if it is a \
+         catalog, run `vesna catalog remove` for that file"
     )]
     DepositHasWithheldEdition { name: String },
     #[error(

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crate::command::Command;
 use crate::deposits::{DepositFriend, DepositWorker};
+use crate::error::deposits::DepositError;
 use crate::{ContentHash, DepositPage, DepositStatus, Error, Handle, ReleaseSchedule, Reply};
 
 /// For how long a command waits for a scan.
@@ -77,6 +78,14 @@ impl Handle {
     /// Withdraws the deposited file `hash`, which the library no longer has, or else all such files.
     pub fn withdraw_missing_files(&self, hash: Option<ContentHash>) -> Reply<DepositStatus> {
         self.change_deposits(move |worker, _| worker.withdraw_missing_files(hash))
+    }
+
+    /// Keeps the file `hash` out of the library when its absent disk or share returns.
+    pub fn withdraw_absent_content(&self, hash: ContentHash) -> Reply<()> {
+        self.change_library(move |library| match library.withdraw_absent_content(&hash)? {
+            true => Ok(()),
+            false => Err(DepositError::WithdrawalNotSaved.into()),
+        })
     }
 
     /// Withdraws all missing files, unless one of them is not in `confirmed_hashes`.

@@ -574,9 +574,8 @@ impl Ledger {
         let released_hashes = self.select_hashes(|record| {
             record.serial.is_some_and(|serial| serial <= self.inherited_due_serial)
         });
-        let has_disk_returned = self.has_lacked_disk
-            && self.inherited_serial.is_none()
-            && !files.iter().any(is_foreign);
+        let has_own_serials = self.inherited_serial.is_none() && !files.iter().any(is_foreign);
+        let has_disk_returned = self.has_lacked_disk && has_own_serials;
         let mut abandoned_hashes = BTreeSet::new();
         for stored in files {
             let hash = stored.file.hash;
@@ -595,12 +594,16 @@ impl Ledger {
                     ..Record::new(stored.file.clone(), false)
                 });
                 // The custodian itself withholds a copy that missed a rename while it was unreachable.
-                if (self.may_lack_disk || has_disk_returned)
+                let has_missed_rename = (self.may_lack_disk || has_disk_returned)
                     && stored.serial == StoredFile::WITHHELD_SERIAL
                     && stored.file != record.file
                     && record.get_release_serial().is_some()
-                    && !record.must_be_withheld()
-                {
+                    && !record.must_be_withheld();
+                // An old disk has the former serial of a postponed file, which may be due.
+                let has_outdated_serial = has_own_serials
+                    && stored.serial > self.released_serial
+                    && record.get_release_serial() > Some(stored.serial);
+                if has_missed_rename || has_outdated_serial {
                     record.digest = Some(stored.compute_digest());
                     continue;
                 }

@@ -96,7 +96,7 @@ pub enum ChoiceError {
     /// The new custodian could not get this released edition, whose successor waits.
     #[error("only the custodian has the released edition {0}")]
     MissingEdition(ContentHash),
-    /// Without a custodian, the node would serve the withheld collection with this name.
+    /// Without a custodian, the node would serve the withheld collection or catalog with this name.
     #[error("the library offers the withheld collection {0}")]
     WithheldEdition(String),
     /// The choice could not be saved.
@@ -288,6 +288,8 @@ impl Publisher {
         self.read_library(storage);
         let is_repeated = selected_hash.is_some_and(|hash| self.ledger.withdrawals.contains(&hash));
         let count = self.ledger.withdraw_missing(selected_hash) + usize::from(is_repeated);
+        // This withholds the catalogs that list a withdrawn file.
+        self.read_library(storage);
         self.save_now(storage).map(|()| count)
     }
 
@@ -301,6 +303,7 @@ impl Publisher {
         self.read_library(storage);
         self.ledger.select_missing_hashes().is_subset(confirmed_hashes).then(|| {
             self.ledger.withdraw_missing(None);
+            self.read_library(storage);
             self.save_now(storage)
         })
     }

@@ -43,14 +43,18 @@ struct ChangedFile {
     /// The directory and the name, encrypted. Without them, a copy under another path is withheld.
     #[serde(default, skip_serializing_if = "Vec::is_empty", with = "hex")]
     sealed_path: Vec<u8>,
+    /// The serial of the last description, unless the file is withheld.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_serial: Option<u64>,
 }
 
 impl ChangedFile {
     fn new(serial: Option<u64>) -> Self {
-        Self { serial, path: None, sealed_path: Vec::new() }
+        Self { serial, path: None, sealed_path: Vec::new(), last_serial: None }
     }
 
-    fn set_path(&mut self, key: &[u8; 32], file: &FileInfo) {
+    fn set_description(&mut self, key: &[u8; 32], StoredFile { file, serial }: &StoredFile) {
+        self.last_serial = Some(*serial);
         let path = Some(compute_path_fingerprint(key, file));
         if std::mem::replace(&mut self.path, path) != path {
             let plaintext = serde_json::to_vec(&(&file.directory, &file.name)).ok();
@@ -90,23 +94,29 @@ impl CoveredChanges {
     /// Records the path of `stored`, and its serial unless the file has a record.
     pub(super) fn record_path(&mut self, key: &[u8; 32], stored: &StoredFile) {
         let entry = self.files.entry(compute_fingerprint(key, &stored.file.hash));
-        entry.or_insert(ChangedFile::new(Some(stored.serial))).set_path(key, &stored.file);
+        entry.or_insert(ChangedFile::new(Some(stored.serial))).set_description(key, stored);
     }
 
-    /// Gives the copies in `store` their last recorded paths. They keep their serials and states.
-    pub(super) fn rename_copies(&self, key: &[u8; 32], store: &CopyStore) -> io::Result<()> {
-        let rename_copy = |mut copy: CopyDescription| {
+    /// Gives the copies in `store` their last recorded paths, and raises the serial of a waiting one
+    /// to the last recorded one, since the file was postponed. They keep their states.
+    pub(super) fn update_copies(&self, key: &[u8; 32], store: &CopyStore) -> io::Result<()> {
+        let update_copy = |mut copy: CopyDescription| {
             let changed = self.files.get(&compute_fingerprint(key, &copy.file.hash))?;
-            let plaintext = derive_cipher(key).open(PATH_LABEL, &changed.sealed_path)?;
-            (copy.file.directory, copy.file.name) = serde_json::from_slice(&plaintext).ok()?;
+            let new_serial = (changed.last_serial)
+                .filter(|&serial| copy.state == CopyState::Hidden && serial > copy.owner_data);
+            if self.is_renamed(key, &copy.file) {
+                let plaintext = derive_cipher(key).open(PATH_LABEL, &changed.sealed_path)?;
+                (copy.file.directory, copy.file.name) = serde_json::from_slice(&plaintext).ok()?;
+            } else if new_serial.is_none() {
+                return None;
+            }
+            copy.owner_data = new_serial.unwrap_or(copy.owner_data);
             Some(copy)
         };
         let copies = store.list_copies().into_iter().filter(|copy| {
-            copy.state != CopyState::Partial
-                && copy.owner_data != StoredFile::WITHHELD_SERIAL
-                && self.is_renamed(key, &copy.file)
+            copy.state != CopyState::Partial && copy.owner_data != StoredFile::WITHHELD_SERIAL
         });
-        let copies = Vec::from_iter(copies.filter_map(rename_copy));
+        let copies = Vec::from_iter(copies.filter_map(update_copy));
         if copies.is_empty() { Ok(()) } else { store.commit_copies(&copies) }
     }
 
@@ -124,9 +134,9 @@ impl CoveredChanges {
         let serial = (recorded.as_ref().map_or(old_serial, |changed| changed.serial))
             .filter(|&serial| serial != StoredFile::WITHHELD_SERIAL);
         match (change, serial) {
-            (Change::Describe(StoredFile { file, .. }), _) => {
+            (Change::Describe(stored), _) => {
                 let is_changed = match old_copy {
-                    Some(copy) => copy.file != *file,
+                    Some(copy) => copy.file != stored.file || copy.owner_data != stored.serial,
                     None => {
                         self.prefixes.contains(&prefix)
                             || self.tombstones.iter().any(|&(_, byte)| byte == prefix[0])
@@ -135,7 +145,7 @@ impl CoveredChanges {
                 if is_changed || recorded.is_some() {
                     let mut changed =
                         ChangedFile { serial, ..recorded.unwrap_or(ChangedFile::new(None)) };
-                    changed.set_path(key, file);
+                    changed.set_description(key, stored);
                     self.files.insert(fingerprint, changed);
                 }
             }

@@ -65,14 +65,14 @@ impl DepositStore {
         self.load_originals().is_ok_and(|originals| originals.contains_key(&id))
     }
 
-    /// Applies the recorded renames to `store`, which has the original directory of `id`.
-    pub(super) fn rename_original_copies(
+    /// Applies the recorded paths and serials to `store`, which has the original directory of `id`.
+    pub(super) fn update_original_copies(
         &self,
         id: DepositId,
         store: &CopyStore,
     ) -> io::Result<()> {
         let Some(original) = self.load_originals()?.remove(&id) else { return Ok(()) };
-        original.changes.rename_copies(&*self.load_key()?, store)
+        original.changes.update_copies(&*self.load_key()?, store)
     }
 
     /// Returns the copies in `store` that were renamed in another directory of `id`.

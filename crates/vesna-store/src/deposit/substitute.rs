@@ -166,8 +166,8 @@ impl DepositStore {
         };
         // A copy whose rename fails is withheld below.
         let _ = match &covered_changes {
-            _ if !is_substitute => self.rename_original_copies(id, store),
-            Some(changes) => self.load_key().and_then(|key| changes.rename_copies(&key, store)),
+            _ if !is_substitute => self.update_original_copies(id, store),
+            Some(changes) => self.load_key().and_then(|key| changes.update_copies(&key, store)),
             None => Ok(()),
         };
         let rename_result =

@@ -17,7 +17,7 @@ use super::job::Job;
 use super::policy::{Policy, Rule};
 use super::restrictions::Verdict;
 use super::{Library, Offer, compute_file_hash, rules};
-use crate::Event;
+use crate::{Error, Event};
 
 /// What is known about the files that a scan has postponed, because they may still be written.
 #[derive(Clone, Default, PartialEq)]
@@ -116,6 +116,26 @@ impl Library {
     /// Makes the deposit withhold its files from the canonical `path`, which no longer exists.
     pub fn remove_deleted_path(&self, path: PathBuf) {
         self.record_removal(Removal { path, hashes: Vec::new(), has_files: true });
+    }
+
+    /// Withdraws each file with `hash` whose disk or share is absent, so that it is not offered when
+    /// that returns. Returns whether that is saved.
+    pub fn withdraw_absent_content(&self, hash: &ContentHash) -> Result<bool, Error> {
+        let (policy, mut is_saved) = (self.get_policy(), true);
+        let paths = Vec::from_iter(
+            self.index.table.read().find_by_hash(hash).map(|slot| slot.entry.path().to_owned()),
+        );
+        for path in paths {
+            let absence = self.examine_path(&policy, &path, hash);
+            if matches!(absence, Absence::DiskAbsent | Absence::ShareDeleted) {
+                match self.remove_share(&path) {
+                    // The withdrawal of another copy has purged this entry, and covers its content.
+                    Err(Error::NotShared { .. }) => {}
+                    result => is_saved &= result?.is_saved,
+                }
+            }
+        }
+        Ok(is_saved)
     }
 
     /// Returns the removal of the canonical `path`, with the files that are there now. Those among

@@ -90,7 +90,12 @@ async fn recover_chunk(
 }
 
 async fn withdraw_missing_file(app: App, Path(hash): Path<ContentHash>) -> StatusResult {
-    Ok(Json(app.node.withdraw_missing_files(Some(hash)).await?))
+    let result = app.node.withdraw_missing_files(Some(hash)).await;
+    // An unsaved withdrawal applies too.
+    if result.as_ref().err().is_none_or(|error| error.reason == "withdrawal_not_saved") {
+        app.node.withdraw_absent_content(hash).await?;
+    }
+    Ok(Json(result?))
 }
 
 async fn withdraw_missing_files(

@@ -847,6 +847,46 @@ fn returning_disk_releases_a_renamed_file_in_its_turn_while_the_publisher_is_off
     assert_eq!(search_names(&stranger), ["Эфир renamed.mp3"]);
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn returning_disk_releases_a_postponed_file_last_while_the_publisher_is_offline() {
+    check_release_after_postponement("radio/Эфир 1.mp3");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn returning_disk_releases_a_postponed_and_renamed_file_last_while_the_publisher_is_offline() {
+    check_release_after_postponement("radio/Эфир renamed.mp3");
+}
+
+/// Postpones episode 1 to `new_path` while the disk is absent, and checks the release after its return.
+#[cfg(target_os = "linux")]
+fn check_release_after_postponement(new_path: &str) {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    start_deposit(&publisher, &custodian);
+    let hour = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3600 + 12) % 24;
+    let time = format!("{hour:02}:00");
+    publisher.expect_success(&["deposit", "schedule", "--daily", &time, "--count", "1"]);
+    for number in 1..=2 {
+        publisher.share_file(&format!("Эфир {number}.mp3"), &[number]);
+        wait_for_deposit(&publisher, "complete", [0, number.into(), 0, 0]);
+    }
+    restart_with_other_directory(&publisher, &mut custodian);
+    wait_for_deposit(&publisher, "complete", [0, 2, 0, 0]);
+    rename_path(&publisher, "radio/Эфир 1.mp3", "postponed.mp3");
+    wait_for_deposit(&publisher, "complete", [0, 1, 0, 1]);
+    rename_path(&publisher, "postponed.mp3", new_path);
+    wait_for_deposit(&publisher, "complete", [0, 2, 0, 0]);
+    publisher.kill();
+    custodian.stop_process();
+    swap_deposit_directory(&custodian);
+    custodian.set_clock_offset(1);
+    custodian.run(&[]);
+    stranger.wait_for_friends();
+    wait_until(|| !search_names(&stranger).is_empty());
+    assert_eq!(search_names(&stranger), ["Эфир 2.mp3"]);
+}
+
 #[test]
 fn copy_that_is_only_below_the_mount_point_gets_its_rename() {
     let [mut publisher, mut custodian, stranger] = start_line();

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use crate::api::send_as_owner;
 use crate::deposit_withdrawals::{count_stored_files, restore_backup, wait_until_complete};
 use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
 use crate::harness::{TestNode, start_line, wait_until};
@@ -196,8 +197,7 @@ fn known_issue_removal_skips_a_renamed_directory_that_has_only_missing_files() {
 }
 
 #[test]
-#[should_panic(expected = "the withdrawn file is deposited again")]
-fn known_issue_withdrawn_file_returns_with_its_share() {
+fn withdrawn_file_does_not_return_with_its_share() {
     let [mut publisher, custodian] = start_line();
     deposit_missing_files(&publisher, &custodian);
     let [path, absent_path] = ["radio", "absent"].map(|name| publisher.resolve_path(name));
@@ -213,6 +213,8 @@ fn known_issue_withdrawn_file_returns_with_its_share() {
     wait_until_complete(&publisher);
     let file_count = publisher.query_json(&["deposit", "files"]).len();
     assert_eq!(file_count, 3, "the withdrawn file is deposited again");
+    publisher.expect_success(&["share", "add", "radio/ivanov/Эфир present.mp3"]);
+    wait_for_deposit(&publisher, "complete", [0, 1, 3, 2]);
 }
 
 /// Returns whether `stranger` can fetch a shard of `publisher` that has `name`.
@@ -263,16 +265,54 @@ fn catalog_that_names_a_file_withdrawn_before_its_release_is_withheld() {
     assert!(is_name_in_shard(publisher, stranger, "later"));
 }
 
-#[test]
-#[should_panic(expected = "the name is released")]
-fn known_issue_catalog_names_a_file_deleted_before_its_release() {
-    let [publisher, custodian, stranger] = &start_line();
+/// Releases a catalog, and returns the hash of `witness.mp3`, which waits with the next edition.
+fn deposit_waiting_catalog(publisher: &TestNode, custodian: &TestNode) -> String {
     publisher.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
     publisher.expect_success(&["catalog", "add", &publisher.share_file("public.mp3", b"public")]);
     start_deposit(publisher, custodian);
     wait_for_deposit(publisher, "complete", [0, 0, 3, 0]);
-    publisher.expect_success(&["catalog", "add", &publisher.share_file("witness.mp3", b"witness")]);
+    let hash = publisher.share_file("witness.mp3", b"witness");
+    publisher.expect_success(&["catalog", "add", &hash]);
     wait_for_deposit(publisher, "complete", [0, 3, 3, 0]);
+    hash
+}
+
+#[test]
+fn withdrawal_of_a_missing_file_withholds_its_catalog_at_once() {
+    for has_confirmed_hashes in [false, true] {
+        let [publisher, custodian] = &start_line();
+        let hash = deposit_waiting_catalog(publisher, custodian);
+        fs::remove_file(publisher.resolve_path("radio/witness.mp3")).unwrap();
+        wait_for_deposit(publisher, "complete", [0, 2, 3, 1]);
+        if has_confirmed_hashes {
+            let body = serde_json::json!({"confirmed_hashes": [hash]}).to_string();
+            send_as_owner(publisher, "DELETE /api/deposits/own/missing", &[], &body);
+        } else {
+            publisher.expect_success(&["deposit", "withdraw", &hash]);
+        }
+        wait_until_complete(publisher);
+        let withheld_count = get_status(publisher)["own"]["withheld"]["file_count"].take();
+        assert_eq!(withheld_count, 2, "the catalog and its shard are not withheld");
+    }
+}
+
+#[test]
+fn stop_is_refused_while_a_catalog_is_withheld() {
+    let [publisher, custodian] = &start_line();
+    let hash = deposit_waiting_catalog(publisher, custodian);
+    publisher.expect_success(&["share", "remove", "radio/witness.mp3"]);
+    let output = publisher.build_command(&["deposit", "stop"]).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && stderr.contains("vesna catalog remove"), "{stderr}");
+    publisher.expect_success(&["catalog", "remove", &hash]);
+    publisher.expect_success(&["deposit", "stop"]);
+}
+
+#[test]
+#[should_panic(expected = "the name is released")]
+fn known_issue_catalog_names_a_file_deleted_before_its_release() {
+    let [publisher, custodian, stranger] = &start_line();
+    deposit_waiting_catalog(publisher, custodian);
     fs::remove_file(publisher.resolve_path("radio/witness.mp3")).unwrap();
     wait_until(|| get_status(publisher)["own"]["withheld"]["file_count"] != 0);
     publisher.expect_success(&["deposit", "release"]);

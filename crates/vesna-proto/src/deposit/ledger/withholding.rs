@@ -60,10 +60,12 @@ impl Ledger {
         self.records.values().filter(is_pending).count()
     }
 
-    /// Returns a collection that the library offers, and that only the deposit withholds.
+    /// Returns a collection or a catalog that the library offers, and that only the deposit withholds.
     pub(in crate::deposit) fn find_withheld_edition(&self) -> Option<&FileInfo> {
         let record = self.records.values().find(|record| {
-            record.rank.is_some() && record.is_collection() && record.names_withdrawn_file
+            record.rank.is_some()
+                && ((record.is_collection() && record.names_withdrawn_file)
+                    || (record.is_catalog() && record.lists_secret_file))
         });
         record.map(|record| &record.file)
     }

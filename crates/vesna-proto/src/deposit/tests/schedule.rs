@@ -480,6 +480,21 @@ fn renamed_file_on_a_returning_disk_keeps_its_serial() {
 }
 
 #[test]
+fn repeated_release_skips_a_postponed_file_on_an_old_disk() {
+    let mut testbed = deposit_embargoed(&["a", "b"]);
+    let old_copies = testbed.custodian.disk.copies.clone();
+    testbed.change_library().deleted_names.insert("a".into());
+    testbed.run_until_idle();
+    assert_eq!(run_at(&mut testbed, 12 * HOUR_S as i64), "b");
+    testbed.change_library().deleted_names.clear();
+    testbed.run_until_idle();
+    testbed.custodian.disk.copies = old_copies;
+    testbed.restart_custodian();
+    assert_eq!(run_at(&mut testbed, 13 * HOUR_S as i64), "b");
+    assert_eq!(run_at(&mut testbed, 36 * HOUR_S as i64), "a b");
+}
+
+#[test]
 fn renamed_and_deleted_file_on_a_returning_disk_stays_released() {
     let mut testbed = deposit_embargoed(&["a", "b"]);
     assert_eq!(run_at(&mut testbed, 12 * HOUR_S as i64), "a");

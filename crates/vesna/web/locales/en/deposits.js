@@ -107,7 +107,7 @@ export const DEPOSITS = {
   "error.deposit_list_lost":
     "The list of your deposited files is lost, so your custodian might delete their only copies. Wait until the custodian connects and has its disk, or withdraw the missing files first.",
   "error.deposit_has_withheld_edition":
-    "Your node would publish the collection “{name}”, which names a file that you took back. Make that collection again, or remove it.",
+    "Your node would publish “{name}”, which names a file that you took back. Make that collection again, or remove it. If it is a catalog, remove that file from it.",
   "error.release_needs_scan":
     "Nothing was released: a waiting file is missing or has changed, and the library is still being indexed. Try again when that has ended.",
   "error.deposit_has_missing_edition":
