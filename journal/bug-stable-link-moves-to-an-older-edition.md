@@ -12,7 +12,8 @@ the page did the same.
 **Fix.** A waiting request stores the serials of its edition and of the redirects that led to it, and takes no edition that ranks lower.
 
 **Cost.** The list of downloads has a new optional field, `edition_rank`. A request waits until it is cancelled if the newer edition never
-returns. No rank is known for a request that an earlier version has stored, or for a selection on the page more than 10 minutes after its
+returns. An independent test showed that this includes a lost edition that was signed with a clock ahead, whose serial exceeds those of
+later ones; `download cancel` and another `get` end that wait. No rank is known for a request that an earlier version has stored, or for a selection on the page more than 10 minutes after its
 lookup.
 
 **Test.** `replacement::neither_a_lookup_nor_a_repetition_moves_a_request_to_an_older_edition` and
