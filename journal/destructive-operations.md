@@ -30,7 +30,7 @@ Reading was not enough: independent tests later found bugs in places that had pa
 | The start of a deposited file | Deletes that deposit's other partial copies | They were never confirmed. | |
 | `purge_files`, `purge_unlisted` | Delete a mirror's copies | A command. The second is refused until the catalog is read. | [read-only](bug-mirror-purge-reports-success-on-read-only-disk.md) |
 | `mirror/removal.rs` | Hides, then deletes unlisted copies | 30 days of uptime, within 5% of the bytes | [seized key](bug-seized-key-fills-mirror-to-hide-more.md), [old catalog](bug-outdated-maintainer-signs-old-catalog.md) |
-| `select_evicted` | Frees space | The quota or the disk requires it. | [full size](bug-full-size-mirror-drops-listed-files.md), [quota](bug-thousands-comma-divides-quota.md) |
+| `select_evicted` | Frees space | The quota or the disk requires it. | [full size](bug-full-size-mirror-drops-listed-files.md), [quota](bug-thousands-comma-divides-quota.md), [other disk](bug-full-deposit-disk-evicts-mirror-on-other-disk.md) |
 | `mirror/queue.rs`, and resized copies | Delete a partial copy | It has no chunk, or another size than the catalog's. | |
 | `CopyStore::delete_directory` | Deletes the mirror and its key | A quota of 0 that is written in `config.toml` | [default](bug-lost-configuration-destroys-mirror-copies.md), [unsaved](bug-unsaved-setting-is-applied.md) |
 | `CopyStore::load_files` | Deletes a copy's file | It ends before its first chunk, or a whole copy has the same hash. One under another key stays. | [damage](bug-one-damaged-chunk-deletes-the-only-copy.md) |
@@ -41,7 +41,7 @@ Reading was not enough: independent tests later found bugs in places that had pa
 | Place | What it does | Condition | Was wrong in |
 | --- | --- | --- | --- |
 | `atomic_file::write_file` | Replaces each document, and `config.toml` | A flushed copy is renamed, and the directory flushed. Only the test network's set-up skips the flush. | [proxy](bug-proxy-setting-lost-at-power-loss.md) |
-| `delete_state` | The wipe, and the cleanup of an interrupted `init` | The command, or its exact mark. Only the node's own names. | [lock](bug-damaged-lock-file-destroys-identity.md), [backup](bug-import-deletes-the-backup-file.md) |
+| `delete_state` | The wipe, and the cleanup of an interrupted `init` | The command, or its exact mark. Only the node's own names. | [lock](bug-damaged-lock-file-destroys-identity.md), [backup](bug-import-deletes-the-backup-file.md), [restore](bug-page-restore-deletes-deposits.md) |
 | `resolve_interrupted`, `encrypt_old_partials` | Overwrite plaintext when a passphrase is added | The encrypted copy is committed. | [lost file](bug-passphrase-hides-lost-files-and-races.md) |
 | `discard_download`, `discard_downloads_except` | Delete partial downloads | Cancelled, or absent from a list that was not lost | [lost list](bug-lost-list-deletes-partial-downloads.md) |
 | `Partial::open` | Starts a download again | Its tree is damaged, and not merely unreadable. | |

@@ -14,12 +14,12 @@ use vesna_store::{
 };
 use zeroize::Zeroizing;
 
-use crate::Error;
 use crate::context::get_unix_time;
 use crate::documents::Document;
 use crate::error::system::SystemError;
 use crate::friends::format::{self, StoredFriends};
 use crate::quota::StoredUsage;
+use crate::{Error, Handle, Reply};
 
 /// The content of a backup of version 1. `friends` is version 2 of that document.
 #[derive(Serialize, Deserialize)]
@@ -84,6 +84,16 @@ pub fn export_backup(
     })
     .map_err(|error| SystemError::from_failure("encode the backup", error))?;
     Ok(vesna_store::seal_archive(&Zeroizing::new(json), backup_passphrase, data_directory)?)
+}
+
+impl Handle {
+    /// Returns whether the node has a publishing key that neither `backup` nor a key file has.
+    pub fn has_only_key_copy(&self, backup: &OpenedBackup) -> Reply<bool> {
+        let document = backup.0.publishers.clone();
+        self.query_library(move |library| {
+            Ok(library.publishers().has_only_key_copy(document.as_ref()))
+        })
+    }
 }
 
 impl OpenedBackup {

@@ -189,8 +189,9 @@ impl CustodianStorage for DepositStore {
         self.cancel_deletion(id, hash)?;
         let stored_bytes = u64::from(store.count_partial_chunks(hash)) * CHUNK_LEN as u64;
         let needed_bytes = CopyState::Offered.compute_footprint(size).saturating_sub(stored_bytes);
-        check_free_space(&store, needed_bytes)
-            .inspect_err(|_| self.sources.mirror.request_space(RESERVED_SPACE + needed_bytes))?;
+        check_free_space(&store, needed_bytes).inspect_err(|_| {
+            self.sources.mirror.request_space(store.path(), RESERVED_SPACE + needed_bytes)
+        })?;
         for other_hash in
             store.list_partial_hashes().iter().filter(|other_hash| *other_hash != hash)
         {

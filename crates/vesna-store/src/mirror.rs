@@ -287,8 +287,12 @@ impl SharedMirror {
         self.cache.lock().copies.clone()
     }
 
-    /// Lets the copies give way until the disk has `free_bytes`, unless all of them are too few.
-    pub(crate) fn request_space(&self, free_bytes: u64) {
+    /// Lets the copies give way until the disk of `directory` has `free_bytes`, unless all of them
+    /// are too few, or they are on another file system.
+    pub(crate) fn request_space(&self, directory: &Path, free_bytes: u64) {
+        if !platform::is_same_device(directory, &self.directory.path().join(MIRROR_DIRECTORY)) {
+            return;
+        }
         let mut copies = self.get_copies().map(|copies| copies.list_copies()).unwrap_or_default();
         // A legacy copy gives way only to a lower quota.
         copies.retain(|copy| matches!(copy.state, CopyState::Offered | CopyState::Hidden));

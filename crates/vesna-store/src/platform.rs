@@ -101,9 +101,17 @@ pub(crate) fn get_device_and_inode(metadata: &Metadata) -> (u64, u64) {
     }
 }
 
+fn read_device(path: &Path) -> Option<u64> {
+    Some(get_device_and_inode(&fs::metadata(path).ok()?).0)
+}
+
+/// Returns whether `first` and `second` exist on one device. Only Unix reports devices.
+pub(crate) fn is_same_device(first: &Path, second: &Path) -> bool {
+    read_device(first).is_some_and(|device| Some(device) == read_device(second))
+}
+
 /// Returns whether the canonical `path` is on another device than its parent.
 pub(crate) fn is_mount_point(path: &Path) -> bool {
-    let read_device = |path: &Path| Some(get_device_and_inode(&fs::metadata(path).ok()?).0);
     let devices = read_device(path).zip(path.parent().and_then(read_device));
     devices.is_some_and(|(device, parent_device)| device != parent_device)
 }

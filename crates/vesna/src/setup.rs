@@ -37,13 +37,27 @@ pub(crate) enum StartupError {
     PageLocked,
     #[error("the node is already set up, so this passphrase or backup was not applied")]
     AlreadySetUp,
+    #[error(
+        "nothing was restored: that would destroy friends' deposits, which may be their only \
+         copies; delete each with `vesna deposit delete` first, or run `vesna stop` and restore \
+         after the next start, which destroys them"
+    )]
+    RestoreDestroysDeposits,
+    #[error(
+        "nothing was restored: that would destroy the only copy of your publishing key; run \
+         `vesna publisher export` first, or run `vesna stop` and restore after the next start, \
+         which destroys it"
+    )]
+    RestoreDestroysKey,
 }
 
 impl Cause for StartupError {
     fn kind(&self) -> ErrorKind {
         match self {
             Self::NodeNotStarted | Self::PageLocked => ErrorKind::Stopped,
-            Self::AlreadySetUp => ErrorKind::Conflict,
+            Self::AlreadySetUp | Self::RestoreDestroysDeposits | Self::RestoreDestroysKey => {
+                ErrorKind::Conflict
+            }
         }
     }
 }

@@ -4,7 +4,8 @@
 tests+=(read_only_custodian_confirms_no_deletion deposit_outlasts_its_absent_disk
     mirror_that_starts_on_a_read_only_disk_has_its_copies
     mirror_gives_way_to_a_large_deposited_file purge_survives_a_power_loss
-    mirror_on_a_nearly_full_disk_that_is_mounted_late_keeps_its_copies)
+    mirror_on_a_nearly_full_disk_that_is_mounted_late_keeps_its_copies
+    full_deposit_disk_evicts_no_copy_from_another_disk)
 
 # Usage: create_depositor NAME CUSTODIAN. Deposits the directory NAME-share, which must exist.
 create_depositor() {
@@ -117,6 +118,31 @@ test_mirror_gives_way_to_a_large_deposited_file() {
     kill_node large
     kill_node yielding
     umount yielding
+}
+
+test_full_deposit_disk_evicts_no_copy_from_another_disk() {
+    create_mirror separate
+    kill_node separate
+    # The copies leave just over 1 GiB free, and the deposit needs about 1,040 MiB.
+    mkdir -p oversized-share separate/data/{mirror,deposits}
+    mount -t tmpfs -o size=1134M tmpfs separate/data/mirror
+    mount -t tmpfs -o size=300M tmpfs separate/data/deposits
+    for number in 1 2 3 4; do head --bytes 24000000 /dev/urandom >"oversized-share/$number.ogg"; done
+    start_node separate
+    create_sharer oversized separate
+    mirror_library separate 4 oversized
+    rm oversized-share/*
+    truncate --size 820000000 oversized-share/long.ogg
+    run_quietly oversized share add oversized-share
+    run_quietly oversized deposit request separate
+    wait_until run_quietly separate deposit accept oversized --quota-gb 1
+    wait_until has_deposit_field oversized '"state":"disk_full"'
+    # The mirror measures its disk every few seconds.
+    sleep 20
+    has_mirror_field separate '"copy_count":4,' || fail "a copy on another disk was evicted"
+    kill_node oversized
+    kill_node separate
+    umount separate/data/{mirror,deposits}
 }
 
 test_purge_survives_a_power_loss() {

@@ -236,6 +236,16 @@ impl Publishers {
         self.get_signing_key().ok().map(|key| key.public_key())
     }
 
+    /// Returns whether the user has a key that was never exported, and that `backup_document`, a
+    /// backup's copy of [`PUBLISHERS`], lacks.
+    pub fn has_only_key_copy(&self, backup_document: Option<&serde_json::Value>) -> bool {
+        let document = self.document.get_snapshot();
+        let backup = backup_document.and_then(|value| Document::deserialize(value).ok());
+        document.own_seed.is_some()
+            && !document.is_exported
+            && backup.is_none_or(|backup| backup.own_seed != document.own_seed)
+    }
+
     /// Returns the user's key, and a file with its secret alone, encrypted under `passphrase`.
     pub fn export_key(&self, passphrase: &str) -> Result<(PublisherKey, Vec<u8>), Error> {
         let document = self.document.get_snapshot();

@@ -176,6 +176,7 @@ async fn unlock_pages(app: App, Input(request): Input<StartupRequest>) -> JsonRe
                 (request.get_passphrase(), app.node.get_status().wait()?.listen);
             let mut plan =
                 setup::plan_restore(&directory, backup, passphrase, Some(listen.port()))?;
+            plan.check_replaced_node(&app.node)?;
             plan.merge_downloads(app.node.export_downloads().wait()?);
             app.node.shut_down().wait()?;
             let node = setup::start_restored_node(&directory, plan, backup, passphrase)

@@ -7,10 +7,10 @@ use std::net::{Ipv6Addr, SocketAddr};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use vesna_node::{Config, OpenedBackup};
+use vesna_node::{Config, Handle, OpenedBackup};
 use vesna_store::WipeMarkers;
 
-use super::{ListenRequest, create_directory, propose_config};
+use super::{ListenRequest, StartupError, create_directory, propose_config};
 use crate::config;
 
 /// A restore that has changed nothing yet.
@@ -108,6 +108,18 @@ impl RestorePlan {
         if self.new.mirror_quota_bytes == 0 {
             self.new.mirror_quota_bytes = self.get_pending_mirror_quota().unwrap_or(0);
         }
+    }
+
+    /// Fails if replacing the running `node` would destroy deposits, or a publishing key's only copy.
+    pub(crate) fn check_replaced_node(&self, node: &Handle) -> Result<(), vesna_node::Error> {
+        // A deposit without files counts too, since its disk may be absent.
+        if !node.get_deposit_status().wait()?.stored.is_empty() {
+            return Err(StartupError::RestoreDestroysDeposits.into());
+        }
+        if node.has_only_key_copy(&self.backup).wait()? {
+            return Err(StartupError::RestoreDestroysKey.into());
+        }
+        Ok(())
     }
 
     /// Keeps the downloads of the replaced node known to a later wipe.

@@ -12,6 +12,7 @@ use ureq::http::Method;
 use vesna::api::Client;
 
 use crate::backup::{export_to_new_home, import_and_run};
+use crate::deposits;
 use crate::downloads::connect_client;
 use crate::harness::{TestNode, WAIT_TIMEOUT, generate_content, start_line, wait_until};
 
@@ -34,6 +35,48 @@ pub(crate) fn restore_from_page(
     let passphrase = String::from_utf8(source.read_file("passphrase.txt")).unwrap();
     Ok(connect_client(node)
         .post("startup", &json!({ "passphrase": passphrase.trim_end(), "backup": backup }))?)
+}
+
+#[test]
+fn page_restore_is_refused_while_the_node_stores_a_deposit() {
+    let [publisher, custodian] = &start_line();
+    let hash = publisher.share_file("Эфир.mp3", b"only copy");
+    deposits::start_deposit(publisher, custodian);
+    deposits::wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
+    let copy = export_to_new_home(custodian);
+    let error = restore_from_page(custodian, &copy, json!({ "resume_mirror": true }))
+        .expect_err("the restore destroyed the deposit");
+    assert!(error.to_string().contains("vesna deposit delete"), "{error}");
+    publisher.expect_success(&["deposit", "recover", &hash, "recovered.mp3"]);
+    assert_eq!(publisher.read_file("recovered.mp3"), b"only copy");
+
+    let status = deposits::get_status(custodian);
+    custodian.expect_success(&["deposit", "delete", status["stored"][0]["id"].as_str().unwrap()]);
+    restore_from_page(custodian, &copy, json!({})).unwrap();
+}
+
+#[test]
+fn page_restore_is_refused_while_the_node_has_the_only_copy_of_a_publishing_key() {
+    for is_exported in [false, true] {
+        let node = TestNode::start();
+        let early_copy = export_to_new_home(&node);
+        node.share_file("Эфир.mp3", b"episode");
+        node.expect_success(&["collection", "create", "radio", "--sign"]);
+        let key = node.query_json(&["publisher", "key"]);
+        let error = restore_from_page(&node, &early_copy, json!({}))
+            .expect_err("the restore destroyed the key");
+        assert!(error.to_string().contains("vesna publisher export"), "{error}");
+        assert_eq!(node.query_json(&["publisher", "key"]), key);
+        if is_exported {
+            let export = ["publisher", "export", "key", "--key-passphrase-file", "passphrase.txt"];
+            node.expect_success(&export);
+            restore_from_page(&node, &early_copy, json!({})).unwrap();
+        } else {
+            fs::remove_file(node.resolve_path("backup")).unwrap();
+            restore_from_page(&node, &export_to_new_home(&node), json!({})).unwrap();
+            assert_eq!(node.query_json(&["publisher", "key"]), key);
+        }
+    }
 }
 
 #[test]

@@ -21,10 +21,10 @@ export const STARTUP = {
     "A new passphrase. If you leave this empty, Vesna will ask for the backup’s passphrase at every start.",
   "recovery.mirror": "If the backup has a mirror, run it again",
   "recovery.mirrorHint":
-    "It will store and serve other people’s recordings and your friends’ deposits, as it did when the backup was made.",
+    "It will store and serve other people’s recordings and your friends’ deposits. The backup has none of these files: the mirror starts empty, and gets only what others still have.",
   "recovery.replace": "Replace my data",
   "recovery.replaceText":
-    "This destroys the identity on this computer for good, with its shares, its mirror and any friends added after the backup. Your recordings stay on disk, and Vesna will no longer know of them.",
+    "This destroys the identity on this computer for good, with its shares, collections, followed links, unfinished downloads, the mirror’s copies and your friends’ deposits, which may be their only copies. Friends and a publishing key that the backup lacks are lost too. Your recordings stay on disk, and Vesna will no longer know of them.",
   "recovery.wipeText":
     "Recordings that you downloaded stay on disk: you will have to delete them yourself.",
   "settings.autosave": "Each change is saved at once.",
@@ -33,6 +33,10 @@ export const STARTUP = {
   "error.page_locked": "This page is locked. Reload it, and enter the passphrase.",
   "error.already_set_up":
     "Vesna has already been set up, probably in another tab. What you entered here was not applied. Reload this page; the passphrase can be changed in Settings.",
+  "error.restore_destroys_deposits":
+    "Nothing was restored: that would destroy your friends’ deposits, which may be their only copies. Unlock Vesna, and delete them in Library or with “vesna deposit delete”. If you have lost the passphrase and accept the loss, run “vesna stop”, start Vesna again, and restore then.",
+  "error.restore_destroys_key":
+    "Nothing was restored: that would destroy your publishing key, which is not in this backup and was never exported. Unlock Vesna, and export it with “vesna publisher export”. If you have lost the passphrase and accept the loss, run “vesna stop”, start Vesna again, and restore then.",
   "error.missing_config_file":
     "The file config.toml in Vesna’s data folder is missing or empty. Restore it, or write “version = 2” in it for the default settings.",
   "error.inaccessible_config_file":
