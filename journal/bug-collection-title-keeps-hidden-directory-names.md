@@ -12,7 +12,7 @@ hides one of them. Such a title needs `--title`, which approves it. Recording th
 the proposed title like a typed one.
 
 **Cost.** A new optional field `is_title_approved` in `collections.vesna`, and the error `collection_needs_title`. An earlier collection
-with such a title is outdated after the upgrade, even if the title was chosen, until `collection create --title`.
+whose names were hidden before the upgrade [keeps its title](bug-upgrade-ends-a-titled-collection.md), even if that was not chosen.
 
 **Test.** `collection_is_outdated_while_its_title_has_hidden_directory_names` and `hidden_directory_name_is_no_default_title` in the store,
 and `deposit_faults::custodian_withholds_a_collection_whose_title_has_hidden_directory_names`.

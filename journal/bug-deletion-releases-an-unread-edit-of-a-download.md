@@ -9,7 +9,8 @@
 **Fix.** The decisions on a deleted download expire only at a scan that finds no new, readable file of 1 KiB or more in a share. The log is
 purged then.
 
-**Cost.** The keyed hash and the sketch stay on disk while a file in a share is being written, or opens but cannot be indexed.
+**Cost.** The keyed hash and the sketch stay on disk while a file in a share is being written, or opens but cannot be indexed. A copy that is
+put into a share meanwhile is withheld as a download, until `share add FILE`.
 
 **Test.** `similar_files::unread_edit_needs_a_review_after_its_download_is_deleted`.
 `deletion_erases_the_marks_of_a_download_after_an_unrelated_file_is_read` guards the erasure.

@@ -8,7 +8,7 @@ fragmented MP4 file.
 **Cause.** The sketch included the headers of pages and fragments, which a remux changes. Each spoils 64 more windows.
 
 **Fix.** A sketch has only the audio. A new file is also compared by a sketch with those headers, so stored sketches match what they matched
-before.
+before. [Both sketches are stored](bug-damaged-copy-of-withdrawn-ogg-is-offered.md).
 
 **Cost.** The rolling hash runs twice over these two formats. Stored sketches are not computed again, so they still miss such a remux.
 

@@ -145,6 +145,8 @@ impl Library {
             share_downloads: AtomicBool::new(share_downloads),
             clock: RwLock::new(SystemTime::now),
         });
+        // After a failure, `add_share` repeats this before it hides directory names.
+        let _ = library.migrate_title_approvals();
         let indexer = library.clone();
         let thread = thread::Builder::new().name("index".into()).spawn(|| indexer.run_indexer());
         Ok((library, thread.add_context("start indexing in", directory.path())?))

@@ -70,7 +70,8 @@ pub enum CollectionState {
     Incomplete,
     /// Not while none of its files is offered, or its directory is not shared.
     Suspended,
-    /// Not until it is made again or that file is offered again, because it named a withdrawn file.
+    /// Not until it is made again or that file is offered again, because it named a withdrawn file
+    /// or a hidden directory.
     Outdated,
 }
 

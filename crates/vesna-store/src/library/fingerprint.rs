@@ -21,6 +21,7 @@ pub(super) const RENAMED_EDIT_TAG: u8 = b'E';
 pub(super) const SKETCH_TAG: u8 = b'K';
 const STATE_TAG: u8 = b's';
 pub(super) const UNREAD_TAG: u8 = b'U';
+pub(super) const UNREVIEWED_CONTENT_TAG: u8 = b'u';
 
 /// A property of a file or of a directory.
 #[derive(Clone, Copy)]
@@ -178,7 +179,7 @@ impl FingerprintKey {
             Subject::Content(hash) => compute(CONTENT_TAG, &hash.0),
             Subject::OriginalContent(hash) => compute(ORIGINAL_CONTENT_TAG, &hash.0),
             Subject::ApprovedContent(hash) => compute(b'A', &hash.0),
-            Subject::UnreviewedContent(hash) => compute(b'u', &hash.0),
+            Subject::UnreviewedContent(hash) => compute(UNREVIEWED_CONTENT_TAG, &hash.0),
             Subject::SuspectedContent(hash) => compute(b'q', &hash.0),
             Subject::SuspectedDirectory(path) => compute(b'y', path.as_os_str().as_encoded_bytes()),
             Subject::DirectoryIdHint(hint) => compute(DIRECTORY_ID_HINT_TAG, &hint.to_le_bytes()),

@@ -83,6 +83,9 @@ impl Library {
     ///
     /// Returns the canonical path of the share that covers `path`, for [`Self::observe_share`].
     pub fn add_share(&self, path: &Path, options: ShareOptions) -> Result<PathBuf, Error> {
+        if options.directory_names == Some(false) {
+            self.migrate_title_approvals()?;
+        }
         // The indexer may not have seen the last removal yet. It repeats this after a failure.
         let _ = self.prune_collections();
         let mut transaction = self.begin_transaction();

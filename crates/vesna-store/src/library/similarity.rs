@@ -16,7 +16,7 @@ use super::job::Job;
 use super::open::open_regular_file;
 use super::restrictions::DecisionId;
 use super::sketch::{AudioSummary, MIN_SKETCHED_LEN};
-use super::{Library, Offer, OmissionReason};
+use super::{Library, Offer, OmissionReason, tags};
 
 /// A withdrawn file whose sketch is not stored yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -128,6 +128,17 @@ impl Index {
         let audio = AudioSummary::from_file(file, job.stamp.size, key, is_cancelled);
         job.check_stamp(file)?;
         let audio = audio?;
+        if !ended_ids.is_empty()
+            && self.restrictions.read().is_similar_to_unreviewed(audio)
+            && tags::read_metadata(file, job.path(), true)
+                .1
+                .iter()
+                .any(tags::Disclosure::needs_review)
+        {
+            self.update_restrictions(&job.path, None, |restrictions| {
+                restrictions.require_metadata_review(hash, job.stamp.size);
+            });
+        }
         let ids = self.restrictions.read().list_similar_restrictions(audio);
         let Some(&id) = ids.iter().find(|id| !ended_ids.contains(id)).or(ids.first()) else {
             return Ok(None);

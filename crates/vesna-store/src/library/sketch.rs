@@ -106,7 +106,8 @@ impl<'a> SketchBuilder<'a> {
 #[derive(Clone, Copy)]
 pub(super) struct AudioSummary {
     pub(super) sketch: Sketch,
-    /// The sketch with the headers of Ogg pages and MP4 fragments, as earlier versions stored it.
+    /// The sketch with the headers of Ogg pages and MP4 fragments, the only one that earlier
+    /// versions stored. It matches a damaged copy, whose headers cannot be told from its audio.
     pub(super) legacy_sketch: Option<Sketch>,
     /// It is `None` if a part of the audio was not read.
     pub(super) digest: Option<AudioDigest>,

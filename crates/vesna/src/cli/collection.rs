@@ -152,7 +152,7 @@ fn describe_collection(OwnCollection { title, claim, state, .. }: &OwnCollection
         CollectionState::Incomplete => "; it lists a file that is gone or renamed: create it again",
         CollectionState::Suspended => "; not offered while its files are unavailable or not shared",
         CollectionState::Outdated => {
-            "; not offered, since it named a withdrawn file: create it again"
+            "; not offered, since it named a withdrawn file or a hidden directory: create it again"
         }
     };
     format!("\"{title}\": {files}, {size}{signature}{state}")

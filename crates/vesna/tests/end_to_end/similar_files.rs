@@ -462,3 +462,47 @@ fn copy_is_reported_as_left_out_only_while_it_is_not_offered() {
     assert_eq!(list_public_names(&node).len(), 3);
     assert_eq!(node.query_json(&["share", "omitted"]).len(), 0);
 }
+
+#[test]
+fn copy_of_a_withdrawn_file_with_short_pages_or_fragments_and_a_gap_needs_a_review() {
+    let audio = generate_content(200_000);
+    let results = [build_ogg(&audio, 1), build_mp4(&audio, 50)].map(|original| {
+        is_offered_in_new_share(&original, &[&original[..3000], &original[3500..]].concat())
+    });
+    assert_eq!(results, [false; 2]);
+}
+
+#[test]
+fn retag_of_an_unreviewed_file_stays_unreviewed_when_its_directory_is_shared_again() {
+    let add_comment = |text: &[u8; 6], audio: &[u8]| {
+        [b"ID3\x03\0\0\0\0\0\x15COMM\0\0\0\x0b\0\0\0eng\0", &text[..], audio].concat()
+    };
+    let frames = generate_content(380 * 200);
+    let audio =
+        Vec::from_iter(frames.chunks(380).flat_map(|body| [&[0xff, 0xfb, 0x94, 0], body].concat()));
+    for path in ["radio/week/witness.mp3", "radio/week/a.mp3", "radio/week/z.mp3"] {
+        let node = TestNode::start();
+        node.share_file("week/song.mp3", b"song");
+        node.write_file("radio/week/witness.mp3", &add_comment(b"Petrov", &audio));
+        assert_eq!(share_and_list(&node, &[]), ["week/song.mp3"]);
+        node.expect_success(&["share", "remove", "radio/week"]);
+        node.write_file(path, &add_comment(b"PETROV", &audio));
+        node.write_file("radio/week/clean.mp3", &audio);
+        share_and_list(&node, &[]);
+        node.expect_success(&["share", "add", "radio/week"]);
+        assert_eq!(share_and_list(&node, &[]), ["week/clean.mp3", "week/song.mp3"], "{path}");
+        node.expect_success(&["share", "accept", path]);
+        assert_eq!(share_and_list(&node, &[]).len(), 3, "{path}");
+    }
+}
+
+#[test]
+fn withheld_copy_of_a_deleted_download_is_offered_after_share_add() {
+    let content = generate_content(200_000);
+    let node = start_with_download(&content);
+    node.write_file("radio/copy.mp3", &content);
+    node.expect_success(&["download", "delete", "1"]);
+    assert_eq!(share_and_list(&node, &[]), ["/song.mp3"]);
+    node.expect_success(&["share", "add", "radio/copy.mp3"]);
+    assert_eq!(share_and_list(&node, &[]), ["/copy.mp3", "/song.mp3"]);
+}

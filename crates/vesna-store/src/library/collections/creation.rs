@@ -30,6 +30,7 @@ impl Library {
     ) -> Result<OwnCollection, Error> {
         let root = self.resolve_known_path(path);
         self.scan_and_wait(&root)?;
+        self.migrate_title_approvals()?;
         let has_title = title.is_some();
         let title = title.map_or_else(|| self.get_default_title(&root), normalize_title);
         let created = self.update_offerings(|offerings| {
@@ -42,7 +43,8 @@ impl Library {
                 return Err(Error::CollectionFilesChanged { title: title.clone() });
             }
             let is_title_approved = self.has_hidden_names(&root, &title);
-            let was_approved = previous.as_ref().is_some_and(|old| old.record.is_title_approved);
+            let was_approved =
+                previous.as_ref().is_some_and(|old| old.record.is_title_approved == Some(true));
             if is_title_approved && !has_title && !was_approved {
                 return Err(Error::CollectionNeedsTitle { title: title.clone() });
             }
@@ -62,6 +64,7 @@ impl Library {
                 let file = describe_unsigned(&Collection::parse(&content)?, &content);
                 Arc::new(Record::new(Some(&root), &title, file, &content).into())
             };
+            let is_title_approved = Some(is_title_approved);
             if created.record.is_title_approved != is_title_approved {
                 created = Arc::new(Record { is_title_approved, ..created.record.clone() }.into());
             }
@@ -69,6 +72,25 @@ impl Library {
             Ok(created)
         })?;
         self.describe_collection(&created).ok_or(Error::NotShared { path: root })
+    }
+
+    /// Approves each title with hidden names that an earlier version has offered. It must succeed
+    /// before more names are hidden, since a title counts as approved until then.
+    pub(in crate::library) fn migrate_title_approvals(&self) -> Result<(), Error> {
+        self.collections.offerings.update(|offerings| {
+            for offering in offerings {
+                let record = &offering.record;
+                if let (None, Some(root)) = (record.is_title_approved, offering.path()) {
+                    let is_title_approved = Some(
+                        !record.content.is_empty()
+                            && !record.is_fetched
+                            && self.has_hidden_names(root, &record.title),
+                    );
+                    *offering = Arc::new(Record { is_title_approved, ..record.clone() }.into());
+                }
+            }
+            Ok(())
+        })
     }
 
     /// Returns the title of the collection of the directory `path`. Without one, that is made of

@@ -22,8 +22,9 @@ pub(super) struct Record {
     pub(super) path: Option<PathBuf>,
     pub(super) title: String,
     /// Whether the user has given `title` although it has directory names that were hidden then.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(super) is_title_approved: bool,
+    /// It is `None` in a record of an earlier version, until [`Library::migrate_title_approvals`].
+    #[serde(default)]
+    pub(super) is_title_approved: Option<bool>,
     pub(super) file: FileInfo,
     /// Empty while the collection is outdated.
     #[serde(with = "hex")]
@@ -73,7 +74,7 @@ impl Record {
         Self {
             path: path.map(Path::to_owned),
             title: title.to_owned(),
-            is_title_approved: false,
+            is_title_approved: Some(false),
             file,
             content: content.to_vec(),
             sealed_content: Vec::new(),
@@ -143,7 +144,7 @@ impl Offering {
     /// the user has hidden since.
     pub(super) fn has_hidden_title(&self, library: &Library) -> bool {
         let Record { title, is_title_approved, is_fetched, .. } = &self.record;
-        !(*is_title_approved || *is_fetched)
+        !(is_title_approved.unwrap_or(true) || *is_fetched)
             && self.path().is_some_and(|root| library.has_hidden_names(root, title))
     }
 

@@ -72,9 +72,7 @@ impl Restrictions {
             && self.find_reason(entry) == Some(OmissionReason::Unreviewed)
             && self.find_ids(Verdict::Unreviewed, [content]).is_empty()
         {
-            let id = self.get_or_create_review();
-            self.add_mark(id, content);
-            self.add_mark(id, Subject::Size(entry.stamp.size));
+            self.mark_unreviewed(entry.hash(), entry.stamp.size);
         }
     }
 
@@ -275,9 +273,21 @@ impl Restrictions {
     ) {
         self.add_mark(id, Subject::UnreviewedContent(hash));
         self.add_mark(id, Subject::SuspectedContent(hash));
-        let review_id = self.get_or_create_review();
-        self.add_mark(review_id, Subject::UnreviewedContent(hash));
-        self.add_mark(review_id, Subject::Size(size));
+        self.mark_unreviewed(hash, size);
+    }
+
+    /// Keeps a [`Grant::Directory`] from accepting the metadata of `hash`, which has `size`,
+    /// unless the user has accepted that already.
+    pub(in crate::library) fn require_metadata_review(&mut self, hash: ContentHash, size: u64) {
+        if self.find_ids(Verdict::Accepted, [Subject::Content(hash)]).is_empty() {
+            self.mark_unreviewed(hash, size);
+        }
+    }
+
+    fn mark_unreviewed(&mut self, hash: ContentHash, size: u64) {
+        let id = self.get_or_create_review();
+        self.add_mark(id, Subject::UnreviewedContent(hash));
+        self.add_mark(id, Subject::Size(size));
     }
 
     pub(in crate::library) fn has_grant(&self, stamp: Stamp) -> bool {

@@ -9,6 +9,7 @@ use super::{DecisionId, Restrictions, Verdict};
 use crate::library::entry::{Entry, Stamp};
 use crate::library::fingerprint::{
     AUDIO_DIGEST_TAG, CONTENT_TAG, Fingerprint, RENAMED_EDIT_TAG, SKETCH_TAG, Subject,
+    UNREVIEWED_CONTENT_TAG,
 };
 use crate::library::sketch::{AudioDigest, AudioSummary, Sketch};
 
@@ -67,7 +68,9 @@ impl Restrictions {
         audio: AudioSummary,
     ) {
         let key = self.compute_content_key(hash);
-        self.set_mark(id, build_mark(SKETCH_TAG, &key[..SKETCH_KEY_LEN], &audio.sketch.0), true);
+        for sketch in audio.legacy_sketch.into_iter().chain([audio.sketch]) {
+            self.set_mark(id, build_mark(SKETCH_TAG, &key[..SKETCH_KEY_LEN], &sketch.0), true);
+        }
         let digest = audio.digest.map_or([0; 6], |digest| digest.0);
         self.set_mark(id, build_mark(AUDIO_DIGEST_TAG, &key, &digest), true);
     }
@@ -95,6 +98,19 @@ impl Restrictions {
         audio: AudioSummary,
     ) -> Vec<DecisionId> {
         self.iter_similar_marks(audio).map(|(_, id)| id).collect()
+    }
+
+    /// Returns whether `audio` is similar to that of a content that waits for a review. That need
+    /// not be restricted, since its withdrawal may have ended in this scan.
+    pub(in crate::library) fn is_similar_to_unreviewed(&self, audio: AudioSummary) -> bool {
+        let is_review =
+            |id| self.decisions.get(&id).is_some_and(|found| found.verdict == Verdict::Unreviewed);
+        self.iter_marks(&[SKETCH_TAG]).any(|(mark, _)| {
+            audio.is_similar_to(extract_sketch(mark))
+                && (self
+                    .iter_marks(&build_prefix(UNREVIEWED_CONTENT_TAG, &mark.0[1..=SKETCH_KEY_LEN])))
+                .any(|(_, id)| is_review(id))
+        })
     }
 
     /// Returns whether the file with `audio` and `stamp` is an edit of unrestricted content: that of

@@ -12,9 +12,6 @@ use crate::library::file_table::{Slot, State};
 use crate::library::fingerprint::Subject;
 use crate::library::job::{Job, Work};
 
-/// The most new files in a directory that count as possible edits of each file that has left it.
-const MAX_REPLACEMENT_COUNT: usize = 32;
-
 impl Scan<'_> {
     /// Moves the entries whose files were renamed, and sets the work that each job still needs.
     /// Returns the former entries of the withheld files that it has moved.
@@ -97,8 +94,7 @@ impl Scan<'_> {
         });
     }
 
-    /// Links each file of a collection to the new content that has its path or its identifier, or
-    /// else, if it was deleted, to the new files in its directory.
+    /// Links each file of a collection to the new content that has its path or its identifier.
     pub(super) fn link_edits(&self) {
         if self.iter_unseen().next().is_none() {
             return;
@@ -108,11 +104,6 @@ impl Scan<'_> {
             return;
         }
         let new_jobs = self.jobs.iter().filter(|job| job.is_new_content);
-        let mut stamps_by_parent = HashMap::<_, Vec<_>>::new();
-        for job in new_jobs.clone().filter(|job| self.index.get_entry(&job.path).is_none()) {
-            stamps_by_parent.entry(job.path().parent()).or_default().push(job.stamp);
-        }
-        stamps_by_parent.retain(|_, stamps| stamps.len() <= MAX_REPLACEMENT_COUNT);
         let withdrawn_files = self.withdrawals.iter().flat_map(|withdrawal| &withdrawal.files);
         let by_path: HashMap<_, _> = (new_jobs.map(|job| (job.path(), job.stamp)))
             .chain(withdrawn_files.map(|(path, stamp)| (path.as_path(), *stamp)))
@@ -126,19 +117,13 @@ impl Scan<'_> {
                 (entry.stamp.get_any_id().and_then(|id| by_id.get(&id))).filter(|(path, stamp)| {
                     stamp.file_id().is_some() || path.parent() == entry.path().parent()
                 });
-            let stamps = match renamed.map(|file| file.1).or(by_path.get(entry.path())) {
-                Some(stamp) => std::slice::from_ref(stamp),
-                None => stamps_by_parent.get(&entry.path().parent()).map_or(&[][..], Vec::as_slice),
-            };
-            if !stamps.is_empty()
+            if let Some(&stamp) = renamed.map(|file| file.1).or(by_path.get(entry.path()))
                 && Stamp::read(entry.path())
                     .is_none_or(|own| own.version() != entry.stamp.version())
             {
                 let hash = entry.hash();
                 self.index.update_restrictions(&entry.path, None, |restrictions| {
-                    for &stamp in stamps {
-                        restrictions.link_edit(hash, listed_hashes.contains(&hash), stamp);
-                    }
+                    restrictions.link_edit(hash, listed_hashes.contains(&hash), stamp)
                 });
             }
         }

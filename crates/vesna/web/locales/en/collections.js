@@ -19,7 +19,7 @@ export const COLLECTIONS = {
   "collections.incomplete": "It still lists a file that is gone, renamed or changed. Update it.",
   "collections.suspended": "Not offered while its files are unavailable or not shared.",
   "collections.outdated":
-    "Not offered, because it named a file that you have withdrawn. Update it, or share that file again.",
+    "Not offered, because it named a withdrawn file or a hidden folder. Update it, or share that again.",
   "collections.update": "Update the collection",
   "collections.remove": "Remove the collection",
   "collections.removeTitle": "Remove the collection “{title}”?",
