@@ -1,21 +1,20 @@
-# `share remove` of a renamed directory left its deleted files served (partly fixed)
+# `share remove` of a renamed directory left its deleted files served (open)
 
 **Found by** an independent test of the operator's tools.
 
 **Symptom.** A released file was deleted, and its directory or share was renamed. After `share remove` or `--no-directory-names`, a
 stranger still fetched it, or found it by the old directory name.
 
-**Cause.** The origin of a missing file did not follow a rename.
+**Cause.** The origin of a missing file does not follow a rename.
 
-**Fix.** When a deposited file moves and its old directory no longer exists, the missing files there get an inferred path
-(`ledger/paths.rs`). It counts for removals, exclusions and hidden names, and never deletes. Without the check of the old directory,
-the removal of one moved file could withhold a whole archive.
+**Failed attempt.** When a deposited file moved and its old directory no longer existed, the missing files there got an inferred path, which
+counted for removals, exclusions and hidden names. That cannot tell a rename from a move of one file and a deletion of the rest, so it
+[erased descriptions and withheld other archives](bug-inferred-origins-change-other-files.md). It was undone.
 
-**Open.** Nothing shows the rename of a directory that has only missing files, and a move to another disk looks like a copy. That needs
-identifiers of directories in the index. A rename alone does not change the description of a missing file.
+**Open.** A fix needs identifiers of directories in the index, which exFAT and a move to another disk do not preserve. The manual says to
+check `deposit files` and to run `deposit withdraw HASH`.
 
-**Cost.** The ledger has the optional field `inferred_origin`. To move a file out and delete its directory counts as a rename.
-
-**Tests.** `removal_of_a_renamed_directory_withholds_its_missing_file`, `renamed_share_hides_the_directory_name_of_its_missing_file`,
-`removal_of_a_moved_file_keeps_the_missing_files_of_its_former_directory` and
+**Tests.** `known_issue_removal_of_a_renamed_directory_skips_its_missing_file`,
+`known_issue_renamed_share_shows_the_directory_name_of_its_missing_file` and
 `known_issue_removal_skips_a_renamed_directory_that_has_only_missing_files`.
+`removal_of_a_moved_file_keeps_the_missing_files_of_its_former_directory` limits any fix.

@@ -11,6 +11,10 @@ the custodian released the original.
 disk, and scans if one differs. The status counts unconfirmed withholdings and renames. The page shows that count, and relies on the node's
 own scans.
 
+**Limit.** An independent test of deposits once saw a deleted file stay `waiting` and missing during long hashing, with no *Pending* line.
+Until the scan ends, the file may be among those that are not hashed yet, and to withhold it would cost its position in the schedule. No fix
+was attempted, and no test shows it. The manual says to stay online until the indexing has ended.
+
 **Cost.** One `stat` for each file, at `deposit status` and `deposit stop`.
 
 **Test.** `deposit_commands::status_right_after_an_edit_shows_the_pending_withholding`. Before, no line was printed.

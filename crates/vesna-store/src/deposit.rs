@@ -320,10 +320,6 @@ impl PublisherStorage for DepositStore {
         self.sources.library.find_directory_depth(path)
     }
 
-    fn is_path_absent(&self, path: &Path) -> bool {
-        fs::symlink_metadata(path).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
-    }
-
     fn has_hidden_directory(&self, path: &Path) -> bool {
         self.sources.library.has_hidden_directory(path)
     }

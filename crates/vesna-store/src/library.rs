@@ -59,12 +59,14 @@ mod watcher;
 mod withdrawals;
 mod writers;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::SystemTime;
 
 use parking_lot::{Mutex, RwLock};
+use vesna_proto::ContentHash;
 use vesna_proto::deposit::Removal;
 
 pub use self::backup::LibraryBackup;
@@ -114,6 +116,8 @@ pub struct Library {
     removals: Mutex<Vec<Removal>>,
     /// The files that are being written, as of the last scan.
     unread_edits: Mutex<deposit::UnreadEdits>,
+    /// The content whose old entries the running scan has removed, until it commits the new ones.
+    moving_hashes: Mutex<HashSet<ContentHash>>,
     schedule: Arc<Schedule>,
     stamp_checker: StampChecker,
     share_downloads: AtomicBool,
@@ -140,6 +144,7 @@ impl Library {
             previewed_files: Mutex::default(),
             removals: Mutex::default(),
             unread_edits: Mutex::default(),
+            moving_hashes: Mutex::default(),
             stamp_checker: StampChecker::new(),
             schedule: Arc::new(Schedule::new(policy)),
             share_downloads: AtomicBool::new(share_downloads),

@@ -17,7 +17,6 @@ use crate::{ContentHash, FileInfo};
 mod catalogs;
 mod editions;
 mod library;
-mod paths;
 mod quota;
 mod withholding;
 
@@ -190,12 +189,6 @@ struct Record {
     /// The number of directory names in the custodian's description.
     #[serde(default, skip_serializing_if = "is_default")]
     stored_depth: u16,
-    /// Where a missing recording would be now: its directory was renamed, or it has no `origin`.
-    #[serde(default, skip_serializing_if = "is_default")]
-    inferred_origin: Option<FileOrigin>,
-    /// The directory in the custodian's description, if the library has had it since its adoption.
-    #[serde(default, skip_serializing_if = "is_default")]
-    adopted_directory: Option<String>,
     /// The origin of the last collection that has replaced this one, even if that is deleted.
     #[serde(default, skip_serializing_if = "is_default")]
     successor_origin: Option<FileOrigin>,
@@ -260,8 +253,6 @@ impl Record {
             was_blocked: false,
             has_outdated_directory: false,
             stored_depth: 0,
-            inferred_origin: None,
-            adopted_directory: None,
             successor_origin: None,
             lists_secret_file: false,
             has_hidden_directory: false,
@@ -280,8 +271,8 @@ impl Record {
     }
 
     fn is_file_in(&self, directory: &Path) -> bool {
-        let origins = self.origin.iter().chain(&self.inferred_origin);
-        origins.filter_map(FileOrigin::get_path).any(|path| path.starts_with(directory))
+        let path = self.origin.as_ref().and_then(FileOrigin::get_path);
+        path.is_some_and(|path| path.starts_with(directory))
     }
 
     /// Returns whether the library has the content, or it is that of a superseded edition or
@@ -611,9 +602,6 @@ impl Ledger {
                     && self.released_serial < stored.serial
                     && stored.serial <= self.due_serial
                     && !released_hashes.contains(&hash);
-                if was_list_lost && record.origin.is_some() {
-                    record.adopted_directory = Some(stored.file.directory.clone());
-                }
                 let is_retracted = retractions.contains(&hash);
                 // The content may have been shared again since a backup, so nothing is deleted.
                 record.is_hidden |= is_retracted && record.rank.is_none();

@@ -310,11 +310,6 @@ pub trait PublisherStorage {
     /// Returns how many of the directories above `path` may be named, if a share covers it.
     fn get_directory_depth(&self, path: &Path) -> Option<usize>;
 
-    /// Returns whether the disk has nothing at `path`.
-    fn is_path_absent(&self, _path: &Path) -> bool {
-        false
-    }
-
     /// Returns whether a share without directory names has the file at `path` in a subdirectory.
     fn has_hidden_directory(&self, _path: &Path) -> bool {
         false

@@ -230,11 +230,28 @@ impl Library {
                     Absence::Edited
                 }
                 // A scan may yet find it under another name.
-                Some(Absence::Deleted) if is_indexing => Absence::Unknown,
+                Some(Absence::Deleted) if is_indexing || self.is_content_moved(&policy, hash) => {
+                    Absence::Unknown
+                }
                 absence => absence.unwrap_or(Absence::Unknown),
             }
         };
         files.iter().map(explain_absence).collect()
+    }
+
+    /// Returns whether a scan has found `hash` at another path. Such a file is not listed until its
+    /// new entry is committed and sampled, which [`Self::is_indexing`] does not report.
+    fn is_content_moved(&self, policy: &Policy, hash: &ContentHash) -> bool {
+        // A scan clears the set after it has committed the entries, so the set is read first.
+        let is_moving = self.moving_hashes.lock().contains(hash);
+        let is_offerable = |slot: &Slot| {
+            let is_awaiting_sample = has_content(slot)
+                && slot.reason.is_none()
+                && !slot.is_described()
+                && policy.is_shared(slot.entry.path());
+            is_awaiting_sample || slot.current_offer() == Offer::ByName
+        };
+        is_moving || self.index.table.read().find_by_hash(hash).any(is_offerable)
     }
 
     /// Returns whether a share may have `hash` at `path`: the file is not scanned, or its disk is absent.

@@ -124,6 +124,7 @@ impl<'a> Scan<'a> {
         // Freeing the old entries first keeps a move of the whole library from doubling its memory.
         index.table.write().compact();
         index.commit(scan.redescribed.drain(..).map(Record::from_entry));
+        *library.moving_hashes.lock() = HashSet::new();
         Some(scan)
     }
 

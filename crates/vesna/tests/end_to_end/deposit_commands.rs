@@ -69,6 +69,27 @@ fn release_right_after_a_replacement_withholds_the_original() {
 }
 
 #[test]
+fn release_right_after_a_rename_releases_the_file() {
+    let [mut publisher, custodian] = start_line();
+    let hash = deposit_waiting_file(&publisher, &custodian);
+    // After a restart, no notification starts a directory walk concurrently with the rename.
+    publisher.stop_process();
+    publisher.run(&[]);
+    publisher.wait_for_indexing();
+    wait_for_deposit(&publisher, "complete", [0, 1, 1, 0]);
+    // After its `READ_INTERVAL`, the ledger reads the library at once, and so during the scan.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    fs::rename(publisher.resolve_path(FILE_PATH), publisher.resolve_path("radio/final.mp3"))
+        .unwrap();
+    publisher.expect_success(&["deposit", "release"]);
+    wait_until(|| {
+        let files = publisher.query_json(&["deposit", "files"]);
+        files.iter().any(|file| file["name"] == "final.mp3")
+    });
+    assert_eq!(get_confirmed_state(&publisher, &hash), "released");
+}
+
+#[test]
 fn file_that_is_rewritten_with_the_same_content_is_not_withheld() {
     let [publisher, custodian] = &start_line();
     let hash = deposit_waiting_file(publisher, custodian);

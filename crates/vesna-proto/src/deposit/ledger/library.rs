@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use super::paths::DirectoryMoves;
 use super::{FileState, Ledger, Record};
 use crate::deposit::{Absence, AbsentFile, FileOrigin, LibraryFile, PublisherStorage, Removal};
 use crate::{ContentHash, FileInfo};
@@ -27,17 +26,12 @@ impl Ledger {
         // In this order, the list has nothing that a removal has taken out of the library.
         let (removals, is_indexing) = (storage.take_removals(), storage.is_indexing());
         self.records.values_mut().for_each(|record| record.rank = None);
-        let mut moves = DirectoryMoves::new();
         for (rank, listed) in storage.list_library().into_iter().enumerate() {
-            moves.extend(self.find_directory_move(&listed));
             self.record_listed(listed, rank, is_indexing);
         }
-        self.follow_directory_moves(storage, &moves);
-        self.infer_adopted_origins();
         self.record_successor_origins();
-        removals.into_iter().for_each(|removal| self.apply_removal(storage, removal));
+        removals.into_iter().for_each(|removal| self.apply_removal(removal));
         self.apply_absences(storage, unix_s);
-        self.apply_inferred_origins(storage);
         self.find_successors(storage);
         self.record_successor_origins();
         self.find_retained_shards(storage);
@@ -160,10 +154,7 @@ impl Ledger {
             if record.content.is_empty() {
                 record.content = content.as_deref().unwrap_or_default().to_vec();
             }
-            if record.origin.is_none() && record.serial.is_some() {
-                record.adopted_directory = Some(record.file.directory.clone());
-            }
-            (record.inferred_origin, record.successor_origin) = (None, None);
+            record.successor_origin = None;
             record.members = origin.get_path().is_none().then_some(members);
             (record.file, record.origin, record.rank) = (file, Some(origin), Some(rank));
             (record.file_id, record.successor, record.deleted_unix_s) = (file_id, None, None);
@@ -173,10 +164,8 @@ impl Ledger {
         }
     }
 
-    fn apply_removal(&mut self, storage: &impl PublisherStorage, removal: Removal) {
-        let Removal { path, hashes, has_files } = removal;
+    fn apply_removal(&mut self, Removal { path, hashes, has_files }: Removal) {
         let hashes = BTreeSet::from_iter(hashes);
-        self.follow_directory_moves(storage, &self.find_unscanned_moves(&hashes, &path));
         let named_hashes = self.select_hashes(|record| {
             let directory = record.origin.as_ref().and_then(FileOrigin::get_directory);
             let last_directory =
@@ -244,26 +233,9 @@ impl Ledger {
         self.hide_files(&replaced);
     }
 
-    /// Applies the rules of the shares to each [`Record::inferred_origin`].
-    fn apply_inferred_origins(&mut self, storage: &impl PublisherStorage) {
-        let mut files = Vec::new();
-        for (&hash, record) in &mut self.records {
-            let Some(path) = record.get_inferred_path().map(Path::to_owned) else { continue };
-            if let Some(depth) = storage.get_directory_depth(&path) {
-                let is_changed = record.limit_directory_depth(depth);
-                record.has_outdated_directory |= is_changed;
-                self.needs_save |= is_changed;
-            } else if !record.is_hidden {
-                files.push(AbsentFile { hash, path: Some(path), file_id: None });
-            }
-        }
-        let absences = files.iter().zip(storage.explain_absences(&files));
-        let excluded = absences.filter(|(_, absence)| *absence == Absence::Excluded);
-        self.exclude_files(&excluded.map(|(file, _)| file.hash).collect());
-    }
-
     /// Hides the files with `hashes`, and the editions that may name one of them.
     fn exclude_files(&mut self, hashes: &BTreeSet<ContentHash>) {
+        self.record_secret_files(hashes);
         self.hide_files(hashes);
         self.hide_files(
             &self.select_hashes(|record| record.rank.is_none() && record.may_name_any(hashes)),

@@ -74,6 +74,7 @@ impl Scan<'_> {
         // A new hard link has the identity of a file that is still there.
         old_paths.retain(|path| !kept_paths.contains(path));
         moved_downloads.retain(|(path, _)| !kept_paths.contains(path));
+        *self.library.moving_hashes.lock() = self.redescribed.iter().map(Entry::hash).collect();
         self.index.commit(old_paths.into_iter().map(Record::Remove));
         self.library.follow_downloads(&moved_downloads);
         self.restrict_renamed_edits();
