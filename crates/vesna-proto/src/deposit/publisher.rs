@@ -137,6 +137,8 @@ struct Connection {
     /// The last request, unless its responses no longer matter. Chunks are kept without their data.
     request: Option<Request>,
     former_step: Step,
+    /// The files of a former custodian's last list that it was not told to delete.
+    remaining_hashes: BTreeSet<ContentHash>,
 }
 
 impl Connection {
@@ -192,7 +194,11 @@ impl Publisher {
         self.read_library(storage);
         let old_custodian = self.choice.custodian.filter(|old| Some(old.key.to_id()) != id);
         if old_custodian.is_some() {
-            match self.ledger.count_only_copies(storage, None) {
+            let missing_count = match custodian.is_some_and(|new| self.may_return_to(new)) {
+                true => 0,
+                false => self.ledger.count_only_copies(storage, None),
+            };
+            match missing_count {
                 0 if self.ledger.may_lack_files() => return Err(ChoiceError::ListLost),
                 0 => {}
                 count => return Err(ChoiceError::MissingFiles(count)),
@@ -551,6 +557,7 @@ impl Publisher {
         self.is_library_changed = storage.is_indexing();
         (self.session.queue, self.has_new_origins) = (None, true);
         self.ledger.read_library(storage, self.unix_s, self.session.report.is_some());
+        self.review_remaining_files(storage);
     }
 
     /// Saves the ledger. After an error, the next timeout tries again.

@@ -2,8 +2,8 @@
 //!
 //! The publisher lists such a deposit before it ends it, and leaves the files that it does not know:
 //! its own disk may be old. It repeats that on every connection, since the custodian's may be.
-//! A deposit that exists after its confirmed end may also be a later one, so a recording of it that
-//! the library lacks is only withheld.
+//! A recording that the library lacks by then is only withheld, unless a command has withdrawn it.
+//! A deposit that exists after its confirmed end may also be a later one, so no withdrawal applies.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Choice, CustodianLink, Publisher};
 use crate::deposit::message::{Refusal, Request, Response};
-use crate::deposit::{FileKind, Ledger, MAX_FILE_COUNT, PublisherStorage, StoredFile};
+use crate::deposit::{FileKind, FileState, Ledger, MAX_FILE_COUNT, PublisherStorage, StoredFile};
 use crate::{ContentHash, LinkId, Time};
 
 /// An earlier custodian, and what the user has told it to delete.
@@ -34,7 +34,7 @@ pub struct FormerCustodian {
 pub enum FormerState {
     /// It has not confirmed the deletion.
     Pending,
-    /// It keeps files that this node does not know.
+    /// It keeps files that this node does not know, or that the library has lost.
     HasUnknownFiles,
     /// It has confirmed the deletion.
     Ended,
@@ -75,13 +75,33 @@ impl FormerCustodian {
         self.last_serial.is_none_or(|serial| stored.serial <= serial)
     }
 
-    fn may_delete(&self, storage: &impl PublisherStorage, stored: &StoredFile) -> bool {
+    /// Returns whether a command has withdrawn `stored`, and `ledger` has not recorded it again since.
+    fn is_withdrawn(
+        &self,
+        storage: &impl PublisherStorage,
+        ledger: &Ledger,
+        stored: &StoredFile,
+    ) -> bool {
+        let hash = &stored.file.hash;
+        ledger.find_file(hash).is_none()
+            && (self.withdrawals.contains(hash)
+                || self.last_serial.is_none()
+                || (self.has_serial(stored)
+                    && (ledger.is_retracted(stored) || storage.is_withdrawn(hash))))
+    }
+
+    fn may_delete(
+        &self,
+        storage: &impl PublisherStorage,
+        ledger: &Ledger,
+        stored: &StoredFile,
+    ) -> bool {
         let StoredFile { file, .. } = stored;
+        let is_recording = FileKind::from_name(&file.name) == FileKind::Recording;
         match self.is_ended {
-            true => {
-                self.has_serial(stored)
-                    && (FileKind::from_name(&file.name) != FileKind::Recording
-                        || storage.has_file(&file.hash))
+            true => self.has_serial(stored) && (!is_recording || storage.has_file(&file.hash)),
+            false if is_recording => {
+                storage.has_file(&file.hash) || self.is_withdrawn(storage, ledger, stored)
             }
             false => {
                 self.has_serial(stored)
@@ -132,6 +152,43 @@ impl Publisher {
         }
     }
 
+    /// Lists a former deposit again if one of its remaining files has returned or was withdrawn.
+    pub(super) fn review_remaining_files(&mut self, storage: &mut impl PublisherStorage) {
+        let mut needs_save = false;
+        for former in self.choice.former_custodians.iter_mut().filter(|former| !former.is_ended) {
+            let Some(connection) = self.connections.get_mut(&former.custodian.link()) else {
+                continue;
+            };
+            let hashes = &connection.remaining_hashes;
+            for hash in hashes.intersection(&self.ledger.withdrawals) {
+                needs_save |= former.withdrawals.insert(*hash);
+            }
+            let is_withdrawn =
+                |hash| former.withdrawals.contains(hash) && self.ledger.find_file(hash).is_none();
+            let has_returned = |hash| !self.is_library_changed && storage.has_file(hash);
+            if matches!(&connection.former_step, Step::Withdraw(hashes) if hashes.is_empty())
+                && hashes.iter().any(|hash| is_withdrawn(hash) || has_returned(hash))
+            {
+                connection.former_step = Step::Hello;
+            }
+        }
+        if needs_save {
+            // After a failure and a restart, the former custodian goes on withholding the files.
+            storage.save_choice(&self.choice).ok();
+        }
+    }
+
+    /// Returns whether the user may return to `custodian` although files are missing: it may have
+    /// their only copies, and the current custodian would keep each of them that it has.
+    pub(super) fn may_return_to(&self, custodian: CustodianLink) -> bool {
+        self.get_former_state(custodian.link()) == Some(FormerState::HasUnknownFiles)
+            && self.ledger.iter_files().all(|(file, state, is_missing)| {
+                !is_missing
+                    || state == FileState::Queued
+                    || FileKind::from_name(&file.name) == FileKind::Recording
+            })
+    }
+
     pub(super) fn poll_former_request(&self) -> Option<(LinkId, Request)> {
         self.connections.iter().find_map(|(&link, connection)| {
             let key = self.find_former(link)?.custodian.key;
@@ -164,6 +221,7 @@ impl Publisher {
         let Some(connection) = self.connections.get_mut(&link) else { return };
         let step = std::mem::take(&mut connection.former_step);
         let Some(former) = self.find_former(link) else { return };
+        let mut remaining_hashes = None;
         let step = match (step, response) {
             // The end also takes back the request that the key has made.
             (Step::Hello | Step::List(_), Err(Refusal::NotAccepted)) => {
@@ -174,8 +232,10 @@ impl Publisher {
                 let serials = files.iter().map(|stored| stored.serial);
                 let last_serial =
                     serials.filter(|&serial| serial != StoredFile::WITHHELD_SERIAL).max();
-                let (known, mut kept): (Vec<_>, Vec<_>) =
-                    files.into_iter().partition(|stored| former.may_delete(storage, stored));
+                let (known, mut kept): (Vec<_>, Vec<_>) = files
+                    .into_iter()
+                    .partition(|stored| former.may_delete(storage, &self.ledger, stored));
+                remaining_hashes = Some(kept.iter().map(|stored| stored.file.hash).collect());
                 if kept.is_empty() {
                     Step::End { last_serial: last_serial.unwrap_or(0) }
                 } else {
@@ -221,7 +281,15 @@ impl Publisher {
             }
             _ => Step::Failed,
         };
-        self.connections.entry(link).and_modify(|connection| connection.former_step = step);
+        let Some(connection) = self.connections.get_mut(&link) else { return };
+        // The library may have changed during the requests that followed the list.
+        let needs_review = matches!(&step, Step::Withdraw(hashes) if hashes.is_empty());
+        connection.former_step = step;
+        if let Some(hashes) = remaining_hashes {
+            connection.remaining_hashes = hashes;
+        } else if needs_review {
+            self.review_remaining_files(storage);
+        }
     }
 
     fn record_end(

@@ -1,5 +1,6 @@
 mod custodian;
 mod faults;
+mod former;
 mod ledger;
 mod padding;
 mod releases;

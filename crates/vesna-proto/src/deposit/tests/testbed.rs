@@ -44,6 +44,8 @@ pub(super) struct Disk {
     pub(super) library: BTreeMap<String, Vec<u8>>,
     /// The files of `library` that are gone from the disk without a withdrawal.
     pub(super) deleted_names: BTreeSet<String>,
+    /// The files of `library` that fail verification, while their metadata is unchanged.
+    pub(super) damaged_hashes: BTreeSet<ContentHash>,
     pub(super) withdrawn_hashes: BTreeSet<ContentHash>,
     pub(super) removals: Vec<Removal>,
     /// The members of each collection.
@@ -275,7 +277,8 @@ impl PublisherStorage for Disk {
     }
 
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {
-        let mut contents = self.library.values().filter(|_| !self.is_library_unmounted);
+        let is_readable = !self.is_library_unmounted && !self.damaged_hashes.contains(hash);
+        let mut contents = self.library.values().filter(|_| is_readable);
         Some(encode_chunk(contents.find(|content| blake3::hash(content) == hash.0)?, index))
     }
 }

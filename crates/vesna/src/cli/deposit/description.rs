@@ -22,7 +22,7 @@ pub(super) fn describe_status(status: &DepositStatus) -> Vec<Row> {
     }));
     rows.extend(status.former_custodians_with_unknown_files.iter().map(|name| {
         let advice = "`vesna deposit request` for that friend lists them";
-        ("Former", format!("{name} keeps files that this node does not know; {advice}"))
+        ("Former", format!("{name} keeps files that your library lacks; {advice}"))
     }));
     rows.extend((0..status.removed_former_custodian_count).map(|_| {
         let note = "a removed friend keeps your earlier deposit until you are friends again";

@@ -19,7 +19,7 @@ export const DEPOSITS = {
   "deposit.custodian": "Custodian: {name}.",
   "deposit.former": "{name} deletes your earlier deposit when you are both online.",
   "deposit.formerUnknown":
-    "{name} keeps files of your earlier deposit that this computer does not know. Choose this custodian again to see them.",
+    "{name} keeps files of your earlier deposit that your library lacks. Choose this custodian again to see them.",
 
   "deposit.state.not_entry":
     "Your custodian is no longer a confirmed entry friend, and gets no new recordings. Choose who sends them.",
