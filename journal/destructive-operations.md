@@ -25,7 +25,7 @@ Reading was not enough: independent tests later found bugs in places that had pa
 | Place | What it does | Condition | Was wrong in |
 | --- | --- | --- | --- |
 | `Request::Withdraw` | Deletes deposited files | The ledger has a command for that hash, or a successor of the edition is released. An edit only withholds. | [restart](bug-restart-withdraws-deposited-catalog-shards.md), [name](bug-reused-file-name-deletes-only-deposited-copy.md), [lost list](bug-lost-share-list-deletes-the-whole-deposit.md), [missing file](bug-share-remove-deletes-missing-only-copy.md) |
-| `Request::End` | Deletes a deposit | `deposit stop`, and the custodian has no file that the publisher lacks | [scan](bug-deposit-stop-before-scan-deletes-only-copy.md), [old disk](bug-stop-from-old-disk-deletes-unknown-files.md) |
+| `Request::End` | Deletes a deposit | `deposit stop`, and the custodian has no recording that the publisher lacks when it lists the deposit, except withdrawn ones. The content is not hashed. | [later loss](bug-former-custodian-deletes-a-file-lost-after-the-command.md), [damage](bug-deposit-stop-deletes-only-intact-copy.md), [scan](bug-deposit-stop-before-scan-deletes-only-copy.md), [old disk](bug-stop-from-old-disk-deletes-unknown-files.md) |
 | `Custodian::delete_deposit` | The same, and the key after the last | Also the custodian's own command. The accounts and the directory both show no other deposit. | [key](bug-ending-one-deposit-destroys-key-of-others.md) |
 | The start of a deposited file | Deletes that deposit's other partial copies | They were never confirmed. | |
 | `purge_files`, `purge_unlisted` | Delete a mirror's copies | A command. The second is refused until the catalog is read. | [read-only](bug-mirror-purge-reports-success-on-read-only-disk.md) |

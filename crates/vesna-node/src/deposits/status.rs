@@ -18,7 +18,7 @@ pub struct DepositStatus {
     pub candidates: Vec<String>,
     /// The earlier custodians that have not yet confirmed the deletion of their deposits.
     pub former_custodians: Vec<String>,
-    /// The earlier custodians that keep files which this node does not know, as with an old disk.
+    /// The earlier custodians that keep files which the library lacks, as after a loss or with an old disk.
     pub former_custodians_with_unknown_files: Vec<String>,
     /// The earlier custodians that are no longer friends, and have not confirmed that deletion.
     #[serde(default)]

@@ -86,12 +86,12 @@ fn former_custodian_deletes_a_file_that_was_withdrawn_after_the_command() {
 }
 
 #[test]
-#[should_panic(expected = "the only intact copy is deleted")]
+#[should_panic(expected = "known issue: the only intact copy is deleted")]
 fn known_issue_stop_deletes_the_intact_copy_of_a_silently_damaged_file() {
     let mut testbed = deposit_backlog();
     let hash = get_hash(&testbed, "a");
     testbed.publisher.disk.damaged_hashes.insert(hash);
     testbed.set_custodian(None).ok();
     testbed.run_until_idle();
-    assert_eq!(count_copies(&testbed), 1, "the only intact copy is deleted");
+    assert_eq!(count_copies(&testbed), 1, "known issue: the only intact copy is deleted");
 }
