@@ -7,7 +7,7 @@
 mod retention;
 mod session;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -101,6 +101,8 @@ pub struct Catalogs {
     shards: OnceLock<Arc<CopyStore>>,
     /// The shards in the ledger of the deposit: see [`retention`].
     deposited_shards: Mutex<HashSet<ContentHash>>,
+    /// The [`Document::removal_count`] of each edition after which that was increased since the start.
+    earlier_removal_counts: Mutex<HashMap<ContentHash, u64>>,
     /// Held for each change. It caches the catalog that was last changed.
     session: Mutex<Option<EditingSession>>,
     is_stopping: AtomicBool,
@@ -136,6 +138,7 @@ impl Catalogs {
             library,
             shards: OnceLock::new(),
             deposited_shards: Mutex::default(),
+            earlier_removal_counts: Mutex::default(),
             session: Mutex::new(None),
             is_stopping: AtomicBool::new(false),
             last_change: Mutex::default(),
@@ -176,6 +179,9 @@ impl Catalogs {
         let mut session = EditingSession::resume(cached_session.take(), &catalog, shards)?;
         let (added_count, removed) = session.apply_change(shards, change)?;
         self.store_shards(shards, &session.editor.finish())?;
+        if !removed.is_empty() {
+            self.record_removal_count(edition.announcement.hash);
+        }
         self.document.update(|document| {
             document.removed.retain(|file| !session.editor.is_listed(&file.hash));
             document.removed.extend(removed.iter().cloned());
@@ -272,6 +278,9 @@ impl Catalogs {
         }
         self.store_shards(shards, &session.editor.finish())?;
         // A deposit must not release the waiting editions that this one takes back.
+        if is_rollback && let Ok(edition) = self.find_edition(Some(title)) {
+            self.record_removal_count(edition.announcement.hash);
+        }
         self.document.update(|document| {
             document.removal_count += u64::from(is_rollback);
             Ok(())
@@ -292,9 +301,17 @@ impl Catalogs {
         self.shards().is_none() && self.document.get_snapshot().key.is_some()
     }
 
-    /// Returns the number of files that the user has ever removed from catalogs.
-    pub(crate) fn get_removal_count(&self) -> u64 {
-        self.document.get_snapshot().removal_count
+    /// Returns the number of files that the user had removed from catalogs up to `edition_hash`.
+    pub(crate) fn get_removal_count(&self, edition_hash: &ContentHash) -> u64 {
+        // In this order, an increase after `record_removal_count` is never returned for that edition.
+        let current_count = self.document.get_snapshot().removal_count;
+        self.earlier_removal_counts.lock().get(edition_hash).copied().unwrap_or(current_count)
+    }
+
+    /// Keeps the count of `edition_hash`, which stays listed until after the count is increased.
+    fn record_removal_count(&self, edition_hash: ContentHash) {
+        let count = self.get_removal_count(&edition_hash);
+        self.earlier_removal_counts.lock().insert(edition_hash, count);
     }
 
     /// Ends a running [`Self::load_shards`].

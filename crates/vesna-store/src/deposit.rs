@@ -296,7 +296,8 @@ impl PublisherStorage for DepositStore {
         for (edition, shards) in library.list_deposit_editions() {
             if shards.is_empty() || stored_shards.is_some() {
                 let is_catalog = FileKind::from_name(&edition.file.name) == FileKind::Catalog;
-                let removal_count = if is_catalog { catalogs.get_removal_count() } else { 0 };
+                let removal_count =
+                    if is_catalog { catalogs.get_removal_count(&edition.file.hash) } else { 0 };
                 let edition = LibraryFile { removal_count, ..edition };
                 files.extend(shards.iter().filter_map(describe_shard).chain([edition]));
             }
