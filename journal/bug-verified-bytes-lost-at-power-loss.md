@@ -24,4 +24,4 @@ against 0.22, since each verified file is now flushed. The whole run used 16% mo
 
 **Test.** `tests/disk/cases/downloads.sh`, `reported_bytes_survive_a_power_loss`. Before, the reported 1.7 MB did not return.
 At 2fc988c, which also sketches each download, those figures were 27.3 s (24.9 to 33.1) against 26.1 s (25.4 to 34.6), 0.56 s against 0.17,
-and 17%.
+and 17%. At eb91326 they were 32.8 s (26.1 to 34.6) against 33.7 s (24.8 to 34.0), 0.49 s against 0.19, and 16%.
