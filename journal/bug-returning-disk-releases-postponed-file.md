@@ -1,4 +1,4 @@
-# A returning deposit disk released a postponed file early
+# A returning deposit disk released a postponed file early (partly fixed)
 
 **Found by** an independent test of the fixes of deposits.
 
@@ -11,6 +11,10 @@ repeated release. For a renamed file, this was a regression of ecde0895: before 
 **Fix.** The custodian records the last serial with the path, and raises that of a waiting copy when its directory returns. The publisher
 keeps its own serial if the list has a lower one that is not released, and commits it before any release. That also covers an old disk
 image and an older custodian, once the publisher has connected.
+
+**Open.** After a restore, a file that is withdrawn and shared again while the disk is absent keeps its former serial, since neither side keeps
+the hash of a deleted file. Raising every serial covered that, but [reordered other files](bug-restore-reorders-files-on-a-returning-disk.md).
+`known_issue_file_that_is_withdrawn_and_shared_again_after_a_restore_keeps_its_turn` shows it.
 
 **Cost.** The records `deposit-originals` and `deposit-substitutes` have the optional field `last_serial`.
 

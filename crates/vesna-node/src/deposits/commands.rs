@@ -187,8 +187,8 @@ impl DepositWorker {
                 ChoiceError::MissingEdition(hash) => {
                     DepositError::DepositHasMissingEdition { hash }.into()
                 }
-                ChoiceError::WithheldEdition(name) => {
-                    DepositError::DepositHasWithheldEdition { name }.into()
+                ChoiceError::WithheldEdition(name, hashes) => {
+                    DepositError::DepositHasWithheldEdition { name, hashes }.into()
                 }
                 ChoiceError::Io(cause) => self.create_write_error(cause),
             }

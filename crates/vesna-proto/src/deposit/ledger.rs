@@ -183,6 +183,9 @@ struct Record {
     /// later file may then pass its serial.
     #[serde(default, skip_serializing_if = "is_default")]
     was_blocked: bool,
+    /// Whether it got a serial again after it was withheld.
+    #[serde(default, skip_serializing_if = "is_default")]
+    was_postponed: bool,
     /// Whether it is missing, and the custodian's copy has a directory name that was hidden since.
     #[serde(default, skip_serializing_if = "is_default")]
     has_outdated_directory: bool,
@@ -251,6 +254,7 @@ impl Record {
             exempt_serial: 0,
             exempt_hashes: BTreeSet::new(),
             was_blocked: false,
+            was_postponed: false,
             has_outdated_directory: false,
             stored_depth: 0,
             successor_origin: None,
@@ -590,8 +594,12 @@ impl Ledger {
                     && stored.file != record.file
                     && record.get_release_serial().is_some()
                     && !record.must_be_withheld();
-                // An old disk has the former serial of a postponed file, which may be due.
+                // An old disk has the former serial of a postponed file, which may be due. A replacement
+                // ledger also has reissued serials, which yield to any that is not due.
                 let has_outdated_serial = has_own_serials
+                    && (!self.is_replacement
+                        || record.was_postponed
+                        || stored.serial <= self.due_serial)
                     && stored.serial > self.released_serial
                     && record.get_release_serial() > Some(stored.serial);
                 if has_missed_rename || has_outdated_serial {
@@ -635,6 +643,8 @@ impl Ledger {
                 .filter(|&serial| serial <= self.peak_released_serial)
                 .filter(|_| stored.serial == StoredFile::WITHHELD_SERIAL && !record.was_blocked);
             record.was_blocked = false;
+            record.was_postponed |= record.serial == Some(StoredFile::WITHHELD_SERIAL)
+                && stored.serial != StoredFile::WITHHELD_SERIAL;
             record.stored_depth = count_directory_names(&stored.file);
             record.has_outdated_directory &= stored.file != record.file;
             (record.serial, record.digest) = (Some(stored.serial), Some(stored.compute_digest()));

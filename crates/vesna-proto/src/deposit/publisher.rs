@@ -97,8 +97,9 @@ pub enum ChoiceError {
     #[error("only the custodian has the released edition {0}")]
     MissingEdition(ContentHash),
     /// Without a custodian, the node would serve the withheld collection or catalog with this name.
+    /// The hashes are those of the withdrawn files that the catalogs list.
     #[error("the library offers the withheld collection {0}")]
-    WithheldEdition(String),
+    WithheldEdition(String, Vec<ContentHash>),
     /// The choice could not be saved.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -205,7 +206,8 @@ impl Publisher {
             }
             if let Some(file) = self.ledger.find_withheld_edition().filter(|_| custodian.is_none())
             {
-                return Err(ChoiceError::WithheldEdition(file.name.clone()));
+                let hashes = self.ledger.list_secret_hashes();
+                return Err(ChoiceError::WithheldEdition(file.name.clone(), hashes));
             }
             // Without a custodian, the node serves the successor at once.
             if let Some(hash) =

@@ -43,7 +43,7 @@ struct ChangedFile {
     /// The directory and the name, encrypted. Without them, a copy under another path is withheld.
     #[serde(default, skip_serializing_if = "Vec::is_empty", with = "hex")]
     sealed_path: Vec<u8>,
-    /// The serial of the last description, unless the file is withheld.
+    /// The serial of the last description, if the file was postponed and is not withheld.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     last_serial: Option<u64>,
 }
@@ -53,8 +53,9 @@ impl ChangedFile {
         Self { serial, path: None, sealed_path: Vec::new(), last_serial: None }
     }
 
-    fn set_description(&mut self, key: &[u8; 32], StoredFile { file, serial }: &StoredFile) {
-        self.last_serial = Some(*serial);
+    fn set_description(&mut self, key: &[u8; 32], stored: &StoredFile, is_postponed: bool) {
+        let file = &stored.file;
+        self.last_serial = is_postponed.then_some(stored.serial);
         let path = Some(compute_path_fingerprint(key, file));
         if std::mem::replace(&mut self.path, path) != path {
             let plaintext = serde_json::to_vec(&(&file.directory, &file.name)).ok();
@@ -91,10 +92,28 @@ impl CoveredChanges {
             .is_some_and(|path| path != compute_path_fingerprint(key, file))
     }
 
+    /// Returns whether `stored` was postponed: `store` has it withheld or under another serial, or
+    /// has deleted it. Any other file may have a serial that a restored publisher has reissued, which
+    /// has no order relative to those of an absent disk.
+    fn is_postponed(&self, key: &[u8; 32], stored: &StoredFile, store: &CopyStore) -> bool {
+        let fingerprint = compute_fingerprint(key, &stored.file.hash);
+        let has_other_serial = store.get_description(&stored.file.hash).is_some_and(|copy| {
+            copy.state != CopyState::Partial && copy.owner_data != stored.serial
+        });
+        has_other_serial
+            || match self.files.get(&fingerprint) {
+                Some(changed) => changed.last_serial.is_some(),
+                None => self.tombstones.iter().any(|&(_, byte)| byte == fingerprint.0[0]),
+            }
+    }
+
     /// Records the path of `stored`, and its serial unless the file has a record.
-    pub(super) fn record_path(&mut self, key: &[u8; 32], stored: &StoredFile) {
-        let entry = self.files.entry(compute_fingerprint(key, &stored.file.hash));
-        entry.or_insert(ChangedFile::new(Some(stored.serial))).set_description(key, stored);
+    pub(super) fn record_path(&mut self, key: &[u8; 32], stored: &StoredFile, store: &CopyStore) {
+        let fingerprint = compute_fingerprint(key, &stored.file.hash);
+        let is_postponed = self.is_postponed(key, stored, store);
+        let changed =
+            self.files.entry(fingerprint).or_insert(ChangedFile::new(Some(stored.serial)));
+        changed.set_description(key, stored, is_postponed);
     }
 
     /// Gives the copies in `store` their last recorded paths, and raises the serial of a waiting one
@@ -129,6 +148,8 @@ impl CoveredChanges {
     ) {
         let old_copy = store.get_description(hash).filter(|copy| copy.state != CopyState::Partial);
         let fingerprint = compute_fingerprint(key, hash);
+        let is_postponed =
+            matches!(change, Change::Describe(stored) if self.is_postponed(key, stored, store));
         let (prefix, recorded) = (get_prefix(&fingerprint), self.files.remove(&fingerprint));
         let old_serial = old_copy.as_ref().map(|copy| copy.owner_data);
         let serial = (recorded.as_ref().map_or(old_serial, |changed| changed.serial))
@@ -145,7 +166,7 @@ impl CoveredChanges {
                 if is_changed || recorded.is_some() {
                     let mut changed =
                         ChangedFile { serial, ..recorded.unwrap_or(ChangedFile::new(None)) };
-                    changed.set_description(key, stored);
+                    changed.set_description(key, stored, is_postponed);
                     self.files.insert(fingerprint, changed);
                 }
             }

@@ -43,7 +43,7 @@ impl DepositStore {
                             .get_description(hash)
                             .is_none_or(|copy| copy.file != stored.file) =>
                     {
-                        original.changes.record_path(&key, stored)
+                        original.changes.record_path(&key, stored, &store)
                     }
                     _ => original.changes.record_change(&key, change, &store),
                 }

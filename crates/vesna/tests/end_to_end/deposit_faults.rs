@@ -859,6 +859,36 @@ fn returning_disk_releases_a_postponed_and_renamed_file_last_while_the_publisher
     check_release_after_postponement("radio/Эфир renamed.mp3");
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn returning_disk_keeps_its_order_after_a_restore_has_reissued_the_serials() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    start_deposit(&publisher, &custodian);
+    let hour = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3600 + 12) % 24;
+    let time = format!("{hour:02}:00");
+    publisher.expect_success(&["deposit", "schedule", "--daily", &time, "--count", "1"]);
+    for (number, waiting_count) in [(2, 1), (1, 2)] {
+        publisher.share_file(&format!("Эфир {number}.mp3"), &[number]);
+        wait_for_deposit(&publisher, "complete", [0, waiting_count, 0, 0]);
+    }
+    custodian.stop_process();
+    restore_backup(&mut publisher);
+    swap_deposit_directory(&custodian);
+    custodian.run(&[]);
+    for number in 1..=2 {
+        publisher.share_file(&format!("Эфир {number}.mp3"), &[number]);
+        wait_until(|| get_status(&publisher)["own"]["waiting"]["file_count"] == number);
+    }
+    publisher.kill();
+    custodian.stop_process();
+    swap_deposit_directory(&custodian);
+    custodian.set_clock_offset(1);
+    custodian.run(&[]);
+    stranger.wait_for_friends();
+    wait_until(|| !search_names(&stranger).is_empty());
+    assert_eq!(search_names(&stranger), ["Эфир 2.mp3"]);
+}
+
 /// Postpones episode 1 to `new_path` while the disk is absent, and checks the release after its return.
 #[cfg(target_os = "linux")]
 fn check_release_after_postponement(new_path: &str) {

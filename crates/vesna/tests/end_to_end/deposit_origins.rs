@@ -372,6 +372,7 @@ fn stop_is_refused_while_a_catalog_is_withheld() {
     let output = publisher.build_command(&["deposit", "stop"]).output().unwrap();
     let stderr = String::from_utf8(output.stderr).unwrap();
     assert!(!output.status.success() && stderr.contains("vesna catalog remove"), "{stderr}");
+    assert!(stderr.contains(&hash), "{stderr}");
     publisher.expect_success(&["catalog", "remove", &hash]);
     publisher.expect_success(&["deposit", "stop"]);
 }

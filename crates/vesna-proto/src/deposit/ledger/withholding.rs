@@ -60,6 +60,11 @@ impl Ledger {
         self.records.values().filter(is_pending).count()
     }
 
+    /// Returns the withdrawn recordings that an unreleased shard lists.
+    pub(in crate::deposit) fn list_secret_hashes(&self) -> Vec<ContentHash> {
+        Vec::from_iter(self.secret_hashes.iter().copied())
+    }
+
     /// Returns a collection or a catalog that the library offers, and that only the deposit withholds.
     pub(in crate::deposit) fn find_withheld_edition(&self) -> Option<&FileInfo> {
         let record = self.records.values().find(|record| {

@@ -494,6 +494,58 @@ fn repeated_release_skips_a_postponed_file_on_an_old_disk() {
     assert_eq!(run_at(&mut testbed, 36 * HOUR_S as i64), "a b");
 }
 
+/// Returns a testbed whose publisher was restored after `b` and `a` were deposited, and has refilled
+/// an empty directory in the order `a`, `b`. After `change`, the original directory returns.
+fn return_disk_after_restore(change: impl FnOnce(&mut Testbed)) -> Testbed {
+    let mut testbed = deposit_embargoed(&["b", "a"]);
+    let old_copies = std::mem::take(&mut testbed.custodian.disk.copies);
+    testbed.restart_custodian();
+    testbed.change_library().deleted_names.insert("b".into());
+    restore_publisher(&mut testbed, true);
+    testbed.connect();
+    testbed.run_until_idle();
+    testbed.change_library().deleted_names.clear();
+    testbed.run_until_idle();
+    change(&mut testbed);
+    testbed.custodian.disk.copies = old_copies;
+    testbed.restart_custodian();
+    testbed.run_until_idle();
+    testbed
+}
+
+#[test]
+fn serials_that_were_reissued_after_a_restore_yield_to_those_of_an_old_disk() {
+    let mut testbed = return_disk_after_restore(|_| {});
+    assert_eq!(run_at(&mut testbed, 12 * HOUR_S as i64), "b");
+}
+
+#[test]
+fn file_that_was_postponed_after_a_restore_keeps_its_serial_on_an_old_disk() {
+    let mut testbed = return_disk_after_restore(|testbed| {
+        testbed.change_library().deleted_names.insert("b".into());
+        testbed.run_until_idle();
+        testbed.change_library().deleted_names.clear();
+        testbed.run_until_idle();
+    });
+    assert_eq!(run_at(&mut testbed, 12 * HOUR_S as i64), "a");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the file has its former serial")]
+fn known_issue_file_that_is_withdrawn_and_shared_again_after_a_restore_keeps_its_turn() {
+    let mut testbed = return_disk_after_restore(|testbed| {
+        let content = testbed.publisher.disk.library["b"].clone();
+        testbed.change_library().withdraw_file("b");
+        testbed.run_until_idle();
+        testbed.change_library().withdrawn_hashes.clear();
+        testbed.change_library().library.insert("b".into(), content);
+        testbed.run_until_idle();
+        assert_eq!(testbed.get_progress().waiting.file_count, 2);
+    });
+    let offered = run_at(&mut testbed, 12 * HOUR_S as i64);
+    assert_eq!(offered, "a", "known issue: the file has its former serial");
+}
+
 #[test]
 fn renamed_and_deleted_file_on_a_returning_disk_stays_released() {
     let mut testbed = deposit_embargoed(&["a", "b"]);
