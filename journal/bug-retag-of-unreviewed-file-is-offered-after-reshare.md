@@ -13,4 +13,8 @@ offered.
 **Cost.** The tags of such a file are read twice. It needs the original's sketch, which a file below 1 KiB lacks. The preview lists the
 retag as offered.
 
+The mark of an unreviewed content outlives its file. So a retag of an accepted file is withheld too when its directory is shared again, if
+it has flagged metadata and an unreviewed version of its audio ever existed there, even a deleted one. `share add` names it, and
+`share accept` offers it. An independent test of the library found this.
+
 **Test.** `similar_files::retag_of_an_unreviewed_file_stays_unreviewed_when_its_directory_is_shared_again`.

@@ -16,7 +16,7 @@ use super::preview::PreviewedFiles;
 use super::restrictions::{DecisionId, Grant, Restrictions, Verdict};
 use super::suspected_directories::read_directory_hint;
 use super::walk::{Item, Walk, walk_tree};
-use super::{Library, ShareOptions, rules};
+use super::{Library, OmissionReason, ShareOptions, rules};
 use crate::platform;
 
 pub(super) struct Draft {
@@ -301,12 +301,21 @@ impl Draft {
                 ids_by_file_id.extend(stamp.file_id().map(|file_id| (file_id, id)));
             }
         }
+        let mut unreviewed_files = Vec::new();
         index.visit_slots(&[], |slot, _| {
             let moved_id = slot.entry.stamp.file_id().and_then(|id| ids_by_file_id.get(&id));
             for id in list_ids(slot.entry.path()).into_iter().chain(moved_id.copied()) {
                 self.restrictions.withdraw_content(id, slot.entry.hash(), slot.entry.stamp);
+                if slot.reason == Some(OmissionReason::Unreviewed) {
+                    unreviewed_files.push((slot.entry.path.clone(), slot.entry.stamp.state()));
+                }
             }
         });
+        for (path, state) in unreviewed_files {
+            if let Some(stamp) = Stamp::read(Path::new(&path)).filter(|new| new.state() != state) {
+                self.restrictions.mark_unreviewed_edit(stamp);
+            }
+        }
         self.record_withdrawn_downloads(index, &[]);
     }
 

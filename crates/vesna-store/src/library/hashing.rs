@@ -19,7 +19,9 @@ use super::log::MAX_BATCH_LEN;
 use super::open::open_regular_file;
 use super::reader::OpenFile;
 use super::report::Reporter;
+use super::restrictions::Verdict;
 use super::sketch::MIN_SKETCHED_LEN;
+use super::tags::{self, Disclosure};
 use crate::directory::generate_bytes;
 use crate::tree_file::TreeFile;
 
@@ -163,7 +165,18 @@ impl Hashing<'_> {
             self.reporter.request_retry();
         }
         let is_cancelled = || self.is_cancelled.load(Ordering::Relaxed);
+        // The tag parser does not read a download that the user has not shared.
+        let is_unreviewed_edit = {
+            let restrictions = self.index.restrictions.read();
+            restrictions.is_unreviewed_edit(job.stamp)
+                && restrictions.find_ids(Verdict::Downloaded, [Subject::Content(hash)]).is_empty()
+        };
+        let needs_review = is_unreviewed_edit
+            && tags::read_metadata(&file, job.path(), true).1.iter().any(Disclosure::needs_review);
         self.index.update_restrictions(&job.path, Some(hash), |restrictions| {
+            if needs_review {
+                restrictions.require_metadata_review(hash, job.stamp.size);
+            }
             // The user may have named the file again while it was hashed.
             if !is_marked && !is_cancelled() {
                 restrictions.withdraw_content(id, hash, job.stamp);

@@ -378,3 +378,59 @@ fn new_file_needs_a_review_if_the_copied_directory_has_its_old_files_renamed() {
         assert_eq!(fixture.share_and_list(share), ["episode.ogg", "public.ogg"]);
     }
 }
+
+/// Returns a fixture that shares `share`, in which `share/d/talk.mp3` is unreviewed.
+fn create_fixture_with_unreviewed_file() -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.write_recording("share/d/public.ogg", 100);
+    fixture.index_share("share");
+    fs::write(fixture.get_path("share/d/talk.mp3"), TAGGED_MP3).unwrap();
+    fixture.index_share("share");
+    assert_eq!(list_offered_paths(&fixture), [fixture.get_path("share/d/public.ogg")]);
+    fixture
+}
+
+fn list_offered_paths(fixture: &Fixture) -> Vec<PathBuf> {
+    fixture.library().list_files("", 0, 100).files.into_iter().map(|file| file.path).collect()
+}
+
+/// Returns `TAGGED_MP3` with an ID3v1 tag that has `title`.
+fn retag_sample(title: &str) -> Vec<u8> {
+    [TAGGED_MP3, format!("TAG{title:\0<125}").as_bytes()].concat()
+}
+
+#[test]
+fn unindexed_edit_of_an_unreviewed_file_stays_unreviewed_after_a_withdrawal() {
+    let (retag, clean) = (retag_sample("Interview"), b"content without metadata".to_vec());
+    for (content, is_scanned, expected_count) in
+        [(&retag, false, 1), (&retag, true, 1), (&clean, true, 2)]
+    {
+        let mut fixture = create_fixture_with_unreviewed_file();
+        let path = fixture.get_path("share/d/talk.mp3");
+        fs::write(&path, content).unwrap();
+        fixture.remove_share("share/d");
+        if is_scanned {
+            fixture.index_share("share");
+            fixture.rename("share/d/talk.mp3", "share/d/renamed.mp3");
+        }
+        fixture.share_and_list("share/d");
+        assert_eq!(list_offered_paths(&fixture).len(), expected_count, "{is_scanned}");
+        // Without `is_scanned`, the reason for the omission depends on the withdrawal's scan.
+        if is_scanned && expected_count == 1 {
+            let share = fixture.library().accept_changes(&fixture.get_path("share")).unwrap();
+            fixture.wait_for_share(&share);
+            assert_eq!(list_offered_paths(&fixture).len(), 2, "{is_scanned}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the retag is offered")]
+fn known_issue_unreviewed_file_is_retagged_while_its_share_is_removed() {
+    let mut fixture = create_fixture_with_unreviewed_file();
+    fixture.remove_share("share");
+    let path = fixture.get_path("share/d/talk.mp3");
+    fs::write(&path, retag_sample("Interview")).unwrap();
+    fixture.share_and_list("share");
+    assert!(!list_offered_paths(&fixture).contains(&path), "known issue: the retag is offered");
+}

@@ -205,6 +205,7 @@ impl Restrictions {
             }
             Grant::Metadata | Grant::Directory(_) => {
                 self.find_ids(Verdict::Unreviewed, [unreviewed]).is_empty()
+                    && !self.is_unreviewed_edit(entry.stamp)
             }
         }
     }
@@ -284,6 +285,16 @@ impl Restrictions {
         }
     }
 
+    /// Records that the unread file with `stamp` has replaced an unreviewed content.
+    pub(in crate::library) fn mark_unreviewed_edit(&mut self, stamp: Stamp) {
+        let id = self.get_or_create_review();
+        self.add_mark(id, Subject::State(stamp));
+    }
+
+    pub(in crate::library) fn is_unreviewed_edit(&self, stamp: Stamp) -> bool {
+        !self.find_ids(Verdict::Unreviewed, [Subject::State(stamp)]).is_empty()
+    }
+
     fn mark_unreviewed(&mut self, hash: ContentHash, size: u64) {
         let id = self.get_or_create_review();
         self.add_mark(id, Subject::UnreviewedContent(hash));
@@ -321,6 +332,23 @@ mod tests {
     use std::ffi::OsStr;
 
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: the file is offered")]
+    fn known_issue_unreviewed_file_was_withdrawn_before_an_upgrade() {
+        let (hash, stamp) = (ContentHash([1; 32]), Stamp::from_version_1((1, 1, 1, 1)));
+        let entry = Entry::new(OsStr::new("/radio/week/1.mp3").into(), hash, stamp);
+        let entry = Entry { needs_review: true, ..entry };
+        let mut restrictions = Restrictions::default();
+        assert_eq!(restrictions.find_reason(&entry), Some(OmissionReason::Unreviewed));
+        // Release fb2d487 withdrew `entry` without `remember_unreviewed`, and deleted it.
+        let id = restrictions.create_decision(Verdict::Withdrawn);
+        restrictions.withdraw_content(id, hash, stamp);
+        let grant_id = restrictions.create_decision(Verdict::Grant(Grant::Directory(id)));
+        restrictions.add_mark(grant_id, Subject::State(stamp));
+        restrictions.apply_grants(&entry);
+        assert!(restrictions.find_reason(&entry).is_some(), "known issue: the file is offered");
+    }
 
     #[test]
     fn unreviewed_entry_of_an_earlier_description_version_is_remembered() {
