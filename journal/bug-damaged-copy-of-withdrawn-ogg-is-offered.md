@@ -1,4 +1,4 @@
-# A copy of a withdrawn Ogg or fragmented MP4 file with a gap was offered
+# A copy of a withdrawn Ogg or fragmented MP4 file with a gap was offered (partly fixed)
 
 **Found by** an independent test of the fix for [short Ogg pages](bug-retag-of-short-ogg-pages-is-offered.md), which had caused it.
 
@@ -12,3 +12,4 @@
 damaged can still match neither.
 
 **Test.** `similar_files::copy_of_a_withdrawn_file_with_short_pages_or_fragments_and_a_gap_needs_a_review`.
+`known_issue_damaged_remux_of_a_withdrawn_ogg_file_is_offered` shows what is open.

@@ -1,4 +1,4 @@
-# A full disk of deposits evicted the mirror's copies on another disk
+# A full disk of deposits evicted the mirror's copies on another disk (partly fixed)
 
 ## Found by
 
@@ -21,6 +21,7 @@ It takes the directory that needs the space, and does nothing unless that is on 
 
 Subvolumes of Btrfs and datasets of ZFS have their own devices, so a mirror in another one does not give way, although they share space.
 On Windows no device is read, so a directory that is linked to another disk still counts as being on the same one.
+No test shows that, since it needs Windows with two disks.
 
 ## Test
 

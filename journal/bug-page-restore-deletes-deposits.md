@@ -1,4 +1,4 @@
-# A restore in the page deleted friends' deposits and a newer publishing key
+# A restore in the page deleted friends' deposits and a newer publishing key (partly fixed)
 
 ## Found by
 
@@ -36,3 +36,5 @@ The refusal tells whoever is at a locked page that the node has a deposit or a k
 
 `operator::page_restore_is_refused_while_the_node_stores_a_deposit` and
 `operator::page_restore_is_refused_while_the_node_has_the_only_copy_of_a_publishing_key`. Without the check, both restores succeed.
+
+`known_issue_page_restore_before_the_passphrase_deletes_a_deposit` shows what is open.

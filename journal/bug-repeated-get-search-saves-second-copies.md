@@ -1,4 +1,4 @@
-# A repeated `get --search` saved a series twice
+# A repeated `get --search` saved a series twice (partly fixed)
 
 **Found by** an independent test of the clients.
 
@@ -14,6 +14,7 @@ its output path.
 of `get -` remain chosen names, since a script may have edited them.
 
 **Test.** `fetching_all_results_again_saves_no_copy_under_the_directory_of_another_holder`.
+`known_issue_piping_a_search_into_get_again_saves_a_second_copy` shows what is open.
 
 An independent test of the fix found one more cost. A result that was downloaded under another name, and deleted by hand, is fetched to that
 name again, and not into its series' directory. `get HASH` does the same, as promised for a repeated request, so this stays.

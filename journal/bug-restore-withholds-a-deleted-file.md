@@ -1,4 +1,4 @@
-# A restore left a deleted file withheld
+# A restore left a deleted file withheld (partly fixed)
 
 **Found by** an independent test of 65f0674.
 
@@ -14,3 +14,4 @@ returning disk kept the file, but never served it again.
 file whose only copy is below the mount point is still withheld there.
 
 **Test.** `deleted_file_whose_directory_was_hidden_without_the_disk_stays_released_after_a_restore`.
+`known_issue_hiding_names_withholds_a_missing_file_below_the_mount_point` shows what is open.

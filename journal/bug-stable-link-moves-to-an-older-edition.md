@@ -1,4 +1,4 @@
-# A stable link's request moved to an older edition
+# A stable link's request moved to an older edition (partly fixed)
 
 **Found by** an independent test of [the fix for a stable link beside a hash link](bug-stable-link-waits-beside-a-hash-link.md), which had
 widened it.
@@ -18,3 +18,5 @@ lookup.
 
 **Test.** `replacement::neither_a_lookup_nor_a_repetition_moves_a_request_to_an_older_edition` and
 `edition_replacement::selection_from_a_shown_edition_does_not_move_to_an_older_one`.
+`known_issue_request_without_a_rank_moves_to_an_older_edition` and `known_issue_request_waits_for_a_lost_edition_with_a_future_serial`
+show what is open.

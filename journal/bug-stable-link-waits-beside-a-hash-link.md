@@ -18,4 +18,6 @@ edition is opened, since resuming it would fetch a collection that the user has 
 
 **Tests.** `downloads::request_for_a_replaced_edition_completes_when_a_hash_link_opens_the_newest`, and in `replacement`,
 `stable_link_takes_the_edition_that_a_hash_link_requests_and_both_keep_their_files` and
-`running_request_keeps_its_stable_link_when_another_edition_is_opened`. Its two `known_issue_` tests show what is open.
+`running_request_keeps_its_stable_link_when_another_edition_is_opened`.
+`known_issue_stable_link_waits_in_a_request_that_a_hash_link_shares` and
+`known_issue_paused_request_loses_its_stable_link_when_another_edition_is_opened` show what is open.

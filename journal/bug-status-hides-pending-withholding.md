@@ -1,4 +1,4 @@
-# `deposit status` showed nothing pending while an original was still due
+# `deposit status` showed nothing pending while an original was still due (partly fixed)
 
 **Found by** an independent test of the operator's tools.
 
@@ -13,8 +13,9 @@ own scans.
 
 **Limit.** An independent test of deposits once saw a deleted file stay `waiting` and missing during long hashing, with no *Pending* line.
 Until the scan ends, the file may be among those that are not hashed yet, and to withhold it would cost its position in the schedule. No fix
-was attempted, and no test shows it. The manual says to stay online until the indexing has ended.
+was attempted. The manual says to stay online until the indexing has ended.
 
 **Cost.** One `stat` for each file, at `deposit status` and `deposit stop`.
 
 **Test.** `deposit_commands::status_right_after_an_edit_shows_the_pending_withholding`. Before, no line was printed.
+`known_issue_deleted_file_stays_waiting_during_long_hashing` shows the limit.

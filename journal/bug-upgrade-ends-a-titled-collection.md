@@ -1,4 +1,4 @@
-# An upgrade silently ended a collection whose title is a hidden directory name
+# An upgrade silently ended a collection whose title is a hidden directory name (partly fixed)
 
 **Found by** an independent test of the fix for [titles with hidden names](bug-collection-title-keeps-hidden-directory-names.md), which had
 caused it.
@@ -15,3 +15,4 @@ it outdated. The text names both causes.
 names fails until it can. A title that was left over from names hidden before the upgrade stays public until `collection remove`.
 
 **Test.** `upgrade_approves_a_title_only_if_its_directory_names_were_hidden_before` in the store.
+`known_issue_default_title_keeps_names_that_were_hidden_before_the_upgrade` shows the title that stays public.

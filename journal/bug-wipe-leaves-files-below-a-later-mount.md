@@ -13,7 +13,8 @@ the shutdown.
 Earlier releases wrote no markers, and looking below a mount point needs privileges. So in a data directory without
 `mounts.checked.vesna`, every mounted subdirectory counts as marked: at the first start, at a restore, and in a wipe before either.
 
-**Open.** Nothing marks the first files of a node that was killed before its next check.
+**Open.** Nothing marks the first files of a node that was killed before its next check. No test shows it, since the kill must precede a
+check whose time a test does not control.
 
 **Cost.** Up to six more empty files. The wipe also names the directory and fails if it was empty at the mount, or at a mount before the
 upgrade, until the marker is deleted.

@@ -158,3 +158,33 @@ fn neither_a_lookup_nor_a_repetition_moves_a_request_to_an_older_edition() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the request moves to the older edition")]
+fn known_issue_request_without_a_rank_moves_to_an_older_edition() {
+    let mut harness = Harness::new();
+    // An earlier version stored no `edition_rank` with this request for the second edition.
+    let id = harness.start(create_link_request(1002, Selection::Added));
+    harness.restart();
+    harness.downloads.replace_hash(harness.now, id, create_hash(1001), create_rank(&[], 1));
+    assert!(
+        harness.get(id).hash == create_hash(1002),
+        "known issue: the request moves to the older edition"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the request keeps the lost edition")]
+fn known_issue_request_waits_for_a_lost_edition_with_a_future_serial() {
+    let mut harness = Harness::new();
+    // The edition 1001 was signed with a clock ahead, so its serial exceeds that of its successor.
+    let id = harness.start(NewRequest {
+        edition_rank: Some(Box::new(create_rank(&[], 9))),
+        ..create_link_request(1001, Selection::Added)
+    });
+    harness.downloads.replace_hash(harness.now, id, create_hash(1002), create_rank(&[], 5));
+    assert!(
+        harness.get(id).hash == create_hash(1002),
+        "known issue: the request keeps the lost edition"
+    );
+}

@@ -382,3 +382,22 @@ fn upgrade_approves_a_title_only_if_its_directory_names_were_hidden_before() {
         assert_eq!(create_collection(&fixture, true).is_ok(), was_hidden);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a search finds the hidden directory name")]
+fn known_issue_default_title_keeps_names_that_were_hidden_before_the_upgrade() {
+    let mut fixture = Fixture::new();
+    fixture.write_recording("share/Автор/Книга/1.ogg", 10);
+    fixture.index_share("share");
+    let path = fixture.get_path("share/Автор/Книга");
+    let default_title = fixture.library().get_default_title(&path);
+    set_directory_names(&mut fixture, false);
+    assert_eq!(fixture.search("автор"), [""; 0]);
+    // Release 0.2.0 used this title by default, and stored the same record for a given one.
+    fixture.library().create_collection(&path, Some(&default_title), true).unwrap();
+    let mut fixture = restart_without_title_approvals(fixture);
+    assert!(
+        fixture.search("автор").is_empty(),
+        "known issue: a search finds the hidden directory name"
+    );
+}

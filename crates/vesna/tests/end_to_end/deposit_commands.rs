@@ -110,6 +110,29 @@ fn status_right_after_an_edit_shows_the_pending_withholding() {
     wait_until(|| get_status(&publisher)["own"]["pending_change_count"] == 0);
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "known issue: the deleted file is not withheld")]
+fn known_issue_deleted_file_stays_waiting_during_long_hashing() {
+    let [mut publisher, custodian] = start_line();
+    let hash = deposit_waiting_file(&publisher, &custodian);
+    publisher.stop_process();
+    // Hashing 1 TiB of sparse files outlasts the test. A start has no quiet period.
+    for number in 0..16 {
+        let file = File::create(publisher.resolve_path(format!("radio/{number}.wav"))).unwrap();
+        file.set_len((1 << 36) - 1).unwrap();
+    }
+    fs::remove_file(publisher.resolve_path(FILE_PATH)).unwrap();
+    publisher.run(&[]);
+    wait_until(|| {
+        let files = publisher.query_json(&["deposit", "files"]);
+        files.iter().any(|file| file["hash"] == hash && file["is_missing"] == true)
+    });
+    let state = get_file_state(&publisher, &hash);
+    assert_eq!(publisher.query_json(&["status"])[0]["is_indexing"], true);
+    assert_eq!(state, "withheld", "known issue: the deleted file is not withheld");
+}
+
 #[test]
 fn replacement_that_is_renamed_during_its_quiet_period_withholds_the_original() {
     let [publisher, custodian] = &start_line();

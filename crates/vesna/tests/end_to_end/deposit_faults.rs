@@ -817,6 +817,44 @@ fn deleted_file_whose_directory_was_hidden_without_the_disk_stays_released_after
     wait_until(|| list_directories(&stranger) == ["", ""]);
 }
 
+#[test]
+#[should_panic(expected = "known issue: the deleted file is withheld")]
+fn known_issue_hiding_names_withholds_a_missing_file_below_the_mount_point() {
+    let [mut publisher, mut custodian] = start_line();
+    publisher.share_file("Ivanov/Эфир 2.mp3", &[2]);
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    restart_with_other_directory(&publisher, &mut custodian);
+    publisher.share_file("Ivanov/Эфир 1.mp3", &[1]);
+    wait_for_deposit(&publisher, "complete", [0, 1, 1, 0]);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+    fs::remove_file(publisher.resolve_path("radio/Ivanov/Эфир 1.mp3")).unwrap();
+    publisher.expect_success(&["share", "add", "radio"]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 1]);
+
+    custodian.stop_process();
+    wait_for_state(&publisher, "offline");
+    publisher.expect_success(&["share", "add", "radio", "--no-directory-names"]);
+    swap_deposit_directory(&custodian);
+    custodian.run(&[]);
+    wait_until(|| {
+        let own = &get_status(&publisher)["own"];
+        own["state"] == "complete" && own["pending_change_count"] == 0
+    });
+    custodian.stop_process();
+    restore_backup(&mut publisher);
+    swap_deposit_directory(&custodian);
+    custodian.run(&[]);
+    publisher.share_file("Эфир 2.mp3", &[2]);
+    wait_until(|| {
+        let own = &get_status(&publisher)["own"];
+        own["state"] == "complete" && own["missing"]["file_count"] == 1
+    });
+    let withheld_count = get_status(&publisher)["own"]["withheld"]["file_count"].take();
+    assert_eq!(withheld_count, 0, "known issue: the deleted file is withheld");
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn returning_disk_releases_a_renamed_file_in_its_turn_while_the_publisher_is_offline() {

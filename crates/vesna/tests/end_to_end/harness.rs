@@ -61,6 +61,12 @@ impl TestNode {
         self.wait_for_endpoint();
     }
 
+    /// Starts the background process of `vesna start`, which takes the passphrase from the page.
+    pub(crate) fn run_from_page(&mut self) {
+        self.process = Some(self.build_command(&["start", "--background"]).spawn().unwrap());
+        self.wait_for_endpoint();
+    }
+
     fn wait_for_endpoint(&mut self) {
         wait_until(|| {
             let exit_status = self.process.as_mut().unwrap().try_wait().unwrap();

@@ -56,6 +56,30 @@ fn page_restore_is_refused_while_the_node_stores_a_deposit() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the restore deletes the deposit")]
+fn known_issue_page_restore_before_the_passphrase_deletes_a_deposit() {
+    let [publisher, mut custodian] = start_line();
+    publisher.share_file("Эфир.mp3", b"only copy");
+    deposits::start_deposit(&publisher, &custodian);
+    deposits::wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    let copy = export_to_new_home(&custodian);
+    custodian.stop_process();
+    custodian.expect_success(&["passphrase", "--new-passphrase-file", "passphrase.txt"]);
+    custodian.run_from_page();
+    let startup: Value = connect_client(&custodian).get("startup").unwrap();
+    assert_eq!(startup["state"], "locked");
+    if let Err(error) = restore_from_page(&custodian, &copy, json!({ "resume_mirror": true })) {
+        assert!(error.to_string().contains("deposit"), "{error}");
+        return;
+    }
+    let status = deposits::get_status(&custodian);
+    assert_eq!(
+        status["stored"][0]["file_count"], 1,
+        "known issue: the restore deletes the deposit"
+    );
+}
+
+#[test]
 fn page_restore_is_refused_while_the_node_has_the_only_copy_of_a_publishing_key() {
     for is_exported in [false, true] {
         let node = TestNode::start();

@@ -255,3 +255,22 @@ fn fetching_all_results_again_saves_no_copy_under_the_directory_of_another_holde
     anna.expect_success(&["get", "--search", "хроника", "--output", "other"]);
     assert_eq!(anna.read_file("other/Архив/хроника.mp3"), b"episode");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the file is saved twice")]
+fn known_issue_piping_a_search_into_get_again_saves_a_second_copy() {
+    let [boris, anna, vera] = start_line();
+    for (holder, directory) in [(&boris, "Радио"), (&vera, "Архив")] {
+        holder.write_file(&format!("radio/{directory}/хроника.mp3"), b"episode");
+        holder.expect_success(&["share", "add", "radio"]);
+        let results = anna.expect_success(&["search", "хроника", "--json"]);
+        let mut command = anna.build_command(&["get", "-", "--output", "saved/"]);
+        let mut process = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+        process.stdin.take().unwrap().write_all(results.as_bytes()).unwrap();
+        assert!(process.wait().unwrap().success());
+        holder.expect_success(&["share", "remove", "radio"]);
+    }
+    assert_eq!(anna.read_file("saved/Радио/хроника.mp3"), b"episode");
+    let has_second_copy = anna.resolve_path("saved/Архив/хроника.mp3").exists();
+    assert!(!has_second_copy, "known issue: the file is saved twice");
+}

@@ -473,6 +473,18 @@ fn copy_of_a_withdrawn_file_with_short_pages_or_fragments_and_a_gap_needs_a_revi
 }
 
 #[test]
+#[should_panic(expected = "known issue: the damaged remux of a withdrawn file is offered")]
+fn known_issue_damaged_remux_of_a_withdrawn_ogg_file_is_offered() {
+    let audio = generate_content(200_000);
+    let (original, remux) = (build_ogg(&audio, 250), build_ogg(&audio, 1));
+    assert!(!is_offered_in_new_share(&original, &remux));
+    assert!(
+        !is_offered_in_new_share(&original, &[&remux[..3000], &remux[3500..]].concat()),
+        "known issue: the damaged remux of a withdrawn file is offered"
+    );
+}
+
+#[test]
 fn retag_of_an_unreviewed_file_stays_unreviewed_when_its_directory_is_shared_again() {
     let add_comment = |text: &[u8; 6], audio: &[u8]| {
         [b"ID3\x03\0\0\0\0\0\x15COMM\0\0\0\x0b\0\0\0eng\0", &text[..], audio].concat()
