@@ -16,6 +16,10 @@ image and an older custodian, once the publisher has connected.
 the hash of a deleted file. Raising every serial covered that, but [reordered other files](bug-restore-reorders-files-on-a-returning-disk.md).
 `known_issue_file_that_is_withdrawn_and_shared_again_after_a_restore_keeps_its_turn` shows it.
 
+An independent test of the last fix showed the same for a file that was missing at the restore, and at any time after it, since
+`is_replacement` is never cleared. Under a new name, both cases are a regression: 7f0a45b withheld the renamed copy, which then got its new
+serial. That withholding released the next episode early after any rename during the disk's absence, without a restore, so it was not brought back.
+
 **Cost.** The records `deposit-originals` and `deposit-substitutes` have the optional field `last_serial`.
 
 **Tests.** `returning_disk_releases_a_postponed_file_last_while_the_publisher_is_offline`, its variant for a renamed file, and
