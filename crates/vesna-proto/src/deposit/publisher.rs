@@ -554,6 +554,10 @@ impl Publisher {
     fn read_library(&mut self, storage: &mut impl PublisherStorage) {
         if self.ledger.id.is_none() {
             storage.take_removals();
+            if self.has_remaining_files() {
+                self.is_library_changed = storage.is_indexing();
+                self.review_remaining_files(storage);
+            }
             return;
         }
         self.is_library_changed = storage.is_indexing();
@@ -598,7 +602,8 @@ impl Publisher {
     }
 
     fn get_read_time(&self) -> Option<Time> {
-        (self.is_library_changed && self.ledger.id.is_some()).then_some(self.read_at)
+        let needs_library = self.ledger.id.is_some() || self.has_remaining_files();
+        (self.is_library_changed && needs_library).then_some(self.read_at)
     }
 
     fn is_custodian(&self, link: LinkId) -> bool {

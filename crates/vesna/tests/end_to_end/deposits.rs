@@ -120,6 +120,25 @@ fn later_file_waits_for_its_release_and_only_a_withdrawal_removes_one() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the withdrawal is refused")]
+fn known_issue_original_that_is_edited_after_a_stop_cannot_be_withdrawn() {
+    let [publisher, mut custodian] = start_line();
+    let hash = publisher.share_file("Эфир.mp3", b"original with a name");
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    custodian.stop_process();
+    publisher.expect_success(&["deposit", "stop"]);
+    publisher.share_file("Эфир.mp3", b"redacted");
+    custodian.run(&[]);
+    wait_until(|| {
+        get_status(&publisher)["former_custodians_with_unknown_files"] == json!(["next"])
+    });
+    let output = publisher.build_command(&["deposit", "withdraw", &hash]).output().unwrap();
+    assert!(output.status.success(), "known issue: the withdrawal is refused");
+    wait_until(|| get_status(&custodian)["stored"] == json!([]));
+}
+
+#[test]
 fn transfer_resumes_after_a_crash_of_either_side() {
     const LEN: u64 = 2_000_000;
     let mut nodes: [_; 3] = start_line();

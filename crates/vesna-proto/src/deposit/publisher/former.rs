@@ -152,6 +152,11 @@ impl Publisher {
         }
     }
 
+    /// Returns whether a connected former custodian has listed a file that it may not delete.
+    pub(super) fn has_remaining_files(&self) -> bool {
+        self.connections.values().any(|connection| !connection.remaining_hashes.is_empty())
+    }
+
     /// Lists a former deposit again if one of its remaining files has returned or was withdrawn.
     pub(super) fn review_remaining_files(&mut self, storage: &mut impl PublisherStorage) {
         let mut needs_save = false;

@@ -95,3 +95,30 @@ fn known_issue_stop_deletes_the_intact_copy_of_a_silently_damaged_file() {
     testbed.run_until_idle();
     assert_eq!(count_copies(&testbed), 1, "known issue: the only intact copy is deleted");
 }
+
+#[test]
+fn former_deposit_ends_when_its_missing_file_returns_without_a_ledger() {
+    let mut testbed = lose_file_before_reconnection(None);
+    // The confirmed end of a later custodian's deposit saves this ledger.
+    testbed.publisher.disk.save_ledger(&Ledger::new(None)).unwrap();
+    testbed.restart_publisher();
+    testbed.run_until_idle();
+    assert_eq!((&*testbed.list_offered(), count_copies(&testbed)), ("", 1));
+    testbed.change_library().deleted_names.clear();
+    assert_deposit_ended(&mut testbed);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the withdrawn file is kept")]
+fn known_issue_former_custodian_keeps_a_file_withdrawn_between_a_stop_and_a_request() {
+    let mut testbed = replace_offline_custodian(None);
+    testbed.change_library().withdraw_file("a");
+    // The removal of a whole share leaves no withdrawn hash in the library.
+    testbed.publisher.disk.withdrawn_hashes.clear();
+    testbed.run_until_idle();
+    testbed.set_custodian(list_next_custodians()[1]).unwrap();
+    testbed.restart_publisher();
+    testbed.run_until_idle();
+    assert_eq!(testbed.list_offered(), "");
+    assert_eq!(count_copies(&testbed), 0, "known issue: the withdrawn file is kept");
+}
