@@ -1,10 +1,10 @@
 //! What the user sees of deposits.
 
 use serde::{Deserialize, Serialize};
-use vesna_proto::LinkId;
 use vesna_proto::deposit::{
     DepositProgress, DepositSummary, DepositedFile, Deposits, FormerState, Schedule,
 };
+use vesna_proto::{ContentHash, LinkId};
 
 use super::{DepositFriend, DepositWorker};
 use crate::context::get_unix_time;
@@ -38,6 +38,9 @@ pub struct OwnDeposit {
     pub schedule: Schedule,
     /// The next time of `schedule`, in seconds since 1970.
     pub next_release_unix_s: u64,
+    /// The files that the node's catalog must stop listing before the custodian releases it.
+    #[serde(default)]
+    pub catalog_blocking_hashes: Vec<ContentHash>,
     /// What is stored and released.
     #[serde(flatten)]
     pub progress: DepositProgress,
@@ -82,6 +85,7 @@ impl DepositWorker {
                 custodian: list_names(&|link| link == chosen.link()).pop(),
                 schedule: choice.schedule,
                 next_release_unix_s: choice.schedule.get_next_time(get_unix_time()),
+                catalog_blocking_hashes: publisher.list_catalog_blocking_hashes(),
                 progress: publisher.get_progress(),
             }),
             candidates: (friends.iter())

@@ -16,6 +16,7 @@ mod demo;
 mod deposit_commands;
 mod deposit_faults;
 mod deposit_origins;
+mod deposit_reports;
 mod deposit_withdrawals;
 mod deposits;
 mod download_identity;

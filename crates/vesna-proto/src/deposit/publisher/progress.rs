@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::{FormerState, Publisher};
-use crate::LinkId;
 use crate::deposit::session::Transfer;
 use crate::deposit::{DepositedFile, FileState, Refusal};
+use crate::{ContentHash, LinkId};
 
 /// What a publisher and its custodian are doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +103,13 @@ impl Publisher {
             quota_bytes: report.map(|report| report.quota_bytes),
             used_bytes: report.map(|report| report.used_bytes),
         }
+    }
+
+    /// Returns the withdrawn or excluded files that a withheld catalog lists.
+    pub fn list_catalog_blocking_hashes(&self) -> Vec<ContentHash> {
+        self.ledger
+            .find_withheld_edition()
+            .map_or_else(Vec::new, |_| self.ledger.list_secret_hashes())
     }
 
     /// Returns the files of the deposit: first the missing ones, and then by state and name.

@@ -76,7 +76,8 @@ pub(super) fn describe_file(DepositedFile { file, state, is_missing }: &Deposite
     format!("{}  {state:8}  {:>9}  {}{note}", file.hash, format_size(file.size), file.name)
 }
 
-fn describe_own_deposit(OwnDeposit { custodian, schedule, progress, .. }: &OwnDeposit) -> Vec<Row> {
+fn describe_own_deposit(own: &OwnDeposit) -> Vec<Row> {
+    let OwnDeposit { custodian, schedule, progress, catalog_blocking_hashes, .. } = own;
     let name = custodian.as_deref().unwrap_or("a removed friend");
     let release = match progress.has_backlog {
         true => "released together once all are sent".to_owned(),
@@ -122,6 +123,11 @@ fn describe_own_deposit(OwnDeposit { custodian, schedule, progress, .. }: &OwnDe
         let advice = "kept and not served; see `vesna deposit files` and `recover`";
         rows.push(("Withheld", format!("{}; {advice}", describe_totals(progress.withheld))));
     }
+    // One command per hash: `catalog remove` refuses all hashes if one is already removed.
+    rows.extend(catalog_blocking_hashes.iter().map(|hash| {
+        let note = "withheld, because an edition lists a file that you withdrew or excluded";
+        ("Catalog", format!("{note}; run `vesna catalog remove {hash}`, unless you already have"))
+    }));
     rows
 }
 
