@@ -11,24 +11,25 @@ Their tests are expected to fail.
 | --- | --- |
 | [The key of an added link lists a false name first](bug-added-link-lists-false-name-first.md) | `known_issue_key_of_an_added_link_lists_a_file_under_a_false_name_first` |
 | [A node remembers a search that it answered for hours](bug-answered-search-is-remembered.md) | `known_issue_holder_remembers_a_search_after_60_s` |
-| [The header of an APE tag is read as an ID3v1 tag](bug-ape-header-is-read-as-id3v1.md) | `known_issue_header_of_an_ape_tag_is_read_as_id3v1` |
+| [A collection names a withdrawn recording that was retagged under a new name](bug-collection-names-a-retagged-and-withdrawn-file.md) | `known_issue_collection_names_a_deleted_file_whose_replacement_is_withdrawn` |
 | [Copies lose the last words of long texts](bug-copies-lose-words-of-long-texts.md) | `known_issue_deposit_cuts_a_text_at_512_bytes` |
 | [Deleting the last retracted episode ends the sharing of a collection](bug-deleting-last-retracted-episode-ends-sharing.md) | `known_issue_deleting_the_last_retracted_episode_ends_the_sharing` |
-| [A download got no byte for 43 s on congested routes](bug-download-stalls-on-congested-routes.md) | See the file |
+| [After silent damage, `deposit stop` deletes the only intact copy](bug-deposit-stop-deletes-only-intact-copy.md) | See the file |
+| [A download got no byte for 43 s on congested routes](bug-download-stalls-on-congested-routes.md) | `known_issue_break_of_a_starved_circuit_restarts_its_timeout` |
 | [An edition that is withheld at a restore does not return](bug-edition-withheld-at-restore-does-not-return.md) | `known_issue_edition_that_is_withheld_at_a_restore_does_not_return` |
 | [An entry can see what its client does](bug-entry-sees-its-client.md) | `known_issue_entry_learns_who_searches_for_what` |
-| [A disk that returns after 30 days can serve a withdrawn file](bug-expired-substitute-misses-a-withdrawal.md) | See the file |
 | [False hits mislead repair](bug-false-hits-mislead-repair.md) | `known_issue_false_hits_keep_repair_from_a_rare_shard` |
+| [A former custodian keeps a file that was withdrawn while it was offline](bug-former-custodian-keeps-a-withdrawn-file.md) | See the file |
 | [A friend can confirm that a node serves a file](bug-friend-confirms-a-served-file.md) | `known_issue_friend_confirms_that_a_node_serves_a_file` |
 | [A friend can sometimes name a user](bug-friend-names-a-user.md) | `known_issue_friend_that_knows_the_entry_names_a_holder` |
 | [A friend's record has the time of the last connection](bug-friend-record-has-last-connection-time.md) | `known_issue_record_of_a_friend_has_the_time_of_its_last_connection` |
-| [`get` printed a directory that a retraction had removed](bug-get-prints-directory-that-retraction-removed.md) | `known_issue_get_prints_the_removed_directory_of_a_collection_without_listed_files` |
+| [A restart on a full disk forgets the month's traffic](bug-full-disk-forgets-traffic.md) | `known_issue_restart_on_a_full_disk_forgets_traffic` |
 | [A download of a large batch gets no byte for 30 s](bug-large-batch-waits-without-a-break.md) | `known_issue_large_batch_from_one_holder_stalls_without_a_break` |
 | [A large batch wastes part of a slow downlink](bug-large-batch-wastes-a-slow-downlink.md) | `known_issue_large_batch_on_a_slow_downlink_receives_over_1_25_times_its_bytes` |
-| [Withdrawing 40,000 files exceeds the memory bound](bug-large-withdrawal-exceeds-memory-bound.md) | See the file |
+| [Withdrawing 40,000 files exceeds the memory bound](bug-large-withdrawal-exceeds-memory-bound.md) | `known_issue_large_withdrawal_exceeds_the_memory_bound` |
 | [A holder on a line of 64 kbit/s delivers almost nothing](bug-line-of-64-kbit-delivers-almost-nothing.md) | `known_issue_line_of_64_kbit_is_overloaded` |
-| [A start from the menu offers a set-up below an unmounted disk](bug-menu-start-sets-up-below-unmounted-disk.md) | `known_issue_start_offers_a_set_up_below_an_unmounted_disk` |
 | [A mirror never copies a file that only its own library has](bug-mirror-never-copies-own-library.md) | `known_issue_mirror_lacks_a_listed_file_that_only_its_own_library_has` |
+| [A joined MP3 file that was offered before an upgrade is withheld when it moves](bug-moved-joined-mp3-is-withheld-after-upgrade.md) | `known_issue_copy_of_a_joined_mp3_needs_a_review_after_an_upgrade` |
 | [The next edition unshares an edited episode](bug-next-edition-unshares-an-edited-episode.md) | `known_issue_next_edition_unshares_an_edited_episode` |
 | [A user without an online entry is cut off](bug-no-entry-no-network.md) | `known_issue_user_without_an_online_entry_finds_nothing` |
 | [A longer anthology with numbered names takes an episode](bug-numbered-anthology-takes-episode-again.md) | `known_issue_numbered_anthology_with_other_names_takes_an_episode` |
@@ -36,24 +37,29 @@ Their tests are expected to fail.
 | [An old passphrase and an old copy open later data](bug-old-passphrase-opens-later-data.md) | `known_issue_old_passphrase_and_old_copy_open_later_data` |
 | [One member can crowd out others](bug-one-member-crowds-out-others.md) | `known_issue_one_member_takes_most_of_a_holders_uplink` |
 | [Many open searches exceed the memory bound](bug-open-searches-exceed-memory-bound.md) | `known_issue_many_open_searches_exceed_the_memory_bound` |
+| [After `deposit stop`, the original of an edited file cannot be withdrawn](bug-original-cannot-be-withdrawn-after-a-stop.md) | `known_issue_original_that_is_edited_after_a_stop_cannot_be_withdrawn` |
 | [Copying a shared file over a download unshares it](bug-own-file-copied-over-a-download-is-unshared.md) | `known_issue_own_file_is_copied_over_a_download` |
 | [In a quiet network, a node that does not relay keeps a partitioned entry](bug-partitioned-entry-stays-active.md) | `known_issue_partitioned_entry_stays_active_in_a_quiet_network` |
 | [Checking a passphrase exceeds the bound on memory](bug-passphrase-exceeds-memory-bound.md) | `known_issue_passphrase_exceeds_the_memory_bound` |
+| [`deposit release` right after `catalog add` and `catalog remove` leaves the edition waiting](bug-release-skips-an-edition-after-a-removal.md) | See the file |
+| [`deposit release` skips a file that was just copied and deleted](bug-release-skips-copied-file.md) | `known_issue_release_skips_a_file_that_was_just_copied_and_deleted` |
 | [A file that appears just before a plain rename is overwritten](bug-rename-race-without-noreplace.md) | `known_issue_plain_rename_replaces_a_file_that_appears_after_the_check` |
+| [`share remove` of a renamed directory left its deleted files served](bug-renamed-directory-keeps-missing-file-served.md) | `known_issue_removal_of_a_renamed_directory_skips_its_missing_file` |
 | [A repeated jump of the clock pauses releases](bug-repeated-clock-jump-pauses-releases.md) | `known_issue_clock_that_jumps_ahead_twice_pauses_releases` |
-| [A restore leaves a deleted file withheld](bug-restore-withholds-a-deleted-file.md) | See the file |
+| [Adding a removed share again offers a retag of an unreviewed file](bug-retag-is-offered-after-whole-share-is-added-again.md) | See the file |
 | [In a busy network, a holder that returns is found late](bug-returned-holder-is-found-late.md) | `known_issue_returned_holder_is_found_late_in_a_busy_network` |
 | [Hits are lost across 16 relays or more](bug-routes-overflow-below-18-relays.md) | `every_hit_crosses_15_relays` |
 | [A file is offered while another machine copies it](bug-share-is-added-during-a-remote-copy.md) | `known_issue_share_is_added_during_a_copy_from_another_machine` |
-| [A short Unicode title is decoded as Russian](bug-short-unicode-title-is-decoded-as-russian.md) | `known_issue_short_unicode_title_is_decoded_as_russian` |
+| [After a restore, `share remove` left deleted files served](bug-share-remove-after-restore-keeps-missing-file-served.md) | `known_issue_removal_after_a_restore_skips_the_missing_files_of_its_directory` |
 | [A holder misses searches while its entry's other friends are silent](bug-silent-friend-of-an-entry-hides-a-holder.md) | `known_issue_holder_misses_a_search_while_its_entrys_other_friends_are_silent` |
 | [A slow clock withholds a file that was deleted after its release](bug-slow-clock-withholds-released-file.md) | `known_issue_slow_clock_withholds_a_file_that_was_deleted_after_its_release` |
 | [A member can tell that files belong together](bug-stranger-links-files.md) | `known_issue_stranger_learns_that_files_have_one_holder` |
 | [A trashed subdirectory keeps a renamed collection from being followed](bug-trashed-subdirectory-blocks-rename.md) | `known_issue_rename_is_not_followed_after_a_subdirectory_was_trashed` |
+| [Sharing a directory that 0.2.0 withdrew offers its unreviewed files](bug-unreviewed-file-withdrawn-before-upgrade-is-offered.md) | `known_issue_unreviewed_file_was_withdrawn_before_an_upgrade` |
 | [The full peak and some platforms were never run](bug-untested-load-and-platforms.md) | See the file |
 | [The wipe deletes no download of a running, encrypted 0.2.0](bug-wipe-beside-a-running-earlier-release.md) | `known_issue_wipe_beside_a_running_0_2_0_deletes_no_download` |
 | [A wipe during the start of an encrypted node deletes no download](bug-wipe-during-start-deletes-no-download.md) | `known_issue_wipe_during_the_start_of_an_encrypted_node_deletes_no_download` |
-| [The wipe fails for a subdirectory that became a link to a disk](bug-wipe-fails-for-a-linked-subdirectory.md) | See the file |
+| [The wipe keeps a download of 0.2.0 that was touched before the upgrade](bug-wipe-keeps-a-touched-download-of-0-2-0.md) | `known_issue_download_of_0_2_0_that_was_touched_before_the_upgrade_is_kept` |
 | [The wipe keeps downloads that were restored without their times](bug-wipe-keeps-restored-downloads.md) | `known_issue_wipe_keeps_a_download_that_was_restored_without_its_times` |
 | [A source that has lost its keys is reported as a timeout](bug-wiped-source-times-out.md) | `known_issue_source_that_has_lost_its_keys_reports_no_invalid_route` |
 | [A node with a wrong clock finds nothing through an entry that has no other friend](bug-wrong-clock-finds-nothing-through-leaf-entry.md) | `known_issue_wrong_clock_finds_nothing_through_a_leaf_entry` |
@@ -66,44 +72,61 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | --- | --- |
 | [An anthology took an episode from its series](bug-anthology-takes-an-episode-from-its-series.md) | `numbered_anthology_takes_no_episode_from_a_shorter_series` |
 | [An anthology took an episode from a series that needed pages](bug-anthology-takes-episode-from-paged-series.md) | `only_the_first_page_asks_again_for_the_files_of_holders_with_few_matches` |
-| [Budgets omitted matches from complete lists](bug-budgets-omit-matches-silently.md) | `known_issue_` |
+| [Budgets omitted matches from complete lists](bug-budgets-omit-matches-silently.md) | See the file |
+| [A publisher's catalog released the name of a file that was withdrawn before its release](bug-catalog-releases-name-of-withdrawn-file.md) | `catalog_that_names_a_file_withdrawn_before_its_release_is_withheld` |
 | [A corrected clock removed absent downloads from the list](bug-clock-correction-expires-absent-downloads.md) | `clock_correction_does_not_expire_a_download_on_an_absent_disk` |
+| [A copy of a withdrawn Ogg or fragmented MP4 file with a gap was offered](bug-damaged-copy-of-withdrawn-ogg-is-offered.md) | `known_issue_damaged_remux_of_a_withdrawn_ogg_file_is_offered` |
+| [A download limit hid a node's files while most of it was unused](bug-download-limit-starves-searches.md) | `unused_download_limit_goes_to_the_friend_that_sends_searches` |
 | [Withdrawn files of an early edition stayed offered](bug-early-withdrawn-files-stay-offered.md) | `withdrawals_from_the_first_edition_are_limited_by_the_size_of_the_whole_mirror` |
 | [An edit of a withdrawn file is offered if it overwrites an offered file](bug-edit-overwrites-an-offered-file.md) | `edit_of_a_withdrawn_file_needs_a_review_if_it_overwrites_an_offered_file` |
 | [An edited copy of a withdrawn file was offered](bug-edited-copy-of-a-withdrawn-file-is-offered.md) | `copy_of_a_withdrawn_file_needs_a_review_after_an_edit_outside_the_shares` |
+| [An emptied custodian did not get a superseded catalog back](bug-emptied-custodian-lacks-adopted-catalog.md) | `emptied_custodian_gets_a_superseded_catalog_from_before_a_lost_ledger` |
 | [A route through a retired fallback timed out after a restart](bug-fallback-route-times-out-after-a-restart.md) | `route_through_a_retired_fallback_works_after_that_has_restarted` |
 | [Two friends could learn the addresses of the others](bug-false-observed-address.md) | `known_issue_entry_that_is_the_only_friend_online_chooses_the_address_in_a_beacon` |
+| [A full disk of deposits evicted the mirror's copies on another disk](bug-full-deposit-disk-evicts-mirror-on-other-disk.md) | `full_deposit_disk_evicts_no_copy_from_another_disk` |
 | [A stable link waited for a replaced edition](bug-get-of-stable-link-waits-for-replaced-edition.md) | `stable_link_fetches_the_edition_that_was_signed_during_its_lookup` |
 | [A holder missed searches while its entry changed](bug-hits-lost-when-holders-entry-changes.md) | `repetition_reaches_a_holder_whose_active_entry_was_killed` |
 | [An invite named the address behind a dropped VPN](bug-invite-names-the-address-behind-a-dropped-vpn.md) | `test_invite_has_a_new_interface_only_once_it_carries_a_link` |
 | [A start without both custodian files served the library](bug-lost-custodian-files-serve-the-library.md) | `publisher_that_loses_both_custodian_files_serves_nothing` |
+| [A start from the menu offers a set-up below an unmounted disk](bug-menu-start-sets-up-below-unmounted-disk.md) | `start_refuses_a_set_up_below_a_listed_mount_point` |
 | [The mirror followed a new catalog with the old quota](bug-mirror-follows-a-catalog-with-the-old-quota.md) | `mirror.test.js` |
 | [The library's model accepted either result for too long](bug-model-accepts-either-result.md) | `library_and_downloads_agree_with_the_model` |
 | [A moved collection keeps an absent path](bug-moved-collection-keeps-absent-path.md) | `renamed_directory_with_a_thumbnail_cache_is_followed` |
+| [`get --only DIRECTORY` skipped the rest of a directory](bug-only-skips-the-rest-of-a-directory.md) | `selected_directory_that_has_one_member_gets_its_other_files` |
 | [An original that replaced a download before the upgrade was deleted](bug-original-that-replaced-a-download-before-the-upgrade-is-deleted.md) | `original_that_replaced_a_download_before_the_upgrade_is_named_and_kept` |
 | [An outdated maintainer signed an old catalog](bug-outdated-maintainer-signs-old-catalog.md) | `mirror_keeps_a_file_that_an_outdated_maintainer_omits_but_not_one_that_is_rolled_back` |
 | [An own file that an earlier release had found was deleted](bug-own-file-found-by-earlier-release-is-deleted.md) | `own_file_that_an_earlier_release_has_listed_as_found_is_kept` |
+| [A restore in the page deleted friends' deposits and a newer publishing key](bug-page-restore-deletes-deposits.md) | `known_issue_page_restore_before_the_passphrase_deletes_a_deposit` |
 | [A tag that was read in part passed as clean](bug-partly-parsed-tag-passes-as-clean.md) | `id3_tag_that_is_not_read_whole_needs_a_review` |
 | [A past clock error stopped releases for 30 days](bug-past-clock-error-stops-releases.md) | `clock_that_was_months_ahead_stops_no_later_release` |
 | [A policed line moved to TCP that kept failing](bug-policed-line-moves-to-failing-tcp.md) | `move_to_failing_tcp_is_reverted_and_tried_again_later` |
 | [A server's private /32 hid its public IPv6 address](bug-private-host-address-hides-public-ipv6.md) | `test_private_host_address_without_a_vpn_keeps_public_ipv6` |
 | [Punctuation cut or extended a stable link's title](bug-punctuation-cuts-or-extends-a-stable-link.md) | `decoded_punctuation_does_not_cut_a_title` |
+| [A repeated `get --search` saved a series twice](bug-repeated-get-search-saves-second-copies.md) | `fetching_all_results_again_saves_no_copy_under_the_directory_of_another_holder` |
+| [A redaction that was renamed at once left the original served](bug-replaced-and-renamed-file-keeps-original-served.md) | `known_issue_file_is_replaced_and_renamed_between_two_scans` |
 | [After a restart, a partial download searched last](bug-restart-queues-partial-download-last.md) | `partial_download_gets_three_locators_in_time_beside_thousands_without_a_chunk` |
+| [A restarted mirror offered a withdrawn file again](bug-restarted-mirror-offers-a-withdrawn-file.md) | `copy_that_the_disk_refused_to_hide_or_delete_is_not_offered_after_a_restart` |
+| [A restore left a deleted file withheld](bug-restore-withholds-a-deleted-file.md) | `deleted_file_whose_directory_was_hidden_without_the_disk_stays_released_after_a_restore` |
 | [Editions lost until midnight after a restore](bug-restored-files-repeat-serials.md) | `files_are_restored_in_place_on_the_day_of_later_editions` |
 | [Deleting a download withheld the files that were retagged beside it](bug-retag-beside-a-deleted-download-is-withheld.md) | `in_place_edit_stays_offered_beside_a_deleted_download_or_withdrawn_file` |
 | [A returning custodian released a withdrawn file](bug-returning-custodian-releases-withdrawn-file.md) | `returning_custodian_learns_of_a_withdrawal_before_its_overdue_release` |
-| [A returning deposit disk lost the serials of renamed files](bug-returning-deposit-disk-loses-serials.md) | `renamed_file_on_a_returning_disk_keeps_its_serial` |
+| [A returning deposit disk released a postponed file early](bug-returning-disk-releases-postponed-file.md) | `returning_disk_releases_a_postponed_file_last_while_the_publisher_is_offline` |
 | [A share lost its options if another directory took its path](bug-rotated-share-publishes-hidden-names.md) | `share_keeps_its_options_if_it_returns_after_another_directory_took_its_path` |
 | [Circuits broke when a better entry came online](bug-route-dies-when-entry-comes-online.md) | `entry_that_comes_online_breaks_no_circuit_of_either_end` |
 | [A list was complete although a holder had left, or its page was lost](bug-search-complete-after-holder-swap.md) | `holder_of_other_files_does_not_confirm_for_one_that_left` |
 | [A search whose query was lost was complete and empty](bug-search-lost-at-entry-restart.md) | `search_that_waits_for_its_entry_finds_holders_that_reconnect_later` |
 | [A seized key hid more by filling a mirror first](bug-seized-key-fills-mirror-to-hide-more.md) | `revocation_or_successor_undoes_the_renames_of_legacy_copies` |
+| [A short Unicode title is decoded as Russian](bug-short-unicode-title-is-decoded-as-russian.md) | `quotation_marks_and_no_break_spaces_of_a_unicode_title_are_no_russian_letters` |
 | [Downloads from a slow holder kept every circuit](bug-slow-holder-blocks-fast-download.md) | `downloads_from_a_slow_holder_do_not_block_one_from_a_fast_holder` |
 | [Searches miss files on slow lines](bug-slow-lines-lose-results.md) | `saturated_holder_answers_the_second_search_of_a_fetch` |
 | [A source with a full uplink exceeded the bound on memory](bug-source-seals-too-far-ahead.md) | `source_with_a_full_uplink_seals_at_most_3_mib_ahead` |
+| [A stable link's request moved to an older edition](bug-stable-link-moves-to-an-older-edition.md) | `known_issue_request_without_a_rank_moves_to_an_older_edition` |
+| [A stable link waited for a replaced edition beside a hash link](bug-stable-link-waits-beside-a-hash-link.md) | `stable_link_takes_the_edition_that_a_hash_link_requests_and_both_keep_their_files` |
 | [A download without capacity showed no reason for 25 s](bug-starved-download-shows-no-reason.md) | `circuit_that_passes_only_keepalives_shows_as_congested_within_15_s_and_stays_open` |
+| [`deposit status` showed nothing pending while an original was still due](bug-status-hides-pending-withholding.md) | `known_issue_deleted_file_stays_waiting_during_long_hashing` |
 | [Long tags split a series into several directories](bug-tags-split-a-series.md) | `hit_cuts_tags_first_and_then_the_longer_of_name_and_directory` |
 | [Unsaved serial numbers locked a node out](bug-unsaved-dial-serials-lock-a-node-out.md) | `a_node_whose_dials_got_no_reply_connects_after_its_clock_went_back` |
+| [An upgrade silently ended a collection whose title is a hidden directory name](bug-upgrade-ends-a-titled-collection.md) | `upgrade_approves_a_title_only_if_its_directory_names_were_hidden_before` |
 | [Thousands of downloads exceeded the bound on memory](bug-waiting-downloads-exceed-memory-limit.md) | `ten_thousand_waiting_downloads_stay_within_the_memory_bound` |
 | [The wipe after a restore left the downloads, with status 0](bug-wipe-after-a-restore-leaves-downloads.md) | `wipe_after_an_import_deletes_or_counts_the_downloads_of_the_backup` |
 | [The wipe reported success although a download could remain](bug-wipe-exits-0-with-missing-downloads.md) | `wipe_counts_the_downloads_that_it_cannot_find` |
@@ -117,17 +140,22 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 
 | Bug | Test |
 | --- | --- |
+| [A raw AAC file was read about 40 times for its duration](bug-aac-file-is-read-forty-times.md) | `aac_file_is_read_a_bounded_number_of_times` |
 | [A large batch of absent files was reported late](bug-absent-batch-is-reported-late.md) | `absent_batch_is_reported_in_time_beside_other_downloads` |
 | [An unplugged disk deleted the offered edition](bug-absent-disk-deletes-the-offered-edition.md) | `directories_open_whole` |
 | [A late-mounted disk split the backlog](bug-absent-disk-splits-the-backlog.md) | `backlog_waits_for_a_disk_that_is_unplugged_during_its_transfer` |
 | [A mirror erased a listed file after its disk was absent](bug-absent-disk-unlists-retained-shard.md) | `absent_disk_unlists_no_file_of_a_retained_shard` |
+| [`start` created an absent mount point](bug-absent-mount-point-is-created.md) | `start_refuses_a_set_up_below_a_listed_mount_point` |
 | [Accepting took the first of two codes](bug-accept-takes-the-first-of-two-codes.md) | `a_text_with_two_different_codes_is_refused` |
 | [A change of address sent no beacon](bug-address-change-sends-no-beacon.md) | `test_link_that_is_lost_after_an_own_move_gets_a_beacon` |
 | [An adopted edition was released without its episodes](bug-adopted-edition-does-not-wait-for-members.md) | `adopted_edition_waits_for_a_member_that_does_not_fit` |
 | [Delete with all copies deleted an edit](bug-all-copies-deletes-file-with-other-content.md) | `deleting_all_copies_keeps_and_names_one_that_was_edited` |
 | [Delete missed a copy that was not indexed yet](bug-all-copies-misses-unindexed-copy.md) | `deletion_finds_a_copy_that_no_scan_has_hashed` |
+| [`download delete --all-copies` skipped the custodian's copy of a deleted original](bug-all-copies-skips-missing-deposited-file.md) | See the file |
 | [Delete with all copies left an absent own file shared](bug-all-copies-skips-own-file-on-absent-disk.md) | `deleting_all_copies_withdraws_an_own_file_that_is_absent` |
 | [A damaged file kept its signed name](bug-altered-file-keeps-signed-name.md) | `damaged_episode_gives_up_the_signed_name` |
+| [The header of an APE tag was read as an ID3v1 tag](bug-ape-header-is-read-as-id3v1.md) | `header_of_an_ape_tag_is_not_read_as_id3v1` |
+| [An APEv2 tag withheld an accepted cut](bug-ape-tag-withholds-accepted-cut.md) | `audio_range_excludes_an_ape_tag_and_its_header` |
 | [The API ignored a mistyped field](bug-api-ignores-a-mistyped-field.md) | `unknown_field_of_a_request_is_refused` |
 | [A backup hid the loss of the proxy](bug-backup-drops-lost-proxy-guard.md) | `neither_a_backup_nor_a_restore_hides_a_lost_proxy` |
 | [A backup lacked the custodian after the loss of one file](bug-backup-ignores-second-custodian-file.md) | `backup_has_the_custodian_that_a_start_would_restore` |
@@ -135,6 +163,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [After a break, a download waited behind every queued one](bug-broken-download-is-queued-last.md) | `download_beside_queued_ones_resumes_after_a_restart_of_its_holder_or_relay` |
 | [A relay that fell behind exceeded the bound on memory](bug-busy-relay-exceeds-memory-bound.md) | `bulk_messages_whose_packets_are_all_missing_take_no_buffer` |
 | [CAF and RF64 files passed as clean MPEG audio](bug-caf-and-rf64-pass-as-clean-mpeg.md) | `mpeg_frames_in_another_format_do_not_make_it_checked` |
+| [A deposit kept a catalog's edition that a removal had just replaced](bug-catalog-edition-gets-the-removal-count-of-its-successor.md) | See the file |
 | [`catalog restore` undid the edition that waited at the custodian](bug-catalog-restore-ignores-waiting-edition.md) | `restored_maintainer_continues_from_the_edition_that_waits_at_its_custodian` |
 | [A change of custodian dropped the offered edition](bug-change-of-custodian-drops-offered-edition.md) | `offered_edition_outlasts_an_absent_disk_an_empty_custodian_and_a_change_of_custodian` |
 | [A changed title ended the stable link](bug-changed-title-ends-stable-link.md) | `signed_collection_gets_another_title_only_after_its_removal` |
@@ -147,7 +176,9 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [The wipe did not find a collection that was moved down and back](bug-collection-moved-back-is-lost-to-the-wipe.md) | `directory_that_was_moved_down_and_back_is_found` |
 | [A collection named a file that was renamed, edited and withdrawn](bug-collection-names-a-renamed-edited-and-withdrawn-file.md) | `withdrawing_a_renamed_and_edited_file_makes_its_collection_outdated` |
 | [`collection create` missed withheld files beyond the first 2,000](bug-collection-omits-silently-beyond-2000-withheld-files.md) | `collection_create_reports_a_withheld_file_beyond_the_list_of_omissions` |
+| [`collection remove` left the released edition of a renamed directory](bug-collection-remove-after-rename-leaves-edition.md) | `removal_of_a_collection_deletes_the_edition_from_before_a_rename` |
 | [A collection could test what was just searched for](bug-collection-tests-recent-searches.md) | `collection_does_not_show_which_of_its_files_a_search_has_found` |
+| [A collection's title kept hidden directory names](bug-collection-title-keeps-hidden-directory-names.md) | `collection_is_outdated_while_its_title_has_hidden_directory_names` |
 | [A command skipped the quiet period for its whole share](bug-command-skips-quiet-period-of-whole-share.md) | `collection_spares_only_the_files_in_its_directory_the_quiet_period` |
 | [A common limit on results cut concurrent searches short](bug-common-limit-truncates-searches.md) | `concurrent_long_searches_do_not_truncate_each_other` |
 | [A crash repeated the moves of a completed edition](bug-completed-edition-repeats-moves.md) | `edition_completes_only_when_its_moves_are_stored` |
@@ -155,11 +186,13 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A confirmed friendship expired with its invite](bug-confirmed-friendship-expires-with-the-invite.md) | `redeemed_invite_connects_after_its_expiry` |
 | [A confirmed setting lost to an earlier edit of the file](bug-confirmed-setting-is-not-saved-after-an-edit.md) | `confirmed_setting_replaces_an_edit_of_the_file` |
 | [A download behind a congested relay was reported as not found](bug-congested-download-is-not-found-after-a-restart.md) | `congested_route_is_reported_as_missing_only_after_three_locators` |
+| [`search --more` printed an earlier page again](bug-continuation-repeats-changed-results.md) | `continuation_repeats_no_result_whose_directory_has_changed` |
 | [A converted cover and the tags of a joined part were not flagged](bug-converted-cover-and-joined-tags-are-not-flagged.md) | `joined_recording_with_its_own_tags_is_unchecked` |
 | [A converted title of short Russian words was garbled](bug-converted-short-russian-title-is-garbled.md) | `converted_title_of_short_russian_words_is_decoded` |
 | [A copy of an identity with a fast clock locked the original out](bug-copied-identity-with-a-fast-clock-is-not-noticed.md) | `a_copy_with_any_fast_clock_does_not_lock_the_original_out` |
 | [Copies of popular episodes displaced rare ones](bug-copies-displace-rare-episodes.md) | `copies_of_popular_episodes_displace_no_rare_one_at_a_slow_relay` |
 | [Copies of retagged downloads were offered](bug-copies-of-retagged-downloads-are-offered.md) | `copy_of_a_retagged_download_is_left_out_if_it_is_indexed_first` |
+| [A copy below the mount point kept its former name](bug-copy-below-the-mount-point-misses-a-rename.md) | `copy_that_is_only_below_the_mount_point_gets_its_rename` |
 | [A fault of the disk changed the generations of a mirror's copies](bug-copy-changes-its-generation.md) | `absent_disk_lets_a_seized_key_rename_no_more` |
 | [A withdrawn copy that was edited in its quiet period was offered](bug-copy-edited-in-the-share-is-offered.md) | `withdrawn_copy_stays_withheld_through_edits_in_its_quiet_period` |
 | [A copy in another share dropped the earlier waiting editions](bug-copy-in-another-share-drops-earlier-waiting-editions.md) | `copy_in_another_share_drops_no_earlier_waiting_edition` |
@@ -171,6 +204,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A change of custodian after a restore deleted the released edition](bug-custodian-change-loses-adopted-edition.md) | `emptied_custodian_gets_a_released_edition_from_before_a_restore` |
 | [A custodian kept a file that was withdrawn directly after a rename](bug-custodian-keeps-a-renamed-and-withdrawn-file.md) | `withdrawal_directly_after_a_rename_deletes_only_unchanged_content` |
 | [A cut during a lookup verified a revoked edition](bug-cut-during-lookup-verifies-revoked-edition.md) | `interrupted_lookup_starts_no_download` |
+| [An ID3v1 title that was cut inside a character withheld its file](bug-cut-id3v1-title-is-flagged.md) | `id3v1_title_that_is_cut_at_any_byte_of_utf_8_is_not_flagged` |
 | [A hit's cut removed the word that had matched](bug-cut-tag-loses-the-matched-word.md) | `cut_tag_keeps_the_matched_words` |
 | [A damaged link beside a valid one was skipped](bug-damaged-link-beside-a-valid-one-is-skipped.md) | `damaged_link_beside_a_valid_one_is_refused` |
 | [A damaged list kept the wipe from deleting any download](bug-damaged-list-stops-the-wipe.md) | `wipe_deletes_or_names_the_downloads_that_the_intact_document_has` |
@@ -196,11 +230,14 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A deleted single-file share was released](bug-deleted-single-file-share-is-released.md) | `waiting_file_is_withheld_if_its_whole_share_is_deleted` |
 | [Deleting a download released its unreviewed edit](bug-deleting-a-download-releases-its-unreviewed-edit.md) | `unreviewed_edit_stays_so_after_its_download_is_deleted` |
 | [Deleting a retracted entry deleted a current episode](bug-deleting-retracted-entry-deletes-other-episode.md) | `deleting_retracted_entries_keeps_the_episodes_that_took_their_names` |
+| [Deleting a download released an edit of it that was not read yet](bug-deletion-releases-an-unread-edit-of-a-download.md) | `deletion_erases_the_marks_of_a_download_after_an_unrelated_file_is_read` |
 | [A deposit disk that returned after 30 days served withdrawn files](bug-deposit-disk-returns-after-30-days.md) | `withdrawals_reach_both_directories_after_the_disk_was_absent_for_over_30_days` |
 | [The deposit model was slow, and test processes could share a port](bug-deposit-model-is-slow-and-ports-clash.md) | `independent_allocators_share_no_port` |
 | [Files that were shared after `deposit release` skipped the schedule](bug-deposit-release-includes-files-added-later.md) | `release_on_request_includes_no_file_that_is_added_during_its_transfer` |
 | [`deposit request` withheld a public edition](bug-deposit-request-withholds-a-public-edition.md) | `edition_that_was_public_before_the_request_is_released_despite_a_rename_or_a_deletion` |
 | [`deposit stop` deleted an only copy that no scan had missed yet](bug-deposit-stop-before-scan-deletes-only-copy.md) | `stop_right_after_a_deletion_deletes_no_only_copy` |
+| [`deposit stop` published a withheld catalog](bug-deposit-stop-publishes-withheld-catalog.md) | `stop_is_refused_while_a_catalog_is_withheld` |
+| [`deposit stop` published a withheld edition](bug-deposit-stop-publishes-withheld-edition.md) | See the file |
 | [`deposit withdraw` succeeded on a full disk, and a restart undid it](bug-deposit-withdraw-on-full-disk-is-lost.md) | `command_that_cannot_be_saved_fails` |
 | [A depositor renamed another's file](bug-depositor-renames-file-of-another.md) | `later_depositor_does_not_rename_a_file_at_a_common_custodian` |
 | [A depositor's mirror served her own recording](bug-depositor-with-mirror-serves-its-own-recording.md) | `mirror_of_a_depositor_offers_neither_her_recording_nor_a_gap_that_names_it` |
@@ -210,6 +247,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [`download delete` deleted the custodian's copy without `--all-copies`](bug-download-delete-destroys-deposited-copy.md) | `deletion_of_a_shared_download_leaves_its_deposited_copy` |
 | [Delete started to offer a file](bug-download-delete-starts-offering-the-file.md) | `deleting_the_entry_of_a_found_file_starts_no_offer` |
 | [An edit that kept a backup was offered](bug-download-edited-with-backup-is-offered.md) | `edit_that_keeps_a_backup_is_neither_offered_nor_deleted` |
+| [`download list WORD` missed the name that it lists](bug-download-filter-misses-saved-name.md) | `list_is_filtered_by_the_name_under_which_a_download_was_saved` |
 | [A path that is not Unicode broke the list of downloads](bug-download-moved-to-non-utf8-path-breaks-list.md) | `download_at_a_path_that_is_not_unicode_is_listed_stored_and_deleted` |
 | [A download completed below the mount point of an absent disk](bug-download-saved-below-unmounted-disk.md) | `download_is_not_saved_below_an_unmounted_disk` |
 | [A download stalled for up to 32 s after its link had moved to TCP](bug-download-stalls-after-the-move-to-tcp.md) | `move_to_tcp_restores_the_uplink_that_the_policer_has_cut` |
@@ -222,6 +260,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [An edit after an undone withdrawal made a collection outdated](bug-edit-after-undone-withdrawal-ends-collection.md) | `editing_a_file_whose_withdrawal_was_undone_leaves_its_collection_offered` |
 | [An edit between a restore and the new share left the old version served](bug-edit-before-resharing-keeps-old-version-served.md) | `edit_before_the_library_is_shared_again_withholds_the_old_version` |
 | [Any edit deleted the custodian's version](bug-edit-deletes-deposited-version.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
+| [Sharing a withdrawn directory again offered an edit of a file that stayed withdrawn](bug-edit-is-offered-in-a-directory-that-is-shared-again.md) | See the file |
 | [An edit that was moved back counted as the intact episode](bug-edit-moved-back-is-listed-as-intact-episode.md) | `edit_that_is_moved_back_over_its_episode_counts_as_altered` |
 | [The old version stayed served if the new one was not offered](bug-edit-that-adds-a-comment-keeps-old-version-served.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
 | [The old version stayed served if its path was not UTF-8](bug-edited-file-with-8-bit-name-keeps-old-version-served.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
@@ -239,12 +278,15 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [After a remount, files of one size and time swapped their contents](bug-exfat-remount-swaps-names.md) | `remount_swaps_no_names` |
 | [After a remount, another file was taken for a withdrawn one](bug-exfat-remount-withdraws-another-file.md) | `remount_withdraws_no_other_file` |
 | [An expired invite worked again after the clock went back](bug-expired-invite-works-after-the-clock-goes-back.md) | `test_expired_invite_stays_void_whatever_the_clock_says` |
+| [A disk that returned after 30 days served a withdrawn file](bug-expired-substitute-misses-a-withdrawal.md) | `disk_that_returns_after_30_days_withholds_a_withdrawn_file_that_had_not_fitted` |
 | [An exported backup or key was absent after a power loss](bug-exported-backup-lost-at-power-loss.md) | `exported_files_survive_a_power_loss` |
 | [A failed export let a redirect erase the only key](bug-failed-key-export-lets-redirect-erase-the-key.md) | `redirect_erases_no_key_whose_export_has_failed` |
 | [A failed lookup counted as a check of a listing](bug-failed-lookup-verifies-a-listing.md) | `failed_lookup_verifies_no_listing_and_refreshes_no_follow` |
 | [A file that moved to another disk was deleted and waited for a release again](bug-file-moved-to-another-share-is-deleted-and-sent-again.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
 | [The first scan after an upgrade offered an edited download](bug-first-scan-after-an-upgrade-offers-an-edited-download.md) | `download_without_a_sketch_is_read_before_a_new_file_is_offered` |
 | [A full disk hid a revocation from a follower](bug-follower-misses-revocation-on-full-disk.md) | `follower_applies_a_revocation_that_it_cannot_store_and_stores_it_later` |
+| [A former custodian deleted a file that the publisher had lost after the command](bug-former-custodian-deletes-a-file-lost-after-the-command.md) | `file_that_is_lost_after_the_command_can_be_recovered_from_the_former_custodian` |
+| [Without a ledger, a former custodian did not delete files that had returned](bug-former-deposit-is-not-reviewed-without-a-ledger.md) | See the file |
 | [A second request for a found file answered `not_found`](bug-found-file-is-not-copied-before-it-is-hashed.md) | `file_that_is_at_the_destination_after_a_restart_completes_the_download` |
 | [`friend restore` hung a script, and then skipped its question behind `runuser`](bug-friend-restore-hangs-a-script.md) | `restored_friend_is_an_entry_again_only_if_the_user_agrees` |
 | [A full deposit released an edition before its episodes](bug-full-deposit-releases-edition-before-its-episodes.md) | `edition_waits_for_a_member_that_does_not_fit` |
@@ -257,13 +299,17 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [`get` exited with 0 without its episode](bug-get-exits-0-without-its-episode-after-a-successor.md) | `running_file_that_the_next_edition_renames_stays_requested` |
 | [`get -` fetched only the first hash of a line](bug-get-from-stdin-omits-hashes.md) | `every_hash_of_a_message_or_a_list_is_an_item` |
 | [`get` never ended while the only entry kept restarting](bug-get-never-ends-while-the-only-entry-restarts.md) | `entry_that_restarts_every_few_seconds_postpones_not_found_for_a_bounded_time` |
+| [`get --only` failed although it had saved its file](bug-get-only-fails-after-cancel.md) | `selection_succeeds_while_another_file_is_waiting_paused_or_cancelled` |
 | [A stable link printed a directory that was moved](bug-get-prints-an-absent-directory.md) | `stable_link_restores_a_directory_that_was_not_followed` |
+| [`get` printed a directory that a retraction had removed](bug-get-prints-directory-that-retraction-removed.md) | `wipe_leaves_no_title_after_the_retracted_files_were_deleted_by_hand` |
+| [`get --search` gave false reasons for an unconfirmed list](bug-get-search-omits-a-busy-holder-from-its-reasons.md) | See the file |
 | [`get --search` left out a match silently](bug-get-search-omits-files-with-cut-text.md) | `get_fails_if_it_leaves_out_a_result_whose_text_was_cut` |
 | [`get` accepted an episode that it knew to be damaged](bug-get-stable-link-accepts-damaged-episode.md) | `damaged_episode_gives_up_the_signed_name` |
 | [`get --wait` gave up on a stable link](bug-get-wait-gives-up-on-stable-link.md) | `get_waits_for_the_holder_of_a_stable_link` |
 | [A hard link to a withdrawn file could not be shared](bug-hard-link-of-a-withdrawn-file-cannot-be-shared.md) | `hard_link_to_a_withdrawn_file_can_be_shared` |
 | [A hash link completed with another edition](bug-hash-link-completes-with-another-edition.md) | `request_that_a_hash_link_shares_keeps_its_hash` |
 | [A cut at the start of a large withdrawn recording was offered](bug-head-cut-of-a-withdrawn-recording-above-256-mib-is-offered.md) | `audio_beyond_256_mib_is_sketched` |
+| [The word `Vesna:` before a list of hashes hid all but the first](bug-heading-hides-bare-hashes.md) | `heading_that_ends_with_the_scheme_hides_no_bare_hash` |
 | [A missing file kept directory names that its share had hidden](bug-hidden-directory-name-stays-at-custodian.md) | `missing_file_loses_the_directory_names_that_its_share_hides` |
 | [A waiting collection released hidden directory names](bug-hidden-directory-names-are-released.md) | `hiding_directory_names_withholds_a_waiting_collection_that_has_them` |
 | [Hiding directory names deleted the released edition](bug-hidden-names-delete-the-released-edition.md) | `collection_with_a_hidden_name_is_kept_and_stays_withheld_after_a_rename` |
@@ -273,10 +319,13 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A user's file named `*.vesna` in a data directory was deleted](bug-import-deletes-the-backup-file.md) | `files_of_the_user_in_a_data_directory_are_never_deleted` |
 | [A port alone dropped the listen address](bug-import-with-port-drops-listen-address.md) | `port_alone_keeps_the_address_to_which_a_node_is_confined` |
 | [A restore turned IPv6 on](bug-import-with-port-enables-ipv6.md) | `port_alone_does_not_enable_ipv6` |
+| [Inferred paths of missing files erased their directory names, or withheld them](bug-inferred-origins-change-other-files.md) | `move_of_one_file_keeps_the_descriptions_in_its_deleted_directory` |
 | [Invites missed the interface of a short or early link](bug-interfaces-of-links-were-sampled-too-rarely.md) | `test_short_link_through_a_vpn_keeps_the_hidden_interface_out` |
+| [An interrupted `deposit recover` left a hidden copy that the wipe missed](bug-interrupted-recover-leaves-hidden-plaintext.md) | See the file |
 | [An interrupted wipe lost its list of downloads](bug-interrupted-wipe-loses-its-list.md) | `wipe_outlasts_one_interruption_and_its_terminal` |
 | [An invite after a VPN's start named the observed home address](bug-invite-after-vpn-start-names-the-observed-address.md) | `test_report_from_outside_the_vpn_is_not_published` |
 | [An invite named the home address behind a VPN](bug-invite-names-the-home-address-behind-a-vpn.md) | `test_port_mapping_is_not_published_once_a_vpn_has_the_default_route` |
+| [`friend invite` said that it named an empty address](bug-invite-notice-names-empty-address.md) | `invite_behind_a_proxy_says_that_it_names_no_address` |
 | [An invite survived a step of the clock at a restart](bug-invite-survives-clock-step-at-restart.md) | `test_invite_expires_when_the_clock_goes_back_across_a_kill` |
 | [An invite had no address once the default route was gone](bug-invite-without-default-route-has-no-address.md) | `test_invite_after_the_loss_of_the_default_route_is_private_or_refused` |
 | [IPsec on an IPv6-only line published the real address](bug-ipsec-on-an-ipv6-line-publishes-the-real-address.md) | `test_vpn_address_on_an_ipv6_only_interface_hides_its_others` |
@@ -287,7 +336,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A custodian's disk that was mounted late served the old version of an edited file](bug-late-deposit-disk-serves-edited-version.md) | `disk_that_is_mounted_late_does_not_keep_an_old_version_served` |
 | [Copies on a disk that was mounted late were ignored](bug-late-mounted-mirror-ignores-its-copies.md) | `copies_of_a_disk_that_is_mounted_late_replace_those_below_the_mount_point` |
 | [A later `--only` narrowed a waiting `get`](bug-later-only-narrows-running-get.md) | `later_selection_adds_to_one_that_is_waiting` |
-| [A line break cut a stable link's title](bug-line-break-cuts-stable-link.md) | `content_link::stable::tests` |
+| [A line break cut a stable link's title](bug-line-break-cuts-stable-link.md) | See the file |
 | [A link's name was cut, or joined with the next word](bug-link-name-is-cut-or-joined.md) | `name_is_neither_cut_nor_extended` |
 | [Lock left the terminal open](bug-lock-leaves-the-terminal-open.md) | `lock_refuses_commands_until_the_passphrase_is_entered` |
 | [A locked node opened once its passphrase files were moved away](bug-lock-opens-without-the-passphrase.md) | `lock_does_not_open_with_other_passphrase_files` |
@@ -324,7 +373,9 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [Sharing again published a file that was withheld for its location](bug-new-share-accepts-withheld-file.md) | `unreviewed_file_is_accepted_by_no_command_on_its_directory` |
 | [A newer edition failed a running `get`](bug-newer-edition-fails-a-running-get.md) | `get_follows_the_edition_that_takes_over_its_files` |
 | [A nightly edition was never released](bug-nightly-edition-is-never-released.md) | `each_edition_that_is_deposited_ahead_is_released_with_its_episode` |
+| [An offered copy was reported as left out](bug-offered-copy-is-reported-as-left-out.md) | See the file |
 | [Asking for more while offline discarded a search](bug-offline-continuation-discards-search.md) | `continuation_while_offline_keeps_the_search` |
+| [Download all omitted rows after Find more had waited for an entry](bug-offline-continuation-restarts-the-search.md) | `tests/browser/search.test.js` |
 | [A declined mirror kept the catalog of an old backup](bug-old-backup-keeps-declined-catalog.md) | `declined_mirror_of_an_old_backup_keeps_no_catalog` |
 | [An old disk deleted the deposit at a custodian that was chosen again](bug-old-disk-deletes-deposit-of-returned-custodian.md) | `deposit_that_exists_after_its_end_loses_no_only_copy` |
 | [A former custodian's old disk served an ended deposit for good](bug-old-disk-revives-an-ended-deposit.md) | `ended_deposit_is_ended_again_when_an_old_disk_brings_it_back` |
@@ -335,6 +386,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [One vanished copy blocked every release](bug-one-vanished-copy-blocks-all-releases.md) | `vanished_copy_blocks_no_other_commit` |
 | [A correction that `--only` had skipped was never fetched](bug-only-skips-correction.md) | `selection_of_other_files_still_fetches_a_correction` |
 | [The original of a redacted episode was offered](bug-original-of-a-redacted-episode-is-offered.md) | `original_of_an_edited_episode_is_not_offered` |
+| [A withdrawn original was offered over its accepted cut in another container](bug-original-returns-in-another-container.md) | See the file |
 | [An original with a download's inode number was deleted](bug-original-with-a-reused-inode-is-deleted.md) | `original_with_the_inode_of_a_download_is_kept` |
 | [Another file kept a signed name](bug-other-file-keeps-signed-name.md) | `other_file_under_the_name_of_a_deleted_episode_fails_the_request` |
 | [`..` after an absent directory passed the guard on the node's directories](bug-output-path-reaches-the-data-directory.md) | `output_path_does_not_reach_the_data_directory_through_an_absent_one` |
@@ -371,17 +423,22 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A read-only custodian confirmed a withdrawal](bug-read-only-custodian-confirms-withdrawal-and-serves-again.md) | `read_only_custodian_confirms_no_deletion` |
 | [A node that started on a read-only disk had no copies](bug-read-only-disk-serves-no-copy.md) | `mirror_that_starts_on_a_read_only_disk_has_its_copies` |
 | [A mirror on a read-only disk offered a withdrawn file](bug-read-only-mirror-offers-withdrawn-file.md) | `read_only_mirror_hides_a_withdrawn_file_and_stores_the_edition_later` |
+| [`deposit recover` into a share published a withheld original](bug-recover-into-share-serves-withheld-original.md) | See the file |
 | [A redirect was released without its edition](bug-redirect-is-released-without-its-edition.md) | `withdrawn_version_that_a_released_edition_names_withholds_no_successor` |
 | [A collection returned under a redirected key](bug-redirect-skips-suspended-collection.md) | `collection_does_not_return_under_a_redirected_key` |
 | [A redirect through a custodian broke the stable link for a day](bug-redirect-through-custodian-breaks-stable-link.md) | `offered_edition_stays_while_a_redirect_waits` |
 | [A custodian that was refilled skipped an overdue release](bug-refilled-custodian-skips-overdue-release.md) | `refilled_custodian_makes_its_overdue_release` |
+| [A friend that was refused as an entry became one](bug-refused-entry-returns.md) | `refused_entry_fills_no_vacancy_when_its_second_link_connects` |
 | [A refused refill withheld a released file](bug-refused-refill-withholds-released-file.md) | `refused_refill_does_not_withhold_a_file_that_the_returning_disk_has_released` |
+| [`deposit release` published a file that was just deleted or replaced](bug-release-publishes-just-deleted-file.md) | `release_right_after_a_replacement_withholds_the_original` |
 | [A released edition kept hidden directory names](bug-released-edition-keeps-hidden-directory-names.md) | `released_collection_is_withheld_while_its_directory_names_are_hidden` |
 | [A released file was withheld when its publisher deleted her copy](bug-released-file-is-withheld-after-offline-deletion.md) | `deletion_without_a_connection_withholds_a_file_only_if_it_precedes_the_release` |
 | [A relisted episode stayed in the directory for retracted files](bug-relisted-episode-stays-retracted.md) | `relisted_episode_returns_to_a_renamed_directory` |
 | [A removal after a rename withdrew only 1,000 files](bug-removal-after-a-rename-stops-at-1000-files.md) | `withdrawal_directly_after_a_rename_covers_over_1000_files` |
+| [`get` never fetched the rest of a cancelled and removed collection](bug-removed-collection-never-fetches-cancelled-files.md) | `repeated_request_fetches_the_cancelled_files_of_a_removed_collection` |
 | [A removed collection was served again with its next edition](bug-removed-collection-returns-with-next-edition.md) | `removed_collection_returns_only_with_a_new_share` |
 | [After a restore, a waiting collection published the old name of a renamed file](bug-rename-after-restore-releases-old-name.md) | `rename_withholds_a_waiting_edition_whose_members_are_lost` |
+| [A rename moved a waiting file to the end of the schedule](bug-rename-postpones-waiting-file.md) | See the file |
 | [A rename to the same sanitized name added a number](bug-rename-to-same-sanitized-name-adds-number.md) | `rename_to_the_same_sanitized_name_adds_no_number` |
 | [The old version stayed served if a file was edited and renamed between two scans](bug-renamed-and-edited-file-keeps-old-version-served.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
 | [A collection did not follow its renamed directory](bug-renamed-collection-directory-is-not-followed.md) | `renamed_directory_is_printed_served_and_updated` |
@@ -421,6 +478,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A restore forgot revocations](bug-restore-forgets-revocation.md) | `restored_node_knows_the_revocations_that_it_has_learned_and_offers_those_that_it_has_published` |
 | [A restore forgot pending withdrawals](bug-restore-forgets-share-removal.md) | `pending_retraction_survives_two_losses_of_the_ledger` |
 | [A restore turned serving on again, and lifted limits](bug-restore-gives-back-consent.md) | `restore_gives_back_no_consent_and_lifts_no_limit` |
+| [After a restore, a returning deposit disk released files out of order](bug-restore-reorders-files-on-a-returning-disk.md) | `returning_disk_keeps_its_order_after_a_restore_has_reissued_the_serials` |
 | [After a restore, requests replaced each other](bug-restore-resets-request-ids.md) | `requests_after_a_restore_have_distinct_ids` |
 | [A restore brought back a removed address and an abandoned catalog](bug-restore-returns-to-abandoned-address-and-catalog.md) | `restore_returns_to_no_abandoned_address_or_catalog` |
 | [A restore brought back `--all-files`, and forgot hidden directory names](bug-restore-revives-all-files-option.md) | `restore_keeps_directory_names_hidden_and_offers_only_recordings` |
@@ -442,6 +500,9 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [`deposit withdraw --missing` withdrew nothing while the list was lost](bug-restored-withdraw-missing-withdraws-nothing.md) | `withdrawal_of_the_missing_files_of_a_lost_list_applies_when_the_list_arrives` |
 | [A custodian that woke from sleep released a deleted file](bug-resumed-custodian-releases-before-withdrawals.md) | `resumed_custodian_learns_of_a_withdrawal_before_its_overdue_release` |
 | [A resumed shard excused an operation from before its outage](bug-resumed-shard-excuses-an-earlier-operation.md) | `resumed_shard_does_not_record_an_operation_that_was_due_before_its_outage` |
+| [Sharing a directory again offered an unreviewed file that was retagged just before the withdrawal](bug-retag-just-before-withdrawal-is-offered-after-reshare.md) | See the file |
+| [A retag of a withdrawn file with short Ogg pages or MP4 fragments was offered](bug-retag-of-short-ogg-pages-is-offered.md) | `stored_sketch_with_the_headers_of_pages_or_fragments_still_matches` |
+| [Sharing a withdrawn directory again offered a retag of an unreviewed file](bug-retag-of-unreviewed-file-is-offered-after-reshare.md) | See the file |
 | [A retag or a cut of a withdrawn WebM or WMA was offered](bug-retag-or-cut-of-a-withdrawn-webm-is-offered.md) | `headers_between_short_packets_have_no_weight` |
 | [A retag unshared an approved copy of a download](bug-retag-unshares-an-approved-copy-of-a-download.md) | `approved_copy_stays_offered_after_it_and_its_download_are_retagged` |
 | [A retag with a rename unshared an approved copy](bug-retag-with-a-rename-unshares-an-approved-copy.md) | `approved_copy_stays_offered_after_a_retag_with_a_rename` |
@@ -449,6 +510,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [Retries of broken routes postponed a download's locator for minutes](bug-retries-postpone-the-locator.md) | `retries_of_many_broken_routes_do_not_postpone_the_locator` |
 | [A return to an earlier custodian released a waiting file](bug-return-to-custodian-releases-waiting-file.md) | `return_to_a_custodian_that_missed_the_stop_releases_no_waiting_file` |
 | [An own file that had returned was deleted](bug-returned-own-file-is-deleted.md) | `own_file_that_has_returned_is_never_deleted` |
+| [A returning deposit disk lost the serials of renamed files](bug-returning-deposit-disk-loses-serials.md) | `renamed_file_on_a_returning_disk_keeps_its_serial` |
 | [A returning deposit disk missed renames and returns of files](bug-returning-deposit-disk-misses-changes.md) | `returning_disk_offers_no_former_name` |
 | [A returning deposit disk showed the hidden directory of a deleted file](bug-returning-deposit-disk-shows-hidden-directory.md) | `returning_disk_offers_no_hidden_directory_of_a_deleted_file` |
 | [A reused file name deleted the only copy of an older recording](bug-reused-file-name-deletes-only-deposited-copy.md) | `name_of_a_missing_file_can_be_reused_after_a_restart` |
@@ -474,6 +536,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [The question of `share add` showed at most 20 files](bug-share-question-shows-only-20-files.md) | `share_question_shows_every_file_and_the_flagged_ones_last` |
 | [`share remove` deleted the only copy of a missing file](bug-share-remove-deletes-missing-only-copy.md) | `withdrawal_of_a_missing_file_by_its_path_keeps_the_only_copy` |
 | [`share remove` missed a file that had just been renamed](bug-share-remove-misses-a-renamed-file.md) | `withdrawal_ends_the_offer_of_a_renamed_download` |
+| [`share remove` of a deleted path said "is not shared" while the custodian served it](bug-share-remove-says-not-shared-while-custodian-serves.md) | See the file |
 | [A shared collection served a later edition without its new files](bug-shared-collection-omits-later-episodes.md) | `shared_directory_of_a_signed_collection_offers_the_files_of_later_editions` |
 | [A shared downlink was taken for throttled UDP](bug-shared-downlink-is-taken-for-throttling.md) | `busy_home_lines_stay_on_udp` |
 | [A short anthology took an episode from a numbered series](bug-short-anthology-takes-episode-from-numbered-series.md) | `short_anthology_takes_no_episode_from_a_numbered_series` |
@@ -485,10 +548,12 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A start before the VPN published the real address](bug-start-before-vpn-publishes-the-real-address.md) | `test_friend_is_told_only_its_own_interface_without_a_default_route` |
 | [A start enabled a login entry that the desktop had disabled](bug-start-enables-a-disabled-login-entry.md) | See the file |
 | [A relay without CPU time sheds circuits (no fault of the node)](bug-starved-relay-sheds-circuits.md) | See the file |
+| [`deposit status` dropped the pending deletion of a removed friend](bug-status-omits-removed-former-custodian.md) | See the file |
 | [`deposit stop` and `deposit request` erased a pending withdrawal](bug-stop-and-request-forgets-a-withdrawal.md) | `withdrawal_before_or_after_an_undone_stop_reaches_the_custodian` |
 | [A change of custodian deleted an only copy that the custodian had not listed](bug-stop-deletes-files-on-absent-custodian-disk.md) | `stop_is_refused_for_a_missing_file_that_the_custodian_does_not_list_now` |
 | [`vesna stop` lost the hits that were on their way](bug-stop-does-not-drain.md) | `stop_lets_the_hits_of_running_searches_pass` |
 | [`deposit stop` from an old disk deleted files that the disk did not know](bug-stop-from-old-disk-deletes-unknown-files.md) | `stop_from_an_old_disk_deletes_only_the_files_that_it_knows` |
+| [`deposit stop` asked for `catalog remove` and named no hash](bug-stop-refusal-names-no-hash.md) | `stop_is_refused_while_a_catalog_is_withheld` |
 | [Stopping a share erased its collections](bug-stopped-share-erases-collections.md) | `collection_returns_when_a_withdrawal_is_undone` |
 | [The offered edition named a withdrawn file that had left its directory](bug-superseded-edition-names-moved-and-withdrawn-file.md) | `offered_edition_outlasts_a_moved_directory_and_not_a_moved_and_withdrawn_file` |
 | [A swap at a start or a stop dropped a member](bug-swap-at-a-start-drops-a-member.md) | `outdated_move_takes_no_path_from_its_latest_download` |
@@ -513,6 +578,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [An unfinished collection ignored its own mirror](bug-unfinished-collection-ignores-own-mirror.md) | `collection_that_was_opened_before_it_was_mirrored_takes_its_files_from_the_mirror` |
 | [A Unicode tag was decoded again as 8-bit text](bug-unicode-tag-is-decoded-again-as-8-bit.md) | `unicode_tag_is_decoded_again_only_if_a_converter_has_misread_it` |
 | [The waiting files of an unmounted share were withheld](bug-unmounted-share-withholds-waiting-files.md) | `tests/disk/cases/publisher.sh` |
+| [An edition that could not be read back kept hidden directory names](bug-unreadable-edition-keeps-hidden-directory-names.md) | `hidden_directory_withholds_a_released_edition_that_the_custodian_cannot_send_back` |
 | ["No." made a friend an entry](bug-unrecognized-no-makes-a-friend-an-entry.md) | `unknown_answer_makes_nobody_an_entry` |
 | [A setting that could not be saved had already taken effect](bug-unsaved-setting-is-applied.md) | `setting_that_cannot_be_saved_is_never_applied` |
 | [An unshared original that had replaced a download was deleted](bug-unshared-original-is-deleted.md) | `unshared_original_that_has_replaced_a_download_is_named_and_kept` |
@@ -522,6 +588,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [An upgrade on exFAT lost the identifiers of withdrawn files](bug-upgrade-on-exfat-offers-edited-withdrawn-file.md) | `identifier_of_release_fb2d487_becomes_a_hint_of_the_same_directory_only` |
 | [An upgrade withheld an offered file after a move](bug-upgrade-withholds-an-offered-file-after-a-move.md) | `offered_content_that_an_upgrade_flags_is_accepted` |
 | [An upgraded publisher's released edition kept hidden directory names](bug-upgraded-publisher-keeps-hidden-directory-names.md) | `hidden_names_withhold_a_superseded_collection_with_unknown_members` |
+| [UPnP was repeated for ever without an IPv4 default route](bug-upnp-is-repeated-without-backoff.md) | `test_host_without_an_ipv4_default_route_does_not_repeat_upnp_early` |
 | [A power loss took back bytes that were reported as verified](bug-verified-bytes-lost-at-power-loss.md) | `reported_bytes_survive_a_power_loss` |
 | [A VPN without an interface of its own hid no address](bug-vpn-address-on-the-same-interface-publishes-the-real-one.md) | `test_vpn_address_on_the_physical_interface_hides_its_others` |
 | [A VPN that reconnected published the real address](bug-vpn-reconnect-publishes-the-real-address.md) | `test_friend_is_not_told_the_interface_that_a_dropped_vpn_uncovers` |
@@ -534,6 +601,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [The wipe deleted an own file under another spelling](bug-wipe-deletes-own-file-behind-symlink.md) | `own_file_that_two_requests_spell_differently_is_never_deleted` |
 | [The wipe deleted the user's own original](bug-wipe-deletes-own-shared-original.md) | `file_that_a_request_has_found_at_its_destination_is_never_deleted` |
 | [The wipe's dialog promised to keep what it deleted](bug-wipe-dialog-promises-to-keep-shared-downloads.md) | `file_that_a_request_has_found_at_its_destination_is_never_deleted` |
+| [The wipe fails for a subdirectory that became a link to a disk](bug-wipe-fails-for-a-linked-subdirectory.md) | `wipe_succeeds_with_a_link_to_a_disk` |
 | [The wipe forgot a moved download that was fetched again](bug-wipe-forgets-refetched-download.md) | `wipe_counts_a_moved_download_that_was_fetched_again` |
 | [The wipe succeeded while the disk of `partial/` was absent](bug-wipe-ignores-an-absent-subdirectory.md) | `wipe_names_a_subdirectory_on_an_absent_disk` |
 | [A wipe left the entry that starts Vesna at login](bug-wipe-leaves-login-entry.md) | `wipe_removes_the_login_entry_however_the_directory_is_spelled` |
@@ -546,12 +614,15 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A withdrawal included files that went missing while its dialog was open](bug-withdrawal-includes-files-that-went-missing-later.md) | `deposits.test.js` |
 | [The list of withdrawals expired like a priority](bug-withdrawal-list-expires-as-a-priority.md) | `list_of_withdrawals_outlasts_a_priority_shard_whose_only_file_is_withdrawn` |
 | [`share remove` refused a name in a legacy encoding](bug-withdrawal-refuses-a-legacy-name.md) | `file_with_a_legacy_name_is_withdrawn_by_either_spelling` |
+| [`deposit withdraw` left a waiting catalog that named the file](bug-withdrawal-withholds-catalog-late.md) | `withdrawal_of_a_missing_file_withholds_its_catalog_at_once` |
 | [What was left out was forgotten after 90 days, or by a restore](bug-withdrawals-expire.md) | `choices_outlast_their_share_for_good` |
 | [A withdrawn directory's copy offered its other subdirectories](bug-withdrawn-directory-copy-offers-its-other-subdirectories.md) | `new_files_of_a_copied_withdrawn_directory_need_a_review_at_any_depth` |
 | [A withdrawn episode was offered again by a later fetch](bug-withdrawn-episode-returns-with-next-edition.md) | `withdrawn_episode_does_not_return_under_another_name_and_hash` |
 | [A withdrawn file was offered after an edit and a move](bug-withdrawn-file-offered-after-retag-and-move.md) | `withdrawn_file_stays_left_out_after_an_edit_and_a_move` |
+| [A withdrawn file was deposited again when its disk returned](bug-withdrawn-file-returns-with-its-disk.md) | `withdrawn_file_does_not_return_with_its_share` |
 | [Many withdrawn files exceeded the memory bound](bug-withdrawn-files-exceed-the-memory-bound.md) | `restrictions/mark_set.rs` |
 | [A withdrawn hard link was offered after a rename](bug-withdrawn-hard-link-is-offered-after-a-rename.md) | `withdrawn_file_stays_left_out_after_its_hard_link_is_added_and_it_is_renamed` |
 | [An episode that was withdrawn after its retraction returned](bug-withdrawn-retracted-episode-returns.md) | `episode_that_was_withdrawn_after_its_retraction_does_not_return` |
+| [No command said why a catalog was withheld](bug-withheld-catalog-is-not-reported.md) | `status_and_release_name_the_hashes_that_withhold_a_catalog` |
 | [A custodian's returning disk served or released files that were edited, excluded or deleted in its absence](bug-withholding-lost-while-deposit-disk-is-absent.md) | `files_that_only_the_absent_disk_has_are_withheld_when_it_returns` |
 | [Searches that missed a name with all their words](bug-word-beside-a-number-makes-a-search-miss.md) | `words_beside_a_number_match_in_any_order` |
