@@ -19,3 +19,7 @@ the serial from before a withholding, which changes a stored format. Undoing the
 and uploads the library to that friend.
 
 **Test.** `deposit::tests::former::known_issue_former_custodian_keeps_a_file_withdrawn_between_a_stop_and_a_request` shows the third variant.
+
+An independent test of the first workaround, a new request to that friend with `deposit withdraw --missing` and `deposit stop`, showed that it
+can delete an only copy at the current custodian. The manual now gives the friend's `deposit delete`, which that test saw work. The publisher's
+status then names the former deposit until a restart.

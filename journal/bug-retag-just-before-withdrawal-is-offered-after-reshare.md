@@ -1,4 +1,4 @@
-# Sharing a directory again offered an unreviewed file that was retagged just before the withdrawal
+# Sharing a directory again offered an unreviewed file that was retagged just before the withdrawal (partly fixed)
 
 **Found by** an independent test of the library.
 
@@ -18,5 +18,11 @@ renamed within those 10 s is a new file to the next `share add`.
 If the directory is shared again before the withdrawal's scan ends, an edit without metadata is sometimes withheld, although the preview
 lists it, and `share accept` sometimes does not find a flagged one. Both were seen only with no pause between the two calls, and the test
 leaves them out. The cause is not established. It may be that the scan withdraws the content after the grant, before it is cancelled.
+An independent test of the fix showed that this race is older, and more frequent now: 124 of 340 runs against 64, with API calls up to 12 ms
+apart, and none of 302 with the command line.
+
+**Regression.** That test also found that accepting the edit does not clear its mark, so a second withdrawal and `share add` of the directory
+withhold it again (`known_issue_accepted_edit_is_withheld_after_a_second_withdrawal`). The fix stays, since the leak was worse. Clearing the
+mark in `apply_grants` was not tried.
 
 **Test.** `restrictions::unindexed_edit_of_an_unreviewed_file_stays_unreviewed_after_a_withdrawal` in `vesna-store`.

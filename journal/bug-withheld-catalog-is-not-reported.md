@@ -14,6 +14,6 @@ withheld each later edition, and no command named `catalog remove`. After a corr
 **Failed attempt.** One command with all hashes was refused after a partial removal: a removed hash stays in the list until the withholding
 ends, because the earlier withheld shard still has it.
 
-**Cost.** The deposit's status in the API has the field `catalog_blocking_hashes`.
+**Cost.** The deposit's status in the API has the field `catalog_blocking_hashes`. With several catalogs, the printed command asks for `--catalog`.
 
 **Test.** `status_and_release_name_the_hashes_that_withhold_a_catalog`.

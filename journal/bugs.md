@@ -109,6 +109,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A restore left a deleted file withheld](bug-restore-withholds-a-deleted-file.md) | `deleted_file_whose_directory_was_hidden_without_the_disk_stays_released_after_a_restore` |
 | [Editions lost until midnight after a restore](bug-restored-files-repeat-serials.md) | `files_are_restored_in_place_on_the_day_of_later_editions` |
 | [Deleting a download withheld the files that were retagged beside it](bug-retag-beside-a-deleted-download-is-withheld.md) | `in_place_edit_stays_offered_beside_a_deleted_download_or_withdrawn_file` |
+| [Sharing a directory again offered an unreviewed file that was retagged just before the withdrawal](bug-retag-just-before-withdrawal-is-offered-after-reshare.md) | See the file |
 | [A returning custodian released a withdrawn file](bug-returning-custodian-releases-withdrawn-file.md) | `returning_custodian_learns_of_a_withdrawal_before_its_overdue_release` |
 | [A returning deposit disk released a postponed file early](bug-returning-disk-releases-postponed-file.md) | `returning_disk_releases_a_postponed_file_last_while_the_publisher_is_offline` |
 | [A share lost its options if another directory took its path](bug-rotated-share-publishes-hidden-names.md) | `share_keeps_its_options_if_it_returns_after_another_directory_took_its_path` |
@@ -500,7 +501,6 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [`deposit withdraw --missing` withdrew nothing while the list was lost](bug-restored-withdraw-missing-withdraws-nothing.md) | `withdrawal_of_the_missing_files_of_a_lost_list_applies_when_the_list_arrives` |
 | [A custodian that woke from sleep released a deleted file](bug-resumed-custodian-releases-before-withdrawals.md) | `resumed_custodian_learns_of_a_withdrawal_before_its_overdue_release` |
 | [A resumed shard excused an operation from before its outage](bug-resumed-shard-excuses-an-earlier-operation.md) | `resumed_shard_does_not_record_an_operation_that_was_due_before_its_outage` |
-| [Sharing a directory again offered an unreviewed file that was retagged just before the withdrawal](bug-retag-just-before-withdrawal-is-offered-after-reshare.md) | See the file |
 | [A retag of a withdrawn file with short Ogg pages or MP4 fragments was offered](bug-retag-of-short-ogg-pages-is-offered.md) | `stored_sketch_with_the_headers_of_pages_or_fragments_still_matches` |
 | [Sharing a withdrawn directory again offered a retag of an unreviewed file](bug-retag-of-unreviewed-file-is-offered-after-reshare.md) | See the file |
 | [A retag or a cut of a withdrawn WebM or WMA was offered](bug-retag-or-cut-of-a-withdrawn-webm-is-offered.md) | `headers_between_short_packets_have_no_weight` |

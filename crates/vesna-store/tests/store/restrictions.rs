@@ -425,6 +425,25 @@ fn unindexed_edit_of_an_unreviewed_file_stays_unreviewed_after_a_withdrawal() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the accepted edit is withheld")]
+fn known_issue_accepted_edit_is_withheld_after_a_second_withdrawal() {
+    let mut fixture = create_fixture_with_unreviewed_file();
+    fs::write(fixture.get_path("share/d/talk.mp3"), retag_sample("Interview")).unwrap();
+    fixture.remove_share("share/d");
+    fixture.index_share("share");
+    fixture.share_and_list("share/d");
+    let share = fixture.library().accept_changes(&fixture.get_path("share")).unwrap();
+    fixture.wait_for_share(&share);
+    assert_eq!(list_offered_paths(&fixture).len(), 2);
+    fixture.remove_share("share/d");
+    fixture.index_share("share");
+    let mut fixture = fixture.restart(|_| {});
+    fixture.share_and_list("share/d");
+    let offered_count = list_offered_paths(&fixture).len();
+    assert_eq!(offered_count, 2, "known issue: the accepted edit is withheld");
+}
+
+#[test]
 #[should_panic(expected = "known issue: the retag is offered")]
 fn known_issue_unreviewed_file_is_retagged_while_its_share_is_removed() {
     let mut fixture = create_fixture_with_unreviewed_file();
