@@ -39,6 +39,7 @@ Their tests are expected to fail.
 | [Many open searches exceed the memory bound](bug-open-searches-exceed-memory-bound.md) | `known_issue_many_open_searches_exceed_the_memory_bound` |
 | [After `deposit stop`, the original of an edited file cannot be withdrawn](bug-original-cannot-be-withdrawn-after-a-stop.md) | `known_issue_original_that_is_edited_after_a_stop_cannot_be_withdrawn` |
 | [Copying a shared file over a download unshares it](bug-own-file-copied-over-a-download-is-unshared.md) | `known_issue_own_file_is_copied_over_a_download` |
+| [A word that is searched every 4 s gets incomplete lists](bug-page-queries-make-a-word-common.md) | See the file |
 | [In a quiet network, a node that does not relay keeps a partitioned entry](bug-partitioned-entry-stays-active.md) | `known_issue_partitioned_entry_stays_active_in_a_quiet_network` |
 | [Checking a passphrase exceeds the bound on memory](bug-passphrase-exceeds-memory-bound.md) | `known_issue_passphrase_exceeds_the_memory_bound` |
 | [`deposit release` right after `catalog add` and `catalog remove` leaves the edition waiting](bug-release-skips-an-edition-after-a-removal.md) | See the file |

@@ -158,4 +158,4 @@ Five of the seven fit [a holder's change of entry](bug-hits-lost-when-holders-en
 
 **The 95 scripts** that showed the bugs of fb2d487 ran at e45368e, and 92 passed. The others show [routes of 18 relays](bug-routes-overflow-below-18-relays.md),
 [the memory of 4,900 downloads](bug-waiting-downloads-exceed-memory-limit.md) and [a small MTU](bug-small-mtu-link-is-online-but-carries-no-download.md).
-At a932ba7, 93 passed, that of the small MTU among them. So did the same 93 at 5b4e8c1.
+At a932ba7, 93 passed, that of the small MTU among them. So did the same 93 at 5b4e8c1 and 5287984.
