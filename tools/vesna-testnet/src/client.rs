@@ -10,7 +10,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use vesna::api::Endpoint;
-use vesna::api::types::ErrorBody;
+
+use crate::api::ErrorBody;
 
 /// A request did not succeed.
 #[derive(Debug, thiserror::Error)]
@@ -77,9 +78,7 @@ impl Client {
             return Ok(response);
         }
         match response.read_json().await? {
-            ErrorBody { code, message, .. } if code == "stopped" => {
-                Err(ApiError::Unreachable(message))
-            }
+            ErrorBody { code, message } if code == "stopped" => Err(ApiError::Unreachable(message)),
             ErrorBody { message, .. } => Err(ApiError::Refused(message)),
         }
     }

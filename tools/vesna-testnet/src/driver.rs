@@ -10,12 +10,12 @@ use futures_util::future::join_all;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
-use vesna::api::types::StatusResponse;
-use vesna_node::{ContentHash, Status};
+use vesna_node::ContentHash;
 use vesna_scenario::{
     Action, Fault, FaultAction, FaultPhase, Fetch, HistoryEvent, Id, NodeId, Scenario, Search,
 };
 
+use crate::api::Status;
 use crate::catalog::Catalog;
 use crate::deposits::run_deposits;
 use crate::operations::{Fetcher, perform_search};
@@ -383,11 +383,7 @@ impl<'a> Driver<'a> {
         &self,
         nodes: impl Iterator<Item = NodeId>,
     ) -> HashMap<NodeId, Option<Status>> {
-        let responses = self.fetch_from_nodes::<StatusResponse>("/api/status", nodes).await;
-        responses
-            .into_iter()
-            .map(|(node, response)| (node, response.map(|found| found.status)))
-            .collect()
+        self.fetch_from_nodes("/api/status", nodes).await
     }
 
     /// Gets `path` from each of `nodes`, or `None` from one that does not answer in time.

@@ -2,6 +2,7 @@
 //!
 //! `docs/testnet.md` describes the commands, the formats and the emulation.
 
+mod api;
 mod audit;
 mod catalog;
 mod client;

@@ -7,16 +7,17 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
-use vesna::api::types::{DownloadItem, DownloadList, DownloadRequest, SearchRequest};
-use vesna_node::{ContentHash, Download, DownloadState, Event, SearchResult};
+use vesna_node::ContentHash;
 use vesna_scenario::{Fetch, HistoryEvent, Id, MAX_FETCH_SEARCHES, SEARCH_TIMEOUT_S, Search};
 
+use crate::api::{CircuitBreak, Download, DownloadList, DownloadState, Event, SearchResult};
 use crate::audit::hash_file;
 use crate::client::{ApiError, Client};
 use crate::recorder::Record;
-use crate::session::{Session, get_download, to_name};
+use crate::session::Session;
 
 /// The node reports progress each second if there is any. After this long, the last figure stands.
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -49,11 +50,7 @@ impl Searcher<'_> {
         mut handle_hash: impl FnMut(ContentHash),
     ) -> Result<(), String> {
         let deadline = Instant::now() + Duration::from_secs_f64(timeout_s);
-        let request = &SearchRequest {
-            query: query.to_owned(),
-            timeout_s: Some(timeout_s),
-            ..SearchRequest::default()
-        };
+        let request = &json!({ "query": query, "timeout_s": timeout_s });
         let response =
             self.session.retry_request(async |client| client.post("/api/search", request).await);
         let mut stream = match timeout_at(deadline, response).await {
@@ -63,7 +60,7 @@ impl Searcher<'_> {
         while let Ok(line) = timeout_at(deadline, stream.read_line::<SearchResult>()).await
             && let Some(result) = line.map_err(|error| error.to_string())?
         {
-            let (recorder, hash) = (&self.session.recorder, result.file.hash);
+            let (recorder, hash) = (&self.session.recorder, result.hash);
             if self.seen.insert(hash) {
                 let (op, t_s) = (self.op.clone(), recorder.get_time_s());
                 recorder.record(&Record::Hit { op, t_s, hash: hash.into() });
@@ -156,10 +153,11 @@ impl Fetcher {
             }
             tokio::select! {
                 biased;
-                Some(event) = events.recv() => {
-                    self.record_break(&event);
-                    update = get_download(&event).cloned();
-                }
+                Some(event) = events.recv() => match event {
+                    Event::DownloadChanged(download) => update = Some(download),
+                    Event::CircuitBroken(report) => self.record_break(report),
+                    Event::Other => {}
+                },
                 // Events were missed while the stream was closed.
                 _ = connections.changed() => {
                     session.wait_for_client().await;
@@ -172,8 +170,7 @@ impl Fetcher {
     }
 
     async fn start_download(&self) -> Result<Download, String> {
-        let item = DownloadItem { hash: self.hash.to_string(), ..DownloadItem::default() };
-        let request = &DownloadRequest { item, output: None };
+        let request = &json!({ "hash": self.hash });
         let post = async |client: Arc<Client>| {
             client.post("/api/downloads", request).await?.read_json().await
         };
@@ -200,17 +197,10 @@ impl Fetcher {
         self.verified_bytes = verified_bytes;
     }
 
-    fn record_break(&self, event: &Event) {
-        if let Event::CircuitBroken(report) = event {
-            let (op, node) = (Some(self.fetch.id.clone()), self.session.node);
-            let reason = to_name(&report.reason);
-            (self.session.recorder).record_event(|t_s| HistoryEvent::CircuitBroken {
-                op,
-                node,
-                t_s,
-                reason,
-            });
-        }
+    fn record_break(&self, CircuitBreak { reason, .. }: CircuitBreak) {
+        let (op, node) = (Some(self.fetch.id.clone()), self.session.node);
+        let build_event = |t_s| HistoryEvent::CircuitBroken { op, node, t_s, reason };
+        self.session.recorder.record_event(build_event);
     }
 
     /// Records the last event of the fetch. `None` means that the scenario ended first.

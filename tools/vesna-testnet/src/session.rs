@@ -4,12 +4,12 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use serde::Serialize;
 use tokio::sync::{mpsc, watch};
 use vesna::api::Endpoint;
-use vesna_node::{ContentHash, Event, Role};
+use vesna_node::ContentHash;
 use vesna_scenario::{HistoryEvent, NodeId};
 
+use crate::api::{Event, Role};
 use crate::client::{ApiError, Client};
 use crate::recorder::Recorder;
 
@@ -91,7 +91,7 @@ impl Session {
     fn dispatch_event(&self, event: &Event) {
         let hash = match event {
             Event::CircuitBroken(report) if report.role == Role::Source => {
-                let (node, reason) = (self.node, to_name(&report.reason));
+                let (node, reason) = (self.node, report.reason.clone());
                 let t_s = self.recorder.get_time_s();
                 if t_s <= self.recorder.duration_s {
                     let event = HistoryEvent::CircuitBroken { op: None, node, t_s, reason };
@@ -100,31 +100,12 @@ impl Session {
                 return;
             }
             Event::CircuitBroken(report) => report.hash,
-            _ => match get_download(event) {
-                Some(download) => download.hash,
-                None => return,
-            },
+            Event::DownloadChanged(download) => download.hash,
+            Event::Other => return,
         };
         let mut subscribers = self.subscribers.lock().unwrap_or_else(PoisonError::into_inner);
         subscribers.retain(|(subscribed_hash, sender)| {
             *subscribed_hash != hash || sender.send(event.clone()).is_ok()
         });
     }
-}
-
-/// Returns the download whose state `event` reports.
-pub(crate) fn get_download(event: &Event) -> Option<&vesna_node::Download> {
-    match event {
-        Event::DownloadChanged(download)
-        | Event::DownloadStarted(download)
-        | Event::DownloadProgress(download)
-        | Event::DownloadCompleted(download)
-        | Event::DownloadFailed(download) => Some(download),
-        _ => None,
-    }
-}
-
-/// Returns the name that the API uses for a unit variant.
-pub(crate) fn to_name(variant: &impl Serialize) -> String {
-    serde_json::to_string(variant).unwrap_or_default().trim_matches('"').to_owned()
 }

@@ -3,8 +3,8 @@
 use std::fmt::{self, Display, Formatter};
 
 use serde::{Deserialize, Serialize};
-use vesna_node::MirrorStatus;
 
+use crate::api::MirrorStatus;
 use crate::deposits::DepositCounts;
 
 /// Sums over a set of mirrors.
@@ -27,8 +27,8 @@ impl Settling {
             |get_value: fn(&MirrorStatus) -> u64| statuses.iter().flatten().map(get_value).sum();
         Self {
             mirror_count: statuses.len() as u64,
-            idle_count: sum(|status| status.progress.is_idle.into()),
-            copy_count: sum(|status| status.progress.copy_count as u64),
+            idle_count: sum(|status| status.is_idle.into()),
+            copy_count: sum(|status| status.copy_count),
             used_bytes: sum(|status| status.used_bytes),
             deposits: DepositCounts::default(),
             duration_s,
