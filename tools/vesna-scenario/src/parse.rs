@@ -104,6 +104,8 @@ impl Parser {
     fn new(header: Header) -> Result<Self, String> {
         check_range("duration_s", header.duration_s, 0.0, MAX_TIME_S)?;
         check_range("measure_from_s", header.measure_from_s, 0.0, header.duration_s)?;
+        let until_s = header.measure_fetches_until_s.unwrap_or(header.duration_s);
+        check_range("measure_fetches_until_s", until_s, header.measure_from_s, header.duration_s)?;
         check_range("settle_s", header.settle_s.unwrap_or(0.0), 0.0, MAX_TIME_S)?;
         let stride = header.sparse_stride.unwrap_or(EXTENT_LEN);
         if stride == 0 || !stride.is_multiple_of(EXTENT_LEN) {

@@ -101,6 +101,9 @@ pub struct Header {
     /// Operations issued before this time are warm-up.
     #[serde(default)]
     pub measure_from_s: f64,
+    /// Fetches issued from this time on are only load: they have too little time for a rate.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub measure_fetches_until_s: Option<f64>,
     /// The most time that mirrors get to replicate before time 0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub settle_s: Option<f64>,
@@ -275,12 +278,15 @@ pub struct Fetch {
     /// The download starts no earlier than this long after `at_s`, so that it uses an old route.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub download_after_s: Option<f64>,
+    /// A label. The report gives the rates of each label separately.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<String>,
 }
 
 impl Fetch {
     /// Creates a fetch that downloads `file` as soon as a result shows it.
     pub fn new(id: Id, at_s: f64, node: NodeId, query: String, file: Id) -> Self {
-        Self { id, at_s, node, query, file, download_after_s: None }
+        Self { id, at_s, node, query, file, download_after_s: None, group: None }
     }
 }
 

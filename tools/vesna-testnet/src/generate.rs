@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum, value_parser};
 use vesna_scenario::generate::{
-    Burst, LineMix, Mirrors, Outage, Peak, build_busy_relay, build_idle_hops, build_line_faults,
-    build_route_age, build_slow_hop, build_unshaped_relay,
+    Benchmark, Burst, Incident, LineMix, Mirrors, Outage, Peak, build_busy_relay, build_idle_hops,
+    build_line_faults, build_route_age, build_slow_hop, build_unshaped_relay,
 };
 use vesna_scenario::{EXTENT_LEN, Scenario};
 
@@ -54,6 +54,53 @@ enum Preset {
     LineFaults,
     /// Routes that are used 10 minutes after their search, and a download that outlives its keys
     RouteAge,
+    /// Benchmark: 600 slow lines
+    BenchSlowLines,
+    /// Benchmark: a random half of 1,600 nodes
+    BenchEvening,
+    /// Benchmark: 250 nodes with placed copies
+    BenchCopies,
+    /// Benchmark: 300 nodes, with 1,600 searches/s and a crowd for one new recording
+    BenchNews,
+    /// Benchmark: 250 nodes, with mobile lines cut and other uplinks at a quarter for 90 s
+    BenchShutdown,
+}
+
+/// What a preset uses unless an option replaces it.
+struct Defaults {
+    node_count: u32,
+    duration_s: u32,
+    mirrors: MirrorMode,
+    priority_share: f64,
+}
+
+impl Preset {
+    fn get_defaults(self) -> Defaults {
+        let (node_count, duration_s) = match self {
+            Self::BenchSlowLines => (600, 130),
+            Self::BenchEvening => (1600, 110),
+            Self::BenchCopies => (250, 130),
+            Self::BenchNews => (300, 80),
+            Self::BenchShutdown => (250, 190),
+            _ => (200, 150),
+        };
+        let mirrors =
+            if matches!(self, Self::BenchCopies) { MirrorMode::Placed } else { MirrorMode::Off };
+        let priority_share = if self.get_assumed_rate_mbit().is_some() { 0.01 } else { 0.0 };
+        Defaults { node_count, duration_s, mirrors, priority_share }
+    }
+
+    /// Returns a benchmark's `Benchmark::assumed_rate_mbit`: 80% of its network's target median.
+    /// These rates define the load, so they do not follow the node's.
+    fn get_assumed_rate_mbit(self) -> Option<f64> {
+        match self {
+            Self::BenchSlowLines => Some(0.9),
+            Self::BenchEvening => Some(4.0),
+            Self::BenchCopies => Some(9.6),
+            Self::BenchNews | Self::BenchShutdown => Some(8.0),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -76,23 +123,24 @@ pub(crate) struct GenerateArgs {
     output: Option<PathBuf>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// The size of the network, in the presets that are based on the peak
-    #[arg(long, default_value_t = 200, value_parser = value_parser!(u32).range(2..=400_000))]
-    nodes: u32,
-    /// The length of the run, in those presets
-    #[arg(long, default_value_t = 150, value_parser = value_parser!(u32).range(1..=86_400))]
-    duration_s: u32,
+    /// The size of the network, in the presets that are based on the peak [default: 200, or the
+    /// benchmark's]
+    #[arg(long, value_parser = value_parser!(u32).range(2..=400_000))]
+    nodes: Option<u32>,
+    /// The length of the run, in those presets [default: 150, or the benchmark's]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=86_400))]
+    duration_s: Option<u32>,
     /// The length of the warm-up, in those presets
     #[arg(long, default_value_t = 30)]
     measure_from_s: u32,
-    /// Multiplies searches and fetches, in those presets
+    /// Multiplies searches and fetches, in those presets; in a benchmark, only the searches
     #[arg(long, default_value_t = 1.0)]
     load: f64,
     /// Multiplies fetches only, in those presets
     #[arg(long, default_value_t = 1.0)]
     fetch_load: f64,
     /// Starts in the steady state: adds to the warm-up the fetches that would still be running
-    /// after an hour of arrivals, if those on fast lines got this rate
+    /// after an hour of arrivals, if those on fast lines got this rate. A benchmark has its own
     #[arg(long)]
     steady_rate_mbit: Option<f64>,
     /// Takes a random half of the nodes offline, in the presets that are based on the peak
@@ -101,12 +149,14 @@ pub(crate) struct GenerateArgs {
     /// The share of the searches that match nearly every library, in those presets
     #[arg(long, default_value_t = Peak::default().broad_share)]
     broad_share: f64,
-    /// How half of the fiber nodes get copies, in those presets
-    #[arg(long, value_enum, default_value_t = MirrorMode::Off)]
-    mirrors: MirrorMode,
-    /// The share of the files to which `--mirrors placed` gives priority
-    #[arg(long, default_value_t = 0.0)]
-    priority_share: f64,
+    /// How half of the fiber nodes get copies, in those presets [default: off; placed in
+    /// bench-copies]
+    #[arg(long, value_enum)]
+    mirrors: Option<MirrorMode>,
+    /// The share of the files to which `--mirrors placed` gives priority [default: 0; 0.01 in a
+    /// benchmark]
+    #[arg(long)]
+    priority_share: Option<f64>,
     /// Keeps the mirror nodes online in the evening
     #[arg(long)]
     mirrors_stay_online: bool,
@@ -139,7 +189,7 @@ pub(crate) struct GenerateArgs {
 impl GenerateArgs {
     pub(crate) fn write_scenario(&self) -> Result<()> {
         ensure!(
-            self.measure_from_s < self.duration_s,
+            self.measure_from_s < self.duration_s.unwrap_or(self.preset.get_defaults().duration_s),
             "--measure-from-s must be below --duration-s"
         );
         ensure!(
@@ -148,7 +198,7 @@ impl GenerateArgs {
         );
         ensure!((0.0..=0.6).contains(&self.broad_share), "--broad-share must be between 0 and 0.6");
         ensure!(
-            (0.0..=1.0).contains(&self.priority_share),
+            self.priority_share.is_none_or(|share| (0.0..=1.0).contains(&share)),
             "--priority-share must be between 0 and 1"
         );
         ensure!(
@@ -169,11 +219,15 @@ impl GenerateArgs {
 
     fn build_scenario(&self) -> Scenario {
         let reference = Peak::default();
-        let is_evening = self.evening || matches!(self.preset, Preset::Evening);
+        let defaults = self.preset.get_defaults();
+        let node_count = self.nodes.unwrap_or(defaults.node_count);
+        let priority_share = self.priority_share.unwrap_or(defaults.priority_share);
+        let is_evening =
+            self.evening || matches!(self.preset, Preset::Evening | Preset::BenchEvening);
         let mut peak = Peak {
             seed: self.seed,
-            node_count: self.nodes,
-            duration_s: self.duration_s.into(),
+            node_count,
+            duration_s: self.duration_s.unwrap_or(defaults.duration_s).into(),
             measure_from_s: self.measure_from_s.into(),
             searches_per_s: reference.searches_per_s * self.load,
             fetch_load: self.load * self.fetch_load,
@@ -184,11 +238,11 @@ impl GenerateArgs {
             extra_fiber_friend_count: self.extra_fiber_friends.into(),
             max_entry_count: self.max_entries.map_or(reference.max_entry_count, usize::from),
             broad_share: self.broad_share,
-            mirrors: match self.mirrors {
+            mirrors: match self.mirrors.unwrap_or(defaults.mirrors) {
                 MirrorMode::Off => Mirrors::Off,
                 MirrorMode::Replicated => Mirrors::Replicated { settle_s: self.settle_s.into() },
                 MirrorMode::Deposited => Mirrors::Deposited,
-                MirrorMode::Placed => Mirrors::Placed { priority_share: self.priority_share },
+                MirrorMode::Placed => Mirrors::Placed { priority_share },
             },
             has_arbitrary_entries: self.arbitrary_entries,
             has_true_sizes: self.true_sizes,
@@ -200,8 +254,12 @@ impl GenerateArgs {
             searches_per_s: 3.0 * peak.searches_per_s,
             is_from_one_node: false,
         };
+        let mut incident = None;
         match self.preset {
-            Preset::Peak | Preset::Evening => {}
+            Preset::Peak | Preset::Evening | Preset::BenchEvening | Preset::BenchCopies => {}
+            Preset::BenchSlowLines => peak.line_mix = LineMix::Slow,
+            Preset::BenchNews => incident = Some(Incident::BreakingNews),
+            Preset::BenchShutdown => incident = Some(Incident::MobileShutdown),
             Preset::SlowLines => {
                 peak.line_mix = LineMix::Slow;
                 peak.fetch_load /= 5.0;
@@ -209,7 +267,7 @@ impl GenerateArgs {
             Preset::SearchesOnly => peak.fetch_load = 0.0,
             Preset::Churn => peak.churn_per_minute = 0.05,
             Preset::Faults => {
-                peak.faults_per_action = self.nodes.div_ceil(if is_evening { 200 } else { 100 })
+                peak.faults_per_action = node_count.div_ceil(if is_evening { 200 } else { 100 })
             }
             Preset::RollingRestart => peak.has_rolling_restart = true,
             Preset::Overload => peak.burst = Some(burst),
@@ -226,11 +284,18 @@ impl GenerateArgs {
             Preset::RouteAge => return build_route_age(),
             Preset::UnshapedRelay => return build_unshaped_relay(),
         }
-        let mut scenario = peak.generate();
+        let mut scenario = match self.preset.get_assumed_rate_mbit() {
+            Some(rate_mbit) => {
+                let peak = Peak { fetch_load: self.fetch_load, ..peak };
+                let assumed_rate_mbit = self.steady_rate_mbit.unwrap_or(rate_mbit);
+                Benchmark { peak, assumed_rate_mbit, incident }.generate()
+            }
+            None => peak.generate(),
+        };
         if let Some(preset) = self.preset.to_possible_value() {
             let suffix = if self.evening { "-evening" } else { "" };
             scenario.header.name =
-                format!("{}{suffix}-{}-seed-{}", preset.get_name(), self.nodes, self.seed);
+                format!("{}{suffix}-{node_count}-seed-{}", preset.get_name(), self.seed);
         }
         scenario
     }

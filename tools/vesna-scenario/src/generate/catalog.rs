@@ -2,13 +2,15 @@
 //!
 //! A file's index is its popularity rank.
 
+use std::collections::HashSet;
+
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
 use super::names::{MAX_GUEST_COUNT, Subject};
 use super::{WeightedIndex, draw_log_normal};
-use crate::{File, NodeId};
+use crate::{Fetch, File, NodeId};
 
 /// 3 million files on 40,000 nodes.
 const FILES_PER_NODE: u32 = 75;
@@ -70,6 +72,24 @@ impl Catalog {
         let mut by_subject: Vec<u32> = (0..file_count).collect();
         by_subject.sort_unstable_by_key(|&index| (subjects[index as usize], index));
         Self { files, subjects, by_subject, popularity }
+    }
+
+    /// Gives every file the size of a recording.
+    pub(super) fn draw_sizes(&mut self, rng: &mut StdRng) {
+        self.files.iter_mut().for_each(|file| file.size = draw_size(rng));
+    }
+
+    /// Gives [`UNFETCHED_SIZE`] to the files that are in none of `fetches`.
+    pub(super) fn shrink_unfetched_files(&mut self, fetches: &[Fetch]) {
+        let fetched: HashSet<_> = fetches.iter().map(|fetch| &fetch.file).collect();
+        for file in self.files.iter_mut().filter(|file| !fetched.contains(&file.id)) {
+            file.size = UNFETCHED_SIZE;
+        }
+    }
+
+    /// Draws a query that matches many files, in the script of a random one.
+    pub(super) fn draw_broad_query(&self, rng: &mut StdRng) -> String {
+        self.subjects[rng.random_range(0..self.subjects.len())].draw_broad_query(rng)
     }
 
     /// Draws the index of a file by popularity.

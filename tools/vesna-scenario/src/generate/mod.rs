@@ -2,8 +2,11 @@
 //!
 //! Files and operations are numbered from 0, so a file's `id` is its index.
 
+mod benchmark;
+mod broad;
 mod catalog;
 mod faults;
+mod incidents;
 mod lines;
 mod mirrors;
 mod names;
@@ -16,7 +19,9 @@ mod variants;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
+pub use benchmark::Benchmark;
 pub use catalog::UNFETCHED_SIZE;
+pub use incidents::Incident;
 pub use lines::{build_line_faults, build_route_age};
 pub use mirrors::Mirrors;
 pub use network::{LineMix, MAX_FRIEND_COUNT, generate_lines, generate_links};
@@ -24,7 +29,7 @@ pub use peak::{Burst, Peak};
 pub use presets::{build_busy_relay, build_idle_hops, build_slow_hop, build_unshaped_relay};
 pub use variants::Outage;
 
-use crate::{Action, Scenario};
+use crate::{Action, File, Id, Scenario};
 
 /// Sorts the actions by time, and numbers the searches and fetches in that order.
 fn finish_scenario(mut scenario: Scenario) -> Scenario {
@@ -36,6 +41,13 @@ fn finish_scenario(mut scenario: Scenario) -> Scenario {
     });
     ids.enumerate().for_each(|(index, id)| *id = index.into());
     scenario
+}
+
+fn get_file<'a>(files: &'a [File], id: &Id) -> &'a File {
+    match id {
+        Id::Number(index) => &files[*index as usize],
+        Id::Text(_) => unreachable!("a generated file's id is its index"),
+    }
 }
 
 /// Draws the times of a Poisson process with `rate_per_s` between `start_s` and `end_s`.

@@ -3,6 +3,8 @@
 //! A recording is named after a programme, a guest, a topic and a date. A guest's surname is
 //! composed of syllables, so that there are as many surnames as the archive needs.
 
+use std::ops::RangeInclusive;
+
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -15,6 +17,8 @@ const TOPIC_COUNT: usize = 60;
 
 /// A word that a quarter of the Cyrillic names contain, and so nearly every library.
 pub(super) const BROAD_QUERY: &str = "интервью";
+
+const YEARS: RangeInclusive<i32> = 1991..=2026;
 
 const SURNAME_COUNT: u32 = 40 * 40 * 16;
 
@@ -115,7 +119,7 @@ impl Subject {
     pub(super) fn draw_file_name(self, rng: &mut StdRng) -> String {
         let programme = self.get_vocabulary().programmes.choose(rng).unwrap_or(&"");
         let (surname, topic) = self.get_words();
-        let year = rng.random_range(1991..=2026);
+        let year = rng.random_range(YEARS);
         let (month, day) = (rng.random_range(1..=12), rng.random_range(1..=28));
         match rng.random_range(0..4) {
             0 => format!("{year}{month:02}{day:02}_{programme}_{surname}_{topic}.mp3"),
@@ -131,6 +135,22 @@ impl Subject {
             0 => format!("{surname} {topic}"),
             1 => format!("{topic} {surname}").to_lowercase(),
             _ => format!("{surname} {topic}").to_lowercase().replace('ё', "е"),
+        }
+    }
+
+    /// Draws a programme, a year or this topic, each in a quarter of the cases, or a narrower query.
+    pub(super) fn draw_broad_query(self, rng: &mut StdRng) -> String {
+        let programme = self.get_vocabulary().programmes.choose(rng).unwrap_or(&"");
+        let (surname, topic) = self.get_words();
+        let year = rng.random_range(YEARS);
+        match rng.random_range(0..16) {
+            0..4 => (*programme).to_owned(),
+            4..8 => year.to_string(),
+            8..12 => topic.to_owned(),
+            12 => surname,
+            13 => format!("{programme} {year}"),
+            14 => format!("{programme} {topic}"),
+            _ => format!("{topic} {year}"),
         }
     }
 

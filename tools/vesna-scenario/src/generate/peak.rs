@@ -6,6 +6,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
+use super::broad::{BROAD_GROUP, BROAD_RESULT_COUNT};
 use super::catalog::{Catalog, UNFETCHED_SIZE, draw_size};
 use super::faults::FaultPlan;
 use super::mirrors::{QUOTA_BYTES, draw_mirror_nodes, place_copies, place_deposits};
@@ -15,21 +16,21 @@ use super::steady_state::EarlierArrivals;
 use super::variants::{add_bottleneck, add_series, draw_arbitrary_entries, draw_true_sizes};
 use super::{
     LineMix, Mirrors, Outage, draw_arrivals, finish_scenario, generate_lines, generate_links,
-    round_to_thousandths,
+    get_file, round_to_thousandths,
 };
 use crate::{Action, Fetch, File, Graph, Header, Id, Line, NodeId, Reachability, Scenario, Search};
 
 /// The share of searches that match nothing.
-const ABSENT_SHARE: f64 = 1.0 / 3.0;
-
-/// The number of files that a broad search should find: a page of results.
-const BROAD_RESULT_COUNT: usize = 20;
+pub(super) const ABSENT_SHARE: f64 = 1.0 / 3.0;
 
 /// 75 fetches a second on 40,000 nodes.
 const FETCHES_PER_NODE_S: f64 = 75.0 / 40_000.0;
 
 /// No fetch starts this close to the end: the rate of an unfinished fetch would be mostly search.
-const MIN_FETCH_TIME_S: f64 = 20.0;
+pub(super) const MIN_FETCH_TIME_S: f64 = 20.0;
+
+/// The files of a steady start last to the end of the run at this multiple of the assumed rate.
+const MAX_SPEEDUP: f64 = 1.5;
 
 /// The size of the recording that a flash crowd fetches, in bytes.
 const FLASH_CROWD_FILE_SIZE: u64 = 25_000_000;
@@ -148,27 +149,11 @@ impl Peak {
         let mut catalog = Catalog::generate(&mut fork_rng(), self.node_count);
         let online_count = scenario.list_online_nodes().count();
         let fetches_per_s = self.fetch_load * FETCHES_PER_NODE_S * online_count as f64;
-        let mut fetches =
-            self.generate_fetches(&mut fork_rng(), &mut catalog, &users, fetches_per_s);
-
-        let mirror_rng = &mut fork_rng();
-        match self.mirrors {
-            Mirrors::Off => {}
-            Mirrors::Replicated { settle_s } => {
-                scenario.header.settle_s = Some(settle_s);
-                scenario.mirror_bytes.extend(mirror_nodes.iter().map(|&node| (node, QUOTA_BYTES)));
-            }
-            Mirrors::Deposited => {
-                let custodians =
-                    scenario.find_mirror_entries(|node| mirror_nodes.binary_search(&node).is_ok());
-                place_deposits(&mut catalog, &custodians, &fetches);
-            }
-            Mirrors::Placed { priority_share } => {
-                let copy_count =
-                    place_copies(mirror_rng, &mut catalog, &mirror_nodes, priority_share, &fetches);
-                scenario.header.placed_copies = Some(round_to_thousandths(copy_count));
-            }
-        }
+        let mut fetch_rng = fork_rng();
+        let last_fetch_s = self.duration_s - MIN_FETCH_TIME_S;
+        let times_s = draw_arrivals(&mut fetch_rng, fetches_per_s, 0.0, last_fetch_s);
+        let mut fetches = draw_fetches(&mut fetch_rng, &mut catalog, &users, times_s);
+        self.add_mirrors(&mut fork_rng(), &mut scenario, &mut catalog, &mirror_nodes, &fetches);
         let network = (&reachability.graph, &scenario.lines[..]);
         let plan = self.plan_faults(&mut fork_rng(), network, &catalog, &fetches);
         let searchers = (&users[..], &scenario.lines[..]);
@@ -178,8 +163,14 @@ impl Peak {
         let variant_rngs = std::array::from_fn(|_| fork_rng());
         if let Some(rate_mbit) = self.steady_rate_mbit {
             let (scenario, reachability, users) = (&scenario, &reachability, &users[..]);
-            let arrivals =
-                EarlierArrivals { scenario, reachability, users, fetches_per_s, rate_mbit };
+            let arrivals = EarlierArrivals {
+                scenario,
+                reachability,
+                users,
+                fetches_per_s,
+                rate_mbit,
+                max_speedup: MAX_SPEEDUP,
+            };
             let earlier_fetches = arrivals.generate_fetches(&mut fork_rng(), &mut catalog);
             arrivals.remove_searches(&mut fork_rng(), &mut searches, earlier_fetches.len());
             fetches.extend(earlier_fetches);
@@ -222,7 +213,7 @@ impl Peak {
     }
 
     /// Returns a scenario with only the nodes and their links, and the mirror nodes.
-    fn generate_network(&self, seeds: &mut StdRng) -> (Scenario, Vec<NodeId>) {
+    pub(super) fn generate_network(&self, seeds: &mut StdRng) -> (Scenario, Vec<NodeId>) {
         let mut fork_rng = || StdRng::from_rng(seeds);
         let lines = generate_lines(&mut fork_rng(), self.node_count, self.line_mix);
         let links = generate_links(&mut fork_rng(), self.node_count);
@@ -268,31 +259,31 @@ impl Peak {
         }
     }
 
-    /// Generates fetches of `users` that arrive as a Poisson process with `rate_per_s`.
-    fn generate_fetches(
+    /// Gives `mirror_nodes` their quotas or their copies, but no copy of a file that they fetch.
+    pub(super) fn add_mirrors(
         &self,
         rng: &mut StdRng,
+        scenario: &mut Scenario,
         catalog: &mut Catalog,
-        users: &[NodeId],
-        rate_per_s: f64,
-    ) -> Vec<Fetch> {
-        let mut used_pairs = HashSet::new();
-        let mut fetches = Vec::new();
-        for at_s in draw_arrivals(rng, rate_per_s, 0.0, self.duration_s - MIN_FETCH_TIME_S) {
-            let pairs = std::iter::from_fn(|| Some((*users.choose(rng)?, catalog.draw_file(rng))));
-            // A tiny network may have no file left that a user lacks.
-            let Some((node, index)) = pairs.take(100).find(|&(node, index)| {
-                !catalog.files[index].holders.contains(&node) && used_pairs.insert((node, index))
-            }) else {
-                continue;
-            };
-            if catalog.files[index].size == UNFETCHED_SIZE {
-                catalog.files[index].size = draw_size(rng);
+        mirror_nodes: &[NodeId],
+        fetches: &[Fetch],
+    ) {
+        match self.mirrors {
+            Mirrors::Off => {}
+            Mirrors::Replicated { settle_s } => {
+                scenario.header.settle_s = Some(settle_s);
+                scenario.mirror_bytes.extend(mirror_nodes.iter().map(|&node| (node, QUOTA_BYTES)));
             }
-            let query = catalog.draw_query(rng, index);
-            fetches.push(Fetch::new(Id::Number(0), at_s, node, query, index.into()));
+            Mirrors::Deposited => {
+                let custodians =
+                    scenario.find_mirror_entries(|node| mirror_nodes.binary_search(&node).is_ok());
+                place_deposits(catalog, &custodians, fetches);
+            }
+            Mirrors::Placed { priority_share } => {
+                let copy_count = place_copies(rng, catalog, mirror_nodes, priority_share, fetches);
+                scenario.header.placed_copies = Some(round_to_thousandths(copy_count));
+            }
         }
-        fetches
     }
 
     fn generate_searches(
@@ -340,7 +331,7 @@ impl Peak {
         };
         Some(Search {
             expect_count: is_broad.then_some(BROAD_RESULT_COUNT),
-            group: is_broad.then(|| "broad".to_owned()),
+            group: is_broad.then(|| BROAD_GROUP.to_owned()),
             ..Search::new(Id::Number(0), at_s, *users.choose(rng)?, query, expect)
         })
     }
@@ -405,16 +396,36 @@ impl Peak {
                 query: "срочный выпуск".to_owned(),
                 file: file.clone(),
                 download_after_s: None,
+                group: None,
             })
             .collect()
     }
 }
 
-fn get_file<'a>(files: &'a [File], id: &Id) -> &'a File {
-    match id {
-        Id::Number(index) => &files[*index as usize],
-        Id::Text(_) => unreachable!("a generated file's id is its index"),
+/// Draws a fetch of one of `users` for each of `times_s`, and gives its file a recording's size.
+pub(super) fn draw_fetches(
+    rng: &mut StdRng,
+    catalog: &mut Catalog,
+    users: &[NodeId],
+    times_s: Vec<f64>,
+) -> Vec<Fetch> {
+    let mut used_pairs = HashSet::new();
+    let mut fetches = Vec::new();
+    for at_s in times_s {
+        let pairs = std::iter::from_fn(|| Some((*users.choose(rng)?, catalog.draw_file(rng))));
+        // A tiny network may have no file left that a user lacks.
+        let Some((node, index)) = pairs.take(100).find(|&(node, index)| {
+            !catalog.files[index].holders.contains(&node) && used_pairs.insert((node, index))
+        }) else {
+            continue;
+        };
+        if catalog.files[index].size == UNFETCHED_SIZE {
+            catalog.files[index].size = draw_size(rng);
+        }
+        let query = catalog.draw_query(rng, index);
+        fetches.push(Fetch::new(Id::Number(0), at_s, node, query, index.into()));
     }
+    fetches
 }
 
 #[cfg(test)]

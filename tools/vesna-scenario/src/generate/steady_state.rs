@@ -19,8 +19,8 @@ const EARLIER_TIME_S: f64 = 3600.0;
 /// The share of its slowest line that a download is assumed to get.
 const LINE_SHARE: f64 = 0.7;
 
-/// A file is cut to the size that lasts to the end of the run at this multiple of the assumed rate.
-const MAX_SPEEDUP: f64 = 1.5;
+/// The number of fetches from which their mean duration is estimated.
+const SAMPLE_COUNT: usize = 50_000;
 
 /// Sizes are rounded to powers of this, so that the fetches of a popular file share a few new ones.
 const SIZE_RATIO: f64 = 1.2;
@@ -37,35 +37,43 @@ pub(super) struct EarlierArrivals<'a> {
     pub(super) fetches_per_s: f64,
     /// The assumed rate of a download that the lines of its ends and their entries do not limit.
     pub(super) rate_mbit: f64,
+    /// A file is cut to the size that lasts to the end of the run at this multiple of that rate.
+    pub(super) max_speedup: f64,
+}
+
+/// One fetch, and its assumed rate.
+struct Arrival {
+    node: NodeId,
+    /// The index of the file in the catalog.
+    rank: usize,
+    /// The holders that `node` can reach.
+    holders: Vec<NodeId>,
+    size: u64,
+    /// 0 if there is no such holder.
+    bytes_per_s: f64,
 }
 
 impl EarlierArrivals<'_> {
     /// Returns the fetches that outlast the warm-up, and adds their files to `catalog`.
     pub(super) fn generate_fetches(&self, rng: &mut StdRng, catalog: &mut Catalog) -> Vec<Fetch> {
         let Header { measure_from_s, duration_s, .. } = self.scenario.header;
-        let (lines, entry_kbit) = (&self.scenario.lines, self.list_entry_uplinks());
+        let entry_kbit = self.list_entry_uplinks();
         let (mut fetches, mut file_indexes, mut used_pairs) =
             (Vec::new(), HashMap::new(), HashSet::new());
         for arrival_s in draw_arrivals(rng, self.fetches_per_s, -EARLIER_TIME_S, 0.0) {
-            let Some(&node) = self.users.choose(rng) else { break };
-            let rank = catalog.draw_file(rng);
-            let original = &catalog.files[rank];
-            let holders = (original.holders.iter().copied())
-                .filter(|&holder| holder != node && self.reachability.is_connected(node, holder));
-            let get_up_kbit = |holder: usize| lines[holder].up_kbit.min(entry_kbit[holder]);
-            let up_kbit: f64 = holders.clone().map(|holder| get_up_kbit(holder as usize)).sum();
-            let down_kbit = lines[node as usize].down_kbit.min(entry_kbit[node as usize]);
-            let rate_kbit = (LINE_SHARE * up_kbit.min(down_kbit)).min(1000.0 * self.rate_mbit);
-            let bytes_per_s = 125.0 * rate_kbit;
-            let size = if original.size == UNFETCHED_SIZE { draw_size(rng) } else { original.size };
+            let Some(Arrival { node, rank, holders, size, bytes_per_s }) =
+                self.draw_arrival(rng, catalog, &entry_kbit)
+            else {
+                break;
+            };
             let end_s = arrival_s + size as f64 / bytes_per_s;
             if bytes_per_s == 0.0 || end_s < measure_from_s {
                 continue;
             }
             let at_s = round_to_thousandths(rng.random::<f64>() * measure_from_s / 2.0);
-            let remaining_s = (end_s - at_s).min(MAX_SPEEDUP * (duration_s - at_s));
+            let remaining_s = (end_s - at_s).min(self.max_speedup * (duration_s - at_s));
             let size_step = (remaining_s * bytes_per_s).log(SIZE_RATIO).round() as i32;
-            let mut holders = holders.sample(rng, MAX_HOLDER_COUNT);
+            let mut holders = holders.into_iter().sample(rng, MAX_HOLDER_COUNT);
             holders.sort_unstable();
             let index = *file_indexes.entry((rank, size_step)).or_insert(catalog.files.len());
             // With a fixed length, no number is a prefix of another.
@@ -79,6 +87,42 @@ impl EarlierArrivals<'_> {
             }
         }
         fetches
+    }
+
+    /// Returns the arrivals a second that keep `running_count` fetches running, by Little's law.
+    pub(super) fn compute_arrival_rate(
+        &self,
+        rng: &mut StdRng,
+        catalog: &Catalog,
+        running_count: f64,
+    ) -> f64 {
+        let entry_kbit = self.list_entry_uplinks();
+        let total_s: f64 = (0..SAMPLE_COUNT)
+            .filter_map(|_| self.draw_arrival(rng, catalog, &entry_kbit))
+            .filter(|arrival| arrival.bytes_per_s > 0.0)
+            .map(|arrival| (arrival.size as f64 / arrival.bytes_per_s).min(EARLIER_TIME_S))
+            .sum();
+        if total_s == 0.0 { 0.0 } else { running_count * SAMPLE_COUNT as f64 / total_s }
+    }
+
+    fn draw_arrival(
+        &self,
+        rng: &mut StdRng,
+        catalog: &Catalog,
+        entry_kbit: &[f64],
+    ) -> Option<Arrival> {
+        let lines = &self.scenario.lines;
+        let node = *self.users.choose(rng)?;
+        let rank = catalog.draw_file(rng);
+        let file = &catalog.files[rank];
+        let mut holders = file.holders.clone();
+        holders.retain(|&holder| holder != node && self.reachability.is_connected(node, holder));
+        let get_up_kbit = |holder: usize| lines[holder].up_kbit.min(entry_kbit[holder]);
+        let up_kbit: f64 = holders.iter().map(|&holder| get_up_kbit(holder as usize)).sum();
+        let down_kbit = lines[node as usize].down_kbit.min(entry_kbit[node as usize]);
+        let rate_kbit = (LINE_SHARE * up_kbit.min(down_kbit)).min(1000.0 * self.rate_mbit);
+        let size = if file.size == UNFETCHED_SIZE { draw_size(rng) } else { file.size };
+        Some(Arrival { node, rank, holders, size, bytes_per_s: 125.0 * rate_kbit })
     }
 
     /// Removes up to `count` random `searches`, which are sorted, from the first half of the warm-up.

@@ -1,11 +1,18 @@
 //! The printed summary of a report.
 
+use std::collections::HashSet;
 use std::fmt::{self, Display, Formatter};
 
-use super::{Distribution, FaultReport, FetchReport, FetchSample, NodeUsage, Ratio, Report};
+use super::{
+    AttemptReport, Distribution, FaultReport, FetchReport, FetchSample, NodeUsage, Ratio, Report,
+    RunningReport,
+};
 
 /// The number of rows that the tables of slowest fetches and of faults print.
 const ROW_COUNT: usize = 8;
+
+/// The number of seeds that give a 5th percentile enough different networks.
+const MIN_SEED_COUNT: usize = 5;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -21,6 +28,10 @@ impl Display for Report {
         if self.fetch.rate_mbit.count > 0 {
             let (entry, copy) = (self.online_entry, self.fetch.online_copy);
             writeln!(f, "users with an online entry {entry}; fetches with an online copy {copy}")?;
+            writeln!(f, "{}\n{}", self.attempts, self.running)?;
+            if names.iter().collect::<HashSet<_>>().len() < MIN_SEED_COUNT {
+                writeln!(f, "pool {MIN_SEED_COUNT} seeds before quoting a 5th percentile")?;
+            }
             self.fetch.fmt(f)?;
             writeln!(f, "breaks at downloaders {:?}", self.downloader_breaks)?;
             writeln!(f, "breaks at sources    {:?}", self.source_breaks)?;
@@ -75,10 +86,39 @@ impl Report {
     }
 }
 
+impl Display for AttemptReport {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "attempted fetches completed {}, of the decided {}; {} advancing, {} stalled, \
+             {} failed, {} without an entry, {} without a copy",
+            self.completed,
+            self.completed_of_decided,
+            self.advancing_count,
+            self.stalled_count,
+            self.failed_count,
+            self.without_entry_count,
+            self.without_copy_count,
+        )
+    }
+}
+
+impl Display for RunningReport {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self { first_per_node, last_per_node, trend } = self;
+        let trend = format!("{trend:?}").to_lowercase();
+        write!(f, "running per node {first_per_node:.3}, then {last_per_node:.3}: {trend}")
+    }
+}
+
 impl Display for FetchReport {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "fetch rate, Mbit/s   {}", self.rate_mbit)?;
         writeln!(f, "  with one holder    {}", self.single_holder_rate_mbit)?;
+        for (group, rate) in &self.rate_by_group {
+            writeln!(f, "  {:<18} {rate}", group.escape_debug().to_string())?;
+        }
+        writeln!(f, "  from the warm-up   {}", self.warm_up_rate_mbit)?;
         writeln!(f, "  bound              {}", self.bound_mbit)?;
         writeln!(f, "  rate / bound       {}", self.share_of_bound)?;
         writeln!(f, "  search, s          {}", self.search_s)?;

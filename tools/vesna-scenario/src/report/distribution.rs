@@ -43,11 +43,17 @@ pub struct Ratio {
     pub share: Option<f64>,
 }
 
+impl Ratio {
+    pub(super) fn new(count: usize, total: usize) -> Self {
+        Self { count, total, share: (total > 0).then(|| count as f64 / total as f64) }
+    }
+}
+
 impl FromIterator<bool> for Ratio {
     fn from_iter<T: IntoIterator<Item = bool>>(trials: T) -> Self {
         let (count, total) = (trials.into_iter()).fold((0, 0), |(count, total), is_success| {
             (count + usize::from(is_success), total + 1)
         });
-        Self { count, total, share: (total > 0).then(|| count as f64 / total as f64) }
+        Self::new(count, total)
     }
 }

@@ -5,14 +5,12 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::run::{Operation, Run};
+use super::running::compute_running;
 use super::{Distribution, Ratio, to_mbit};
 use crate::{Fetch, Id, NodeId};
 
 /// The ramp-up ends with the first second at this share of the steady rate.
 const RAMP_UP_SHARE: f64 = 0.8;
-
-/// An unfinished fetch is stalled if it verified nothing for this long.
-const STALL_S: f64 = 30.0;
 
 /// The number of fetches in [`FetchReport::slowest`].
 const SLOWEST_COUNT: usize = 30;
@@ -24,6 +22,11 @@ pub struct FetchReport {
     pub rate_mbit: Distribution,
     /// `rate_mbit` for the files that have one holder at time 0.
     pub single_holder_rate_mbit: Distribution,
+    /// `rate_mbit` for the fetches of each `group`.
+    pub rate_by_group: BTreeMap<String, Distribution>,
+    /// The same rate for the fetches of the warm-up that outlast it, as those of a steady start do.
+    /// Slow fetches are overrepresented among them.
+    pub warm_up_rate_mbit: Distribution,
     /// The highest rate that the downlink and the possible sources' uplinks allow each fetch.
     pub bound_mbit: Distribution,
     /// Each fetch's rate as a share of its own bound.
@@ -33,8 +36,8 @@ pub struct FetchReport {
     pub completion: Ratio,
     /// `completion` for the fetches during which the downloader and one holder had no fault.
     pub reachable_completion: Ratio,
-    /// The fetches of users with an online entry that can reach an online copy. No other figure
-    /// counts the remaining ones.
+    /// The fetches of users with an online entry that can reach an online copy. Only the report's
+    /// `attempts` count the remaining ones.
     pub online_copy: Ratio,
     /// The number of fetches that were still running at the end.
     pub unfinished_count: usize,
@@ -99,7 +102,7 @@ impl FetchReport {
             .flat_map(|run| {
                 run.get_fetches().map(move |(fetch, operation)| (run, fetch, operation))
             })
-            .filter(|(run, fetch, _)| run.get_measured_span().contains(&fetch.at_s))
+            .filter(|(run, fetch, _)| run.is_measured(fetch))
             .collect();
         let online_copy = (measured.iter())
             .filter(|(run, fetch, _)| run.reachability.has_entry(fetch.node))
@@ -114,10 +117,18 @@ impl FetchReport {
         let summarize =
             |get: fn(&FetchSample) -> Option<f64>| samples.iter().filter_map(get).collect();
 
+        let mut rates_by_group: BTreeMap<String, Vec<f64>> = BTreeMap::new();
+        for (_, fetch, operation) in &measured {
+            if let Some(group) = &fetch.group {
+                let rates = rates_by_group.entry(group.clone()).or_default();
+                rates.push(operation.compute_fetch_rate_mbit());
+            }
+        }
+
         let (unfinished, ended): (Vec<_>, Vec<_>) = measured
             .into_iter()
             .partition(|(.., operation)| operation.outcome == FetchOutcome::Unfinished);
-        let stalled = || unfinished.iter().filter(|(.., operation)| is_stalled(operation));
+        let stalled = || unfinished.iter().filter(|(.., operation)| operation.is_stalled());
         let decided = || ended.iter().chain(stalled());
         let mut failures = BTreeMap::new();
         for reason in ended.iter().filter_map(|(.., operation)| operation.failure) {
@@ -128,6 +139,10 @@ impl FetchReport {
             single_holder_rate_mbit: summarize(|sample| {
                 (sample.holder_count == 1).then_some(sample.rate_mbit)
             }),
+            rate_by_group: (rates_by_group.into_iter())
+                .map(|(group, rates)| (group, rates.into_iter().collect()))
+                .collect(),
+            warm_up_rate_mbit: runs.iter().flat_map(list_warm_up_rates).collect(),
             bound_mbit: summarize(|sample| Some(sample.bound_mbit)),
             share_of_bound: summarize(|sample| {
                 (sample.bound_mbit > 0.0).then(|| sample.rate_mbit / sample.bound_mbit)
@@ -144,7 +159,11 @@ impl FetchReport {
             stalled_count: stalled().count(),
             failures,
             arrivals_per_s: runs.iter().map(compute_arrivals).collect::<Distribution>().mean,
-            active_per_node: runs.iter().map(compute_active).collect::<Distribution>().mean,
+            active_per_node: runs
+                .iter()
+                .map(|run| compute_running(run, run.get_measured_span()))
+                .collect::<Distribution>()
+                .mean,
             search_s: summarize(|sample| sample.search_s),
             first_byte_s: summarize(|sample| sample.first_byte_s),
             ramp_up_s: summarize(|sample| sample.ramp_up_s),
@@ -158,10 +177,7 @@ impl FetchSample {
     fn build(run: &Run<'_>, fetch: &Fetch, operation: &Operation<'_>) -> Self {
         let (file, lines) = (run.files[&fetch.file], &run.scenario.lines);
         let (issued_s, ended_s) = (operation.issued_s, operation.ended_s);
-        let bytes = match operation.outcome {
-            FetchOutcome::Failed => 0.0,
-            _ => operation.get_verified_bytes(ended_s) as f64,
-        };
+        let bytes = operation.get_delivered_bytes();
         let result_s = operation.find_result(&fetch.file);
         let first_byte_s = operation.get_first_byte_s();
         let steady_mbit = (first_byte_s.filter(|&t_s| t_s < ended_s))
@@ -179,7 +195,7 @@ impl FetchSample {
             issued_s,
             size: file.size,
             outcome: operation.outcome,
-            rate_mbit: to_mbit(bytes, ended_s - issued_s),
+            rate_mbit: operation.compute_fetch_rate_mbit(),
             bound_mbit: run.source_uplinks.compute_bound_mbit(fetch, file),
             rate_from_result_mbit: result_s.map(|t_s| to_mbit(bytes, ended_s - t_s)),
             search_s: result_s.map(|t_s| t_s - issued_s),
@@ -196,10 +212,12 @@ impl FetchSample {
     }
 }
 
-fn is_stalled(operation: &Operation<'_>) -> bool {
-    let since_s = operation.ended_s - STALL_S;
-    operation.issued_s <= since_s
-        && operation.get_verified_bytes(operation.ended_s) <= operation.get_verified_bytes(since_s)
+fn list_warm_up_rates(run: &Run<'_>) -> Vec<f64> {
+    let from_s = run.scenario.header.measure_from_s;
+    (run.get_reachable_fetches())
+        .filter(|(fetch, operation)| fetch.at_s < from_s && from_s < operation.ended_s)
+        .map(|(_, operation)| operation.compute_fetch_rate_mbit())
+        .collect()
 }
 
 fn compute_arrivals(run: &Run<'_>) -> f64 {
@@ -207,15 +225,4 @@ fn compute_arrivals(run: &Run<'_>) -> f64 {
     let times_s = run.get_fetches().map(|(fetch, _)| fetch.at_s).filter(|at_s| span.contains(at_s));
     let Distribution { count, max, .. } = times_s.collect();
     count as f64 / (max - span.start).max(1.0)
-}
-
-fn compute_active(run: &Run<'_>) -> f64 {
-    let span = run.get_measured_span();
-    let active_s: f64 = (run.get_fetches())
-        .map(|(_, operation)| {
-            (operation.ended_s.min(span.end) - operation.issued_s.max(span.start)).max(0.0)
-        })
-        .sum();
-    let online_count = run.scenario.lines.len() - run.scenario.offline_nodes.len();
-    active_s / (span.end - span.start).max(1e-6) / online_count.max(1) as f64
 }

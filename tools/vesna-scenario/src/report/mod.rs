@@ -3,6 +3,9 @@
 //! Only operations issued at or after `measure_from_s` count, except in the timeline and the fault
 //! table. Several runs are pooled as samples, never as averages of percentiles.
 
+mod attempts;
+#[cfg(test)]
+mod benchmark_tests;
 mod bound;
 mod display;
 mod distribution;
@@ -10,16 +13,19 @@ mod faults;
 mod fetch;
 mod nodes;
 mod run;
+mod running;
 mod search;
 
 use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+pub use attempts::AttemptReport;
 pub use distribution::{Distribution, Ratio};
 pub use faults::FaultReport;
 pub use fetch::{FetchOutcome, FetchReport, FetchSample};
 pub use nodes::{NodeReport, NodeUsage};
+pub use running::{RunningReport, Trend};
 pub use search::SearchReport;
 
 use crate::{HistoryEvent, Scenario};
@@ -41,6 +47,10 @@ pub struct Report {
     pub online_entry: Ratio,
     /// The main job.
     pub fetch: FetchReport,
+    /// The outcomes of all attempted fetches.
+    pub attempts: AttemptReport,
+    /// Whether the number of running fetches is level.
+    pub running: RunningReport,
     /// Recall and latency.
     pub search: SearchReport,
     /// What the nodes used.
@@ -66,7 +76,7 @@ pub struct Interval {
     pub recall: Ratio,
     /// The rates within the interval of the fetches that were downloading throughout, in Mbit/s.
     pub download_mbit: Distribution,
-    /// The fetches that were running at the end of the interval. It is level in a settled run.
+    /// The fetches that were running at the end of the interval, and can reach an online copy.
     pub running_count: usize,
 }
 
@@ -90,7 +100,7 @@ impl Report {
                         .map(|pair| pair.is_found)
                         .collect(),
                     download_mbit: rates.collect(),
-                    running_count: (runs.iter().flat_map(Run::get_fetches))
+                    running_count: (runs.iter().flat_map(Run::get_reachable_fetches))
                         .filter(|(_, fetch)| fetch.issued_s < span.end && span.end <= fetch.ended_s)
                         .count(),
                 }
@@ -114,6 +124,8 @@ impl Report {
                 })
                 .collect(),
             fetch: FetchReport::build(&runs),
+            attempts: AttemptReport::build(&runs),
+            running: RunningReport::build(&runs),
             search: SearchReport::build(&runs, &pairs),
             nodes: NodeReport::build(&runs),
             downloader_breaks,

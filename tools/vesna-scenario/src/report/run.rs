@@ -7,6 +7,9 @@ use super::bound::SourceUplinks;
 use super::{FetchOutcome, to_mbit};
 use crate::{Fault, FaultAction, Fetch, File, HistoryEvent, Id, NodeId, Reachability, Scenario};
 
+/// An unfinished fetch is stalled if it verified nothing for this long.
+const STALL_S: f64 = 30.0;
+
 pub(super) struct Run<'a> {
     pub(super) scenario: &'a Scenario,
     pub(super) history: &'a [HistoryEvent],
@@ -63,6 +66,20 @@ impl<'a> Run<'a> {
     /// Returns the fetches that were issued.
     pub(super) fn get_fetches(&self) -> impl Iterator<Item = (&'a Fetch, &Operation<'a>)> {
         self.scenario.fetches().filter_map(|fetch| Some((fetch, self.operations.get(&fetch.id)?)))
+    }
+
+    /// Returns those of them that can reach an online copy.
+    pub(super) fn get_reachable_fetches(
+        &self,
+    ) -> impl Iterator<Item = (&'a Fetch, &Operation<'a>)> {
+        self.get_fetches().filter(|(fetch, _)| !self.is_out_of_reach(fetch.node, &fetch.file))
+    }
+
+    /// Returns whether `fetch` is neither warm-up nor too late for a rate.
+    pub(super) fn is_measured(&self, fetch: &Fetch) -> bool {
+        let header = &self.scenario.header;
+        let until_s = header.measure_fetches_until_s.unwrap_or(header.duration_s);
+        (header.measure_from_s..until_s).contains(&fetch.at_s)
     }
 
     /// Returns whether offline nodes keep `node` from every copy of `file`, including any that
@@ -169,6 +186,26 @@ impl<'a> Operation<'a> {
     /// Returns whether the first chunk came before `span`, and the end after it.
     pub(super) fn is_downloading(&self, span: &Range<f64>) -> bool {
         self.get_first_byte_s().is_some_and(|t_s| t_s <= span.start) && span.end <= self.ended_s
+    }
+
+    /// Returns whether the operation verified nothing in its last 30 s.
+    pub(super) fn is_stalled(&self) -> bool {
+        let since_s = self.ended_s - STALL_S;
+        self.issued_s <= since_s
+            && self.get_verified_bytes(self.ended_s) <= self.get_verified_bytes(since_s)
+    }
+
+    /// Returns the verified bytes over the time since `issued`, or 0 after a failure.
+    pub(super) fn compute_fetch_rate_mbit(&self) -> f64 {
+        to_mbit(self.get_delivered_bytes(), self.ended_s - self.issued_s)
+    }
+
+    /// Returns the verified bytes at the end, or 0 after a failure.
+    pub(super) fn get_delivered_bytes(&self) -> f64 {
+        match self.outcome {
+            FetchOutcome::Failed => 0.0,
+            _ => self.get_verified_bytes(self.ended_s) as f64,
+        }
     }
 
     /// Returns the verified bytes of the last record at or before `t_s`.

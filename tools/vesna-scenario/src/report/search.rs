@@ -54,13 +54,14 @@ impl SearchReport {
             .flat_map(|run| {
                 get_searches(run)
                     .filter(|(search, _)| run.get_measured_span().contains(&search.at_s))
+                    .map(move |(search, operation)| (run, search, operation))
             })
             .collect();
         let mut trials_by_group: BTreeMap<String, Vec<bool>> = BTreeMap::new();
-        for (search, operation) in &searches {
+        for (run, search, operation) in &searches {
             if let Some(group) = &search.group {
                 let trials = trials_by_group.entry(group.clone()).or_default();
-                trials.extend(list_trials(search, operation));
+                trials.extend(list_trials(run, search, operation));
             }
         }
         Self {
@@ -75,7 +76,7 @@ impl SearchReport {
                 .map(|(hops, trials)| (hops, trials.into_iter().collect()))
                 .collect(),
             latency_s: (searches.iter())
-                .filter_map(|(search, operation)| {
+                .filter_map(|(_, search, operation)| {
                     let times_s =
                         search.expect.iter().filter_map(|file| operation.find_result(file));
                     Some(times_s.min_by(f64::total_cmp)? - operation.issued_s)
@@ -83,7 +84,7 @@ impl SearchReport {
                 .collect(),
             failed_count: searches
                 .iter()
-                .filter(|(_, operation)| operation.failure.is_some())
+                .filter(|(.., operation)| operation.failure.is_some())
                 .count(),
             unknown_result_count: (runs.iter().flat_map(|run| run.operations.values()))
                 .flat_map(|operation| &operation.results)
@@ -94,13 +95,16 @@ impl SearchReport {
 }
 
 /// Returns whether each result that `search` expects came in time.
-fn list_trials(search: &Search, operation: &Operation<'_>) -> Vec<bool> {
+fn list_trials(run: &Run<'_>, search: &Search, operation: &Operation<'_>) -> Vec<bool> {
     let deadline_s = operation.issued_s + search.timeout_s();
     let timely_results = operation.results.iter().filter(|&&(_, t_s)| t_s <= deadline_s);
     let found: HashSet<_> = timely_results.filter_map(|&(file, _)| file).collect();
     match search.expect_count {
         Some(count) => (0..count).map(|index| index < found.len()).collect(),
-        None => search.expect.iter().map(|file| found.contains(file)).collect(),
+        None => (search.expect.iter())
+            .filter(|file| !run.is_out_of_reach(search.node, file))
+            .map(|file| found.contains(file))
+            .collect(),
     }
 }
 
