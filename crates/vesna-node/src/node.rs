@@ -139,6 +139,7 @@ fn open_directories(
     config: &Config,
 ) -> Result<DataDirectory, Error> {
     let directory = DataDirectory::open(data_directory, passphrase)?;
+    vesna_migrate::import(&directory)?;
     // A directory that is absent may be on a disk that is attached later.
     if config.download_directory.exists() {
         vesna_store::check_download_directory(&directory, &config.download_directory)?;

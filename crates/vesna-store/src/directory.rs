@@ -9,6 +9,7 @@ mod encrypt;
 mod format;
 mod key_file;
 mod lock;
+mod old_files;
 mod own_files;
 mod passphrase;
 mod shared_document;
@@ -21,7 +22,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use vesna_proto::ContentHash;
 use zeroize::Zeroizing;
 
@@ -32,6 +33,7 @@ pub(crate) use self::format::{Format, HEADER_LEN};
 pub(crate) use self::lock::LOCK_FILE;
 use self::lock::LockFile;
 use self::own_files::list_files;
+pub(crate) use self::passphrase::SealedMasterKey;
 pub use self::passphrase::{
     PassphraseVerifier, change_passphrase, check_passphrase, has_passphrase, seal_archive,
     unseal_archive,
@@ -41,6 +43,7 @@ pub use self::temporary::create_recorded_file;
 pub use self::wipe::{destroy_keys, discard_volatile_state, list_unreachable_paths, wipe};
 pub use self::wipe_markers::{WipeMarkers, has_unrecorded_downloads, list_covered_directories};
 use crate::atomic_file::{WriteMode, write_file};
+use crate::database::{DatabaseFile, STATE};
 use crate::error::IoResultExt;
 use crate::{Error, platform};
 
@@ -74,7 +77,8 @@ const CREATION_MARKER: &str = "identity.pending";
 
 /// The files that cannot be computed or fetched again. Each gets an empty marker file once it
 /// exists, so that its loss is an error and not an empty list.
-const IRREPLACEABLE: [&str; 12] = [
+const IRREPLACEABLE: [&str; 13] = [
+    STATE,
     PASSPHRASE,
     IDENTITY,
     FRIENDS,
@@ -113,6 +117,7 @@ struct Inner {
     cipher: Cipher,
     /// Writers of one document share its temporary file.
     write_lock: Mutex<()>,
+    database: Mutex<DatabaseFile>,
     lock_file: LockFile,
 }
 
@@ -155,6 +160,7 @@ impl DataDirectory {
         end_creation(path);
         encrypt::resolve_interrupted(path)?;
         let directory = Self::new(path, passphrase::unlock(path, passphrase)?, lock_file)?;
+        directory.verify_database()?;
         directory.mark_mount_points();
         temporary::delete_recorded_files(path);
         encrypt::encrypt_old_partials(&directory);
@@ -164,7 +170,8 @@ impl DataDirectory {
     fn new(path: &Path, cipher: Cipher, lock_file: LockFile) -> Result<Self, Error> {
         platform::restrict_to_owner(path).add_context("restrict access to", path)?;
         let path = path.canonicalize().add_context("open", path)?;
-        Ok(Self(Arc::new(Inner { path, cipher, write_lock: Mutex::new(()), lock_file })))
+        let database = Mutex::new(DatabaseFile::new(&path));
+        Ok(Self(Arc::new(Inner { path, cipher, write_lock: Mutex::new(()), database, lock_file })))
     }
 
     /// Returns the canonical path of the directory.
@@ -202,6 +209,10 @@ impl DataDirectory {
         replace_file_with(self.path(), name, is_durable, write_content)
     }
 
+    pub(crate) fn lock_database(&self) -> MutexGuard<'_, DatabaseFile> {
+        self.0.database.lock()
+    }
+
     pub(crate) fn has_wipe_mark(&self) -> bool {
         self.0.lock_file.has_wipe_mark()
     }
@@ -237,12 +248,12 @@ pub(crate) fn build_file_path(directory: &Path, name: &str) -> PathBuf {
     directory.join(format!("{name}.{EXTENSION}"))
 }
 
-fn build_marker_path(directory: &Path, name: &str) -> PathBuf {
+pub(crate) fn build_marker_path(directory: &Path, name: &str) -> PathBuf {
     build_file_path(directory, &format!("{name}.required"))
 }
 
 /// Records that the file `name` exists. A failure only leaves a later loss undetected.
-fn create_marker(directory: &Path, name: &str) {
+pub(crate) fn create_marker(directory: &Path, name: &str) {
     if IRREPLACEABLE.contains(&name) {
         let _ = platform::build_private_options().open(build_marker_path(directory, name));
     }

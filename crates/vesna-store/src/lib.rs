@@ -9,6 +9,7 @@ mod catalogs;
 mod chunk_io;
 mod collection;
 mod copy_store;
+mod database;
 mod deposit;
 mod directory;
 mod download;
@@ -32,6 +33,7 @@ pub use collection::{
     Resolution, SigningKey, StableLink, describe_unsigned, provision_signing_key,
 };
 pub use copy_store::{CopyDescription, CopyStore, CopyUsage};
+pub use database::{Changeset, SealedSnapshot, Snapshot, Table};
 pub use deposit::{DepositStore, read_custodian_choice};
 pub use directory::{
     ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat,

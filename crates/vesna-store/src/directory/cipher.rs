@@ -140,6 +140,11 @@ impl Cipher {
         }
     }
 
+    /// Returns a hash of `input` that, with a passphrase, cannot be computed without the master key.
+    pub(crate) fn compute_keyed_hash(&self, context: &str, input: &[u8]) -> blake3::Hash {
+        blake3::keyed_hash(&self.derive_key(context).unwrap_or_default(), input)
+    }
+
     /// Returns a seekable keystream, for data that the content hash already authenticates.
     pub(crate) fn derive_keystream(
         &self,

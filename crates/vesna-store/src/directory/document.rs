@@ -11,9 +11,8 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use zeroize::Zeroizing;
 
-use super::passphrase::decode_master_key;
 use super::wipe::overwrite_file;
-use super::{Cipher, DataDirectory, Format, PASSPHRASE, build_file_path, read_file};
+use super::{Cipher, DataDirectory, Format, SealedMasterKey, build_file_path, read_file};
 use crate::Error;
 use crate::error::IoResultExt;
 
@@ -169,7 +168,7 @@ pub struct DetachedDocument {
     directory: PathBuf,
     format: DocumentFormat,
     content: Zeroizing<Vec<u8>>,
-    sealed_key: Option<Zeroizing<Vec<u8>>>,
+    sealed_key: SealedMasterKey,
 }
 
 impl DetachedDocument {
@@ -178,7 +177,7 @@ impl DetachedDocument {
         directory: &Path,
         format: impl Into<DocumentFormat>,
     ) -> Result<Option<Self>, Error> {
-        let (format, sealed_key) = (format.into(), read_file(directory, PASSPHRASE)?);
+        let (format, sealed_key) = (format.into(), SealedMasterKey::read(directory)?);
         let content = read_file(directory, format.name)?;
         Ok(content.map(|content| Self { directory: directory.into(), format, content, sealed_key }))
     }
@@ -205,8 +204,7 @@ impl DetachedDocument {
         passphrase: Option<&str>,
         decode: impl FnOnce(&[u8], &Cipher, PathBuf) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let sealed_key = self.sealed_key.as_deref().map(Vec::as_slice);
-        let cipher = decode_master_key(&self.directory, sealed_key, passphrase)?;
+        let cipher = self.sealed_key.open(passphrase)?;
         let path = build_file_path(&self.directory, self.format.name);
         decode(&self.content, &cipher, path)
     }

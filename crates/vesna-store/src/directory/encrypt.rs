@@ -14,6 +14,7 @@ use super::{
     build_file_path, document, has_passphrase, list_content_files, list_files, parse_file_stem,
 };
 use crate::atomic_file::{self, WriteMode};
+use crate::database::STATE;
 use crate::download::content_file::{self, PLAINTEXT_EXTENSION};
 use crate::error::{IoResultExt, is_damage};
 use crate::tree_file::TreeFile;
@@ -35,6 +36,8 @@ pub fn add_passphrase(path: &Path, passphrase: &str) -> Result<(), Error> {
     // The copy has no marker for a file that is lost, so its loss would go unnoticed.
     super::IRREPLACEABLE.iter().try_for_each(|name| super::read_file(path, name).map(drop))?;
     let result = stage_copy(&source, passphrase);
+    // Windows cannot replace a file that SQLite has open.
+    source.lock_database().close();
     resolve_interrupted(path).and(result)
 }
 
@@ -43,6 +46,7 @@ fn stage_copy(source: &DataDirectory, passphrase: &str) -> Result<(), Error> {
     for path in list_files(source.path())? {
         copy_record_file(&path, &target)?;
     }
+    source.copy_database(&target)?;
     super::WipeMarkers::read(source.path()).save(&target)?;
     crate::collection::keep_signing_directory(source, &target)?;
     if let Some(keys) = source.load_keys()? {
@@ -65,7 +69,7 @@ fn stage_copy(source: &DataDirectory, passphrase: &str) -> Result<(), Error> {
 /// Seals a document or the index again. Markers and leftovers of interrupted writes are dropped.
 fn copy_record_file(path: &Path, target: &DataDirectory) -> Result<(), Error> {
     let name = path.file_stem().unwrap_or_default().to_string_lossy();
-    if name.contains('.') {
+    if name.contains('.') || name == STATE {
         return Ok(());
     }
     let content = zeroize::Zeroizing::new(fs::read(path).add_context("read", path)?);

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use super::{EXTENSION, Format, HEADER_LEN, IRREPLACEABLE};
 use crate::Error;
+use crate::database::JOURNAL_FILE;
 use crate::error::IoResultExt;
 
 /// The names that the node uses besides [`IRREPLACEABLE`]. They identify a file whose header is
@@ -43,9 +44,8 @@ pub(super) fn list_files(directory: &Path) -> Result<Vec<PathBuf>, Error> {
         .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
     let mut paths = paths.add_context("list", directory)?;
     paths.retain(|path| {
-        path.extension().is_some_and(|found| found == EXTENSION)
-            && path.is_file()
-            && is_own_file(path)
+        let has_extension = path.extension().is_some_and(|found| found == EXTENSION);
+        path.is_file() && (path.ends_with(JOURNAL_FILE) || (has_extension && is_own_file(path)))
     });
     Ok(paths)
 }

@@ -111,8 +111,24 @@ pub(super) fn unlock(directory: &Path, passphrase: Option<&str>) -> Result<Ciphe
     Ok(cipher)
 }
 
+/// The content of a directory's passphrase file, if it has one.
+pub(crate) struct SealedMasterKey {
+    directory: PathBuf,
+    content: Option<Zeroizing<Vec<u8>>>,
+}
+
+impl SealedMasterKey {
+    pub(crate) fn read(directory: &Path) -> Result<Self, Error> {
+        Ok(Self { directory: directory.to_owned(), content: read_file(directory, PASSPHRASE)? })
+    }
+
+    pub(crate) fn open(&self, passphrase: Option<&str>) -> Result<Cipher, Error> {
+        decode_master_key(&self.directory, self.content.as_deref().map(Vec::as_slice), passphrase)
+    }
+}
+
 /// Returns the cipher of `directory`, whose passphrase file has `content`, if it has one.
-pub(super) fn decode_master_key(
+fn decode_master_key(
     directory: &Path,
     content: Option<&[u8]>,
     passphrase: Option<&str>,

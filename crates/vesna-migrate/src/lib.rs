@@ -1,0 +1,28 @@
+//! Imports the files of releases up to 0.2.1 into the state database, once.
+//!
+//! Only this crate reads those formats. Each module is frozen: it reads files that no release
+//! writes any more, and changes nothing but the [`Changeset`] that it is given.
+
+use vesna_store::{Changeset, DataDirectory, Error, Table};
+
+/// Has a row from the transaction of the import on, so that leftover files are not read again.
+const IMPORTED: Table<(), ()> = Table::new("imported");
+
+/// The names of the files that each module replaces, without `.vesna`.
+const REPLACED_FILES: &[&[&str]] = &[];
+
+/// Imports the old files of `directory` in one transaction, and then erases them. After an error
+/// or a kill, either the old files or the new rows are whole, and the next call goes on.
+pub fn import(directory: &DataDirectory) -> Result<(), Error> {
+    let names = REPLACED_FILES.iter().copied().flatten();
+    let present_names: Vec<_> = names.filter(|name| directory.has_old_file(name)).collect();
+    if present_names.is_empty() {
+        return Ok(());
+    }
+    if directory.get_row(IMPORTED, &())?.is_none() {
+        let mut changes = Changeset::default();
+        changes.put(IMPORTED, &(), &());
+        directory.commit(changes)?;
+    }
+    present_names.into_iter().try_for_each(|name| directory.erase_old_file(name))
+}

@@ -1,0 +1,132 @@
+//! Typed tables, and the changes of one transaction.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::marker::PhantomData;
+use std::path::Path;
+
+use serde::Serialize;
+
+use super::file::SealedTable;
+use super::row::Row;
+use crate::Error;
+use crate::directory::Cipher;
+use crate::error::IoResultExt;
+
+/// A map from `K` to `V` in the state database. Equal keys must have equal JSON.
+///
+/// A released table keeps its types: a new field needs a default, and any other change a new name.
+pub struct Table<K, V> {
+    name: &'static str,
+    types: PhantomData<fn() -> (K, V)>,
+}
+
+impl<K, V> Table<K, V> {
+    /// Describes the table `name`, which is stored in plain text.
+    pub const fn new(name: &'static str) -> Self {
+        Self { name, types: PhantomData }
+    }
+
+    /// Returns the name that was passed to [`Self::new`].
+    pub const fn name(self) -> &'static str {
+        self.name
+    }
+}
+
+impl<K, V> Clone for Table<K, V> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<K, V> Copy for Table<K, V> {}
+
+/// The changes of one transaction. The last change of each key prevails.
+#[derive(Clone, Default)]
+pub struct Changeset {
+    tables: BTreeMap<String, TableChanges>,
+    /// The first key or value that could not be encoded, which fails the commit.
+    encoding_error: Option<String>,
+}
+
+#[derive(Clone, Default)]
+struct TableChanges {
+    /// Whether the stored rows are deleted before `changes` apply.
+    is_cleared: bool,
+    changes: Vec<Change>,
+}
+
+#[derive(Clone)]
+enum Change {
+    Put(Row),
+    Delete(Row),
+}
+
+impl Changeset {
+    /// Inserts or replaces the row of `key`.
+    pub fn put<K: Serialize, V: Serialize>(&mut self, table: Table<K, V>, key: &K, value: &V) {
+        self.add_change(table.name, Row::encode(key, value).map(Change::Put));
+    }
+
+    /// Deletes the row of `key`, if there is one.
+    pub fn delete<K: Serialize, V>(&mut self, table: Table<K, V>, key: &K) {
+        self.add_change(table.name, Row::encode(key, &()).map(Change::Delete));
+    }
+
+    /// Deletes every row of `table`, including those that were put so far.
+    pub fn clear<K, V>(&mut self, table: Table<K, V>) {
+        let cleared = TableChanges { is_cleared: true, changes: Vec::new() };
+        self.tables.insert(table.name.to_owned(), cleared);
+    }
+
+    /// Adds the changes of `later` after the present ones.
+    pub fn append(&mut self, later: Self) {
+        self.encoding_error = self.encoding_error.take().or(later.encoding_error);
+        for (name, later_table) in later.tables {
+            let table = self.tables.entry(name).or_default();
+            if later_table.is_cleared {
+                *table = later_table;
+            } else {
+                table.changes.extend(later_table.changes);
+            }
+        }
+    }
+
+    /// Returns whether a commit would do nothing.
+    pub fn is_empty(&self) -> bool {
+        self.tables.is_empty() && self.encoding_error.is_none()
+    }
+
+    pub(super) fn put_row(&mut self, table_name: &str, row: Row) {
+        self.add_change(table_name, Ok(Change::Put(row)));
+    }
+
+    fn add_change(&mut self, table_name: &str, change: io::Result<Change>) {
+        match change {
+            Ok(change) => self.tables.entry(table_name.into()).or_default().changes.push(change),
+            Err(error) => self.encoding_error = Some(format!("table {table_name}: {error}")),
+        }
+    }
+
+    /// Returns the transaction for the database at `path`.
+    pub(super) fn seal(self, cipher: &Cipher, path: &Path) -> Result<Vec<SealedTable>, Error> {
+        if let Some(message) = self.encoding_error {
+            return Err(io::Error::other(message)).add_context("encode a row of", path);
+        }
+        let mut tables = Vec::new();
+        for (name, TableChanges { is_cleared, changes }) in self.tables {
+            let mut rows = BTreeMap::new();
+            for change in changes {
+                match change {
+                    Change::Put(row) => {
+                        let sealed = row.seal(&name, cipher).add_context("encrypt", path)?;
+                        rows.insert(row.compute_id(cipher), Some(sealed))
+                    }
+                    Change::Delete(row) => rows.insert(row.compute_id(cipher), None),
+                };
+            }
+            tables.push(SealedTable { name, is_cleared, rows });
+        }
+        Ok(tables)
+    }
+}

@@ -1,0 +1,228 @@
+//! The SQLite file. All SQL is here.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionBehavior};
+
+use super::row::RowId;
+use crate::directory::{build_file_path, build_marker_path, create_marker};
+use crate::error::IoResultExt;
+use crate::{Error, platform};
+
+/// The name of the database in the data directory.
+pub(crate) const STATE: &str = "state";
+/// The file that SQLite keeps beside it during a transaction.
+pub(crate) const JOURNAL_FILE: &str = "state.vesna-journal";
+
+/// The `user_version` of [`SCHEMA`]. It is 0 until the first transaction.
+const VERSION: u8 = 1;
+
+/// Without a row ID, the order of the rows does not show the order of their insertion.
+const SCHEMA: &str = "CREATE TABLE rows (
+    name TEXT NOT NULL, id BLOB NOT NULL, sealed BLOB NOT NULL, PRIMARY KEY (name, id)
+) WITHOUT ROWID";
+
+/// `EXTRA` also flushes the deletion of the journal, which is the commit. The cache has 256 KiB.
+const SETTINGS: &str = "PRAGMA secure_delete = ON; PRAGMA synchronous = EXTRA;
+    PRAGMA temp_store = MEMORY; PRAGMA cache_size = -256; PRAGMA fullfsync = ON";
+
+/// How long to wait for another connection, as that of a backup.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The changes of one table.
+pub(super) struct SealedTable {
+    pub(super) name: String,
+    pub(super) is_cleared: bool,
+    /// `None` deletes a row. In this order, each page is written once.
+    pub(super) rows: BTreeMap<RowId, Option<Vec<u8>>>,
+}
+
+/// The database of one data directory. It is opened on demand, and closed after an error.
+pub(crate) struct DatabaseFile {
+    directory: PathBuf,
+    connection: Option<Connection>,
+}
+
+/// A failure of SQLite, or one that is already explained.
+enum Failure {
+    Sqlite(rusqlite::Error),
+    Store(Error),
+}
+
+impl From<rusqlite::Error> for Failure {
+    fn from(error: rusqlite::Error) -> Self {
+        Self::Sqlite(error)
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Store(error)
+    }
+}
+
+impl DatabaseFile {
+    pub(crate) fn new(directory: &Path) -> Self {
+        Self { directory: directory.to_owned(), connection: None }
+    }
+
+    pub(crate) fn close(&mut self) {
+        self.connection = None;
+    }
+
+    pub(super) fn write_transaction(&mut self, tables: &[SealedTable]) -> Result<(), Error> {
+        let path = self.get_path();
+        if !self.exists()? {
+            platform::build_private_options().open(&path).add_context("create", &path)?;
+        }
+        self.run_transaction(TransactionBehavior::Immediate, "write", |connection, version| {
+            if version == 0 {
+                connection.execute_batch(SCHEMA)?;
+                connection.pragma_update(None, "user_version", VERSION)?;
+            }
+            let mut put = connection.prepare("REPLACE INTO rows VALUES (?, ?, ?)")?;
+            let mut delete = connection.prepare("DELETE FROM rows WHERE name = ? AND id = ?")?;
+            for SealedTable { name, is_cleared, rows } in tables {
+                if *is_cleared {
+                    connection.execute("DELETE FROM rows WHERE name = ?", [name])?;
+                }
+                for (id, sealed) in rows {
+                    match sealed {
+                        Some(sealed) => put.execute((name, id, sealed))?,
+                        None => delete.execute((name, id))?,
+                    };
+                }
+            }
+            Ok(())
+        })?;
+        create_marker(&self.directory, STATE);
+        Ok(())
+    }
+
+    pub(super) fn read_row(&mut self, name: &str, id: RowId) -> Result<Option<Vec<u8>>, Error> {
+        self.run_query(|connection| {
+            let query = "SELECT sealed FROM rows WHERE name = ? AND id = ?";
+            Ok(connection.query_row(query, (name, id), |row| row.get(0)).optional()?)
+        })
+    }
+
+    /// Passes `visit` the table and the sealed bytes of each row in `names`, as of one moment.
+    pub(super) fn scan_tables(
+        &mut self,
+        names: &[&str],
+        mut visit: impl FnMut(&str, &[u8]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.run_query(|connection| {
+            let mut statement = connection.prepare("SELECT sealed FROM rows WHERE name = ?")?;
+            for name in names {
+                let mut rows = statement.query([name])?;
+                while let Some(row) = rows.next()? {
+                    visit(name, &row.get::<_, Vec<u8>>(0)?)?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Checks the structure of the file, and passes `visit` every row.
+    pub(super) fn check_and_scan(
+        &mut self,
+        mut visit: impl FnMut(&str, RowId, &[u8]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let path = self.get_path();
+        self.run_query(|connection| {
+            let result: String =
+                connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
+            if result != "ok" {
+                return Err(Error::Damaged { path }.into());
+            }
+            let mut statement = connection.prepare("SELECT name, id, sealed FROM rows")?;
+            let mut rows = statement.query([])?;
+            while let Some(row) = rows.next()? {
+                visit(&row.get::<_, String>(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?)?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Returns what `query` reads, or the default if nothing was ever committed.
+    fn run_query<T: Default>(
+        &mut self,
+        query: impl FnOnce(&Connection) -> Result<T, Failure>,
+    ) -> Result<T, Error> {
+        if !self.exists()? {
+            return Ok(T::default());
+        }
+        self.run_transaction(TransactionBehavior::Deferred, "read", |connection, version| {
+            if version == 0 { Ok(T::default()) } else { query(connection) }
+        })
+    }
+
+    /// Runs `body` with the stored version. `action` is the verb of the error message.
+    fn run_transaction<T>(
+        &mut self,
+        behavior: TransactionBehavior,
+        action: &'static str,
+        body: impl FnOnce(&Connection, u8) -> Result<T, Failure>,
+    ) -> Result<T, Error> {
+        let path = self.get_path();
+        let run = || {
+            let mut connection = self.connection.take().map_or_else(|| connect(&path), Ok)?;
+            let transaction = connection.transaction_with_behavior(behavior)?;
+            let version = transaction.pragma_query_value(None, "user_version", |row| row.get(0))?;
+            if version > VERSION {
+                return Err(Error::UnsupportedVersion { path: path.clone(), version }.into());
+            }
+            // SQLite takes a file that was truncated to nothing for a new database.
+            if version == 0 && build_marker_path(&self.directory, STATE).exists() {
+                return Err(Error::Damaged { path: path.clone() }.into());
+            }
+            let output = body(&transaction, version)?;
+            transaction.commit()?;
+            self.connection = Some(connection);
+            Ok(output)
+        };
+        run().map_err(|failure| match failure {
+            Failure::Sqlite(error) => convert_error(error, action, path),
+            Failure::Store(error) => error,
+        })
+    }
+
+    /// Returns whether the file exists, and fails if it once did.
+    fn exists(&self) -> Result<bool, Error> {
+        let (path, marker_path) = (self.get_path(), build_marker_path(&self.directory, STATE));
+        let exists = path.try_exists().add_context("open", &path)?;
+        if !exists && marker_path.exists() {
+            return Err(Error::Missing { path, marker_path });
+        }
+        Ok(exists)
+    }
+
+    fn get_path(&self) -> PathBuf {
+        build_file_path(&self.directory, STATE)
+    }
+}
+
+fn connect(path: &Path) -> rusqlite::Result<Connection> {
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = Connection::open_with_flags(path, flags)?;
+    connection.busy_timeout(BUSY_TIMEOUT)?;
+    connection.execute_batch(SETTINGS)?;
+    Ok(connection)
+}
+
+fn convert_error(error: rusqlite::Error, action: &'static str, path: PathBuf) -> Error {
+    let cause = match error.sqlite_error_code() {
+        // The statements are fixed, so only a damaged schema or column fails in the last two ways.
+        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown) | None => {
+            return Error::Damaged { path };
+        }
+        Some(ErrorCode::DiskFull) => io::ErrorKind::StorageFull.into(),
+        Some(ErrorCode::ReadOnly) => io::ErrorKind::ReadOnlyFilesystem.into(),
+        Some(_) => io::Error::other(error),
+    };
+    Error::Io { action, path, cause }
+}

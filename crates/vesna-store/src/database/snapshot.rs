@@ -1,0 +1,70 @@
+//! Tables in memory, for a backup and the wipe, which do not have the data directory's lock.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::row::Row;
+use super::{Changeset, DatabaseFile, STATE, Table};
+use crate::Error;
+use crate::directory::{SealedMasterKey, build_file_path};
+
+/// Sealed tables and the sealed master key, which can be opened after a wipe has destroyed both.
+pub struct SealedSnapshot {
+    path: PathBuf,
+    master_key: SealedMasterKey,
+    tables: BTreeMap<String, Vec<Vec<u8>>>,
+}
+
+impl SealedSnapshot {
+    /// Reads the tables `names` of the node in `directory`, which may be running, as of one moment.
+    pub fn read(directory: &Path, names: &[&str]) -> Result<Self, Error> {
+        let master_key = SealedMasterKey::read(directory)?;
+        let mut tables = BTreeMap::<_, Vec<_>>::new();
+        DatabaseFile::new(directory).scan_tables(names, |name, sealed| {
+            tables.entry(name.to_owned()).or_default().push(sealed.to_vec());
+            Ok(())
+        })?;
+        Ok(Self { path: build_file_path(directory, STATE), master_key, tables })
+    }
+
+    /// Decrypts the tables. `passphrase` must be given if and only if the directory had one.
+    pub fn open(&self, passphrase: Option<&str>) -> Result<Snapshot, Error> {
+        let cipher = self.master_key.open(passphrase)?;
+        let mut tables = BTreeMap::new();
+        for (name, sealed_rows) in &self.tables {
+            let rows =
+                sealed_rows.iter().map(|sealed| Row::open(name, sealed, &cipher, &self.path));
+            tables.insert(name.clone(), rows.collect::<Result<_, _>>()?);
+        }
+        Ok(Snapshot(tables))
+    }
+}
+
+/// Decrypted tables, in the form in which a backup stores them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Snapshot(BTreeMap<String, Vec<Row>>);
+
+impl Snapshot {
+    /// Returns the rows of `table`, in no particular order.
+    pub fn load_rows<K: DeserializeOwned, V: DeserializeOwned>(
+        &self,
+        table: Table<K, V>,
+    ) -> Result<Vec<(K, V)>, Error> {
+        let rows = self.0.get(table.name()).into_iter().flatten();
+        rows.map(|row| row.decode(Path::new(table.name()))).collect()
+    }
+}
+
+impl From<Snapshot> for Changeset {
+    /// Returns the changes that put every row of `snapshot`.
+    fn from(snapshot: Snapshot) -> Self {
+        let mut changes = Self::default();
+        for (name, rows) in snapshot.0 {
+            rows.into_iter().for_each(|row| changes.put_row(&name, row));
+        }
+        changes
+    }
+}

@@ -1,0 +1,142 @@
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use proptest::prelude::*;
+
+use super::*;
+use crate::{IDENTITY, add_passphrase, destroy_keys, wipe};
+
+const NAMES: Table<u32, String> = Table::new("names");
+const TITLES: Table<u32, String> = Table::new("titles");
+const PASSPHRASE: Option<&str> = Some("passphrase");
+
+fn create_directory(path: &Path, passphrase: Option<&str>, row_count: u32) -> DataDirectory {
+    let directory = DataDirectory::create(path, passphrase).unwrap();
+    directory.save(IDENTITY, &1).unwrap();
+    let mut changes = Changeset::default();
+    (0..row_count).for_each(|key| changes.put(NAMES, &key, &format!("interview {key:04}")));
+    directory.commit(changes).unwrap();
+    directory
+}
+
+fn load_sorted(directory: &DataDirectory, table: Table<u32, String>) -> BTreeMap<u32, String> {
+    directory.load_rows(table).unwrap().into_iter().collect()
+}
+
+fn contains_text(directory: &Path, text: &str) -> bool {
+    fs::read_dir(directory).unwrap().any(|entry| {
+        let content = fs::read(entry.unwrap().path()).unwrap_or_default();
+        content.windows(text.len()).any(|window| window == text.as_bytes())
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(16))]
+    #[test]
+    fn tables_equal_maps(steps in prop::collection::vec((0..8, 0..2usize, 0..4u32, ".*"), 0..60)) {
+        let root = tempfile::tempdir().unwrap();
+        let directory = create_directory(root.path(), None, 0);
+        let mut expected = [BTreeMap::new(), BTreeMap::new()];
+        let mut changes = Changeset::default();
+        for (operation, index, key, value) in steps {
+            let (table, mut step) = ([NAMES, TITLES][index], Changeset::default());
+            match operation {
+                0 => directory.commit(std::mem::take(&mut changes)).unwrap(),
+                1 => {
+                    step.clear(table);
+                    expected[index].clear();
+                }
+                2 | 3 => {
+                    step.delete(table, &key);
+                    expected[index].remove(&key);
+                }
+                _ => {
+                    step.put(table, &key, &value);
+                    expected[index].insert(key, value);
+                }
+            }
+            changes.append(step);
+        }
+        directory.commit(changes).unwrap();
+        drop(directory);
+        let directory = DataDirectory::open(root.path(), None).unwrap();
+        prop_assert_eq!(directory.get_row(NAMES, &1).unwrap(), expected[0].get(&1).cloned());
+        prop_assert_eq!([NAMES, TITLES].map(|table| load_sorted(&directory, table)), expected);
+    }
+}
+
+#[test]
+fn deleted_rows_leave_no_bytes() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = create_directory(root.path(), None, 2000);
+    let mut changes = Changeset::default();
+    (1000..2000).for_each(|key| changes.delete(NAMES, &key));
+    directory.commit(changes).unwrap();
+    assert!(contains_text(root.path(), "interview 0999"));
+    assert!(!contains_text(root.path(), "interview 1"));
+}
+
+#[test]
+fn row_that_cannot_be_encoded_fails_its_whole_transaction() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = create_directory(root.path(), None, 1);
+    let mut changes = Changeset::default();
+    changes.clear(NAMES);
+    changes.put(Table::new("pairs"), &(), &BTreeMap::from([((1, 2), 3)]));
+    assert!(directory.commit(changes).is_err());
+    assert_eq!(load_sorted(&directory, NAMES).len(), 1);
+}
+
+#[test]
+fn added_passphrase_hides_and_keeps_every_row() {
+    let root = tempfile::tempdir().unwrap();
+    let expected = load_sorted(&create_directory(root.path(), None, 100), NAMES);
+    add_passphrase(root.path(), "passphrase").unwrap();
+    assert!(!contains_text(root.path(), "interview"));
+    let directory = DataDirectory::open(root.path(), PASSPHRASE).unwrap();
+    assert_eq!(load_sorted(&directory, NAMES), expected);
+    assert_eq!(directory.get_row(NAMES, &7).unwrap().as_ref(), expected.get(&7));
+}
+
+#[test]
+fn damage_is_an_error_or_changes_no_row() {
+    let root = tempfile::tempdir().unwrap();
+    let expected = load_sorted(&create_directory(root.path(), None, 100), NAMES);
+    let path = root.path().join("state.vesna");
+    let intact = fs::read(&path).unwrap();
+    let flipped = (0..intact.len()).step_by(7).map(|offset| {
+        let mut content = intact.clone();
+        content[offset] ^= 1 << (offset % 8);
+        content
+    });
+    let truncated = (0..intact.len()).step_by(2048).map(|len| intact[..len].to_vec());
+    for content in flipped.chain(truncated) {
+        fs::write(&path, content).unwrap();
+        if let Ok(directory) = DataDirectory::open(root.path(), None) {
+            assert_eq!(load_sorted(&directory, NAMES), expected);
+        }
+    }
+    fs::remove_file(&path).unwrap();
+    assert!(matches!(DataDirectory::open(root.path(), None), Err(Error::Missing { .. })));
+}
+
+#[test]
+fn snapshot_of_a_running_node_opens_after_the_wipe() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = create_directory(root.path(), PASSPHRASE, 3);
+    let expected = load_sorted(&directory, NAMES);
+    let sealed = SealedSnapshot::read(root.path(), &[NAMES.name()]).unwrap();
+    fs::write(root.path().join(JOURNAL_FILE), "old rows").unwrap();
+    destroy_keys(root.path()).unwrap();
+    let snapshot = sealed.open(PASSPHRASE).unwrap();
+    directory.commit(snapshot.clone().into()).unwrap();
+    assert!(!contains_text(root.path(), "names") && !contains_text(root.path(), "old rows"));
+    drop(directory);
+    wipe(root.path()).unwrap();
+    assert_eq!(fs::read_dir(root.path()).unwrap().count(), 0);
+
+    let restored = create_directory(root.path(), None, 0);
+    restored.commit(snapshot.into()).unwrap();
+    assert_eq!(load_sorted(&restored, NAMES), expected);
+}
