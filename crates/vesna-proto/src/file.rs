@@ -119,3 +119,31 @@ pub struct Tags {
     /// The playing time in seconds, or 0 if unknown.
     pub duration_s: u32,
 }
+
+/// Whether a file is a recording, or which kind of list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FileKind {
+    /// Any file of a share.
+    Recording,
+    /// An edition of a collection.
+    Collection,
+    /// An edition of a catalog.
+    Catalog,
+    /// A redirect or a revocation.
+    Statement,
+    /// A part of a catalog.
+    Shard,
+}
+
+impl FileKind {
+    /// Returns the kind of the file with `name`.
+    pub fn from_name(name: &str) -> Self {
+        match name.rsplit_once(".vesna-").map(|(_, suffix)| suffix) {
+            Some("collection") => Self::Collection,
+            Some("catalog") => Self::Catalog,
+            Some("redirect" | "revocation") => Self::Statement,
+            _ if name.is_empty() => Self::Shard,
+            _ => Self::Recording,
+        }
+    }
+}

@@ -5,14 +5,14 @@ use std::time::Duration;
 use crate::Time;
 
 /// One Mbit/s in bytes per second, the unit of every rate inside this crate.
-pub(crate) const MBIT: f64 = 125_000.0;
+pub const MBIT: f64 = 125_000.0;
 
 /// The time without use after which a relay erases a link's [`TokenBucket`] or [`RateMeter`], whose
 /// value and time of last use reflect the searches on that link.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(30);
 
 /// A token bucket that may go into debt.
-pub(crate) struct TokenBucket {
+pub struct TokenBucket {
     rate: f64,
     capacity: f64,
     tokens: f64,
@@ -21,16 +21,17 @@ pub(crate) struct TokenBucket {
 
 impl TokenBucket {
     /// Creates a full bucket that gains `rate` tokens a second.
-    pub(crate) fn new(rate: f64, capacity: f64) -> Self {
+    pub fn new(rate: f64, capacity: f64) -> Self {
         Self { rate, capacity, tokens: capacity, updated_at: Time::ZERO }
     }
 
-    pub(crate) fn set_rate(&mut self, rate: f64, capacity: f64) {
+    /// Replaces the rate and the capacity, and keeps the balance.
+    pub fn set_rate(&mut self, rate: f64, capacity: f64) {
         (self.rate, self.capacity) = (rate, capacity);
     }
 
     /// Adds the tokens gained until `now`, and returns the balance.
-    pub(crate) fn refill(&mut self, now: Time) -> f64 {
+    pub fn refill(&mut self, now: Time) -> f64 {
         let gained = self.rate * (now - self.updated_at).as_secs_f64();
         self.tokens = self.capacity.min(self.tokens + gained);
         self.updated_at = now;
@@ -43,7 +44,7 @@ impl TokenBucket {
     }
 
     /// Takes `amount` tokens, whether or not the bucket has them.
-    pub(crate) fn take(&mut self, amount: f64) {
+    pub fn take(&mut self, amount: f64) {
         self.tokens -= amount;
     }
 
@@ -64,7 +65,7 @@ impl TokenBucket {
     }
 
     /// Returns when the balance reaches `amount`.
-    pub(crate) fn get_ready_time(&self, amount: f64) -> Time {
+    pub fn get_ready_time(&self, amount: f64) -> Time {
         self.updated_at + Duration::from_secs_f64((amount - self.tokens).max(0.0) / self.rate)
     }
 }

@@ -44,18 +44,19 @@ impl Sub for Time {
 
 /// One reading of a wall clock, which the uptime carries forward.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct WallClock {
+pub struct WallClock {
     read_at: Time,
     unix_s: u64,
 }
 
 impl WallClock {
-    pub(crate) fn new(now: Time, unix_s: u64) -> Self {
+    /// Records that the wall clock reads `unix_s` at the uptime `now`.
+    pub fn new(now: Time, unix_s: u64) -> Self {
         Self { read_at: now, unix_s }
     }
 
     /// Returns the seconds since 1970.
-    pub(crate) fn read(&self, now: Time) -> u64 {
+    pub fn read(&self, now: Time) -> u64 {
         self.unix_s + (now - self.read_at).as_secs()
     }
 }

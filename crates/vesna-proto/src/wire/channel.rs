@@ -33,6 +33,6 @@ impl Channel {
 }
 
 /// Returns the type code in the first byte of a message.
-pub(crate) fn strip_channel(first_byte: u8) -> u8 {
+pub fn strip_channel(first_byte: u8) -> u8 {
     first_byte & ((1 << SHIFT) - 1)
 }

@@ -24,7 +24,7 @@ pub use crate::route::Route;
 pub(crate) use cell::{Body, Cell, RouteError, Routed};
 pub use cell::{CellHeader, Kind, Label};
 pub use channel::Channel;
-pub(crate) use channel::strip_channel;
+pub use channel::strip_channel;
 pub use marks::Marks;
 pub use query::{EPOCH_S, MAX_ID, Query, QueryBody, QueryId, Scope, ScopeSet, Target, to_epoch};
 pub use reader::{DecodeError, Reader};

@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::CopyState;
-use crate::deposit::FileKind;
+use crate::FileKind;
 use crate::terms::{cut_text, list_fields};
 use crate::wire::{DecodeError, Reader};
 use crate::{ContentHash, FileInfo, MAX_FILE_SIZE, Tags};

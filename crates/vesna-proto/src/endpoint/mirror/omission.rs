@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::catalog::{Fingerprint, ShardEntry, ShardIndex};
 use super::listing::Copies;
 use super::{Catalog, Shard};
-use crate::deposit::FileKind;
+use crate::FileKind;
 use crate::{ContentHash, FileInfo};
 
 /// The most entries of [`Omissions::replaced_shards`].

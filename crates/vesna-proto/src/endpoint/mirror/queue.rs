@@ -10,7 +10,7 @@ use rand::{Rng, RngExt};
 
 use super::pace::Pace;
 use super::{Action, CopyState, Environment};
-use crate::deposit::FileKind;
+use crate::FileKind;
 use crate::{ContentHash, FileInfo, Time};
 
 /// An attempt ends after this time without its first chunk, and without a further one.

@@ -1,0 +1,384 @@
+//! One deposit at its custodian: the manifest, what is released, and which copies are stored.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::mirror::CopyState;
+use vesna_proto::{ChunkSet, ContentHash, FileInfo, FileKind};
+
+use super::DepositSummary;
+use crate::encoding::encode_value;
+use crate::manifest::{
+    Body, CopyStatus, Digest, Entry, Epoch, Phase, Row, RowKey, Tag, TaggedHead, Timing, Visibility,
+};
+use crate::message::Version;
+use crate::schedule::ReleaseClock;
+use crate::{CustodianStorage, DepositId, Schedule};
+
+/// The most status changes of one report. The depositor lists the deposit to get any others.
+const MAX_REPORTED_CHANGE_COUNT: usize = 50_000;
+
+/// What a custodian stores about a deposit, beside its rows and copies.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    pub(crate) quota_bytes: u64,
+    /// `None` before the first update.
+    pub(crate) head: Option<TaggedHead>,
+    /// That of `head`, or the one from before an upgrade.
+    pub(crate) schedule: Schedule,
+    pub(crate) clock: ReleaseClock,
+    /// Whether the schedule skips the rows from before an upgrade.
+    pub(crate) is_paused: bool,
+    /// The last scheduled releases. Reporting them after a restart saves the depositor a full list.
+    pub(crate) recent_releases: Vec<RowKey>,
+}
+
+impl Account {
+    /// Returns the account of an empty deposit.
+    pub fn new(quota_bytes: u64) -> Self {
+        Self {
+            quota_bytes,
+            head: None,
+            schedule: Schedule::WEEKLY,
+            clock: ReleaseClock::default(),
+            is_paused: false,
+            recent_releases: Vec::new(),
+        }
+    }
+
+    /// Returns the most disk space that the deposit may take, in bytes.
+    pub fn quota_bytes(&self) -> u64 {
+        self.quota_bytes
+    }
+
+    /// Returns whether the rows from before an upgrade wait for a manifest or the user's consent.
+    pub fn is_paused(&self) -> bool {
+        self.is_paused
+    }
+
+    /// Returns whether the depositor has ever sent a manifest.
+    pub fn has_manifest(&self) -> bool {
+        self.head.is_some()
+    }
+
+    /// Prepares the account of a backup. The release times since then may have had their batches.
+    pub fn prepare_restore(&mut self) {
+        self.clock = ReleaseClock::default();
+    }
+
+    pub(super) fn is_closed(&self) -> bool {
+        self.head.is_some_and(|tagged| tagged.head.settings.phase == Phase::Closed)
+    }
+}
+
+/// A row of a manifest at its custodian.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldRow {
+    pub(crate) row: Row,
+    /// `None` if the custodian has written the row, for a copy that no manifest lists.
+    pub(crate) tag: Option<Tag>,
+    pub(crate) is_released: bool,
+}
+
+impl HeldRow {
+    /// Returns the key under which the row is stored.
+    pub fn key(&self) -> RowKey {
+        self.row.key
+    }
+
+    /// Returns the custodian's own row for the copy that `entry` describes.
+    pub(crate) fn from_unlisted_entry(entry: Entry, is_released: bool) -> Self {
+        let key = RowKey::from_unlisted_hash(&entry.file.hash);
+        let body = Body::Entry(entry.into());
+        Self {
+            row: Row { key, epoch: Epoch::default(), revision: 0, body },
+            tag: None,
+            is_released,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Slot {
+    pub(super) held: HeldRow,
+    pub(super) is_stored: bool,
+    /// Whether an update that hides the row could not be saved.
+    pub(super) is_suspended: bool,
+}
+
+impl Slot {
+    pub(super) fn get_status(&self) -> CopyStatus {
+        CopyStatus { is_stored: self.is_stored, is_released: self.held.is_released }
+    }
+
+    /// Returns the entry, if it is visible and stored.
+    pub(super) fn get_available_entry(&self) -> Option<&Entry> {
+        let entry = self.held.row.entry()?;
+        (entry.is_visible() && self.is_stored && !self.is_suspended).then_some(entry)
+    }
+}
+
+/// A copy that has been started.
+pub(super) struct PartialCopy {
+    pub(super) hash: ContentHash,
+    pub(super) size: u64,
+    pub(super) chunks: ChunkSet,
+}
+
+pub(super) struct Inventory {
+    pub(super) id: DepositId,
+    pub(super) account: Account,
+    /// Only [`Self::put_slot`] and [`Self::take_slot`] change it, and they keep the fields below current.
+    pub(super) slots: BTreeMap<RowKey, Slot>,
+    pub(super) keys_by_hash: BTreeMap<ContentHash, RowKey>,
+    /// The available entries that are not released, in their order.
+    pub(super) waiting: BTreeSet<(u64, RowKey)>,
+    /// Those of `waiting` that need no release time.
+    pub(super) immediate: BTreeSet<(u64, RowKey)>,
+    digest: Digest,
+    unlisted_count: usize,
+    stored_count: usize,
+    /// The footprint of the stored copies.
+    pub(super) used_bytes: u64,
+    /// The encoded length of all rows.
+    pub(super) manifest_bytes: u64,
+    /// The rows whose status the depositor may not know.
+    pub(super) unreported: BTreeSet<RowKey>,
+    /// Whether the copies are open.
+    pub(super) has_disk: bool,
+    has_write_failed: bool,
+    pub(super) partial_copies: BTreeMap<RowKey, PartialCopy>,
+    /// The files of a batch that is due and delayed.
+    pub(super) overdue_batch: Option<Vec<RowKey>>,
+}
+
+impl Inventory {
+    pub(super) fn new(id: DepositId, account: Account) -> Self {
+        Self {
+            id,
+            unreported: account.recent_releases.iter().copied().collect(),
+            account,
+            slots: BTreeMap::new(),
+            keys_by_hash: BTreeMap::new(),
+            waiting: BTreeSet::new(),
+            immediate: BTreeSet::new(),
+            digest: Digest::default(),
+            unlisted_count: 0,
+            stored_count: 0,
+            used_bytes: 0,
+            manifest_bytes: 0,
+            has_disk: false,
+            has_write_failed: false,
+            partial_copies: BTreeMap::new(),
+            overdue_batch: None,
+        }
+    }
+
+    pub(super) fn load_row(&mut self, held: HeldRow) {
+        self.put_slot(Slot { held, is_stored: false, is_suspended: false });
+    }
+
+    pub(super) fn get_version(&self) -> Version {
+        Version {
+            head: self.account.head,
+            digest: self.digest,
+            unlisted_count: self.unlisted_count,
+        }
+    }
+
+    pub(super) fn build_summary(&self) -> DepositSummary {
+        let is_unlisted = |(_, key): &(u64, RowKey)| self.slots[key].held.tag.is_none();
+        DepositSummary {
+            id: self.id,
+            quota_bytes: self.account.quota_bytes,
+            used_bytes: self.used_bytes,
+            file_count: self.stored_count,
+            is_paused: self.account.is_paused
+                && self.unlisted_count > 0
+                && self.waiting.iter().any(is_unlisted),
+            is_available: self.has_disk && !self.has_write_failed,
+        }
+    }
+
+    /// Returns the footprint of the complete and the partial copies.
+    pub(super) fn sum_reserved_bytes(&self) -> u64 {
+        let partial_copies = self.partial_copies.values();
+        self.used_bytes + partial_copies.map(|copy| compute_footprint(copy.size)).sum::<u64>()
+    }
+
+    pub(super) fn may_have_copies(&mut self, storage: &mut impl CustodianStorage) -> bool {
+        self.refresh_copies(storage);
+        !self.has_disk || self.stored_count > 0
+    }
+
+    pub(super) fn take_status_changes(&mut self) -> Vec<(RowKey, CopyStatus)> {
+        let keys = std::mem::take(&mut self.unreported).into_iter();
+        let changes = keys.filter_map(|key| Some((key, self.slots.get(&key)?.get_status())));
+        changes.take(MAX_REPORTED_CHANGE_COUNT).collect()
+    }
+
+    /// Opens the copies if they are closed or have changed. Returns whether they may have.
+    pub(super) fn refresh_copies(&mut self, storage: &mut impl CustodianStorage) -> bool {
+        let had_disk = self.has_disk;
+        if had_disk && !storage.check_copies(self.id) {
+            return false;
+        }
+        let result = storage.open_copies(self.id);
+        self.has_disk = result.is_ok();
+        if !had_disk && !self.has_disk {
+            return false;
+        }
+        self.replace_copies(storage, result.unwrap_or_default());
+        true
+    }
+
+    /// Stops serving, until the next [`Self::refresh_copies`].
+    pub(super) fn close_copies(&mut self, storage: &mut impl CustodianStorage) {
+        self.has_disk = false;
+        self.replace_copies(storage, Vec::new());
+    }
+
+    /// Saves `account` and `changes` in one transaction, and then applies them. `None` deletes a row.
+    pub(super) fn commit_changes(
+        &mut self,
+        storage: &mut impl CustodianStorage,
+        account: Account,
+        changes: Vec<(RowKey, Option<Slot>)>,
+    ) -> io::Result<()> {
+        let rows = changes.iter().map(|(key, slot)| (*key, slot.as_ref().map(|slot| &slot.held)));
+        let result = storage.save_account(self.id, &account, &Vec::from_iter(rows));
+        self.has_write_failed = result.is_err();
+        result?;
+        let has_phase_changed = account.is_closed() != self.account.is_closed();
+        self.account = account;
+        for (key, slot) in changes {
+            self.replace_slot(storage, key, slot);
+        }
+        if has_phase_changed {
+            self.slots.values().for_each(|slot| self.update_serving(storage, slot));
+        }
+        Ok(())
+    }
+
+    /// Changes the slot `key` in memory only.
+    pub(super) fn modify_slot(
+        &mut self,
+        storage: &mut impl CustodianStorage,
+        key: RowKey,
+        modify: impl FnOnce(&mut Slot),
+    ) {
+        if let Some(mut slot) = self.slots.get(&key).cloned() {
+            modify(&mut slot);
+            self.replace_slot(storage, key, Some(slot));
+        }
+    }
+
+    /// Records that exactly `copies` are stored. One without an entry gets a hidden, unlisted row.
+    fn replace_copies(&mut self, storage: &mut impl CustodianStorage, copies: Vec<FileInfo>) {
+        self.partial_copies.clear();
+        let mut stored_keys = BTreeSet::new();
+        for file in copies {
+            let hash = file.hash;
+            if !self.keys_by_hash.contains_key(&hash) {
+                let kind = FileKind::from_name(&file.name);
+                let entry = Entry { visibility: Visibility::Missing, ..Entry::new(file, kind, 0) };
+                self.load_row(HeldRow::from_unlisted_entry(entry, false));
+            }
+            stored_keys.insert(self.keys_by_hash[&hash]);
+        }
+        // The first opening after a start changes every status, but none that the depositor knows.
+        let is_first_opening = self.stored_count == 0;
+        let unreported = is_first_opening.then(|| self.unreported.clone());
+        for key in Vec::from_iter(self.keys_by_hash.values().copied()) {
+            self.modify_slot(storage, key, |slot| slot.is_stored = stored_keys.contains(&key));
+        }
+        if let Some(unreported) = unreported {
+            self.unreported = unreported;
+        }
+    }
+
+    fn replace_slot(
+        &mut self,
+        storage: &mut impl CustodianStorage,
+        key: RowKey,
+        new: Option<Slot>,
+    ) {
+        let old = self.take_slot(key);
+        let old_entry = old.as_ref().and_then(|slot| slot.held.row.entry());
+        if let Some(entry) = old_entry
+            && new.as_ref().is_none_or(|slot| slot.held.row.entry().is_none())
+        {
+            storage.serve_file(self.id, &entry.file.hash, None);
+        }
+        if let Some(slot) = new {
+            if slot.get_status() != old.as_ref().map(Slot::get_status).unwrap_or_default() {
+                self.unreported.insert(key);
+            }
+            self.update_serving(storage, &slot);
+            self.put_slot(slot);
+        }
+    }
+
+    /// Applies the rule of what is served: visible, released and stored.
+    fn update_serving(&self, storage: &mut impl CustodianStorage, slot: &Slot) {
+        if let Some(entry) = slot.held.row.entry() {
+            let is_served = slot.get_available_entry().is_some()
+                && slot.held.is_released
+                && !self.account.is_closed();
+            storage.serve_file(self.id, &entry.file.hash, is_served.then_some(&entry.file));
+        }
+    }
+
+    fn put_slot(&mut self, slot: Slot) {
+        let key = slot.held.key();
+        match slot.held.tag {
+            Some(tag) => self.digest.toggle_row(tag, slot.get_status()),
+            None => self.unlisted_count += 1,
+        }
+        self.manifest_bytes += measure_row(&slot.held.row);
+        if let Some(entry) = slot.held.row.entry() {
+            self.keys_by_hash.insert(entry.file.hash, key);
+            if slot.is_stored {
+                self.stored_count += 1;
+                self.used_bytes += compute_footprint(entry.file.size);
+            }
+        }
+        if let Some(entry) = slot.get_available_entry().filter(|_| !slot.held.is_released) {
+            self.waiting.insert((entry.order, key));
+            if entry.timing == Timing::Immediate {
+                self.immediate.insert((entry.order, key));
+            }
+        }
+        self.slots.insert(key, slot);
+    }
+
+    fn take_slot(&mut self, key: RowKey) -> Option<Slot> {
+        let slot = self.slots.remove(&key)?;
+        match slot.held.tag {
+            Some(tag) => self.digest.toggle_row(tag, slot.get_status()),
+            None => self.unlisted_count -= 1,
+        }
+        self.manifest_bytes -= measure_row(&slot.held.row);
+        if let Some(entry) = slot.held.row.entry() {
+            self.keys_by_hash.remove(&entry.file.hash);
+            self.waiting.remove(&(entry.order, key));
+            self.immediate.remove(&(entry.order, key));
+            if slot.is_stored {
+                self.stored_count -= 1;
+                self.used_bytes -= compute_footprint(entry.file.size);
+            }
+        }
+        Some(slot)
+    }
+}
+
+/// Returns what a copy of `size` bytes counts toward a quota.
+pub(super) fn compute_footprint(size: u64) -> u64 {
+    CopyState::Offered.compute_footprint(size)
+}
+
+/// Returns the encoded length of `row`, in bytes.
+pub(super) fn measure_row(row: &Row) -> u64 {
+    encode_value(row).len() as u64
+}

@@ -1,0 +1,132 @@
+//! Which files a custodian releases, and when.
+
+use std::collections::BTreeSet;
+
+use vesna_proto::FileKind;
+
+use super::inventory::{Account, Inventory};
+use crate::CustodianStorage;
+use crate::manifest::{Entry, RowKey, Timing};
+
+/// The most keys of [`Account::recent_releases`].
+const MAX_RECENT_RELEASE_COUNT: usize = 256;
+
+impl Inventory {
+    pub(super) fn is_batch_due(&self, unix_s: u64) -> bool {
+        self.account.clock.is_batch_due(self.account.schedule, unix_s)
+    }
+
+    /// Releases the batch that is due, if `may_release`. Returns whether any file was released.
+    ///
+    /// A delayed batch has the files that waited when it was found due. An old state may find a
+    /// batch due that was released, and which the depositor is about to repeat.
+    pub(super) fn run_schedule(
+        &mut self,
+        storage: &mut impl CustodianStorage,
+        unix_s: u64,
+        may_release: bool,
+    ) -> bool {
+        let waiting_count = self.waiting.len();
+        let mut account = self.account.clone();
+        account.clock.record_reading(account.schedule, unix_s);
+        if !self.is_batch_due(unix_s) {
+            self.overdue_batch = None;
+            if account != self.account {
+                // After a failure, the next check tries again.
+                self.commit_changes(storage, account, Vec::new()).ok();
+            }
+        } else if self.has_disk {
+            let batch = self.overdue_batch.take().unwrap_or_else(|| self.select_batch());
+            let keys = self.filter_releasable(&batch);
+            account.recent_releases.splice(..0, keys.iter().copied());
+            account.recent_releases.truncate(MAX_RECENT_RELEASE_COUNT);
+            // One transaction has the batch and the clock, so no failure causes a second batch.
+            if !may_release || !self.release_files(storage, account, keys) {
+                self.overdue_batch = Some(batch);
+            }
+        }
+        self.release_immediate_files(storage);
+        self.waiting.len() < waiting_count
+    }
+
+    /// Releases the files that need no release time. After a failure, the next check tries again.
+    pub(super) fn release_immediate_files(&mut self, storage: &mut impl CustodianStorage) {
+        let candidates = Vec::from_iter(self.immediate.iter().map(|&(_, key)| key));
+        let keys = self.filter_releasable(&candidates);
+        if !keys.is_empty() {
+            self.release_files(storage, self.account.clone(), keys);
+        }
+    }
+
+    /// Returns the schedule's count of the first waiting recordings, all corrections and all lists.
+    fn select_batch(&self) -> Vec<RowKey> {
+        let mut batch = Vec::new();
+        let mut free_count = self.account.schedule.max_file_count;
+        for &(_, key) in &self.waiting {
+            let held = &self.slots[&key].held;
+            let Some(entry) = held.row.entry() else { continue };
+            if self.account.is_paused && held.tag.is_none() {
+                continue;
+            }
+            if entry.is_list() || entry.timing != Timing::Scheduled {
+                batch.push(key);
+            } else if free_count > 0 {
+                free_count -= 1;
+                batch.push(key);
+            }
+        }
+        batch
+    }
+
+    /// Returns those of `candidates` that still wait, without the lists whose members would.
+    fn filter_releasable(&self, candidates: &[RowKey]) -> BTreeSet<RowKey> {
+        let mut keys = BTreeSet::new();
+        if self.account.is_closed() {
+            return keys;
+        }
+        loop {
+            let previous_count = keys.len();
+            for key in candidates {
+                if let Some(slot) = self.slots.get(key).filter(|slot| !slot.held.is_released)
+                    && let Some(entry) = slot.get_available_entry()
+                    && !keys.contains(key)
+                    && self.are_members_released(entry, &keys)
+                {
+                    keys.insert(*key);
+                }
+            }
+            // A list may precede its member, which is another list.
+            if keys.len() == previous_count {
+                return keys;
+            }
+        }
+    }
+
+    /// Returns whether each member of `list` is served once `batch` is released.
+    fn are_members_released(&self, list: &Entry, batch: &BTreeSet<RowKey>) -> bool {
+        list.members.iter().all(|key| match self.slots.get(key) {
+            Some(slot) => {
+                slot.get_available_entry().is_some()
+                    && (slot.held.is_released || batch.contains(key))
+            }
+            // A catalog also lists the files of other publishers.
+            None => list.kind == FileKind::Shard,
+        })
+    }
+
+    /// Returns whether `account` and the release of `keys` were saved.
+    fn release_files(
+        &mut self,
+        storage: &mut impl CustodianStorage,
+        account: Account,
+        keys: BTreeSet<RowKey>,
+    ) -> bool {
+        let mut changes = Vec::new();
+        for key in keys {
+            let mut slot = self.slots[&key].clone();
+            slot.held.is_released = true;
+            changes.push((key, Some(slot)));
+        }
+        self.commit_changes(storage, account, changes).is_ok()
+    }
+}

@@ -1,0 +1,204 @@
+//! How a depositor reconciles its manifest with the custodian's, when either may be old or empty.
+//!
+//! A row that one side lacks is taken from the other. Of two versions the later one wins, except
+//! that an unconfirmed withdrawal or hiding always does. The library is applied afterwards.
+
+use std::collections::BTreeMap;
+
+use vesna_proto::FileKind;
+
+use super::replica::{Record, RemoteRow, Replica, Slot, Standing};
+use crate::manifest::{
+    Body, Cause, CopyStatus, Entry, Epoch, Row, RowKey, Tag, Timing, Visibility,
+};
+use crate::message::ListedRow;
+
+impl Replica {
+    /// Merges the custodian's whole manifest, whose tags are verified.
+    pub(super) fn merge_rows(&mut self, listed_rows: Vec<ListedRow>) {
+        let mut remote_rows = BTreeMap::new();
+        let mut unlisted_rows = Vec::new();
+        for ListedRow { row, tag, status } in listed_rows {
+            match tag {
+                Some(tag) => _ = remote_rows.insert(row.key, (row, RemoteRow { tag, status })),
+                None => unlisted_rows.push((row, status)),
+            }
+        }
+        self.reorder_new_entries(&remote_rows);
+        let lost_keys = self.slots.keys().filter(|key| !remote_rows.contains_key(key));
+        for key in Vec::from_iter(lost_keys.copied()) {
+            self.modify_record(key, |record| record.remote = None);
+        }
+        for (key, (remote_row, remote)) in remote_rows {
+            let local = self.slots.get(&key);
+            let row = match local {
+                Some(local) => merge_row(local, &remote_row),
+                None => remote_row.clone(),
+            };
+            let is_same_life = |other: &Row| {
+                other.epoch == row.epoch && other.entry().is_some() && row.entry().is_some()
+            };
+            let local = local.map(|slot| &slot.record).filter(|local| is_same_life(&local.row));
+            let was_released = local.is_some_and(|local| local.was_released)
+                || (remote.status.is_released && is_same_life(&remote_row));
+            let was_stored = local.is_some_and(|local| local.was_stored)
+                || (remote.status.is_stored && row.entry().is_some());
+            self.put_record(Record { row, remote: Some(remote), was_stored, was_released });
+        }
+        self.unlisted.clear();
+        unlisted_rows.sort_by_key(|(row, _)| row.entry().map(|entry| entry.order));
+        for (row, status) in unlisted_rows {
+            if let Body::Entry(entry) = row.body {
+                self.adopt_unlisted_copy(*entry, status);
+            }
+        }
+        self.repeat_releases();
+    }
+
+    /// Records that the custodian has stored the row `key` with `tag`.
+    pub(super) fn confirm_row(&mut self, key: RowKey, tag: Tag) {
+        self.unlisted.remove(&key);
+        self.modify_record(key, |record| {
+            record.remote = Some(RemoteRow { tag, status: record.get_status() });
+        });
+    }
+
+    /// Records the status of the row that the custodian was known to have under `key`.
+    pub(super) fn record_status(&mut self, key: RowKey, status: CopyStatus) {
+        self.modify_record(key, |record| {
+            if let Some(remote) = &mut record.remote {
+                remote.status = status;
+                record.was_stored |= status.is_stored && record.row.entry().is_some();
+            }
+        });
+        self.record_release(key);
+    }
+
+    /// Takes over a release of `key`. That of an unconfirmed row may belong to an earlier epoch.
+    pub(super) fn record_release(&mut self, key: RowKey) {
+        if let Some(slot) = self.slots.get(&key)
+            && slot.is_confirmed()
+            && slot.record.get_status().is_released
+        {
+            self.modify_record(key, |record| record.was_released = !record.is_tombstone());
+        }
+    }
+
+    /// Records that the custodian has no deposit. A closed one then needs no entries.
+    pub(super) fn record_deletion(&mut self) {
+        if self.header.standing != Standing::Requested || self.is_closed() {
+            self.header.standing = Standing::Deleted;
+        }
+        self.header.is_list_lost = false;
+        self.header.confirmed_settings = None;
+        self.unlisted.clear();
+        for key in Vec::from_iter(self.slots.keys().copied()) {
+            if self.is_closed() && !self.slots[&key].record.is_tombstone() {
+                self.put_tombstone(key, Cause::Ended);
+            }
+            self.modify_record(key, |record| {
+                record.remote = None;
+                record.was_stored = false;
+            });
+        }
+        self.repeat_releases();
+    }
+
+    /// Marks the files that were released, and that the custodian no longer knows to be.
+    fn repeat_releases(&mut self) {
+        let slots = self.slots.values();
+        let slots =
+            slots.filter(|it| it.record.was_released && !it.record.get_status().is_released);
+        for key in Vec::from_iter(slots.map(|slot| slot.record.key())) {
+            self.modify_entry(key, |entry| entry.timing = Timing::Released);
+        }
+    }
+
+    /// Moves the entries that this state has added behind the custodian's, which were added first.
+    fn reorder_new_entries(&mut self, remote_rows: &BTreeMap<RowKey, (Row, RemoteRow)>) {
+        let remote_entries = remote_rows.values().filter_map(|(row, _)| row.entry());
+        let last_remote_order = remote_entries.map(|entry| entry.order).max().unwrap_or(0);
+        let mut positions = Vec::new();
+        for (slot, entry) in self.iter_entries().filter(|(slot, _)| !slot.is_confirmed()) {
+            let row = &slot.record.row;
+            if remote_rows.get(&row.key).is_none_or(|(remote, _)| remote.epoch != row.epoch) {
+                positions.push((entry.order, row.key));
+            }
+        }
+        positions.sort_unstable();
+        self.next_order = self.next_order.max(last_remote_order + 1);
+        if positions.first().is_some_and(|&(order, _)| order <= last_remote_order) {
+            for (_, key) in positions {
+                let order = self.take_order();
+                self.modify_entry(key, |entry| entry.order = order);
+            }
+        }
+    }
+
+    /// Handles a copy that only the custodian's own, unauthenticated `entry` describes.
+    ///
+    /// One that has a command's tombstone gets deleted. Any other is kept, and no more visible than
+    /// the custodian could make it by itself.
+    fn adopt_unlisted_copy(&mut self, entry: Entry, status: CopyStatus) {
+        let key = self.keys.compute_row_key(&entry.file.hash);
+        self.unlisted.insert(key, entry.file.hash);
+        if self.slots.get(&key).is_none_or(|slot| slot.record.row.has_cause(Cause::Ended)) {
+            let visibility = match entry.kind {
+                FileKind::Recording | FileKind::Statement => entry.visibility,
+                // Without its members, a list would outlive the withdrawal of one.
+                FileKind::Collection | FileKind::Catalog | FileKind::Shard => Visibility::Excluded,
+            };
+            let order = self.take_order();
+            self.put_entry(key, Entry { visibility, ..Entry::new(entry.file, entry.kind, order) });
+        }
+        self.modify_record(key, |record| {
+            if !record.is_tombstone() {
+                record.was_stored = true;
+                record.was_released |= status.is_released && record.row.epoch == Epoch::default();
+            }
+        });
+    }
+}
+
+/// Returns the row that replaces `local` and `remote`.
+fn merge_row(local: &Slot, remote: &Row) -> Row {
+    let is_confirmed = local.is_confirmed();
+    let was_sent = local.record.remote.is_some();
+    let local = &local.record.row;
+    if local.has_cause(Cause::Ended) && remote.entry().is_some() {
+        // The local copy may have been lost since it was hashed.
+        return remote.clone();
+    }
+    if local.has_cause(Cause::Withdrawn) && !is_confirmed && get_rank(remote) > get_rank(local) {
+        let revision = local.revision.max(remote.revision);
+        return Row { epoch: remote.epoch, revision, ..local.clone() };
+    }
+    let mut row = if get_rank(remote) > get_rank(local) { remote.clone() } else { local.clone() };
+    let Some(entry) = row.entry_mut() else { return row };
+    if let Some(local_entry) = local.entry().filter(|_| !is_confirmed) {
+        entry.visibility = entry.visibility.max(local_entry.visibility);
+    }
+    if let (Some(local_entry), Some(remote_entry)) = (local.entry(), remote.entry()) {
+        if remote.revision >= local.revision {
+            entry.visibility = entry.visibility.max(remote_entry.visibility);
+        }
+        if local.epoch == remote.epoch {
+            entry.pin_change_count =
+                local_entry.pin_change_count.max(remote_entry.pin_change_count);
+            if !was_sent {
+                entry.order = remote_entry.order;
+            }
+            if !is_confirmed && entry.is_visible() {
+                entry.timing = entry.timing.max(local_entry.timing);
+            }
+        }
+    }
+    row
+}
+
+/// Returns a value that is greater for a later version of a row.
+fn get_rank(row: &Row) -> impl Ord + use<> {
+    let Epoch { readmission_count, revival_count } = row.epoch;
+    let is_tombstone = row.entry().is_none();
+    (readmission_count, row.has_cause(Cause::Withdrawn), revival_count, is_tombstone, row.revision)
+}

@@ -1,0 +1,387 @@
+//! What a depositor's user sees of the deposit.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::{ContentHash, FileInfo, FileKind, LinkId};
+
+use super::replica::{Presence, Priority, Replica, Slot, Standing};
+use super::{Deposit, Depositor};
+use crate::manifest::{Cause, Entry, Phase};
+use crate::{DepositorStorage, LibraryState, Refusal};
+
+/// What a depositor and its custodian are doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SessionState {
+    /// The custodian is no longer an entry or only a fallback, and perhaps no longer a friend.
+    NotEntry,
+    /// The link is down.
+    Offline,
+    /// The custodian speaks the protocol before 0.3.0, and gets no change until it upgrades.
+    Outdated,
+    /// The custodian has not answered yet.
+    Unanswered,
+    /// Files or changes are on their way.
+    Sending,
+    /// The custodian has the whole library.
+    Complete,
+    /// The custodian had accepted the deposit, and no longer has it.
+    Deleted,
+    /// The custodian has refused the deposit or a part of it.
+    #[serde(untagged)]
+    Refused(Refusal),
+}
+
+/// What a former custodian has done with its deposit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FormerState {
+    /// It has not confirmed the deletion.
+    Pending,
+    /// It serves nothing, and keeps the files of which the library has no intact copy.
+    HasUnknownFiles,
+    /// It has confirmed the deletion.
+    Ended,
+}
+
+/// How far a file has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FileState {
+    /// The library offers it, but the manifest has a withdrawal of it or of a file that it names.
+    Withdrawn,
+    /// The custodian does not have all of it.
+    Queued,
+    /// The custodian has verified and flushed it, and does not serve it yet.
+    Waiting,
+    /// The custodian keeps it, and neither serves nor releases it.
+    Withheld,
+    /// The custodian serves it.
+    Released,
+}
+
+/// A file of a depositor's deposit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DepositedFile {
+    /// Its description.
+    #[serde(flatten)]
+    pub file: FileInfo,
+    /// Its state, once the custodian has the pending changes.
+    pub state: FileState,
+    /// Whether the library no longer has it, although the user has not withdrawn it.
+    pub is_missing: bool,
+    /// Whether it is served even while it is missing.
+    pub is_pinned: bool,
+}
+
+/// The number and the total size of some files.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileTotals {
+    /// The number of files.
+    pub file_count: u64,
+    /// Their size, in bytes.
+    pub size: u64,
+}
+
+impl FileTotals {
+    fn add_file(&mut self, file: &FileInfo) {
+        self.file_count += 1;
+        self.size += file.size;
+    }
+}
+
+/// The state of a depositor's deposit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DepositProgress {
+    /// What the two sides are doing.
+    pub state: SessionState,
+    /// The files of the library that the custodian does not have.
+    pub queued: FileTotals,
+    /// The bytes of the current one of those that are sent.
+    pub sent_bytes: u64,
+    /// The files that the custodian has verified and flushed, and does not serve yet.
+    pub waiting: FileTotals,
+    /// The files that it serves.
+    pub released: FileTotals,
+    /// The files that the library no longer has, although the user has not withdrawn them.
+    pub missing: FileTotals,
+    /// The files that the custodian keeps, and neither serves nor releases.
+    pub withheld: FileTotals,
+    /// The files that the library offers, and that an earlier withdrawal keeps out of the deposit.
+    pub withdrawn: FileTotals,
+    /// Whether the totals may lack files until the custodian connects with its disk.
+    pub is_list_lost: bool,
+    /// The number of withdrawals that the custodian has not confirmed.
+    pub withdrawal_count: usize,
+    /// The number of hidings, renames and other changes that the custodian has not confirmed.
+    pub pending_change_count: usize,
+    /// Whether the waiting files are released as soon as none is queued, and not by the schedule.
+    pub has_backlog: bool,
+    /// Whether padding hides the end of the last transfer while the custodian is online.
+    pub is_padding: bool,
+    /// The deposit's quota, in bytes. It and `used_bytes` are known while the custodian is online.
+    pub quota_bytes: Option<u64>,
+    /// The part of the quota that is used, in bytes.
+    pub used_bytes: Option<u64>,
+}
+
+impl Depositor {
+    /// Returns what the depositor and its custodian are doing. It takes constant time.
+    pub fn get_state(&self) -> SessionState {
+        let Some(Deposit { replica, session }) = self.find_current() else {
+            return SessionState::NotEntry;
+        };
+        let link = replica.header.custodian.link();
+        let connection = self.connections.get(&link);
+        if connection.is_some_and(|connection| connection.is_outdated) {
+            return SessionState::Outdated;
+        }
+        if !self.entries.contains(&link) {
+            return SessionState::NotEntry;
+        }
+        if connection.is_none() {
+            return SessionState::Offline;
+        }
+        match session.refusal.or(session.report.and_then(|report| report.obstacle)) {
+            Some(Refusal::NotAccepted | Refusal::Declined)
+                if replica.header.standing == Standing::Deleted =>
+            {
+                SessionState::Deleted
+            }
+            Some(refusal) => SessionState::Refused(refusal),
+            None if session.report.is_none() => SessionState::Unanswered,
+            None if session.is_complete(replica, self.schedule) && !self.is_indexing => {
+                SessionState::Complete
+            }
+            None => SessionState::Sending,
+        }
+    }
+
+    /// Returns the state of the current deposit.
+    pub fn get_progress(&self) -> DepositProgress {
+        let mut progress = DepositProgress {
+            state: self.get_state(),
+            queued: FileTotals::default(),
+            sent_bytes: 0,
+            waiting: FileTotals::default(),
+            released: FileTotals::default(),
+            missing: FileTotals::default(),
+            withheld: FileTotals::default(),
+            withdrawn: FileTotals::default(),
+            is_list_lost: false,
+            withdrawal_count: 0,
+            pending_change_count: 0,
+            has_backlog: false,
+            is_padding: false,
+            quota_bytes: None,
+            used_bytes: None,
+        };
+        let Some(Deposit { replica, session }) = self.find_current() else { return progress };
+        for view in replica.iter_views() {
+            if view.is_missing {
+                progress.missing.add_file(view.file);
+            }
+            match view.state {
+                FileState::Withdrawn => progress.withdrawn.add_file(view.file),
+                FileState::Queued if view.is_missing => {}
+                FileState::Queued => progress.queued.add_file(view.file),
+                FileState::Waiting => progress.waiting.add_file(view.file),
+                FileState::Withheld => progress.withheld.add_file(view.file),
+                FileState::Released => progress.released.add_file(view.file),
+            }
+        }
+        if replica.header.standing == Standing::Accepted {
+            let tombstone_count = replica.iter_unsent(Priority::Tombstone).count();
+            progress.withdrawal_count = tombstone_count + session.count_pending_deletions();
+            let keys = replica.iter_unsent(Priority::Hiding);
+            progress.pending_change_count =
+                keys.chain(replica.iter_unsent(Priority::Change)).count();
+        }
+        progress.sent_bytes = session.uploader.get_sent_bytes();
+        progress.is_list_lost = replica.header.is_list_lost;
+        progress.has_backlog = replica.header.phase == Phase::Backlog;
+        progress.is_padding = replica.header.is_padding;
+        progress.quota_bytes = session.report.map(|report| report.quota_bytes);
+        progress.used_bytes = session.report.map(|report| report.used_bytes);
+        progress
+    }
+
+    /// Returns the files of the current deposit, and those that only a former custodian has: first
+    /// the missing ones, and then by state and name.
+    pub fn iter_files(&self) -> impl ExactSizeIterator<Item = DepositedFile> {
+        let mut views = Vec::new();
+        let mut hashes = BTreeSet::new();
+        for replica in self.iter_replicas() {
+            let is_retained = replica.header.standing == Standing::Retained;
+            views.extend(replica.iter_views().filter(|view| {
+                (!replica.is_closed() || view.is_missing || is_retained)
+                    && hashes.insert(view.file.hash)
+            }));
+        }
+        views.sort_by_key(|view| (!view.is_missing, view.state, &view.file.name));
+        views.into_iter().map(FileView::into_deposited_file)
+    }
+
+    /// Returns the entry of `hash` in the current deposit, or else in a former one.
+    pub fn get_file(&self, hash: &ContentHash) -> Option<DepositedFile> {
+        self.iter_replicas().find_map(|replica| {
+            let slot = replica.find_slot(hash)?;
+            Some(replica.build_view(slot, slot.entry()?).into_deposited_file())
+        })
+    }
+
+    /// Returns the location of the entry that [`Self::get_file`] describes.
+    pub fn get_location(&self, hash: &ContentHash) -> Option<Vec<u8>> {
+        self.iter_replicas().find_map(|replica| {
+            Some(replica.keys.open_location(&replica.find_slot(hash)?.entry()?.sealed_location))
+        })
+    }
+
+    /// Returns the hash and the location of each entry of each deposit.
+    pub fn iter_locations(&self) -> impl Iterator<Item = (ContentHash, Vec<u8>)> {
+        self.iter_replicas().flat_map(|replica| {
+            let entries = replica.iter_entries();
+            entries.map(|(_, it)| (it.file.hash, replica.keys.open_location(&it.sealed_location)))
+        })
+    }
+
+    /// Returns the files that a current or former custodian has, and the library does not.
+    pub fn list_missing_hashes(&self) -> Vec<ContentHash> {
+        let views = self.iter_replicas().flat_map(Replica::iter_views);
+        let hashes = views.filter(|view| view.is_missing).map(|view| view.file.hash);
+        BTreeSet::from_iter(hashes).into_iter().collect()
+    }
+
+    /// Returns the collections, catalogs and statements of the current deposit, in their order.
+    pub fn list_editions(&self) -> Vec<DepositedFile> {
+        let Some(Deposit { replica, .. }) = self.find_current() else { return Vec::new() };
+        let editions = replica.iter_editions();
+        editions
+            .map(|(slot, entry)| replica.build_view(slot, entry).into_deposited_file())
+            .collect()
+    }
+
+    /// Returns the collections of the current deposit that name one of `hashes`, in their order.
+    pub fn list_collections_naming(&self, hashes: &[ContentHash]) -> Vec<DepositedFile> {
+        let Some(Deposit { replica, .. }) = self.find_current() else { return Vec::new() };
+        let keys = hashes.iter().map(|hash| replica.keys.compute_row_key(hash)).collect();
+        let collections = replica.iter_collections_naming(&keys);
+        collections
+            .map(|(slot, entry)| replica.build_view(slot, entry).into_deposited_file())
+            .collect()
+    }
+
+    /// Returns the hidden or withdrawn files that keep an offered shard from being released.
+    pub fn list_catalog_blocking_hashes(
+        &self,
+        storage: &impl DepositorStorage,
+    ) -> Vec<ContentHash> {
+        let replica = self.find_current().map(|deposit| &deposit.replica);
+        replica.map_or_else(Vec::new, |replica| replica.list_blocking_hashes(storage, |_| true))
+    }
+
+    /// Returns the state of the former custodian at `link`, if there is one.
+    pub fn get_former_state(&self, link: LinkId) -> Option<FormerState> {
+        let replica =
+            self.iter_replicas().find(|it| it.is_closed() && it.header.custodian.link() == link)?;
+        let has_withdrawals = replica
+            .iter_unsent(Priority::Tombstone)
+            .any(|key| !replica.slots[&key].record.row.has_cause(Cause::Ended));
+        Some(match replica.header.standing {
+            Standing::Deleted => FormerState::Ended,
+            Standing::Retained if !has_withdrawals && replica.entry_count > 0 => {
+                FormerState::HasUnknownFiles
+            }
+            _ => FormerState::Pending,
+        })
+    }
+
+    /// Returns the links of the former custodians that have not confirmed their deletions.
+    pub fn iter_former_links(&self) -> impl Iterator<Item = LinkId> {
+        let links = self.iter_replicas().map(|replica| replica.header.custodian.link());
+        links.filter(|&link| self.get_former_state(link) == Some(FormerState::Pending))
+    }
+
+    /// Returns the custodians that may have files, and are online with the protocol before 0.3.0.
+    pub fn list_outdated_links(&self) -> Vec<LinkId> {
+        let replicas = self.iter_replicas().filter(|it| it.header.standing != Standing::Deleted);
+        let links = replicas.map(|replica| replica.header.custodian.link());
+        links.filter(|link| self.connections.get(link).is_some_and(|it| it.is_outdated)).collect()
+    }
+}
+
+/// A [`DepositedFile`] that borrows its description.
+struct FileView<'a> {
+    file: &'a FileInfo,
+    state: FileState,
+    is_missing: bool,
+    is_pinned: bool,
+}
+
+impl FileView<'_> {
+    fn into_deposited_file(self) -> DepositedFile {
+        let Self { file, state, is_missing, is_pinned } = self;
+        DepositedFile { file: file.clone(), state, is_missing, is_pinned }
+    }
+}
+
+impl Replica {
+    /// Returns the members of offered, unreleased shards that are not visible and `is_selected`.
+    pub(super) fn list_blocking_hashes(
+        &self,
+        storage: &impl DepositorStorage,
+        is_selected: impl Fn(&Slot) -> bool,
+    ) -> Vec<ContentHash> {
+        let is_blocking = |slot: &Slot| !slot.record.row.is_visible() && is_selected(slot);
+        let catalogs = self.iter_editions().filter(|(slot, entry)| {
+            entry.kind == FileKind::Catalog && slot.presence == Presence::Offered
+        });
+        let shard_keys = catalogs.flat_map(|(_, catalog)| &catalog.members);
+        let mut hashes = BTreeSet::new();
+        for slot in shard_keys.filter_map(|key| self.slots.get(key)) {
+            if let Some(shard) = slot.entry().filter(|_| !slot.record.was_released)
+                && shard.members.iter().filter_map(|key| self.slots.get(key)).any(is_blocking)
+                && let LibraryState::Offered(file) = storage.look_up_file(&shard.file.hash, &[])
+            {
+                let members = file.members.into_iter();
+                hashes.extend(members.filter(|hash| self.find_slot(hash).is_some_and(is_blocking)));
+            }
+        }
+        hashes.into_iter().collect()
+    }
+
+    /// Returns whether the library lacks the file of `slot`, and the custodian may have it.
+    pub(super) fn is_only_copy(&self, slot: &Slot) -> bool {
+        slot.presence == Presence::Absent && (slot.record.was_stored || self.is_stored(slot))
+    }
+
+    /// Returns the files that either side has. A shard is as missing as its catalog.
+    fn iter_views(&self) -> impl Iterator<Item = FileView<'_>> {
+        let entries = self
+            .iter_entries()
+            .filter(|(slot, _)| slot.presence != Presence::Absent || self.is_only_copy(slot));
+        let refused_views = self.refused_files.values().map(|file| FileView {
+            file,
+            state: FileState::Withdrawn,
+            is_missing: false,
+            is_pinned: false,
+        });
+        entries.map(|(slot, entry)| self.build_view(slot, entry)).chain(refused_views)
+    }
+
+    fn build_view<'a>(&self, slot: &Slot, entry: &'a Entry) -> FileView<'a> {
+        // Before its first manifest, a custodian from before an upgrade has what it had.
+        let is_imported = self.header.generation == 0 && slot.record.was_stored;
+        let state = if !entry.is_visible() || self.is_closed() {
+            FileState::Withheld
+        } else if !self.is_stored(slot) && !is_imported {
+            FileState::Queued
+        } else if slot.record.was_released {
+            FileState::Released
+        } else {
+            FileState::Waiting
+        };
+        let is_missing = self.is_only_copy(slot) && entry.kind != FileKind::Shard;
+        FileView { file: &entry.file, state, is_missing, is_pinned: entry.is_pinned() }
+    }
+}

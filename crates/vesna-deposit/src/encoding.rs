@@ -1,0 +1,68 @@
+//! Field encodings that suit both postcard, on the wire, and JSON, in the state database.
+
+/// Returns the postcard encoding of `value`.
+pub(crate) fn encode_value(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_vec(value).expect("each type of this crate has a postcard encoding")
+}
+
+/// A byte string, which is hexadecimal in JSON.
+pub(crate) mod bytes {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub(crate) fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.serialize_str(&hex::encode(bytes))
+        } else {
+            serializer.serialize_bytes(bytes)
+        }
+    }
+
+    pub(crate) fn deserialize<'de, D, T>(deserializer: D) -> Result<T, D::Error>
+    where
+        D: Deserializer<'de>,
+        T: TryFrom<Vec<u8>>,
+    {
+        let bytes = if deserializer.is_human_readable() {
+            hex::decode(String::deserialize(deserializer)?).map_err(Error::custom)?
+        } else {
+            <&[u8]>::deserialize(deserializer)?.to_vec()
+        };
+        let len = bytes.len();
+        T::try_from(bytes).map_err(|_| Error::custom(format!("unexpected length {len}")))
+    }
+}
+
+/// A [`vesna_proto::FileInfo`], whose own encoding flattens a field, which postcard cannot do.
+pub(crate) mod description {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use vesna_proto::{ContentHash, FileInfo, Tags};
+
+    #[derive(Serialize, Deserialize)]
+    struct Description<Text> {
+        #[serde(with = "super::bytes")]
+        hash: [u8; 32],
+        size: u64,
+        duration_s: u32,
+        texts: [Text; 6],
+    }
+
+    pub(crate) fn serialize<S: Serializer>(
+        file: &FileInfo,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        let FileInfo { hash, name, directory, size, tags } = file;
+        let texts = [name, directory, &tags.title, &tags.artist, &tags.album, &tags.date];
+        Description { hash: hash.0, size: *size, duration_s: tags.duration_s, texts }
+            .serialize(serializer)
+    }
+
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<FileInfo, D::Error> {
+        let Description { hash, size, duration_s, texts } = Description::deserialize(deserializer)?;
+        let [name, directory, title, artist, album, date] = texts;
+        let tags = Tags { title, artist, album, date, duration_s };
+        Ok(FileInfo { hash: ContentHash(hash), name, directory, size, tags })
+    }
+}

@@ -1,0 +1,233 @@
+//! The manifest: a head, and one row for each file. Only the depositor writes it.
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::{ContentHash, FileInfo, FileKind, MAX_FILE_SIZE};
+
+use crate::Schedule;
+use crate::encoding::{bytes, description};
+use crate::key::truncate_digest;
+
+/// The most rows of one manifest, tombstones included.
+pub(crate) const MAX_ROW_COUNT: usize = 4_000_000;
+
+/// The longest name, directory or tag, in bytes. A hit carries less.
+const MAX_TEXT_LEN: usize = 512;
+
+/// A keyed hash of a file's hash. Only the depositor can tell which file a tombstone is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RowKey(#[serde(with = "bytes")] pub(crate) [u8; 16]);
+
+impl RowKey {
+    /// Returns the key under which a custodian holds a copy that no manifest lists.
+    pub(crate) fn from_unlisted_hash(hash: &ContentHash) -> Self {
+        Self(truncate_digest(blake3::derive_key("vesna 4 unlisted copy", &hash.0)))
+    }
+}
+
+/// The depositor's message authentication code of a row or a head.
+#[derive(Clone, Copy, Debug, Eq, Serialize, Deserialize)]
+pub(crate) struct Tag(#[serde(with = "bytes")] pub(crate) [u8; 16]);
+
+impl PartialEq for Tag {
+    /// Compares in constant time.
+    fn eq(&self, other: &Self) -> bool {
+        let [left, right] = [self, other].map(|tag| u128::from_le_bytes(tag.0));
+        left ^ right == 0
+    }
+}
+
+/// The part of a manifest that concerns all rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Head {
+    /// It rises with each update.
+    pub(crate) generation: u64,
+    pub(crate) settings: Settings,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TaggedHead {
+    pub(crate) head: Head,
+    pub(crate) tag: Tag,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Settings {
+    pub(crate) schedule: Schedule,
+    pub(crate) phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    /// The depositor releases all files when the first transfer ends.
+    Backlog,
+    /// Files follow the schedule.
+    Scheduled,
+    /// The custodian is a former one: every entry is hidden.
+    Closed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Row {
+    pub(crate) key: RowKey,
+    pub(crate) epoch: Epoch,
+    /// One more than the last generation that the depositor knew when it changed the row.
+    pub(crate) revision: u64,
+    pub(crate) body: Body,
+}
+
+/// Distinguishes the lives of one file in a manifest. A release lasts for one epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Epoch {
+    /// How often a command has named the file after a withdrawal.
+    pub(crate) readmission_count: u32,
+    /// How often an entry has replaced a tombstone.
+    pub(crate) revival_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Entry(Box<Entry>),
+    /// The custodian deletes the copy. Nothing else makes it do so.
+    Tombstone(Cause),
+}
+
+/// Why a file has left the manifest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Cause {
+    /// A command has withdrawn it. It stays out until a command names it again.
+    Withdrawn,
+    /// A command has given it up, or it is a replaced list. It returns if the library offers it.
+    Removed,
+    /// The deposit ends, and the local copy was hashed in full or the custodian never had one.
+    Ended,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    #[serde(with = "description")]
+    pub(crate) file: FileInfo,
+    pub(crate) kind: FileKind,
+    /// The position in the order of release.
+    pub(crate) order: u64,
+    pub(crate) visibility: Visibility,
+    pub(crate) timing: Timing,
+    /// How often the file was pinned or unpinned. It is pinned while this is odd.
+    pub(crate) pin_change_count: u32,
+    /// The files that a list names, sorted.
+    pub(crate) members: Vec<RowKey>,
+    #[serde(with = "bytes")]
+    pub(crate) sealed_location: Vec<u8>,
+}
+
+/// What the library last knew of a file, from the least restrictive to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Visibility {
+    Visible,
+    /// It is hidden unless it is pinned.
+    Missing,
+    /// It is hidden.
+    Excluded,
+}
+
+/// When a file is released, from the latest to the earliest. A list also waits for its members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Timing {
+    /// In its order, as one of the schedule's count.
+    Scheduled,
+    /// At the next release time, beside that count.
+    Correction,
+    /// As soon as it is stored.
+    Immediate,
+    /// It was released before, by an earlier state of this custodian or by another.
+    Released,
+}
+
+/// What the custodian alone decides about a row.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CopyStatus {
+    pub(crate) is_stored: bool,
+    pub(crate) is_released: bool,
+}
+
+/// The exclusive or of the terms of all rows, which detects any accidental difference.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Digest(u128);
+
+impl Digest {
+    /// Adds the term of one row, or removes it if it was added.
+    pub(crate) fn toggle_row(&mut self, tag: Tag, status: CopyStatus) {
+        let rotation = u32::from(status.is_stored) + 2 * u32::from(status.is_released);
+        self.0 ^= u128::from_le_bytes(tag.0).rotate_left(rotation);
+    }
+}
+
+impl Row {
+    pub(crate) fn entry(&self) -> Option<&Entry> {
+        match &self.body {
+            Body::Entry(entry) => Some(entry),
+            Body::Tombstone(_) => None,
+        }
+    }
+
+    pub(crate) fn entry_mut(&mut self) -> Option<&mut Entry> {
+        match &mut self.body {
+            Body::Entry(entry) => Some(entry),
+            Body::Tombstone(_) => None,
+        }
+    }
+
+    pub(crate) fn has_cause(&self, cause: Cause) -> bool {
+        self.body == Body::Tombstone(cause)
+    }
+
+    pub(crate) fn is_visible(&self) -> bool {
+        self.entry().is_some_and(Entry::is_visible)
+    }
+}
+
+impl Entry {
+    /// Returns a visible, scheduled entry without members or a location.
+    pub(crate) fn new(mut file: FileInfo, kind: FileKind, order: u64) -> Self {
+        truncate_texts(&mut file);
+        Self {
+            file,
+            kind,
+            order,
+            visibility: Visibility::Visible,
+            timing: Timing::Scheduled,
+            pin_change_count: 0,
+            members: Vec::new(),
+            sealed_location: Vec::new(),
+        }
+    }
+
+    pub(crate) fn is_pinned(&self) -> bool {
+        self.pin_change_count % 2 == 1
+    }
+
+    pub(crate) fn is_visible(&self) -> bool {
+        match self.visibility {
+            Visibility::Visible => true,
+            Visibility::Missing => self.is_pinned(),
+            Visibility::Excluded => false,
+        }
+    }
+
+    pub(crate) fn is_list(&self) -> bool {
+        self.kind != FileKind::Recording
+    }
+
+    /// Returns whether the description is within the limits of a hit's source.
+    pub(crate) fn is_valid(&self) -> bool {
+        self.file.size <= MAX_FILE_SIZE
+            && Self::new(self.file.clone(), self.kind, 0).file == self.file
+    }
+}
+
+fn truncate_texts(FileInfo { name, directory, tags, .. }: &mut FileInfo) {
+    for text in
+        [name, directory, &mut tags.title, &mut tags.artist, &mut tags.album, &mut tags.date]
+    {
+        text.truncate(text.floor_char_boundary(MAX_TEXT_LEN));
+    }
+}

@@ -1,9 +1,0 @@
-mod custodian;
-mod faults;
-mod former;
-mod ledger;
-mod padding;
-mod releases;
-mod retractions;
-mod schedule;
-mod testbed;
