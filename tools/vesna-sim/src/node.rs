@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use vesna_deposit::Deposits;
 use vesna_link::timing::BULK_TICK;
-use vesna_proto::deposit::Deposits;
 use vesna_proto::{Lane, LinkId, Protocol, Time, Tuning};
 use vesna_scenario::{Action, Fault, HistoryEvent, Line, NodeStats};
 

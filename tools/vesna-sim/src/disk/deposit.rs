@@ -1,12 +1,11 @@
-//! The deposits of a simulated node. A released file is offered like its other files.
+//! The deposits of a simulated node. A served file is offered like its other files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::Path;
 
-use vesna_proto::deposit::{
-    Absence, AbsentFile, Accounts, Choice, Custodian, CustodianStorage, DepositId, Deposits,
-    FileOrigin, Ledger, LibraryFile, Publisher, PublisherStorage, Removal, StoredFile,
+use vesna_deposit::{
+    Account, Custodian, CustodianStorage, DepositId, Depositor, DepositorHeader, DepositorStorage,
+    Deposits, FileKind, HeldRow, LibraryFile, LibraryState, ManifestSecret, Record, RowKey,
 };
 use vesna_proto::{ChunkSet, ContentHash, FileInfo, tree};
 
@@ -18,30 +17,43 @@ pub(crate) struct DepositDisk {
     /// The limit on all stored deposits together.
     pub(crate) quota_bytes: u64,
     /// The node's own files, while it has a custodian.
-    library: Vec<FileIndex>,
-    choice: Choice,
-    ledger: Ledger,
-    accounts: Accounts,
+    library: BTreeSet<FileIndex>,
+    header: DepositorHeader,
+    records: BTreeMap<(DepositId, RowKey), Record>,
+    accounts: BTreeMap<DepositId, Account>,
     stored: BTreeMap<DepositId, StoredDeposit>,
 }
 
 #[derive(Clone, Default)]
 struct StoredDeposit {
-    files: BTreeMap<ContentHash, (StoredFile, bool)>,
-    partial: Option<(ContentHash, ChunkSet)>,
+    rows: BTreeMap<RowKey, HeldRow>,
+    copies: BTreeMap<ContentHash, FileInfo>,
+    partial_copies: BTreeMap<ContentHash, ChunkSet>,
+    served_hashes: BTreeSet<ContentHash>,
 }
 
 impl DepositDisk {
     pub(crate) fn load_deposits(&self, seed: [u8; 32]) -> Deposits {
-        let mut custodian = Custodian::new(self.accounts.clone());
+        let mut rows = Vec::new();
+        for (&id, deposit) in &self.stored {
+            rows.extend(deposit.rows.values().map(|row| (id, row.clone())));
+        }
+        let mut custodian = Custodian::new(self.accounts.clone().into_iter().collect(), rows);
         custodian.set_mirror_quota(self.quota_bytes);
-        Deposits::new(custodian, Publisher::new(self.choice.clone(), self.ledger.clone(), seed))
+        let records = self.records.iter().map(|(&(id, _), record)| (id, record.clone())).collect();
+        // No simulated custodian attacks a manifest, so all nodes have one secret.
+        let secret = ManifestSecret([0; 32]);
+        Deposits::new(custodian, Depositor::new(secret, self.header.clone(), records, seed))
     }
 
     /// Erases all but the users' decisions.
     pub(super) fn wipe(&mut self) {
-        self.ledger = Ledger::default();
+        self.header.prepare_restore();
+        self.records.clear();
         self.stored.clear();
+        for account in self.accounts.values_mut() {
+            *account = Account::new(account.quota_bytes());
+        }
     }
 
     fn open_stored(&mut self, id: DepositId) -> &mut StoredDeposit {
@@ -54,32 +66,72 @@ impl Disk {
     pub(crate) fn treat_as_copies(&mut self, is_copy: impl Fn(FileIndex) -> bool) {
         self.copies.values_mut().for_each(|copy| copy.is_downloaded |= is_copy(copy.file_index));
     }
+
+    fn stop_serving_deposit(&mut self, id: DepositId) {
+        for hash in self.deposits.open_stored(id).served_hashes.clone() {
+            self.serve_file(id, &hash, None);
+        }
+    }
 }
 
 impl CustodianStorage for Disk {
-    fn save_accounts(&mut self, accounts: &Accounts) -> io::Result<()> {
-        self.deposits.accounts.clone_from(accounts);
+    fn save_account(
+        &mut self,
+        id: DepositId,
+        account: &Account,
+        rows: &[(RowKey, Option<&HeldRow>)],
+    ) -> io::Result<()> {
+        self.deposits.accounts.insert(id, account.clone());
+        let stored_rows = &mut self.deposits.open_stored(id).rows;
+        for &(key, row) in rows {
+            match row {
+                Some(row) => stored_rows.insert(key, row.clone()),
+                None => stored_rows.remove(&key),
+            };
+        }
         Ok(())
     }
 
-    fn open_deposit(&mut self, id: DepositId) -> io::Result<Vec<(StoredFile, bool)>> {
-        Ok(self.deposits.open_stored(id).files.values().cloned().collect())
+    fn open_copies(&mut self, id: DepositId) -> io::Result<Vec<FileInfo>> {
+        self.stop_serving_deposit(id);
+        Ok(self.deposits.open_stored(id).copies.values().cloned().collect())
     }
 
-    fn count_files(&self, id: DepositId) -> usize {
-        self.deposits.stored.get(&id).map_or(0, |deposit| deposit.files.len())
+    fn check_copies(&mut self, _id: DepositId) -> bool {
+        false
     }
 
-    fn start_file(&mut self, id: DepositId, hash: &ContentHash, size: u64) -> io::Result<ChunkSet> {
-        let partial = &mut self.deposits.open_stored(id).partial;
-        partial.take_if(|(other_hash, _)| other_hash != hash);
-        Ok(partial.get_or_insert((*hash, ChunkSet::new(tree::count_chunks(size)))).1.clone())
+    fn serve_file(&mut self, id: DepositId, hash: &ContentHash, description: Option<&FileInfo>) {
+        let Some(file_index) = self.catalog.find_index(hash) else { return };
+        let served_hashes = &mut self.deposits.open_stored(id).served_hashes;
+        if description.is_some() {
+            if served_hashes.insert(*hash) {
+                self.share_files(&[file_index], true);
+            }
+        } else if served_hashes.remove(hash) {
+            self.unshare_files(|copy| copy.is_downloaded && copy.file_index == file_index);
+        }
+    }
+
+    fn start_files(
+        &mut self,
+        id: DepositId,
+        files: &[(ContentHash, u64)],
+    ) -> io::Result<Vec<ChunkSet>> {
+        let partial_copies = &mut self.deposits.open_stored(id).partial_copies;
+        let mut old_copies = std::mem::take(partial_copies);
+        for &(hash, size) in files {
+            let chunks = old_copies.remove(&hash);
+            partial_copies
+                .insert(hash, chunks.unwrap_or_else(|| ChunkSet::new(tree::count_chunks(size))));
+        }
+        Ok(files.iter().map(|(hash, _)| partial_copies[hash].clone()).collect())
     }
 
     fn write_file_chunk(
         &mut self,
         id: DepositId,
-        _hash: &ContentHash,
+        hash: &ContentHash,
         _size: u64,
         index: u32,
         _encoded_chunk: &[u8],
@@ -87,8 +139,8 @@ impl CustodianStorage for Disk {
         if self.is_full {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let (_, chunks) =
-            self.deposits.open_stored(id).partial.as_mut().expect("a file is started");
+        let partial_copies = &mut self.deposits.open_stored(id).partial_copies;
+        let chunks = partial_copies.get_mut(hash).expect("the file is started");
         assert!(chunks.insert(index), "chunk {index} of a deposited file is stored twice");
         Ok(())
     }
@@ -102,61 +154,54 @@ impl CustodianStorage for Disk {
         self.read_library_chunk(hash, index).ok_or(io::ErrorKind::NotFound.into())
     }
 
-    fn commit_files(
-        &mut self,
-        id: DepositId,
-        files: &[StoredFile],
-        is_offered: bool,
-    ) -> io::Result<()> {
+    fn commit_files(&mut self, id: DepositId, files: &[FileInfo]) -> io::Result<()> {
         let deposit = self.deposits.open_stored(id);
-        for stored in files {
-            deposit.partial.take_if(|(hash, _)| *hash == stored.file.hash);
-            deposit.files.insert(stored.file.hash, (stored.clone(), is_offered));
-        }
-        if is_offered {
-            let file_indexes =
-                files.iter().filter_map(|stored| self.catalog.find_index(&stored.file.hash));
-            self.share_files(&Vec::from_iter(file_indexes), true);
+        for file in files {
+            deposit.partial_copies.remove(&file.hash);
+            deposit.copies.insert(file.hash, file.clone());
         }
         Ok(())
     }
 
     fn delete_files(&mut self, id: DepositId, hashes: &[ContentHash]) -> io::Result<()> {
         let deposit = self.deposits.open_stored(id);
-        deposit.partial.take_if(|(hash, _)| hashes.contains(hash));
-        deposit.files.retain(|hash, _| !hashes.contains(hash));
-        let file_indexes =
-            Vec::from_iter(hashes.iter().filter_map(|hash| self.catalog.find_index(hash)));
-        self.unshare_files(|copy| copy.is_downloaded && file_indexes.contains(&copy.file_index));
+        for hash in hashes {
+            deposit.partial_copies.remove(hash);
+            deposit.copies.remove(hash);
+        }
         Ok(())
     }
 
     fn delete_deposit(&mut self, id: DepositId) -> io::Result<()> {
-        let hashes = Vec::from_iter(self.deposits.open_stored(id).files.keys().copied());
-        self.delete_files(id, &hashes)?;
         self.deposits.stored.remove(&id);
+        self.deposits.accounts.remove(&id);
         Ok(())
     }
 }
 
-impl PublisherStorage for Disk {
-    fn save_choice(&mut self, choice: &Choice) -> io::Result<()> {
-        self.deposits.choice.clone_from(choice);
-        let mut library = std::mem::take(&mut self.deposits.library);
-        if choice.custodian.is_none() {
-            self.share_files(&library, false);
-            return Ok(());
+impl DepositorStorage for Disk {
+    fn save_depositor(
+        &mut self,
+        header: &DepositorHeader,
+        records: &[(DepositId, &Record)],
+    ) -> io::Result<()> {
+        let had_custodian = self.deposits.header.custodian().is_some();
+        self.deposits.header.clone_from(header);
+        for &(id, record) in records {
+            self.deposits.records.insert((id, record.key()), record.clone());
         }
-        let own_copies = self.copies.values().filter(|copy| !copy.is_downloaded);
-        library.extend(own_copies.map(|copy| copy.file_index));
-        library.sort_unstable();
-        self.deposits.library = library;
-        self.unshare_files(|copy| !copy.is_downloaded);
-        Ok(())
-    }
-
-    fn save_ledger(&mut self, ledger: &Ledger) -> io::Result<()> {
-        self.deposits.ledger.clone_from(ledger);
+        match (had_custodian, header.custodian()) {
+            (false, Some(_)) => {
+                let own_copies = self.copies.values().filter(|copy| !copy.is_downloaded);
+                self.deposits.library.extend(own_copies.map(|copy| copy.file_index));
+                self.unshare_files(|copy| !copy.is_downloaded);
+            }
+            (true, None) => {
+                let library = Vec::from_iter(std::mem::take(&mut self.deposits.library));
+                self.share_files(&library, false);
+            }
+            _ => {}
+        }
         Ok(())
     }
 
@@ -164,41 +209,32 @@ impl PublisherStorage for Disk {
         false
     }
 
-    fn list_library(&self) -> Vec<LibraryFile> {
-        let entries = self.deposits.library.iter().map(|&index| self.catalog.get_entry(index));
-        let files = entries.map(|entry| {
-            LibraryFile::new(entry.info.clone(), FileOrigin::Path(entry.content.id.to_string()))
-        });
-        files.collect()
+    fn list_offered_hashes(&self) -> Vec<ContentHash> {
+        let own_copies = self.copies.values().filter(|copy| !copy.is_downloaded);
+        let mut indexes = self.deposits.library.clone();
+        indexes.extend(own_copies.map(|copy| copy.file_index));
+        indexes.into_iter().map(|index| self.catalog.get_entry(index).info.hash).collect()
     }
 
     /// A scenario has no withdrawals and no editions.
-    fn take_removals(&mut self) -> Vec<Removal> {
-        Vec::new()
+    fn look_up_file(&self, hash: &ContentHash, _location: &[u8]) -> LibraryState {
+        let Some(index) = self.catalog.find_index(hash) else { return LibraryState::Unknown };
+        let entry = self.catalog.get_entry(index);
+        let is_shared = self.copies.get(&entry.locator).is_some_and(|copy| !copy.is_downloaded);
+        if !is_shared && !self.deposits.library.contains(&index) {
+            return LibraryState::Unknown;
+        }
+        LibraryState::Offered(LibraryFile {
+            file: entry.info.clone(),
+            kind: FileKind::Recording,
+            location: entry.content.id.to_string().into_bytes(),
+            members: Vec::new(),
+            is_urgent: false,
+        })
     }
 
-    fn is_withdrawn(&self, _hash: &ContentHash) -> bool {
+    fn is_successor(&self, _new: (&FileInfo, &[u8]), _old: (&FileInfo, &[u8])) -> bool {
         false
-    }
-
-    fn explain_absences(&self, files: &[AbsentFile]) -> Vec<Absence> {
-        vec![Absence::Unknown; files.len()]
-    }
-
-    fn get_directory_depth(&self, _path: &Path) -> Option<usize> {
-        None
-    }
-
-    fn is_successor(
-        &self,
-        _new: (&FileInfo, Option<&FileOrigin>),
-        _old: (&FileInfo, Option<&FileOrigin>),
-    ) -> bool {
-        false
-    }
-
-    fn has_file(&self, hash: &ContentHash) -> bool {
-        self.catalog.find_index(hash).is_some_and(|index| self.deposits.library.contains(&index))
     }
 
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {

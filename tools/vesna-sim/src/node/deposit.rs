@@ -1,6 +1,6 @@
 //! A node's deposits, which run in its iterations instead of on a thread.
 
-use vesna_proto::deposit::{CustodianLink, DepositKey, Deposits, SessionState};
+use vesna_deposit::{CustodianLink, DepositKey, Deposits, SessionState};
 
 use super::Node;
 use crate::{Disk, Network, NodeId};
@@ -31,7 +31,7 @@ impl Node {
     pub fn is_deposit_complete(&self) -> bool {
         self.deposits
             .as_ref()
-            .is_some_and(|deposits| deposits.publisher.get_state() == SessionState::Complete)
+            .is_some_and(|deposits| deposits.depositor.get_state() == SessionState::Complete)
     }
 
     /// Lets the running node deposit as on a metered line, without padding, until it restarts.
@@ -58,7 +58,7 @@ impl Node {
 
     fn set_custodian(&mut self, custodian: Option<CustodianLink>) {
         let (deposits, disk) = self.borrow_deposits();
-        deposits.publisher.set_custodian(disk, custodian).expect("no simulated file is missing");
+        deposits.depositor.set_custodian(disk, custodian).expect("no simulated file is missing");
     }
 
     fn borrow_deposits(&mut self) -> (&mut Deposits, &mut Disk) {
