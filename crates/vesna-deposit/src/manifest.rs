@@ -213,6 +213,12 @@ impl Entry {
         }
     }
 
+    pub(crate) fn set_pinned(&mut self, is_pinned: bool) {
+        if self.is_pinned() != is_pinned {
+            self.pin_change_count += 1;
+        }
+    }
+
     pub(crate) fn is_list(&self) -> bool {
         self.kind != FileKind::Recording
     }

@@ -70,10 +70,7 @@ impl Depositor {
                 new.header.phase = old.header.phase;
                 new.inherit_manifest(storage, old);
             }
-            old.header.phase = Phase::Closed;
-            old.header.is_padding = false;
-            old.refused_files.clear();
-            old.have_lists_changed = true;
+            old.close_deposit();
         }
         if let Some(mut new) = new_replica {
             new.update_all_files(storage);
@@ -181,11 +178,7 @@ impl Depositor {
         {
             return false;
         }
-        replica.modify_entry(key, |entry| {
-            if entry.is_pinned() != is_pinned {
-                entry.pin_change_count += 1;
-            }
-        });
+        replica.modify_entry(key, |entry| entry.set_pinned(is_pinned));
         true
     }
 

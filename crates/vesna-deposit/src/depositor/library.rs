@@ -98,7 +98,19 @@ impl Replica {
         }
     }
 
-    /// Takes over the withdrawals, the order and the releases of `old`, the previous custodian's.
+    /// Hides every entry. None is pinned if the deposit is opened again.
+    pub(super) fn close_deposit(&mut self) {
+        self.header.phase = Phase::Closed;
+        self.header.is_padding = false;
+        self.refused_files.clear();
+        self.have_lists_changed = true;
+        let pinned_entries = self.iter_entries().filter(|(_, entry)| entry.is_pinned());
+        for key in Vec::from_iter(pinned_entries.map(|(slot, _)| slot.record.key())) {
+            self.modify_entry(key, |entry| entry.set_pinned(false));
+        }
+    }
+
+    /// Takes over the withdrawals, the order, the pins and the releases of `old`, the previous custodian's.
     pub(super) fn inherit_manifest(&mut self, storage: &impl DepositorStorage, old: &Self) {
         for (&key, slot) in &old.slots {
             if slot.record.row.has_cause(Cause::Withdrawn) && !self.is_withdrawn(&key) {
@@ -113,6 +125,7 @@ impl Replica {
             self.modify_record(slot.record.key(), |record| {
                 if let Some(entry) = record.row.entry_mut() {
                     entry.timing = entry.timing.max(timing);
+                    entry.set_pinned(old_entry.is_pinned() && slot.presence != Presence::Absent);
                     record.was_released |= slot.record.was_released;
                 }
             });
@@ -238,8 +251,8 @@ impl Replica {
             }
         };
         entry.visibility = visibility.unwrap_or(entry.visibility);
-        if entry.visibility == Visibility::Excluded && entry.is_pinned() {
-            entry.pin_change_count += 1;
+        if entry.visibility == Visibility::Excluded {
+            entry.set_pinned(false);
         }
         let members = if entry.kind == FileKind::Collection { &entry.members[..] } else { &[] };
         if self.is_withdrawn(&key) || members.iter().any(|member| self.is_withdrawn(member)) {

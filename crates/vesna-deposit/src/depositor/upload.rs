@@ -166,8 +166,9 @@ impl Uploader {
                 break;
             }
             // One damaged file would otherwise make the custodian refuse each batch.
-let is_intact = |chunk: &Vec<u8>| tree::verify_chunk(&file.hash, file.size, index, chunk).is_ok();
-match storage.read_library_chunk(&file.hash, index).filter(is_intact) {
+            let is_intact =
+                |chunk: &Vec<u8>| tree::verify_chunk(&file.hash, file.size, index, chunk).is_ok();
+            match storage.read_library_chunk(&file.hash, index).filter(is_intact) {
                 Some(encoded_chunk) => {
                     chunks.push(Chunk { key, index, encoded_chunk });
                     file.next_index += 1;
