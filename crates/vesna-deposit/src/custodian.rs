@@ -360,6 +360,7 @@ impl Custodian {
             quota_bytes: inventory.account.quota_bytes,
             used_bytes: inventory.used_bytes,
             obstacle,
+            has_suspended_rows: !inventory.suspended_keys.is_empty(),
         };
         Ok(Response::Report(report, inventory.take_status_changes()))
     }

@@ -128,6 +128,8 @@ pub(crate) struct Update {
     pub(crate) rows: Vec<(Row, Tag)>,
     /// The copies that have a tombstone, and had no entry through which the custodian could tell.
     pub(crate) deleted_hashes: Vec<ContentHash>,
+    /// Whether the custodian has every withdrawal and hiding, and so needs no row suspended.
+    pub(crate) ends_suspension: bool,
 }
 
 /// Identifies the state of a deposit at its custodian.
@@ -162,6 +164,8 @@ pub(crate) struct Report {
     pub(crate) used_bytes: u64,
     /// Why the custodian accepts no file now, if so. `DiskError` says that it cannot reach its copies.
     pub(crate) obstacle: Option<Refusal>,
+    /// Whether it may hide rows because of an update that it could not save.
+    pub(crate) has_suspended_rows: bool,
 }
 
 #[derive(Serialize, Deserialize)]

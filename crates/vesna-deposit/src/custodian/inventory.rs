@@ -62,11 +62,6 @@ impl Account {
         self.head.is_some()
     }
 
-    /// Prepares the account of a backup. The release times since then may have had their batches.
-    pub fn prepare_restore(&mut self) {
-        self.clock = ReleaseClock::default();
-    }
-
     pub(super) fn is_closed(&self) -> bool {
         self.head.is_some_and(|tagged| tagged.head.settings.phase == Phase::Closed)
     }
@@ -145,6 +140,8 @@ pub(super) struct Inventory {
     pub(super) manifest_bytes: u64,
     /// The rows whose status the depositor may not know.
     pub(super) unreported: BTreeSet<RowKey>,
+    /// The rows that were suspended since the depositor last ended a suspension.
+    pub(super) suspended_keys: BTreeSet<RowKey>,
     /// Whether the copies are open.
     pub(super) has_disk: bool,
     has_write_failed: bool,
@@ -168,6 +165,7 @@ impl Inventory {
             stored_count: 0,
             used_bytes: 0,
             manifest_bytes: 0,
+            suspended_keys: BTreeSet::new(),
             has_disk: false,
             has_write_failed: false,
             partial_copies: BTreeMap::new(),

@@ -9,7 +9,7 @@ use super::inventory::{
     Account, HeldRow, Inventory, PartialCopy, Slot, compute_footprint, measure_row,
 };
 use crate::CustodianStorage;
-use crate::manifest::{MAX_ROW_COUNT, Row, RowKey, Tag, Timing};
+use crate::manifest::{Cause, MAX_ROW_COUNT, Row, RowKey, Tag, Timing};
 use crate::message::{Chunk, ListedRow, MAX_BATCH_FILE_COUNT, Refusal, Update, collect_page};
 use crate::schedule::ReleaseClock;
 
@@ -55,7 +55,10 @@ impl Inventory {
             if old_key != row.key {
                 changes.push((old_key, None));
             }
-            if row.entry().is_none() {
+            // The depositor has hashed only the files that were reported as stored. Any other
+            // copy has appeared since, and becomes an unlisted one.
+            let is_stored = self.slots.get(&old_key).is_some_and(|slot| slot.is_stored);
+            if row.entry().is_none() && (is_stored || !row.has_cause(Cause::Ended)) {
                 deleted_keys.push(old_key);
             }
             let slot = self.build_slot(old_key, row, tag);
@@ -75,11 +78,19 @@ impl Inventory {
             }
             for key in hidden_keys {
                 self.modify_slot(storage, key, |slot| slot.is_suspended = true);
+                self.suspended_keys.insert(key);
             }
-        } else if has_new_schedule {
+            return result;
+        }
+        if has_new_schedule {
             self.overdue_batch = None;
         }
-        result
+        if update.ends_suspension {
+            for key in std::mem::take(&mut self.suspended_keys) {
+                self.modify_slot(storage, key, |slot| slot.is_suspended = false);
+            }
+        }
+        Ok(())
     }
 
     /// Starts the copies of `keys` that fit into the quota and into `limit_bytes`.

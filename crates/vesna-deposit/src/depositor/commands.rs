@@ -57,18 +57,16 @@ impl Depositor {
             let former = replicas.extract_if(.., |replica| Some(replica.id) == id).last();
             let header = DepositHeader::new(custodian, Phase::Backlog);
             let mut replica = former.unwrap_or_else(|| Replica::new(&self.secret, header));
+            if let Some(previous) = self.iter_replicas().next() {
+                replica.inherit_withdrawals(previous);
+            }
             replica.header.custodian = custodian;
-            replica.header.phase = Phase::Backlog;
-            replica.header.standing = match replica.header.standing {
-                Standing::Requested | Standing::Deleted => Standing::Requested,
-                Standing::Accepted | Standing::Retained => Standing::Accepted,
-            };
+            replica.open_deposit();
             replica
         });
         if let Some(old) = replicas.iter_mut().find(|replica| !replica.is_closed()) {
             if let Some(new) = &mut new_replica {
-                new.header.phase = old.header.phase;
-                new.inherit_manifest(storage, old);
+                new.inherit_entries(old);
             }
             old.close_deposit();
         }

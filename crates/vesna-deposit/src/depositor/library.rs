@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use vesna_proto::{ContentHash, FileKind};
 
-use super::replica::{Presence, Replica, Slot};
+use super::replica::{Presence, Replica, Slot, Standing};
 use crate::key::ManifestKeys;
 use crate::manifest::{Body, Cause, Entry, Phase, RowKey, Timing, Visibility};
 use crate::{DepositorStorage, LibraryFile, LibraryState};
@@ -98,34 +98,61 @@ impl Replica {
         }
     }
 
-    /// Hides every entry. None is pinned if the deposit is opened again.
+    /// Hides every entry.
     pub(super) fn close_deposit(&mut self) {
         self.header.phase = Phase::Closed;
         self.header.is_padding = false;
         self.refused_files.clear();
         self.have_lists_changed = true;
+    }
+
+    /// Opens a new or closed deposit, with a backlog and without pins.
+    pub(super) fn open_deposit(&mut self) {
+        self.header.phase = Phase::Backlog;
+        self.header.standing = match self.header.standing {
+            Standing::Requested | Standing::Deleted => Standing::Requested,
+            Standing::Accepted | Standing::Retained => Standing::Accepted,
+        };
         let pinned_entries = self.iter_entries().filter(|(_, entry)| entry.is_pinned());
         for key in Vec::from_iter(pinned_entries.map(|(slot, _)| slot.record.key())) {
             self.modify_entry(key, |entry| entry.set_pinned(false));
         }
     }
 
-    /// Takes over the withdrawals, the order, the pins and the releases of `old`, the previous custodian's.
-    pub(super) fn inherit_manifest(&mut self, storage: &impl DepositorStorage, old: &Self) {
+    /// Takes over the withdrawals of `old`, the previous custodian's.
+    pub(super) fn inherit_withdrawals(&mut self, old: &Self) {
         for (&key, slot) in &old.slots {
             if slot.record.row.has_cause(Cause::Withdrawn) && !self.is_withdrawn(&key) {
                 self.put_tombstone(key, Cause::Withdrawn);
             }
         }
+    }
+
+    /// Takes over the phase, the order, the pins and the releases of `old`, which is still open.
+    pub(super) fn inherit_entries(&mut self, old: &Self) {
+        self.header.phase = old.header.phase;
         let mut entries = Vec::from_iter(old.iter_entries());
+        // A recording may be on an absent disk. Nothing else that is absent can be sent.
+        entries.retain(|(slot, entry)| {
+            slot.presence != Presence::Absent
+                || (!entry.is_list() && entry.visibility == Visibility::Visible)
+        });
         entries.sort_by_key(|(_, entry)| entry.order);
-        self.update_files(storage, &Vec::from_iter(entries.iter().map(|(_, it)| it.file.hash)));
         for (slot, old_entry) in entries {
+            let key = slot.record.key();
+            if self.slots.get(&key).is_none_or(|it| it.record.is_tombstone())
+                && !self.is_withdrawn(&key)
+            {
+                let location = old.keys.open_location(&old_entry.sealed_location);
+                let sealed_location = self.keys.seal_location(&location);
+                let order = self.take_order();
+                self.put_entry(key, Entry { order, sealed_location, ..old_entry.clone() });
+            }
             let timing = if slot.record.was_released { Timing::Released } else { old_entry.timing };
-            self.modify_record(slot.record.key(), |record| {
+            self.modify_record(key, |record| {
                 if let Some(entry) = record.row.entry_mut() {
                     entry.timing = entry.timing.max(timing);
-                    entry.set_pinned(old_entry.is_pinned() && slot.presence != Presence::Absent);
+                    entry.set_pinned(old_entry.is_pinned());
                     record.was_released |= slot.record.was_released;
                 }
             });
@@ -138,10 +165,7 @@ impl Replica {
         if !self.have_lists_changed || self.header.is_list_lost {
             return;
         }
-        let is_served = |slot: &Slot| {
-            let status = slot.record.get_status();
-            slot.is_confirmed() && status.is_released && status.is_stored
-        };
+        let is_served = |slot: &Slot| slot.is_release_confirmed() && self.is_stored(slot);
         let editions = self.iter_editions().filter(|(slot, edition)| {
             slot.presence != Presence::Offered
                 && self.has_successor(storage, edition, |new| self.is_closed() || is_served(new))
@@ -221,8 +245,12 @@ impl Replica {
         let has_tombstone = slot.is_some_and(|slot| slot.record.is_tombstone());
         let was_released = slot.is_some_and(|slot| slot.record.was_released);
         let old_entry = slot.and_then(Slot::entry).cloned();
-        if self.is_closed() && old_entry.is_none() {
-            return;
+        if self.is_closed() {
+            if old_entry.is_none() {
+                return;
+            }
+            // A damaged file may have been repaired, so it is hashed again.
+            self.change_count += 1;
         }
         let location = old_entry.as_ref().map(|it| self.keys.open_location(&it.sealed_location));
         let (presence, visibility, file) =

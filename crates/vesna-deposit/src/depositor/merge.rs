@@ -74,12 +74,9 @@ impl Replica {
         self.record_release(key);
     }
 
-    /// Takes over a release of `key`. That of an unconfirmed row may belong to an earlier epoch.
+    /// Takes over a release of `key`.
     pub(super) fn record_release(&mut self, key: RowKey) {
-        if let Some(slot) = self.slots.get(&key)
-            && slot.is_confirmed()
-            && slot.record.get_status().is_released
-        {
+        if self.slots.get(&key).is_some_and(Slot::is_release_confirmed) {
             self.modify_record(key, |record| record.was_released = !record.is_tombstone());
         }
     }
@@ -107,8 +104,7 @@ impl Replica {
     /// Marks the files that were released, and that the custodian no longer knows to be.
     fn repeat_releases(&mut self) {
         let slots = self.slots.values();
-        let slots =
-            slots.filter(|it| it.record.was_released && !it.record.get_status().is_released);
+        let slots = slots.filter(|slot| slot.record.was_released && !slot.is_release_confirmed());
         for key in Vec::from_iter(slots.map(|slot| slot.record.key())) {
             self.modify_entry(key, |entry| entry.timing = Timing::Released);
         }

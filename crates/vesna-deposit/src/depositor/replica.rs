@@ -117,6 +117,12 @@ impl Slot {
         self.record.remote.is_some_and(|remote| remote.tag == self.tag)
     }
 
+    /// Returns whether the custodian has released this version of the row. The status of another
+    /// version may belong to an earlier epoch.
+    pub(super) fn is_release_confirmed(&self) -> bool {
+        self.is_confirmed() && self.record.get_status().is_released
+    }
+
     fn get_unsent_position(&self) -> Option<(Priority, u64, RowKey)> {
         if self.is_confirmed() {
             return None;

@@ -197,8 +197,11 @@ impl Session {
                 self.refused_priority = None;
                 self.are_uploads_refused = false;
                 self.uploader.clear_failures();
+                let needs_merge = !self.has_just_merged && needs_merge(replica);
                 self.handle_report(replica, context, report, changes);
-                self.discard_unconfirmed_endings(replica);
+                if needs_merge && matches!(self.stage, Stage::Synchronized) {
+                    self.start_listing();
+                }
             }
             (Pending::List, Response::Page(page)) => self.handle_page(replica, context, page),
             (Pending::Update { tags, deleted_keys, .. }, Response::Report(report, changes)) => {
@@ -411,7 +414,8 @@ impl Session {
         schedule: Schedule,
         priority: Priority,
     ) -> Option<(Request, Pending)> {
-        let base = self.report.filter(|_| !self.is_refused(priority))?.version;
+        let report = self.report.filter(|_| !self.is_refused(priority))?;
+        let base = report.version;
         let slots = replica.iter_unsent(priority).map(|key| &replica.slots[&key]);
         let rows = collect_page(slots.map(|slot| (slot.record.row.clone(), slot.tag)));
         let mut deleted_keys = Vec::new();
@@ -426,13 +430,15 @@ impl Session {
         let deleted_hashes = hashes.copied().collect();
         let settings = Settings { schedule, phase: replica.header.phase };
         let are_settings_current = base.head.is_some_and(|tagged| tagged.head.settings == settings);
-        if rows.is_empty() && deleted_keys.is_empty() && are_settings_current {
+        let ends_suspension =
+            report.has_suspended_rows && priority == Priority::Hiding && rows.is_empty();
+        if rows.is_empty() && deleted_keys.is_empty() && are_settings_current && !ends_suspension {
             return None;
         }
         let head = Head { generation: replica.header.generation + 1, settings };
         let head = TaggedHead { head, tag: replica.keys.compute_head_tag(&head) };
         let tags = rows.iter().map(|(row, tag)| (row.key, *tag)).collect();
-        let update = Update { base, head, rows, deleted_hashes };
+        let update = Update { base, head, rows, deleted_hashes, ends_suspension };
         Some((Request::Update(update), Pending::Update { tags, deleted_keys, priority }))
     }
 
@@ -474,18 +480,6 @@ impl Session {
         } else if has_just_merged {
             self.fail(context.now, Refusal::InvalidRequest);
         } else {
-            self.start_listing();
-        }
-    }
-
-    /// Lists the deposit if a file was hashed before this connection and is still there. The merge
-    /// restores its entry, so that it is hashed again.
-    fn discard_unconfirmed_endings(&mut self, replica: &Replica) {
-        let mut records =
-            replica.iter_unsent(Priority::Tombstone).map(|key| &replica.slots[&key].record);
-        if matches!(self.stage, Stage::Synchronized)
-            && records.any(|it| it.row.has_cause(Cause::Ended) && it.get_status().is_stored)
-        {
             self.start_listing();
         }
     }
@@ -566,4 +560,15 @@ fn adopt_head(replica: &mut Replica, schedule: &mut Schedule, head: Head) {
         header.phase = Phase::Scheduled;
     }
     header.generation = head.generation;
+}
+
+/// Returns whether a merge is needed even though the digests agree.
+///
+/// The digest does not cover unlisted copies. And a file that was hashed before this connection
+/// gets its entry back from the merge, so that it is hashed again.
+fn needs_merge(replica: &Replica) -> bool {
+    let mut records =
+        replica.iter_unsent(Priority::Tombstone).map(|key| &replica.slots[&key].record);
+    !replica.unlisted.is_empty()
+        || records.any(|record| record.row.has_cause(Cause::Ended) && record.get_status().is_stored)
 }

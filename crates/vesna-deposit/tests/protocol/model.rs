@@ -258,6 +258,10 @@ impl Model {
         self.history.push(format!("withdraw {}", self.get_name(&hash)));
         self.get_expectation(&hash).record_deletion_command();
         self.get_expectation(&hash).is_withdrawn = true;
+        if self.custodian.is_none() {
+            // No other node could remind an old state of this.
+            self.old_depositor_states.clear();
+        }
         let library = self.network.library_mut();
         library.depositor.decisions.insert(hash, Decision::Excluded);
         for list in library.files.iter().filter(|file| file.described.members.contains(&hash)) {
@@ -325,10 +329,8 @@ impl Model {
         } else {
             self.has_backlog = true;
         }
-        for (hash, expectation) in &mut self.recordings {
-            let state = self.network.library().look_up_file(hash, &[]);
-            expectation.is_pinned &=
-                custodian.is_some() && matches!(state, LibraryState::Offered(_));
+        for expectation in self.recordings.values_mut() {
+            expectation.is_pinned &= custodian.is_some() && !expectation.is_missing;
             expectation.is_release_known &= custodian.is_some() && !expectation.is_missing;
         }
         // A state from before the choice would only repeat the old choice.
@@ -397,6 +399,8 @@ impl Model {
             state.records.clear();
         }
         self.history.push(format!("restore depositor {index}, kind {kind}"));
+        // A former custodian has deleted its state, so both sides would have forgotten its copies.
+        self.old_custodian_disks.retain(|image| Some(image.0) == self.custodian);
         self.network.library_mut().depositor = state;
         self.network.restart_node(DEPOSITOR);
         self.read_library_state();
