@@ -138,6 +138,9 @@ pub(crate) enum Timing {
     Correction,
     /// As soon as it is stored.
     Immediate,
+    /// Like `Immediate`, for an edition that was signed again after a withdrawal. Like the edition
+    /// that it replaces, it may name a file that has gone missing since that file's release.
+    Replacement,
     /// It was released before, by an earlier state of this custodian or by another.
     Released,
 }

@@ -344,7 +344,7 @@ impl Inventory {
         }
         if let Some(entry) = slot.get_available_entry().filter(|_| !slot.held.is_released) {
             self.waiting.insert((entry.order, key));
-            if entry.timing == Timing::Immediate {
+            if entry.timing >= Timing::Immediate {
                 self.immediate.insert((entry.order, key));
             }
         }

@@ -105,6 +105,7 @@ impl Inventory {
     /// Returns whether each member of `list` is served once `batch` is released.
     fn are_members_released(&self, list: &Entry, batch: &BTreeSet<RowKey>) -> bool {
         list.members.iter().all(|key| match self.slots.get(key) {
+            Some(slot) if list.timing == Timing::Replacement && slot.held.is_released => true,
             Some(slot) => {
                 slot.get_available_entry().is_some()
                     && (slot.held.is_released || batch.contains(key))

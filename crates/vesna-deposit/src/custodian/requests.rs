@@ -249,8 +249,11 @@ impl Inventory {
         let old = self.slots.get(&old_key);
         let was_released =
             old.is_some_and(|old| old.held.is_released && old.held.row.epoch == row.epoch);
-        let is_released =
-            row.entry().is_some_and(|entry| was_released || entry.timing == Timing::Released);
+        let is_released = match row.entry() {
+            Some(entry) => was_released || entry.timing == Timing::Released,
+            // A released edition may go on naming a file that was given up, and so may its replacement.
+            None => was_released && row.has_cause(Cause::Removed),
+        };
         let is_stored = row.entry().is_some() && old.is_some_and(|old| old.is_stored);
         Slot { held: HeldRow { row, tag: Some(tag), is_released }, is_stored, is_suspended: false }
     }

@@ -13,7 +13,7 @@ use crate::{DepositorStorage, LibraryFile, LibraryState};
 pub(crate) fn build_entry(keys: &ManifestKeys, file: LibraryFile, order: u64) -> Entry {
     let members = BTreeSet::from_iter(file.members.iter().map(|hash| keys.compute_row_key(hash)));
     Entry {
-        timing: if file.is_urgent { Timing::Immediate } else { Timing::Scheduled },
+        timing: if file.is_urgent { Timing::Replacement } else { Timing::Scheduled },
         members: members.into_iter().collect(),
         sealed_location: keys.seal_location(&file.location),
         ..Entry::new(file.file, file.kind, order)

@@ -31,10 +31,16 @@ impl Replica {
         }
         for (key, (remote_row, remote)) in remote_rows {
             let local = self.slots.get(&key);
-            let row = match local {
+            let mut row = match local {
                 Some(local) => merge_row(local, &remote_row),
                 None => remote_row.clone(),
             };
+            // An old state has stamped its changes with an old generation.
+            if row != remote_row
+                && local.is_some_and(|slot| !slot.is_confirmed() || slot.record.row != row)
+            {
+                row.revision = self.get_next_revision();
+            }
             let is_same_life = |other: &Row| {
                 other.epoch == row.epoch && other.entry().is_some() && row.entry().is_some()
             };
@@ -166,8 +172,7 @@ fn merge_row(local: &Slot, remote: &Row) -> Row {
         return remote.clone();
     }
     if local.has_cause(Cause::Withdrawn) && !is_confirmed && get_rank(remote) > get_rank(local) {
-        let revision = local.revision.max(remote.revision);
-        return Row { epoch: remote.epoch, revision, ..local.clone() };
+        return Row { epoch: remote.epoch, ..local.clone() };
     }
     let mut row = if get_rank(remote) > get_rank(local) { remote.clone() } else { local.clone() };
     let Some(entry) = row.entry_mut() else { return row };

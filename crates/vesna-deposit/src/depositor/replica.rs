@@ -373,7 +373,9 @@ impl Replica {
 /// Returns whether `entry` overtakes the others. A shard does not, since the custodian would take a
 /// member that it has no row for as another publisher's.
 fn is_urgent(entry: &Entry) -> bool {
-    entry.timing == Timing::Immediate && entry.is_list() && entry.kind != FileKind::Shard
+    matches!(entry.timing, Timing::Immediate | Timing::Replacement)
+        && entry.is_list()
+        && entry.kind != FileKind::Shard
 }
 
 fn update_index<T: Ord>(index: &mut BTreeSet<T>, position: Option<T>, is_added: bool) {

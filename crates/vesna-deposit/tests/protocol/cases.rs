@@ -168,6 +168,23 @@ fn replacement_edition_is_released_at_once_and_overtakes_a_transfer() {
 }
 
 #[test]
+fn only_a_replacement_may_name_a_file_that_went_missing_after_its_release() {
+    let (mut network, [missing, given_up, withdrawn]) = Network::with_waiting_files();
+    network.add_list(FileKind::Collection, &[missing, given_up, withdrawn], false);
+    network.run_command(|it, disk| it.release_files(disk)).unwrap();
+    network.run_for(2.0);
+    network.set_condition(missing, Condition::Deleted);
+    network.set_condition(given_up, Condition::Deleted);
+    network.run_command(|it, disk| it.remove_files(disk, &[given_up])).unwrap();
+    network.withdraw_file(withdrawn);
+    let replacement = network.add_list(FileKind::Collection, &[missing, given_up], true);
+    network.add_list(FileKind::Collection, &[missing], false);
+    network.run_command(|it, disk| it.release_files(disk)).unwrap();
+    network.pass_day();
+    network.assert_served(&[replacement]);
+}
+
+#[test]
 fn catalog_waits_for_a_hidden_file_of_its_own_but_not_for_foreign_ones() {
     let (mut network, [own]) = Network::with_waiting_files();
     let shard = network.add_list(FileKind::Shard, &[own, ContentHash([5; 32])], false);
