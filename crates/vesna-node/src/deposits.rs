@@ -1,6 +1,7 @@
 //! Runs the deposit protocol on a thread of its own, since it waits for the disk.
 
 mod commands;
+mod custody;
 mod status;
 
 use std::collections::VecDeque;
@@ -9,7 +10,8 @@ use std::task::Waker;
 use std::thread::{self, JoinHandle};
 
 use flume::RecvTimeoutError;
-use vesna_proto::deposit::{CustodianLink, DepositKey, Deposits, Output, SessionState};
+use vesna_deposit::{CustodianLink, DepositKey, Deposits, SessionState};
+use vesna_proto::deposit_channel::Output;
 use vesna_proto::{LinkId, Time};
 use vesna_store::DepositStore;
 
@@ -35,6 +37,8 @@ pub(crate) struct DepositFriend {
     pub(crate) link: LinkId,
     /// Whether it is an entry that is verified or chosen, or any entry if none is.
     pub(crate) can_be_custodian: bool,
+    /// Whether it cannot connect, because it runs an older protocol.
+    pub(crate) is_outdated: bool,
     /// The key of this node's deposit with that friend.
     pub(crate) key: DepositKey,
 }
@@ -50,10 +54,19 @@ pub(crate) struct DepositThread {
 /// What the node's status shows without waiting for the thread.
 #[derive(Clone, Default)]
 pub(crate) struct Summary {
-    /// The state of the node's own deposit, if it has one.
-    pub(crate) state: Option<SessionState>,
+    /// The link to the node's custodian and the state of that deposit, if it has one.
+    own: Option<(LinkId, SessionState)>,
+    /// The stored deposits that are off.
+    pub(crate) unavailable_count: usize,
     /// The friends whose requests the user has not accepted.
     pub(crate) requesting_links: Vec<LinkId>,
+}
+
+impl Summary {
+    /// Returns the state of the node's own deposit, if it has one.
+    pub(crate) fn get_state(&self, is_outdated: impl Fn(LinkId) -> bool) -> Option<SessionState> {
+        self.own.map(|(link, state)| if is_outdated(link) { SessionState::Outdated } else { state })
+    }
 }
 
 /// The state of the thread.
@@ -67,8 +80,7 @@ pub(crate) struct DepositWorker {
 }
 
 impl DepositThread {
-    pub(crate) fn start(store: DepositStore, seed: [u8; 32], waker: Waker) -> Result<Self, Error> {
-        let deposits = store.load_deposits(seed)?;
+    pub(crate) fn start(store: DepositStore, deposits: Deposits, waker: Waker) -> Result<Self, Error> {
         let worker = DepositWorker {
             deposits,
             store,
@@ -104,13 +116,16 @@ impl DepositThread {
         if let Some(friend) = friends.iter().find(|friend| friend.link == link) {
             let friend = CustodianLink::new(link, friend.key);
             self.submit_job(move |worker| {
-                worker.deposits.publisher.update_link(&mut worker.store, friend);
+                worker.deposits.depositor.update_link(&mut worker.store, friend);
             });
         }
     }
 
+    /// Wakes the thread, which reads the library's changes after each job.
     pub(crate) fn handle_library_change(&self) {
-        self.submit_job(|worker| worker.deposits.publisher.handle_library_change());
+        if self.jobs.is_empty() {
+            self.submit_job(|_| {});
+        }
     }
 
     pub(crate) fn set_mirror_quota(&self, quota_bytes: u64) {
@@ -122,7 +137,10 @@ impl DepositThread {
     }
 
     pub(crate) fn run_command(&self, call: DepositCall, friends: Vec<DepositFriend>) {
-        self.submit_job(move |worker| call(worker, &friends));
+        self.submit_job(move |worker| {
+            worker.read_library();
+            call(worker, &friends);
+        });
     }
 
     pub(crate) fn get_summary(&self) -> Summary {
@@ -153,6 +171,7 @@ impl DepositWorker {
         waker: &Waker,
     ) {
         while !self.is_stopping {
+            self.read_library();
             let now = self.get_time();
             self.deposits.set_wall_clock(now, get_unix_time());
             self.deposits.handle_timeout(now, &mut self.store);
@@ -170,9 +189,13 @@ impl DepositWorker {
                 Err(error) => self.is_stopping = error == RecvTimeoutError::Disconnected,
             }
         }
-        if let Err(error) = self.deposits.publisher.save_ledger(&mut self.store) {
-            tracing::warn!(cause = %error.kind(), "cannot save the ledger of the deposit");
+        if let Err(error) = self.deposits.depositor.save(&mut self.store) {
+            tracing::warn!(cause = %error.kind(), "cannot save the manifest of the deposit");
         }
+    }
+
+    fn read_library(&mut self) {
+        self.store.update_depositor(&mut self.deposits.depositor);
     }
 
     fn get_time(&self) -> Time {
@@ -180,9 +203,11 @@ impl DepositWorker {
     }
 
     fn summarize_state(&self) -> Summary {
-        let Deposits { publisher, custodian, .. } = &self.deposits;
+        let Deposits { depositor, custodian, .. } = &self.deposits;
+        let stored = custodian.list_deposits();
         Summary {
-            state: publisher.choice().custodian.map(|_| publisher.get_state()),
+            own: depositor.custodian().map(|custodian| (custodian.link(), depositor.get_state())),
+            unavailable_count: stored.iter().filter(|summary| !summary.is_available).count(),
             requesting_links: custodian.iter_requesting_links().collect(),
         }
     }

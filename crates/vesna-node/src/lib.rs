@@ -64,7 +64,7 @@ pub use vesna_downloads::{
     StoredRequests,
 };
 pub use vesna_link::Transport;
-pub use vesna_proto::deposit::{
+pub use vesna_deposit::{
     DepositedFile, FileState as DepositedFileState, FileTotals, Refusal as DepositRefusal,
     Schedule as ReleaseSchedule, SessionState as DepositState,
 };

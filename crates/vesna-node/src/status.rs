@@ -35,6 +35,9 @@ pub struct Status {
     pub deposit_state: Option<crate::DepositState>,
     /// The friends that ask this node to be their custodian.
     pub deposit_request_count: usize,
+    /// The friends' deposits that are off, because their directory or the state cannot be reached.
+    #[serde(default)]
+    pub unavailable_deposit_count: usize,
     /// The number of downloads that are running or queued.
     pub active_download_count: usize,
     /// The files that followed links have added since the user last opened them.

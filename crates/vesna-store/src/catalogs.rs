@@ -7,7 +7,7 @@
 mod retention;
 mod session;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -99,10 +99,8 @@ pub struct Catalogs {
     library: Arc<Library>,
     document: SharedDocument<Document>,
     shards: OnceLock<Arc<CopyStore>>,
-    /// The shards in the ledger of the deposit: see [`retention`].
+    /// The shards of the catalogs in the deposit: see [`retention`].
     deposited_shards: Mutex<HashSet<ContentHash>>,
-    /// The [`Document::removal_count`] of each edition after which that was increased since the start.
-    earlier_removal_counts: Mutex<HashMap<ContentHash, u64>>,
     /// Held for each change. It caches the catalog that was last changed.
     session: Mutex<Option<EditingSession>>,
     is_stopping: AtomicBool,
@@ -118,9 +116,6 @@ struct Document {
     /// The files that were last removed. A hidden copy answers no search, so nothing else could
     /// describe one that is added again.
     removed: Vec<FileInfo>,
-    /// The number of files that were ever removed. A rollback counts as one.
-    #[serde(default)]
-    removal_count: u64,
 }
 
 /// The most files in [`Document::removed`].
@@ -138,7 +133,6 @@ impl Catalogs {
             library,
             shards: OnceLock::new(),
             deposited_shards: Mutex::default(),
-            earlier_removal_counts: Mutex::default(),
             session: Mutex::new(None),
             is_stopping: AtomicBool::new(false),
             last_change: Mutex::default(),
@@ -179,13 +173,9 @@ impl Catalogs {
         let mut session = EditingSession::resume(cached_session.take(), &catalog, shards)?;
         let (added_count, removed) = session.apply_change(shards, change)?;
         self.store_shards(shards, &session.editor.finish())?;
-        if !removed.is_empty() {
-            self.record_removal_count(edition.announcement.hash);
-        }
         self.document.update(|document| {
             document.removed.retain(|file| !session.editor.is_listed(&file.hash));
             document.removed.extend(removed.iter().cloned());
-            document.removal_count += removed.len() as u64;
             document.removed.drain(..document.removed.len().saturating_sub(MAX_REMOVED_COUNT));
             Ok(())
         })?;
@@ -277,14 +267,6 @@ impl Catalogs {
                 .add_context("read", shards.path())?;
         }
         self.store_shards(shards, &session.editor.finish())?;
-        // A deposit must not release the waiting editions that this one takes back.
-        if is_rollback && let Ok(edition) = self.find_edition(Some(title)) {
-            self.record_removal_count(edition.announcement.hash);
-        }
-        self.document.update(|document| {
-            document.removal_count += u64::from(is_rollback);
-            Ok(())
-        })?;
         self.publish_session(title, &session)
     }
 
@@ -299,19 +281,6 @@ impl Catalogs {
     /// Returns whether there are shards that have not been loaded.
     pub(crate) fn is_loading(&self) -> bool {
         self.shards().is_none() && self.document.get_snapshot().key.is_some()
-    }
-
-    /// Returns the number of files that the user had removed from catalogs up to `edition_hash`.
-    pub(crate) fn get_removal_count(&self, edition_hash: &ContentHash) -> u64 {
-        // In this order, an increase after `record_removal_count` is never returned for that edition.
-        let current_count = self.document.get_snapshot().removal_count;
-        self.earlier_removal_counts.lock().get(edition_hash).copied().unwrap_or(current_count)
-    }
-
-    /// Keeps the count of `edition_hash`, which stays listed until after the count is increased.
-    fn record_removal_count(&self, edition_hash: ContentHash) {
-        let count = self.get_removal_count(&edition_hash);
-        self.earlier_removal_counts.lock().insert(edition_hash, count);
     }
 
     /// Ends a running [`Self::load_shards`].

@@ -91,6 +91,8 @@ pub struct CopyStore {
     verification: Mutex<Verification>,
     /// Whether a copy takes the `owner_data` of a duplicate file, if that is lower.
     pub(crate) keeps_min_owner_data: bool,
+    /// Whether the state in a copy's file is ignored, so that only [`Self::set_offer`] offers it.
+    pub(crate) ignores_stored_state: bool,
 }
 
 impl CopyStore {
@@ -107,6 +109,7 @@ impl CopyStore {
             external_change_count: AtomicU64::new(0),
             verification: Mutex::default(),
             keeps_min_owner_data: false,
+            ignores_stored_state: false,
         }
     }
 
@@ -168,8 +171,8 @@ impl CopyStore {
                     true
                 }
                 Ok(Some(mut description)) => {
-                    if description.state.is_offered()
-                        && self.pending_hides.lock().contains(&description.file.hash)
+                    if self.ignores_stored_state
+                        || self.pending_hides.lock().contains(&description.file.hash)
                     {
                         description.state = CopyState::Hidden;
                     }
@@ -341,6 +344,19 @@ impl CopyStore {
             }
         }
         platform::sync_directory(self.path()).and(result)
+    }
+
+    /// Offers the complete copy of `hash` as `file`, or stops offering it. It changes only memory.
+    pub(crate) fn set_offer(&self, hash: &ContentHash, file: Option<&FileInfo>) {
+        let Some(file) = file else { return self.index.lock().hide(hash) };
+        let terms = extract_file_terms(file);
+        let mut index = self.index.lock();
+        let copy = index.find_complete_file(hash).zip(index.get_description(hash));
+        if let Some(((id, size), old)) = copy {
+            let file = FileInfo { hash: *hash, size, ..file.clone() };
+            let description = CopyDescription { file, state: CopyState::Offered, ..old };
+            index.insert_complete(id, description, terms);
+        }
     }
 
     /// Deletes the complete or partial copy of `hash`, if there is one. After an error it is no

@@ -34,7 +34,10 @@ pub use collection::{
 };
 pub use copy_store::{CopyDescription, CopyStore, CopyUsage};
 pub use database::{Changeset, SealedSnapshot, Snapshot, Table};
-pub use deposit::{DepositStore, read_custodian_choice};
+pub use deposit::{
+    DepositBackup, DepositStore, Location as DepositLocation, get_deposit_path,
+    tables as deposit_tables,
+};
 pub use directory::{
     ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat,
     FRIENDS, IDENTITY, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS, SHARES,

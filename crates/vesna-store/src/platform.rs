@@ -105,9 +105,9 @@ fn read_device(path: &Path) -> Option<u64> {
     Some(get_device_and_inode(&fs::metadata(path).ok()?).0)
 }
 
-/// Returns whether `first` and `second` exist on one device. Only Unix reports devices.
+/// Returns whether `first` and `second` are known to be on one device. Only Unix reports devices.
 pub(crate) fn is_same_device(first: &Path, second: &Path) -> bool {
-    read_device(first).is_some_and(|device| Some(device) == read_device(second))
+    cfg!(unix) && read_device(first).is_some_and(|device| Some(device) == read_device(second))
 }
 
 /// Returns whether the canonical `path` is on another device than its parent.

@@ -8,6 +8,7 @@ use std::task::Poll;
 use std::thread::JoinHandle;
 use std::time::Instant;
 
+use vesna_deposit::{Deposits, ManifestSecret};
 use vesna_downloads::{CollectionOrigin, Deletion, FileMove, SavedFile, Target, TargetKind};
 use vesna_proto::mirror::MirrorStorage;
 use vesna_proto::{
@@ -15,7 +16,7 @@ use vesna_proto::{
 };
 
 use crate::chunk_io::ChunkReader;
-use crate::deposit::{DepositStore, OpenDeposits, Sources, load_choice};
+use crate::deposit::{DepositStore, OpenDeposits, Sources, load_has_custodian};
 use crate::download::DownloadStore;
 use crate::event::EventQueue;
 use crate::library::Library;
@@ -51,7 +52,7 @@ impl Store {
         share_downloads: bool,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> Result<Self, Error> {
-        let choice = load_choice(&directory)?;
+        let has_custodian = load_has_custodian(&directory)?;
         let events = Arc::new(EventQueue::new(wake));
         let (library, indexer) = Library::open(directory.clone(), share_downloads, events.clone())?;
         let catalogs = Arc::new(Catalogs::open(directory.clone(), library.clone())?);
@@ -62,7 +63,7 @@ impl Store {
             catalogs,
             mirror.shared().clone(),
             deposits,
-            &choice,
+            has_custodian,
         ));
         let downloads = DownloadStore::new(directory.clone(), library.clone(), events.clone());
         let source = sources.clone();
@@ -139,9 +140,15 @@ impl Store {
         self.mirror.set_quota(quota_bytes);
     }
 
-    /// Returns the storage of deposits, which is meant for another thread.
-    pub fn create_deposit_store(&self) -> DepositStore {
-        DepositStore::new(self.directory.clone(), self.sources.clone())
+    /// Loads the deposits and their storage, which are meant for another thread. Call it once,
+    /// before the library's first command. `seed` must be secret and random.
+    pub fn open_deposits(
+        &self,
+        secret: ManifestSecret,
+        seed: [u8; 32],
+    ) -> Result<(DepositStore, Deposits), Error> {
+        let (directory, sources) = (self.directory.clone(), self.sources.clone());
+        DepositStore::open(directory, sources, self.events.clone(), secret, seed)
     }
 
     /// Returns whether a friend's deposit has a released copy of `hash`.

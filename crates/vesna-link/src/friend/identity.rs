@@ -38,6 +38,11 @@ impl Identity {
         derive_bytes("vesna 3 deposit key", &Zeroizing::new([&self.0[..], &custodian.0].concat()))
     }
 
+    /// Returns the secret that authenticates this identity's manifests. No custodian gets it.
+    pub fn derive_manifest_secret(&self) -> [u8; 32] {
+        derive_bytes("vesna 4 deposit manifest", &self.0)
+    }
+
     pub(crate) fn encode_spki(&self) -> Vec<u8> {
         let pair = Ed25519KeyPair::from_seed_unchecked(&self.0).expect("any 32 bytes are a seed");
         [&SPKI_PREFIX, pair.public_key().as_ref()].concat()

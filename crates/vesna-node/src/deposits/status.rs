@@ -1,8 +1,8 @@
 //! What the user sees of deposits.
 
 use serde::{Deserialize, Serialize};
-use vesna_proto::deposit::{
-    DepositProgress, DepositSummary, DepositedFile, Deposits, FormerState, Schedule,
+use vesna_deposit::{
+    DepositProgress, DepositSummary, DepositedFile, Deposits, FormerState, Schedule, SessionState,
 };
 use vesna_proto::{ContentHash, LinkId};
 
@@ -25,6 +25,12 @@ pub struct DepositStatus {
     pub removed_former_custodian_count: usize,
     /// The friends that ask this node to be their custodian.
     pub requests: Vec<String>,
+    /// The friends whose requests or deposits the user has declined or deleted since the start.
+    #[serde(default)]
+    pub declined: Vec<String>,
+    /// The custodians and the depositors that must upgrade before a change can cross.
+    #[serde(default)]
+    pub outdated_friends: Vec<String>,
     /// The deposits that this node stores.
     pub stored: Vec<StoredDeposit>,
 }
@@ -66,48 +72,80 @@ pub struct DepositPage {
 }
 
 impl DepositWorker {
-    pub(crate) fn get_status(&mut self, friends: &[DepositFriend]) -> DepositStatus {
-        let Deposits { publisher, custodian, .. } = &mut self.deposits;
-        publisher.refresh_ledger(&mut self.store);
+    pub(crate) fn get_status(&self, friends: &[DepositFriend]) -> DepositStatus {
+        let Deposits { depositor, custodian, .. } = &self.deposits;
         let list_names = |is_listed: &dyn Fn(LinkId) -> bool| {
             let listed = friends.iter().filter(|friend| is_listed(friend.link));
             Vec::from_iter(listed.map(|friend| friend.name.clone()))
         };
         let list_formers =
-            |state| list_names(&|link| publisher.get_former_state(link) == Some(state));
-        let choice = publisher.choice();
-        let stored = custodian.list_deposits().into_iter().map(|summary| StoredDeposit {
+            |state| list_names(&|link| depositor.get_former_state(link) == Some(state));
+        let summaries = custodian.list_deposits();
+        let is_requesting = |link| custodian.iter_requesting_links().any(|other| other == link);
+        let is_declined = |link| {
+            let id = custodian.get_presented_id(link).filter(|_| !is_requesting(link));
+            id.is_some_and(|id| summaries.iter().all(|summary| summary.id != id))
+        };
+        let stored = summaries.iter().map(|&summary| StoredDeposit {
             friend: list_names(&|link| custodian.get_presented_id(link) == Some(summary.id)).pop(),
             summary,
         });
+        let mut outdated_friends = self.list_outdated_custodians(friends);
+        outdated_friends.extend(list_names(&|link| custodian.is_outdated(link)));
+        outdated_friends.sort();
+        outdated_friends.dedup();
         DepositStatus {
-            own: choice.custodian.map(|chosen| OwnDeposit {
-                custodian: list_names(&|link| link == chosen.link()).pop(),
-                schedule: choice.schedule,
-                next_release_unix_s: choice.schedule.get_next_time(get_unix_time()),
-                catalog_blocking_hashes: publisher.list_catalog_blocking_hashes(),
-                progress: publisher.get_progress(),
-            }),
+            own: self.describe_own_deposit(friends),
+            declined: list_names(&is_declined),
+            outdated_friends,
             candidates: (friends.iter())
-                .filter(|friend| friend.can_be_custodian && publisher.has_mirror(friend.link))
+                .filter(|friend| friend.can_be_custodian && depositor.has_mirror(friend.link))
                 .map(|friend| friend.name.clone())
                 .collect(),
             former_custodians: list_formers(FormerState::Pending),
             former_custodians_with_unknown_files: list_formers(FormerState::HasUnknownFiles),
-            removed_former_custodian_count: publisher
+            removed_former_custodian_count: depositor
                 .iter_former_links()
                 .filter(|&link| friends.iter().all(|friend| friend.link != link))
                 .count(),
-            requests: list_names(&|link| {
-                custodian.iter_requesting_links().any(|other| other == link)
-            }),
+            requests: list_names(&is_requesting),
             stored: stored.collect(),
         }
     }
 
-    pub(crate) fn list_files(&mut self, offset: usize, limit: usize) -> DepositPage {
-        self.deposits.publisher.refresh_ledger(&mut self.store);
-        let files = self.deposits.publisher.iter_files();
+    /// Returns the current or former custodians that may have files, and run an older protocol.
+    pub(super) fn list_outdated_custodians(&self, friends: &[DepositFriend]) -> Vec<String> {
+        let depositor = &self.deposits.depositor;
+        let online_links = depositor.list_outdated_links();
+        let has_deposit = |link| {
+            depositor.custodian().is_some_and(|custodian| custodian.link() == link)
+                || depositor.get_former_state(link).is_some_and(|state| state != FormerState::Ended)
+        };
+        let outdated = friends.iter().filter(|friend| {
+            online_links.contains(&friend.link) || (friend.is_outdated && has_deposit(friend.link))
+        });
+        outdated.map(|friend| friend.name.clone()).collect()
+    }
+
+    fn describe_own_deposit(&self, friends: &[DepositFriend]) -> Option<OwnDeposit> {
+        let depositor = &self.deposits.depositor;
+        let link = depositor.custodian()?.link();
+        let friend = friends.iter().find(|friend| friend.link == link);
+        let mut progress = depositor.get_progress();
+        if friend.is_some_and(|friend| friend.is_outdated) {
+            progress.state = SessionState::Outdated;
+        }
+        Some(OwnDeposit {
+            custodian: friend.map(|friend| friend.name.clone()),
+            schedule: depositor.schedule(),
+            next_release_unix_s: depositor.schedule().get_next_time(get_unix_time()),
+            catalog_blocking_hashes: depositor.list_catalog_blocking_hashes(&self.store),
+            progress,
+        })
+    }
+
+    pub(crate) fn list_files(&self, offset: usize, limit: usize) -> DepositPage {
+        let files = self.deposits.depositor.iter_files();
         DepositPage { total_count: files.len(), files: files.skip(offset).take(limit).collect() }
     }
 }

@@ -44,10 +44,30 @@ pub(crate) enum DepositError {
     )]
     DepositHasWithheldEdition { name: String, hashes: Vec<ContentHash> },
     #[error(
-        "nothing was released, because a waiting file is missing or has changed and the library is \
-         still being indexed; try again when `vesna status` shows no indexing"
+        "your node would serve {hash}, which you have withdrawn or which names such a file; run \
+         `vesna share remove` for it, or `vesna share add` to publish it again"
+    )]
+    DepositHasWithdrawnFile { hash: ContentHash },
+    #[error(
+        "nothing was released, because the scan of your shares has not ended, and a deleted file \
+         might be released; try again when `vesna status` shows no indexing"
     )]
     ReleaseNeedsScan,
+    #[error(
+        "nothing was withdrawn, because the scan of your shares has not ended, and it is unknown \
+         which files are missing; try again when `vesna status` shows no indexing"
+    )]
+    DepositNeedsScan,
+    #[error(
+        "{hash} is withdrawn, or has a directory name that you have hidden, so it cannot be pinned; \
+         recover it and run `vesna share add` for the file"
+    )]
+    FileExcluded { hash: ContentHash },
+    #[error(
+        "the withdrawal is saved, but {name:?} runs an older version of Vesna and goes on serving \
+         your deposit unchanged; ask that friend to upgrade, or to run `vesna deposit delete`"
+    )]
+    WithdrawalNeedsUpgrade { name: String },
     #[error(
         "{hash} is not a deposited file that is missing from your library; withdraw a file that \
          you have with `vesna share remove`"
@@ -100,7 +120,11 @@ impl Cause for DepositError {
             | Self::DepositListLost
             | Self::DepositHasMissingEdition { .. }
             | Self::DepositHasWithheldEdition { .. }
+            | Self::DepositHasWithdrawnFile { .. }
             | Self::ReleaseNeedsScan
+            | Self::DepositNeedsScan
+            | Self::FileExcluded { .. }
+            | Self::WithdrawalNeedsUpgrade { .. }
             | Self::MissingFilesChanged
             | Self::DepositNeedsMirror
             | Self::MirrorHasDeposits => ErrorKind::Conflict,

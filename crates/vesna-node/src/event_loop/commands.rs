@@ -13,6 +13,7 @@ use crate::context::get_unix_time;
 use crate::documents::Document;
 use crate::error::check_path;
 use crate::error::deposits::DepositError;
+use crate::friends::Friends;
 use crate::{Config, Error, Status};
 
 impl EventLoop {
@@ -26,7 +27,7 @@ impl EventLoop {
             Command::Deposits(call) => {
                 // The command must see every earlier change of the entries.
                 self.deposits.exchange_messages(context);
-                self.deposits.run_command(call, self.friends.list_deposit_friends());
+                self.deposits.run_command(call, self.friends.list_deposit_friends(context));
             }
             Command::Downloads(call) => call(&mut self.downloads, context),
             Command::Editions(call) => call(&mut self.editions, context),
@@ -150,7 +151,8 @@ impl EventLoop {
             shared_file_count: totals.file_count,
             shared_bytes: totals.size,
             is_indexing: store.is_indexing(),
-            deposit_state: deposits.state,
+            deposit_state: deposits.get_state(|link| Friends::is_link_outdated(context, link)),
+            unavailable_deposit_count: deposits.unavailable_count,
             deposit_request_count: (friends.iter_states())
                 .filter(|state| deposits.requesting_links.contains(&state.get_link()))
                 .count(),

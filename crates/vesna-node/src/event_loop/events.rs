@@ -37,7 +37,7 @@ impl EventLoop {
                 context.protocol.handle_link_up(context.time, link);
                 friends.set_online(context, link, true);
                 reachability.handle_link_up(context, friends, link);
-                self.deposits.handle_link_up(link, &friends.list_deposit_friends());
+                self.deposits.handle_link_up(link, &friends.list_deposit_friends(context));
             }
             LinkEvent::Down(link) => {
                 context.protocol.handle_link_down(context.time, link);

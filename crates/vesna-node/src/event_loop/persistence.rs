@@ -6,6 +6,7 @@ use std::task::Waker;
 use std::time::{Duration, Instant, SystemTime};
 
 use rand::RngExt;
+use vesna_deposit::ManifestSecret;
 use vesna_link::{Identity, Links};
 use vesna_proto::{KeyRing, Protocol, Tuning};
 use vesna_store::{DataDirectory, EventQueue, JobQueue, Store};
@@ -62,8 +63,9 @@ impl EventLoop {
         let store_waker = waker.clone();
         let wake_loop = move || store_waker.wake_by_ref();
         let store = Store::open(directory.clone(), config.share_downloads, wake_loop)?;
-        let deposits =
-            DepositThread::start(store.create_deposit_store(), rng.random(), waker.clone())?;
+        let secret = ManifestSecret(identity.derive_manifest_secret());
+        let (deposit_store, deposits) = store.open_deposits(secret, rng.random())?;
+        let deposits = DepositThread::start(deposit_store, deposits, waker.clone())?;
         let (now, time) = (Instant::now(), keys.uptime());
         let mut protocol = Protocol::new(keys, store, rng.random(), Tuning::default())
             .map_err(create_key_error)?;

@@ -1,12 +1,21 @@
 //! The friend list as deposits see it.
 
-use vesna_proto::deposit::DepositKey;
+use vesna_deposit::DepositKey;
+use vesna_link::OfflineReason;
+use vesna_proto::LinkId;
 
 use super::{FriendState, Friends};
+use crate::context::Context;
 use crate::deposits::DepositFriend;
 
 impl Friends {
-    pub(crate) fn list_deposit_friends(&self) -> Vec<DepositFriend> {
+    /// Returns whether the friend at `link` was last refused because it runs an older protocol.
+    pub(crate) fn is_link_outdated(context: &Context, link: LinkId) -> bool {
+        let reason = context.links.get_status(link).and_then(|status| status.offline_reason);
+        reason == Some(OfflineReason::FriendOutdated)
+    }
+
+    pub(crate) fn list_deposit_friends(&self, context: &Context) -> Vec<DepositFriend> {
         let trust = &self.trust;
         let has_only_fallbacks = trust.entries.iter().all(|entry| trust.is_fallback(entry));
         let describe_friend = |state: &FriendState| {
@@ -16,6 +25,7 @@ impl Friends {
                 link: state.get_link(),
                 can_be_custodian: trust.entries.contains(&fingerprint)
                     && (has_only_fallbacks || !trust.is_fallback(&fingerprint)),
+                is_outdated: Self::is_link_outdated(context, state.get_link()),
                 key: DepositKey(self.identity.derive_deposit_key(fingerprint)),
             })
         };

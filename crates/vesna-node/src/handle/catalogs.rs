@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use vesna_proto::deposit::{DepositedFile, FileKind, FileState};
+use vesna_deposit::{DepositedFile, FileKind, FileState};
 use vesna_proto::tree;
 use vesna_store::{
     COLLECTION_SUFFIX, CatalogChange, Catalogs, Collection, CollectionError, CollectionMember,
@@ -66,7 +66,11 @@ impl Handle {
                     change.announcements.extend(announcements);
                 }
             }
-            Ok(catalogs.update_catalog(Some(&title), change)?)
+            let update = catalogs.update_catalog(Some(&title), change)?;
+            if update.removed_count > 0 {
+                handle.remove_waiting_catalogs(title).wait()?;
+            }
+            Ok(update)
         })
     }
 
@@ -90,10 +94,14 @@ impl Handle {
             {
                 handle.resolve_link(own_link).wait()?;
             }
-            Ok(catalogs.restore_catalog(&title, body, drops_missing, !is_resolved, |hashes| {
+            let catalog = catalogs.restore_catalog(&title, body, drops_missing, !is_resolved, |hashes| {
                 let replies = hashes.iter().copied().take(MAX_PARALLEL_COUNT).map(fetch_part);
                 Vec::from_iter(replies).into_iter().map(|reply| reply.wait().ok()).collect()
-            })?)
+            })?;
+            if !is_resolved {
+                handle.remove_waiting_catalogs(catalog.title.clone()).wait()?;
+            }
+            Ok(catalog)
         })
     }
 

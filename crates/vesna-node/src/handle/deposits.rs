@@ -12,31 +12,22 @@ use crate::{ContentHash, DepositPage, DepositStatus, Error, Handle, ReleaseSched
 /// For how long a command waits for a scan.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Replaces `SCAN_TIMEOUT` while files are hashed, which may delay the scan by hours.
-const INDEXING_SCAN_TIMEOUT: Duration = Duration::from_secs(5);
-
 impl Handle {
     /// Makes the deposit follow the files that have changed on the disk since the last scan.
-    pub async fn refresh_deposit(&self) -> Result<(), Error> {
-        let has_custodian = self.call_deposits(|worker, _| Ok(worker.check_custodian().is_ok()));
-        if has_custodian.await?
-            && self.query_library(|library| Ok(library.has_changed_files())).await?
-        {
-            self.refresh_index().await?;
-            self.call_deposits(|worker, _| {
-                worker.read_library();
-                Ok(())
-            })
-            .await?;
+    /// Returns whether the scan has ended in time.
+    pub async fn refresh_deposit(&self) -> Result<bool, Error> {
+        if !self.call_deposits(|worker, _| Ok(worker.has_deposit())).await? {
+            return Ok(true);
         }
-        Ok(())
+        self.query_library(|library| Ok(library.refresh_index(SCAN_TIMEOUT))).await
     }
 
-    fn refresh_index(&self) -> Reply<bool> {
-        self.query_library(|library| {
-            let timeout = if library.is_indexing() { INDEXING_SCAN_TIMEOUT } else { SCAN_TIMEOUT };
-            Ok(library.refresh_index(timeout))
-        })
+    /// Fails unless a new scan has shown which files are missing.
+    async fn require_scan(&self) -> Result<(), Error> {
+        if !self.refresh_deposit().await? {
+            return Err(DepositError::DepositNeedsScan.into());
+        }
+        Ok(())
     }
 
     /// Returns the node's own deposit, and those that it stores.
@@ -50,19 +41,23 @@ impl Handle {
     }
 
     /// Asks the entry `name` to be the custodian. The node stops serving its library at once.
-    pub fn request_deposit(&self, name: String) -> Reply<DepositStatus> {
-        self.change_deposits(move |worker, friends| worker.request_deposit(friends, &name))
+    pub async fn request_deposit(&self, name: String) -> Result<DepositStatus, Error> {
+        self.refresh_deposit().await?;
+        self.change_deposits(move |worker, friends| worker.request_deposit(friends, &name)).await
     }
 
     /// Has the custodian delete the deposit. The node serves its library itself again.
-    pub fn stop_deposit(&self) -> Reply<DepositStatus> {
-        self.change_deposits(|worker, _| worker.stop_deposit())
+    pub async fn stop_deposit(&self) -> Result<DepositStatus, Error> {
+        self.refresh_deposit().await?;
+        self.change_deposits(|worker, _| worker.stop_deposit()).await
     }
 
     /// Releases the deposited files now, and the queued ones as soon as they are all deposited.
     pub async fn release_deposit(&self) -> Result<DepositStatus, Error> {
-        let is_index_current = self.refresh_index().await?;
-        self.change_deposits(move |worker, _| worker.release_files(is_index_current)).await
+        if !self.refresh_deposit().await? {
+            return Err(DepositError::ReleaseNeedsScan.into());
+        }
+        self.change_deposits(|worker, _| worker.release_files()).await
     }
 
     /// Ends the padding of the last transfer, which a friend that pings the node can see.
@@ -75,25 +70,38 @@ impl Handle {
         self.change_deposits(move |worker, _| worker.set_schedule(schedule))
     }
 
-    /// Withdraws the deposited file `hash`, which the library no longer has, or else all such files.
-    pub fn withdraw_missing_files(&self, hash: Option<ContentHash>) -> Reply<DepositStatus> {
-        self.change_deposits(move |worker, _| worker.withdraw_missing_files(hash))
+    /// Sets whether the custodian serves `hash` even while it is missing from the library.
+    pub fn set_deposit_pin(&self, hash: ContentHash, is_pinned: bool) -> Reply<DepositStatus> {
+        self.change_deposits(move |worker, _| worker.set_pinned(hash, is_pinned))
     }
 
-    /// Keeps the file `hash` out of the library when its absent disk or share returns.
-    pub fn withdraw_absent_content(&self, hash: ContentHash) -> Reply<()> {
-        self.change_library(move |library| match library.withdraw_absent_content(&hash)? {
-            true => Ok(()),
-            false => Err(DepositError::WithdrawalNotSaved.into()),
+    /// Withdraws the deposited file `hash`, which the library no longer has. It stays withdrawn if
+    /// it returns.
+    pub async fn withdraw_missing_file(&self, hash: ContentHash) -> Result<DepositStatus, Error> {
+        self.refresh_deposit().await?;
+        self.call_deposits(move |worker, _| worker.check_missing_file(hash)).await?;
+        let removal = self.query_library(move |library| Ok(library.withdraw_content(&hash)?)).await?;
+        self.change_deposits(move |worker, friends| {
+            worker.withdraw_file(hash)?;
+            if !removal.is_saved {
+                return Err(DepositError::WithdrawalNotSaved.into());
+            }
+            worker.check_withdrawals(friends)
         })
+        .await
     }
 
-    /// Withdraws all missing files, unless one of them is not in `confirmed_hashes`.
-    pub fn withdraw_confirmed_files(
+    /// Has the custodians delete all missing files, unless one of them is not in `confirmed_hashes`.
+    pub async fn withdraw_missing_files(
         &self,
-        confirmed_hashes: BTreeSet<ContentHash>,
-    ) -> Reply<DepositStatus> {
-        self.change_deposits(move |worker, _| worker.withdraw_confirmed_files(&confirmed_hashes))
+        confirmed_hashes: Option<BTreeSet<ContentHash>>,
+    ) -> Result<DepositStatus, Error> {
+        self.require_scan().await?;
+        self.change_deposits(move |worker, friends| {
+            worker.remove_missing_files(confirmed_hashes.as_ref())?;
+            worker.check_withdrawals(friends)
+        })
+        .await
     }
 
     /// Returns the verified content of chunk `index` of the deposited file `hash`, from the custodian.
@@ -117,37 +125,32 @@ impl Handle {
         self.change_deposits(move |worker, _| worker.delete_deposit(&id))
     }
 
-    /// Fails if [`Self::remove_share`] would withdraw a share whose disk is gone, and whose only
-    /// copies are the custodian's. The withdrawal of anything else never waits for the deposit.
-    pub async fn check_share_removal(&self, path: PathBuf) -> Result<(), Error> {
-        let paths = self.change_library(move |library| Ok(library.list_missing_shares(&path)));
-        for path in paths.await? {
-            self.call_deposits(move |worker, _| worker.check_share_removal(&path)).await?;
-        }
-        Ok(())
+    /// Hides the request of the friend `name`, until it asks again or the node restarts.
+    pub fn decline_deposit(&self, name: String) -> Reply<DepositStatus> {
+        self.change_deposits(move |worker, friends| worker.decline_request(friends, &name))
     }
 
-    /// Withholds the deposited files from `path`, which is in a share and no longer exists. Returns
-    /// whether the deposit has any.
-    pub async fn withhold_deleted_path(&self, path: PathBuf) -> Result<bool, Error> {
-        let path = self.change_library(move |library| Ok(library.find_deleted_path(&path)));
-        let Some(path) = path.await? else { return Ok(false) };
-        let deleted_path = path.clone();
-        let count = self.call_deposits(move |worker, _| Ok(worker.count_only_copies(&path)));
-        if count.await? == 0 {
-            return Ok(false);
-        }
-        self.change_library(move |library| {
-            library.remove_deleted_path(deleted_path);
-            Ok(true)
-        })
-        .await
+    /// Lets the stored deposit with `id` release its files from before an upgrade without a manifest.
+    pub fn resume_deposit(&self, id: String) -> Reply<DepositStatus> {
+        self.change_deposits(move |worker, _| worker.resume_releases(&id))
     }
 
-    /// Returns when the deposit has durably recorded each earlier [`Self::remove_share`] and
-    /// [`Self::remove_collection`].
+    /// Hides the deposited files from `path` and below that the library does not know, as after a
+    /// restore. Returns their number.
+    pub async fn hide_deposited_path(&self, path: PathBuf) -> Result<usize, Error> {
+        let path = self.query_library(move |library| Ok(library.resolve_known_path(&path))).await?;
+        self.call_deposits(move |worker, _| worker.hide_unlisted_files(path)).await
+    }
+
+    /// Returns when the manifest has each earlier [`Self::remove_share`] and
+    /// [`Self::remove_collection`]. Fails if a custodian must upgrade before it can get them.
     pub fn save_deposit_removals(&self) -> Reply<()> {
-        self.call_deposits(|worker, _| worker.save_removals())
+        self.call_deposits(|worker, friends| worker.check_withdrawals(friends))
+    }
+
+    /// Takes back the unreleased editions of the catalog `title` that its newest one replaces.
+    pub(super) fn remove_waiting_catalogs(&self, title: String) -> Reply<()> {
+        self.call_deposits(move |worker, _| worker.remove_waiting_catalogs(&title))
     }
 
     fn change_deposits(

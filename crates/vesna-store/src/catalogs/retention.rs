@@ -25,12 +25,6 @@ impl Catalogs {
         }
     }
 
-    /// Returns whether the shard `hash` is stored, hidden or not.
-    pub(crate) fn has_shard(&self, hash: &ContentHash) -> bool {
-        let copy = self.shards().and_then(|shards| shards.get_description(hash));
-        copy.is_some_and(|copy| copy.state != CopyState::Partial)
-    }
-
     /// Hides or deletes `copy`, which no current edition lists.
     pub(super) fn retire_shard(&self, shards: &CopyStore, copy: CopyDescription) -> io::Result<()> {
         let is_deposited = self.deposited_shards.lock().contains(&copy.file.hash);

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::RwLock;
-use vesna_proto::deposit::{Choice, DepositId};
+use vesna_deposit::DepositId;
+use vesna_proto::mirror::CopyState;
 use vesna_proto::terms::extract_file_terms;
 use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Term};
 
@@ -26,20 +27,16 @@ impl OpenDeposits {
         self.0.read().values().find(|store| store.find_by_locator(&locator).is_some()).cloned()
     }
 
-    /// Returns the rank under which the deposit `id` offers `hash`: the one that it has, or else
-    /// one after those of the deposits that offer it now. So a later deposit renames nothing.
-    pub(super) fn compute_rank(&self, id: DepositId, hash: &ContentHash) -> u32 {
+    /// Returns the rank of a new copy of `hash`, which is after those of the other deposits. So a
+    /// later deposit renames nothing.
+    pub(super) fn compute_rank(&self, hash: &ContentHash) -> u32 {
         let stores = self.0.read();
-        let find_rank = |store: &Arc<CopyStore>| {
-            let copy = store.get_description(hash).filter(|copy| copy.state.is_offered());
-            copy.map(|copy| copy.rank)
-        };
-        stores.get(&id).and_then(find_rank).unwrap_or_else(|| {
-            stores.values().filter_map(find_rank).max().map_or(0, |rank| rank.saturating_add(1))
-        })
+        let copies = stores.values().filter_map(|store| store.get_description(hash));
+        let ranks = copies.filter(|copy| copy.state != CopyState::Partial).map(|copy| copy.rank);
+        ranks.max().map_or(0, |rank| rank.saturating_add(1))
     }
 
-    /// Replaces a deposit's description of `file` by that of the deposit that released it first,
+    /// Replaces a deposit's description of `file` by that of the deposit that stored it first,
     /// among those that `is_match`. A signed description stays.
     fn apply_precedence(&self, file: &mut FileInfo, is_match: impl Fn(&FileInfo) -> bool) {
         let stores = self.0.read();
@@ -61,7 +58,7 @@ pub(crate) struct Sources {
     pub(crate) catalogs: Arc<Catalogs>,
     pub(super) mirror: Arc<SharedMirror>,
     pub(super) has_custodian: AtomicBool,
-    /// The missing files of the node's own deposit, as of the last ledger that was loaded or saved.
+    /// The missing files of the node's own deposit that the custodian has.
     pub(crate) missing_hashes: RwLock<BTreeSet<ContentHash>>,
     pub(crate) deposits: Arc<OpenDeposits>,
     has_mirror: AtomicBool,
@@ -73,13 +70,14 @@ impl Sources {
         catalogs: Arc<Catalogs>,
         mirror: Arc<SharedMirror>,
         deposits: Arc<OpenDeposits>,
-        choice: &Choice,
+        has_custodian: bool,
     ) -> Self {
+        library.keep_edition_history(has_custodian);
         Self {
             library,
             catalogs,
             mirror,
-            has_custodian: choice.custodian.is_some().into(),
+            has_custodian: has_custodian.into(),
             missing_hashes: RwLock::default(),
             deposits,
             has_mirror: false.into(),

@@ -55,8 +55,11 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/deposits/own/missing", delete(withdraw_missing_files).layer(LIST_BODY_LIMIT))
         .route("/api/deposits/own/missing/{hash}", delete(withdraw_missing_file))
         .route("/api/deposits/own/padding", delete(stop_padding))
+        .route("/api/deposits/own/pins/{hash}", put(pin_file).delete(unpin_file))
         .route("/api/deposits/own/release", post(release_deposit))
         .route("/api/deposits/own/schedule", put(set_schedule))
+        .route("/api/deposits/declined", post(decline_deposit))
+        .route("/api/deposits/stored/{id}/resume", post(resume_deposit))
         .route("/api/deposits/stored", post(accept_deposit))
         .route("/api/deposits/stored/{id}", delete(delete_deposit))
 }
@@ -73,7 +76,6 @@ async fn request_deposit(app: App, Input(request): Input<NameRequest>) -> Status
 }
 
 async fn stop_deposit(app: App) -> StatusResult {
-    app.node.refresh_deposit().await?;
     Ok(Json(app.node.stop_deposit().await?))
 }
 
@@ -90,22 +92,23 @@ async fn recover_chunk(
 }
 
 async fn withdraw_missing_file(app: App, Path(hash): Path<ContentHash>) -> StatusResult {
-    let result = app.node.withdraw_missing_files(Some(hash)).await;
-    // An unsaved withdrawal applies too.
-    if result.as_ref().err().is_none_or(|error| error.reason == "withdrawal_not_saved") {
-        app.node.withdraw_absent_content(hash).await?;
-    }
-    Ok(Json(result?))
+    Ok(Json(app.node.withdraw_missing_file(hash).await?))
 }
 
 async fn withdraw_missing_files(
     app: App,
     Input(request): Input<Option<WithdrawalRequest>>,
 ) -> StatusResult {
-    Ok(Json(match request.and_then(|request| request.confirmed_hashes) {
-        Some(hashes) => app.node.withdraw_confirmed_files(hashes).await?,
-        None => app.node.withdraw_missing_files(None).await?,
-    }))
+    let confirmed_hashes = request.and_then(|request| request.confirmed_hashes);
+    Ok(Json(app.node.withdraw_missing_files(confirmed_hashes).await?))
+}
+
+async fn pin_file(app: App, Path(hash): Path<ContentHash>) -> StatusResult {
+    Ok(Json(app.node.set_deposit_pin(hash, true).await?))
+}
+
+async fn unpin_file(app: App, Path(hash): Path<ContentHash>) -> StatusResult {
+    Ok(Json(app.node.set_deposit_pin(hash, false).await?))
 }
 
 async fn stop_padding(app: App) -> StatusResult {
@@ -122,6 +125,14 @@ async fn set_schedule(app: App, Input(schedule): Input<ReleaseSchedule>) -> Stat
 
 async fn accept_deposit(app: App, Input(request): Input<DepositAcceptance>) -> StatusResult {
     Ok(Json(app.node.accept_deposit(request.name, request.quota_bytes).await?))
+}
+
+async fn decline_deposit(app: App, Input(request): Input<NameRequest>) -> StatusResult {
+    Ok(Json(app.node.decline_deposit(request.name).await?))
+}
+
+async fn resume_deposit(app: App, Path(id): Path<String>) -> StatusResult {
+    Ok(Json(app.node.resume_deposit(id).await?))
 }
 
 async fn delete_deposit(app: App, Path(id): Path<String>) -> StatusResult {

@@ -35,6 +35,8 @@ const RELEASE_NOTICE: &str = "A release now shows that you are online now. A few
     friend tell that the recordings are yours.";
 const CUSTODY_NOTICE: &str = "You take this friend's risk: others can confirm that your computer \
     sends these recordings, and that it had them first. You will not see their names.";
+const RESUME_NOTICE: &str = "Your friend's node has not confirmed these files since your upgrade. \
+    Any that your friend has withdrawn meanwhile will be published.";
 const DELETE_NOTICE: &str = "The deposit may be the only copy of its recordings.";
 
 #[derive(Subcommand)]
@@ -59,6 +61,16 @@ pub(super) enum DepositCommand {
     },
     /// Release all files now, which shows that you are online
     Release(Confirmation),
+    /// Keep a file served even while it is missing from your library
+    Pin {
+        /// The file, as `deposit files` lists it
+        hash: ContentHash,
+    },
+    /// Hide a pinned file again while it is missing from your library
+    Unpin {
+        /// The file, as `deposit files` lists it
+        hash: ContentHash,
+    },
     /// Withdraw deposited files that are missing from your library; `share remove` withdraws others
     #[group(required = true, multiple = false)]
     Withdraw {
@@ -84,6 +96,19 @@ pub(super) enum DepositCommand {
         /// The most disk space, in gigabytes, out of your mirror's
         #[arg(long = "quota-gb", value_name = "GB", value_parser = parse_quota, allow_negative_numbers = true)]
         quota_bytes: u64,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
+    /// Decline a friend's request to store a library
+    Decline {
+        /// The friend who has asked
+        name: String,
+    },
+    /// Go on releasing a deposit from before your upgrade, although its publisher has not upgraded
+    Resume {
+        /// Its ID, as `deposit status` shows it
+        #[arg(value_parser = parse_id)]
+        id: String,
         #[command(flatten)]
         confirmation: Confirmation,
     },
@@ -142,6 +167,12 @@ pub(super) fn run_command(
             confirmation.require_confirmation(RELEASE_NOTICE)?;
             client.post("deposits/own/release", &())?
         }
+        DepositCommand::Pin { hash } => {
+            client.call(Method::PUT, &format!("deposits/own/pins/{hash}"), &())?
+        }
+        DepositCommand::Unpin { hash } => {
+            client.call(Method::DELETE, &format!("deposits/own/pins/{hash}"), &())?
+        }
         DepositCommand::Withdraw { hash, .. } => {
             let suffix = hash.map(|hash| format!("/{hash}")).unwrap_or_default();
             client.call(Method::DELETE, &format!("deposits/own/missing{suffix}"), &())?
@@ -156,6 +187,11 @@ pub(super) fn run_command(
         DepositCommand::Accept { name, quota_bytes, confirmation } => {
             confirmation.require_confirmation(CUSTODY_NOTICE)?;
             client.post("deposits/stored", &DepositAcceptance { name, quota_bytes })?
+        }
+        DepositCommand::Decline { name } => client.post("deposits/declined", &NameRequest { name })?,
+        DepositCommand::Resume { id, confirmation } => {
+            confirmation.require_confirmation(RESUME_NOTICE)?;
+            client.post(&format!("deposits/stored/{id}/resume"), &())?
         }
         DepositCommand::Delete { id, confirmation } => {
             confirmation.require_confirmation(DELETE_NOTICE)?;
@@ -224,7 +260,7 @@ fn recover_file(
         let shares = client.get::<ShareList>("shares")?.shares;
         ensure!(
             shares.iter().all(|share| !target.starts_with(&share.path)),
-            "{} is in a share, which would publish this withheld file; choose another directory",
+            "{} is in a share, which could publish this withheld file; choose another directory",
             path.display()
         );
     }

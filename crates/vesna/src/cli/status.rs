@@ -45,6 +45,10 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
     rows.extend(
         status.deposit_state.map(|state| ("Custodian", deposit::describe_state(state).into())),
     );
+    if status.unavailable_deposit_count > 0 {
+        let deposits = format_count(status.unavailable_deposit_count as u64, "deposit");
+        rows.push(("Off", format!("{deposits} of friends; see `vesna deposit status`")));
+    }
     if status.deposit_request_count > 0 {
         let requests = format_count(status.deposit_request_count as u64, "request");
         rows.push(("Deposits", format!("{requests} from friends; see `vesna deposit status`")));

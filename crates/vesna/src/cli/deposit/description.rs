@@ -21,7 +21,7 @@ pub(super) fn describe_status(status: &DepositStatus) -> Vec<Row> {
         ("Former", format!("{name} deletes your earlier deposit when you are both online"))
     }));
     rows.extend(status.former_custodians_with_unknown_files.iter().map(|name| {
-        let advice = "`vesna deposit request` for that friend lists them";
+        let advice = "see `vesna deposit files`, `recover` and `withdraw`";
         ("Former", format!("{name} keeps files that your library lacks; {advice}"))
     }));
     rows.extend((0..status.removed_former_custodian_count).map(|_| {
@@ -29,14 +29,34 @@ pub(super) fn describe_status(status: &DepositStatus) -> Vec<Row> {
         ("Former", note.to_owned())
     }));
     rows.extend(status.requests.iter().map(|name| {
-        ("Request", format!("{name} asks you to store a deposit; see `vesna deposit accept`"))
+        ("Request", format!("{name} asks you to store a deposit; see `vesna deposit accept` and `decline`"))
     }));
-    rows.extend(status.stored.iter().map(|StoredDeposit { friend, summary }| {
-        let files = format_count(summary.file_count as u64, "file");
-        let (used, quota) = (format_size(summary.used_bytes), format_size(summary.quota_bytes));
-        let owner = friend.as_ref().map(|name| format!(", for {name}")).unwrap_or_default();
-        ("Stored", format!("{}  {files} in {used} of {quota}{owner}", summary.id))
+    rows.extend(status.declined.iter().map(|name| {
+        ("Declined", format!("{name} still wants a deposit; `vesna deposit accept` starts it"))
     }));
+    rows.extend(status.outdated_friends.iter().map(|name| {
+        ("Outdated", format!("{name} must upgrade Vesna; until then, no change or withdrawal crosses"))
+    }));
+    rows.extend(status.stored.iter().flat_map(describe_stored_deposit));
+    rows
+}
+
+fn describe_stored_deposit(StoredDeposit { friend, summary }: &StoredDeposit) -> Vec<Row> {
+    let id = summary.id;
+    let files = format_count(summary.file_count as u64, "file");
+    let (used, quota) = (format_size(summary.used_bytes), format_size(summary.quota_bytes));
+    let owner = friend.as_ref().map(|name| format!(", for {name}")).unwrap_or_default();
+    let mut rows = vec![("Stored", format!("{id}  {files} in {used} of {quota}{owner}"))];
+    if !summary.is_available {
+        let note = "its disk is absent, or the data directory cannot be written; if that disk is \
+            lost, `vesna deposit accept` starts an empty one";
+        rows.push(("Off", format!("{id}  {note}")));
+    }
+    if summary.is_paused {
+        let note = "releases nothing more until its publisher has upgraded and connected; \
+            see `vesna deposit resume`";
+        rows.push(("Paused", format!("{id}  {note}")));
+    }
     rows
 }
 
@@ -47,10 +67,11 @@ pub(in crate::cli) fn describe_state(state: DepositState) -> &'static str {
             "is no longer a confirmed entry, and gets no new files; choose a custodian again"
         }
         DepositState::Offline => "is offline",
-        DepositState::Unanswered => "has not answered, and may need to upgrade Vesna",
+        DepositState::Outdated => "must upgrade Vesna, and gets no file or withdrawal until then",
+        DepositState::Unanswered => "has not answered yet",
         DepositState::Sending => "is receiving your library",
         DepositState::Complete => "has your whole library",
-        DepositState::Deleted => "has deleted or lost the deposit, so nobody serves your library",
+        DepositState::Deleted => "has deleted or lost the deposit, so nobody serves your library; `vesna deposit request` asks again",
         DepositState::Refused(refusal) => match refusal {
             DepositRefusal::NoMirror => "runs no mirror, so nobody serves your library",
             DepositRefusal::NotAccepted => {
@@ -58,22 +79,29 @@ pub(in crate::cli) fn describe_state(state: DepositState) -> &'static str {
             }
             DepositRefusal::QuotaExceeded => "has no quota left for the queued files; ask for more",
             DepositRefusal::DiskFull => "has a full disk",
-            DepositRefusal::DiskError => "has a failing disk",
+            DepositRefusal::DiskError => "has an absent or failing disk",
             DepositRefusal::InvalidRequest => "refuses this node's requests",
         },
     }
 }
 
-pub(super) fn describe_file(DepositedFile { file, state, is_missing }: &DepositedFile) -> String {
+pub(super) fn describe_file(deposited: &DepositedFile) -> String {
+    let DepositedFile { file, state, is_missing, is_pinned } = deposited;
     let state = match state {
+        DepositedFileState::Withdrawn => "withdrawn",
         DepositedFileState::Queued if *is_missing => "lost",
         DepositedFileState::Queued => "queued",
         DepositedFileState::Waiting => "waiting",
         DepositedFileState::Withheld => "withheld",
         DepositedFileState::Released => "released",
     };
-    let note = if *is_missing { "  (missing from your library)" } else { "" };
-    format!("{}  {state:8}  {:>9}  {}{note}", file.hash, format_size(file.size), file.name)
+    let note = match (is_missing, is_pinned) {
+        (true, true) => "  (missing from your library, pinned)",
+        (true, false) => "  (missing from your library)",
+        (false, true) => "  (pinned)",
+        (false, false) => "",
+    };
+    format!("{}  {state:9}  {:>9}  {}{note}", file.hash, format_size(file.size), file.name)
 }
 
 fn describe_own_deposit(own: &OwnDeposit) -> Vec<Row> {
@@ -116,16 +144,20 @@ fn describe_own_deposit(own: &OwnDeposit) -> Vec<Row> {
         ));
     }
     if progress.missing.file_count > 0 {
-        let advice = "not in your library, but not withdrawn; see `vesna deposit withdraw`";
+        let advice = "not in your library; see `vesna deposit files`, `pin` and `withdraw`";
         rows.push(("Missing", format!("{}; {advice}", describe_totals(progress.missing))));
     }
     if progress.withheld.file_count > 0 {
         let advice = "kept and not served; see `vesna deposit files` and `recover`";
         rows.push(("Withheld", format!("{}; {advice}", describe_totals(progress.withheld))));
     }
+    if progress.withdrawn.file_count > 0 {
+        let advice = "withdrawn earlier, and in your library again; `vesna share add FILE` publishes one";
+        rows.push(("Refused", format!("{}; {advice}", describe_totals(progress.withdrawn))));
+    }
     // One command per hash: `catalog remove` refuses all hashes if one is already removed.
     rows.extend(catalog_blocking_hashes.iter().map(|hash| {
-        let note = "withheld, because an edition lists a file that you withdrew or excluded";
+        let note = "withheld, because an edition lists a file that is missing or withdrawn";
         ("Catalog", format!("{note}; run `vesna catalog remove {hash}`, unless you already have"))
     }));
     rows

@@ -1,0 +1,103 @@
+//! The library's commands on their way to the manifest.
+//!
+//! Each is stored in the command's own transaction, and erased once the manifest has it, so a kill
+//! between the two loses no withdrawal.
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use vesna_proto::ContentHash;
+
+use super::tables::COMMANDS;
+use crate::event::EventQueue;
+use crate::library::{CommandEffect, CommandListener};
+use crate::{Changeset, DataDirectory, Error, Event};
+
+/// What a deposit cannot derive from the library's state after a command.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Command {
+    /// The withdrawn files of which the user has a copy. The custodian may have the only one of any other.
+    pub(super) deleted_hashes: Vec<ContentHash>,
+    #[serde(with = "crate::path_format::list")]
+    pub(super) withdrawn_paths: Vec<PathBuf>,
+    /// The files that the user has named, whose tombstones end.
+    pub(super) named_hashes: Vec<ContentHash>,
+    /// The old versions of accepted edits, which have no entries any more.
+    pub(super) replaced_hashes: Vec<ContentHash>,
+}
+
+impl From<&CommandEffect> for Command {
+    fn from(effect: &CommandEffect) -> Self {
+        Self {
+            deleted_hashes: effect.intact.clone(),
+            withdrawn_paths: effect.withdrawn_paths.clone(),
+            named_hashes: effect.named.clone(),
+            replaced_hashes: effect.replaced.clone(),
+        }
+    }
+}
+
+pub(super) struct CommandLog {
+    state: Mutex<State>,
+    events: Arc<EventQueue>,
+}
+
+struct State {
+    /// Whether the node has ever had a custodian.
+    is_enabled: bool,
+    next_number: u64,
+    queue: VecDeque<(u64, Command)>,
+}
+
+impl CommandLog {
+    pub(super) fn load(
+        directory: &DataDirectory,
+        is_enabled: bool,
+        events: Arc<EventQueue>,
+    ) -> Result<Self, Error> {
+        let mut commands = directory.load_rows(COMMANDS)?;
+        commands.sort_by_key(|&(number, _)| number);
+        let next_number = commands.last().map_or(0, |(number, _)| number + 1);
+        let state = State { is_enabled, next_number, queue: commands.into() };
+        Ok(Self { state: Mutex::new(state), events })
+    }
+
+    pub(super) fn is_enabled(&self) -> bool {
+        self.state.lock().is_enabled
+    }
+
+    pub(super) fn enable(&self) {
+        self.state.lock().is_enabled = true;
+    }
+
+    /// Returns the commands since the last call, the oldest first, with their sequence numbers.
+    pub(super) fn take_commands(&self) -> VecDeque<(u64, Command)> {
+        std::mem::take(&mut self.state.lock().queue)
+    }
+}
+
+impl CommandListener for CommandLog {
+    fn prepare(&self, effect: &CommandEffect, changes: &mut Changeset) {
+        let state = self.state.lock();
+        if state.is_enabled {
+            let command = Command::from(effect);
+            if command != Command::default() {
+                changes.put(COMMANDS, &state.next_number, &command);
+            }
+        }
+    }
+
+    fn apply(&self, effect: &CommandEffect) {
+        let mut state = self.state.lock();
+        if state.is_enabled {
+            let number = state.next_number;
+            state.queue.push_back((number, effect.into()));
+            state.next_number += 1;
+            drop(state);
+            self.events.push(Event::LibraryChanged);
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Carries the library's changes and commands into the manifest, at a constant cost for each file.
+
+use std::cell::RefCell;
+use std::collections::{BTreeSet, HashSet};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use vesna_deposit::{Depositor, DepositorStorage, FileState, LibraryState, SessionState};
+use vesna_proto::ContentHash;
+
+use super::commands::Command;
+use super::tables::{COMMANDS, RETRACTED_FILES};
+use super::{DepositStore, Location};
+use crate::{Changeset, DataDirectory, Error, Library};
+
+#[derive(Default)]
+pub(super) struct Feed {
+    library_revision: u64,
+    collections_revision: Option<u64>,
+    /// The files without entries that are to be hidden, even if they are pinned.
+    pub(super) excluded_hashes: HashSet<ContentHash>,
+    /// The old versions of the edits that the command which is being applied has accepted.
+    pub(super) replaced_hashes: HashSet<ContentHash>,
+    /// The numbers of the applied commands whose rows are not erased yet.
+    applied_numbers: Vec<u64>,
+    /// Whether the depositor has saved anything since the lists were last pruned.
+    pub(super) has_new_records: bool,
+    /// The deposited files that have a location and no entry. The library reports no change of them.
+    unlisted_hashes: RefCell<BTreeSet<ContentHash>>,
+    /// The files that may have gone missing, or returned, since the last update.
+    changed_hashes: RefCell<Vec<ContentHash>>,
+}
+
+impl Feed {
+    pub(super) fn load(directory: &DataDirectory) -> Result<Self, Error> {
+        let rows = directory.load_rows(RETRACTED_FILES)?;
+        let excluded_hashes = rows.into_iter().map(|(hash, ())| hash).collect();
+        Ok(Self { excluded_hashes, ..Self::default() })
+    }
+
+    /// Returns whether `library` has changed since the last update.
+    pub(super) fn is_behind(&self, library: &Library) -> bool {
+        library.get_revision() != self.library_revision
+            || Some(library.get_collections_revision()) != self.collections_revision
+    }
+
+    pub(super) fn record_look_up(&self, hash: &ContentHash, is_unlisted: bool) {
+        self.changed_hashes.borrow_mut().push(*hash);
+        if is_unlisted {
+            self.unlisted_hashes.borrow_mut().insert(*hash);
+        } else {
+            self.unlisted_hashes.borrow_mut().remove(hash);
+        }
+    }
+}
+
+impl DepositStore {
+    /// Makes [`Self::update_depositor`] follow the library. Call it before the first custodian is set.
+    pub fn follow_library(&mut self) {
+        self.commands.enable();
+    }
+
+    /// Tells `depositor` what has changed in the library. It is cheap if nothing has.
+    pub fn update_depositor(&mut self, depositor: &mut Depositor) {
+        if !self.commands.is_enabled() {
+            return;
+        }
+        if std::mem::take(&mut self.feed.has_new_records) {
+            self.prune_lists(depositor);
+            self.erase_retractions(depositor);
+        }
+        let commands = self.commands.take_commands();
+        let library = self.sources.library.clone();
+        let (revision, changed_hashes) = library.list_changes(self.feed.library_revision);
+        let collections_revision = Some(library.get_collections_revision());
+        let mut list_hashes = Vec::new();
+        if !commands.is_empty()
+            || changed_hashes.is_none()
+            || collections_revision != self.feed.collections_revision
+        {
+            list_hashes = self.read_lists();
+        }
+        let has_commands = !commands.is_empty();
+        for (number, command) in commands {
+            self.apply_command(depositor, command);
+            self.feed.applied_numbers.push(number);
+        }
+        match changed_hashes {
+            None => depositor.update_all_files(self),
+            Some(mut hashes) => {
+                hashes.sort_by_cached_key(|hash| library.find_entry(hash).map(|entry| entry.path));
+                if has_commands {
+                    hashes.extend(self.feed.unlisted_hashes.take());
+                }
+                hashes.extend(list_hashes);
+                if !hashes.is_empty() {
+                    depositor.update_files(self, &hashes);
+                }
+            }
+        }
+        self.feed.library_revision = revision;
+        self.feed.collections_revision = collections_revision;
+        if has_commands {
+            self.erase_applied_commands(depositor);
+        }
+        self.publish_missing_hashes(depositor);
+    }
+
+    /// Returns whether a share offers `hash`, or it is a current list or shard.
+    pub fn is_offered(&self, hash: &ContentHash) -> bool {
+        matches!(self.look_up_file(hash, &[]), LibraryState::Offered(_))
+    }
+
+    /// Returns whether a withdrawal or a hidden directory name hides `hash` even if it is pinned.
+    pub fn is_excluded(&self, depositor: &Depositor, hash: &ContentHash) -> bool {
+        let location = depositor.get_location(hash).unwrap_or_default();
+        matches!(self.look_up_file(hash, &location), LibraryState::Excluded)
+    }
+
+    /// Has every custodian delete `hashes`. With `leaves_tombstone`, they stay deleted until a
+    /// command names them. After an error, that applies but is not saved.
+    pub fn delete_deposited_files(
+        &mut self,
+        depositor: &mut Depositor,
+        hashes: &[ContentHash],
+        leaves_tombstone: bool,
+    ) -> io::Result<()> {
+        self.feed.changed_hashes.get_mut().extend(hashes);
+        if leaves_tombstone {
+            depositor.withdraw_files(self, hashes)
+        } else {
+            depositor.remove_files(self, hashes)
+        }
+    }
+
+    /// Hides the deposited files from `paths` and below that the library has no entries of, and
+    /// returns their number.
+    pub fn hide_unlisted_files(&mut self, depositor: &mut Depositor, paths: &[PathBuf]) -> usize {
+        let is_below = |path: &Path| paths.iter().any(|root| path.starts_with(root));
+        let mut hashes: Vec<_> = self.feed.unlisted_hashes.borrow().iter().copied().collect();
+        hashes.retain(|hash| {
+            let location = depositor.get_location(hash).and_then(|bytes| Location::decode(&bytes));
+            location.is_some_and(|location| is_below(&location.path))
+        });
+        // A hidden file stays hidden while its state is unknown, so the set may forget it.
+        let retracted_hashes = self.feed.excluded_hashes.clone();
+        self.feed.excluded_hashes.extend(&hashes);
+        depositor.update_files(self, &hashes);
+        self.feed.excluded_hashes = retracted_hashes;
+        hashes.len()
+    }
+
+    /// A failed save leaves the change in `depositor`, which repeats the save.
+    fn apply_command(&mut self, depositor: &mut Depositor, command: Command) {
+        let Command { mut deleted_hashes, withdrawn_paths, named_hashes, replaced_hashes } = command;
+        if !named_hashes.is_empty() {
+            let _ = depositor.readmit_files(self, &named_hashes);
+        }
+        // A copy in another share, or a later command, may offer it.
+        deleted_hashes.retain(|hash| !self.is_offered(hash));
+        if !deleted_hashes.is_empty() {
+            let _ = self.delete_deposited_files(depositor, &deleted_hashes, true);
+        }
+        if !replaced_hashes.is_empty() {
+            self.feed.replaced_hashes.extend(&replaced_hashes);
+            depositor.update_files(self, &replaced_hashes);
+            self.feed.replaced_hashes.clear();
+        }
+        if !withdrawn_paths.is_empty() {
+            self.hide_unlisted_files(depositor, &withdrawn_paths);
+        }
+    }
+
+    /// After a failure, the next command tries again. A start repeats what is left, in order.
+    fn erase_applied_commands(&mut self, depositor: &mut Depositor) {
+        let mut changes = Changeset::default();
+        self.feed.applied_numbers.iter().for_each(|number| changes.delete(COMMANDS, number));
+        if depositor.save(self).and_then(|()| self.commit(changes)).is_ok() {
+            self.feed.applied_numbers.clear();
+        }
+    }
+
+    /// Erases [`RETRACTED_FILES`] once the custodian has confirmed the manifest that hides them.
+    fn erase_retractions(&mut self, depositor: &Depositor) {
+        if !self.feed.excluded_hashes.is_empty() && depositor.get_state() == SessionState::Complete
+        {
+            let mut changes = Changeset::default();
+            changes.clear(RETRACTED_FILES);
+            if self.commit(changes).is_ok() {
+                self.feed.excluded_hashes.clear();
+            }
+        }
+    }
+
+    fn publish_missing_hashes(&mut self, depositor: &Depositor) {
+        for hash in self.feed.changed_hashes.take() {
+            let file = depositor.get_file(&hash);
+            if file.is_some_and(|file| file.is_missing && file.state != FileState::Queued) {
+                self.sources.missing_hashes.write().insert(hash);
+            } else {
+                self.sources.missing_hashes.write().remove(&hash);
+            }
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! The collections, catalogs, shards and statements of the user's deposit.
+//!
+//! A released list is served until its successor is, so a new or empty custodian needs its content.
+//! The library keeps the user's earlier collections. The other lists are retained here.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::io;
+use std::path::PathBuf;
+
+use vesna_deposit::{Depositor, FileKind, FileState, LibraryFile, LibraryState};
+use vesna_proto::mirror::ShardSource;
+use vesna_proto::tree::Tree;
+use vesna_proto::{ContentHash, FileInfo};
+
+use super::tables::{RETAINED_LISTS, RetainedList};
+use super::{DepositStore, Location};
+use crate::library::{DepositList, ListState};
+use crate::{Announcement, Changeset, DataDirectory, EditionKind, Error};
+
+#[derive(Default)]
+pub(super) struct Lists {
+    /// What the library had at the last reading.
+    current: HashMap<ContentHash, DepositList>,
+    /// The hashes of `current`, in the library's order.
+    order: Vec<ContentHash>,
+    /// The shards of the catalogs in `current`.
+    shards: HashSet<ContentHash>,
+    /// The oldest and the newest edition of each directory in `current`.
+    histories: HashMap<PathBuf, (ContentHash, ContentHash)>,
+    /// The rows of [`RETAINED_LISTS`].
+    retained: BTreeMap<ContentHash, RetainedList>,
+    /// The tree of the list whose chunk was last read.
+    cached_tree: Option<Tree>,
+}
+
+impl Lists {
+    pub(super) fn load(directory: &DataDirectory) -> Result<Self, Error> {
+        let retained = directory.load_rows(RETAINED_LISTS)?.into_iter().collect();
+        Ok(Self { retained, ..Self::default() })
+    }
+
+    /// Returns the current shards, and then the current lists.
+    pub(super) fn list_hashes(&self) -> Vec<ContentHash> {
+        let mut hashes: Vec<_> = BTreeSet::from_iter(&self.shards).into_iter().copied().collect();
+        hashes.extend(&self.order);
+        hashes
+    }
+
+    /// Returns the encoded chunk `index` of the current or retained list `hash`.
+    pub(super) fn read_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {
+        let content = match self.current.get(hash) {
+            Some(list) => &list.content[..],
+            None => &self.retained.get(hash)?.content,
+        };
+        self.cached_tree.take_if(|tree| tree.hash() != *hash);
+        let mut encoded_chunk = Vec::new();
+        let tree = self.cached_tree.get_or_insert_with(|| Tree::build(content));
+        tree.append_chunk(content, index, &mut encoded_chunk);
+        Some(encoded_chunk)
+    }
+
+    /// Returns the first edition of each title that the target of the redirect `file` has signed.
+    /// Without them, the redirect would break the stable links.
+    fn list_redirect_targets(&self, file: &FileInfo) -> Vec<ContentHash> {
+        let Some(Announcement { kind: EditionKind::Redirect { target }, .. }) =
+            Announcement::from_file(file)
+        else {
+            return Vec::new();
+        };
+        let mut titles = HashSet::new();
+        let mut hashes = Vec::new();
+        for list in self.order.iter().map(|hash| &self.current[hash]) {
+            if let Some(edition) = Announcement::from_file(&list.file)
+                && edition.key == target
+                && !edition.kind.is_statement()
+                && titles.insert(edition.title)
+            {
+                hashes.push(edition.hash);
+            }
+        }
+        hashes
+    }
+}
+
+impl DepositStore {
+    /// Reads the library's lists. Returns the hashes whose look-up may differ now, in release order.
+    pub(super) fn read_lists(&mut self) -> Vec<ContentHash> {
+        self.sources.catalogs.load_shards();
+        let mut old = std::mem::take(&mut self.lists);
+        self.lists.retained = std::mem::take(&mut old.retained);
+        let mut changes = Changeset::default();
+        for list in self.sources.library.list_deposit_lists() {
+            let hash = list.file.hash;
+            if FileKind::from_name(&list.file.name) == FileKind::Catalog {
+                self.lists.shards.extend(&list.members);
+            }
+            if let Some(directory) = &list.directory {
+                self.lists.histories.entry(directory.clone()).or_insert((hash, hash)).1 = hash;
+            }
+            let is_own_collection = list.directory.is_some() && !list.members.is_empty();
+            if !is_own_collection && !self.lists.retained.contains_key(&hash) {
+                let retained = RetainedList {
+                    file: list.file.clone(),
+                    content: list.content.to_vec(),
+                    location: self.locate_list(&list),
+                    members: list.members.clone(),
+                };
+                changes.put(RETAINED_LISTS, &hash, &retained);
+                self.lists.retained.insert(hash, retained);
+            }
+            if self.lists.current.insert(hash, list).is_none() {
+                self.lists.order.push(hash);
+            }
+        }
+        // After a failure and a restart, only the custodian has a list that was replaced meanwhile.
+        let _ = self.commit(changes);
+        self.retain_shards();
+
+        let mut hashes = self.lists.list_hashes();
+        hashes.retain(|hash| !old.shards.contains(hash));
+        hashes.extend(old.shards.difference(&self.lists.shards));
+        hashes.extend(old.order.iter().filter(|hash| !self.lists.current.contains_key(hash)));
+        hashes
+    }
+
+    /// Returns the state of `hash`, if the library has it as a list or as the shard of one.
+    pub(super) fn look_up_current_list(&self, hash: &ContentHash) -> Option<LibraryState> {
+        if self.lists.shards.contains(hash) {
+            return self.describe_shard(hash).map(LibraryState::Offered);
+        }
+        let list = self.lists.current.get(hash)?;
+        if list.state == ListState::Hidden {
+            return Some(LibraryState::Excluded);
+        }
+        let kind = FileKind::from_name(&list.file.name);
+        let members = match kind {
+            FileKind::Statement => self.lists.list_redirect_targets(&list.file),
+            _ => list.members.clone(),
+        };
+        let file = LibraryFile {
+            file: list.file.clone(),
+            kind,
+            location: self.locate_list(list),
+            members,
+            is_urgent: !list.replaces.is_empty(),
+        };
+        if list.directory.as_ref().is_some_and(|path| self.lists.histories[path].1 != *hash) {
+            return Some(LibraryState::Superseded(file));
+        }
+        Some(LibraryState::Offered(file))
+    }
+
+    /// Returns the list or the shard `hash`, which the library has replaced.
+    pub(super) fn find_retained_list(&self, hash: &ContentHash) -> Option<LibraryFile> {
+        let Some(list) = self.lists.retained.get(hash) else { return self.describe_shard(hash) };
+        Some(LibraryFile {
+            file: list.file.clone(),
+            kind: FileKind::from_name(&list.file.name),
+            location: list.location.clone(),
+            members: list.members.clone(),
+            is_urgent: false,
+        })
+    }
+
+    fn locate_list(&self, list: &DepositList) -> Vec<u8> {
+        let Some(directory) = &list.directory else { return Vec::new() };
+        let entries = list.members.iter().filter_map(|hash| self.sources.library.find_entry(hash));
+        Location::encode(directory, entries.map(|entry| entry.file))
+    }
+
+    fn describe_shard(&self, hash: &ContentHash) -> Option<LibraryFile> {
+        let shards = self.sources.catalogs.shards()?;
+        let members = shards.read_shard(hash).ok()?.files().iter().map(|file| file.hash).collect();
+        Some(LibraryFile {
+            file: shards.get_description(hash)?.file,
+            kind: FileKind::Shard,
+            location: Vec::new(),
+            members,
+            is_urgent: false,
+        })
+    }
+
+    /// Erases the lists and the shards that the deposit no longer needs.
+    pub(super) fn prune_lists(&mut self, depositor: &Depositor) {
+        let is_released = |hash| {
+            depositor.get_file(hash).is_some_and(|found| found.state == FileState::Released)
+        };
+        for (hash, list) in &self.lists.current {
+            let history = list.directory.as_ref().map(|path| self.lists.histories[path]);
+            if history.is_some_and(|(oldest, _)| oldest != *hash) && is_released(hash) {
+                // The next call tries again.
+                let _ = self.sources.library.discard_editions_before(hash);
+            }
+        }
+        let mut unneeded: Vec<_> = self.lists.retained.keys().copied().collect();
+        unneeded.retain(|hash| {
+            !self.lists.current.contains_key(hash) && depositor.get_file(hash).is_none()
+        });
+        let mut changes = Changeset::default();
+        unneeded.iter().for_each(|hash| changes.delete(RETAINED_LISTS, hash));
+        if !unneeded.is_empty() && self.commit(changes).is_ok() {
+            self.lists.retained.retain(|hash, _| !unneeded.contains(hash));
+            self.retain_shards();
+        }
+    }
+
+    /// Has the custodian delete the unreleased editions of the catalog `title` that the library has
+    /// replaced, since the newest one takes back a file that they list.
+    pub fn remove_waiting_catalogs(
+        &mut self,
+        depositor: &mut Depositor,
+        title: &str,
+    ) -> io::Result<()> {
+        self.update_depositor(depositor);
+        let mut hashes = Vec::new();
+        for edition in depositor.list_editions() {
+            let is_target = Announcement::from_file(&edition.file)
+                .is_some_and(|found| found.kind == EditionKind::Catalog && found.title == title);
+            if is_target
+                && edition.state != FileState::Released
+                && !self.lists.current.contains_key(&edition.file.hash)
+            {
+                hashes.push(edition.file.hash);
+            }
+        }
+        depositor.remove_files(self, &hashes)
+    }
+
+    /// Keeps the shards of the retained catalogs from being deleted with their editions.
+    pub(super) fn retain_shards(&self) {
+        let mut hashes = HashSet::new();
+        for list in self.lists.retained.values() {
+            if FileKind::from_name(&list.file.name) == FileKind::Catalog {
+                hashes.extend(&list.members);
+            }
+        }
+        self.sources.catalogs.set_deposited_shards(hashes);
+    }
+}
+
+/// Returns whether `new` replaces `old`. Each is an edition or a statement, and its location.
+pub(super) fn is_successor(
+    (new_file, new_location): (&FileInfo, &[u8]),
+    (old_file, old_location): (&FileInfo, &[u8]),
+) -> bool {
+    let decode_path = |location| Location::decode(location).map(|location| location.path);
+    let old_directory = decode_path(old_location);
+    let has_same_directory = old_directory.is_some() && old_directory == decode_path(new_location);
+    // This saves the verification of nearly all pairs of signatures.
+    let may_be_related = has_same_directory
+        || new_file.name == old_file.name
+        || new_file.tags.title == old_file.tags.title
+        || new_location.is_empty();
+    let announcements = may_be_related
+        .then(|| Announcement::from_file(new_file).zip(Announcement::from_file(old_file)));
+    let Some((new, old)) = announcements.flatten() else { return has_same_directory };
+    match (new.kind, old.kind) {
+        (_, EditionKind::Revocation) => false,
+        (EditionKind::Revocation, _) => new.key == old.key,
+        (EditionKind::Redirect { .. }, EditionKind::Redirect { .. }) => {
+            new.key == old.key && new.serial > old.serial
+        }
+        (EditionKind::Redirect { .. }, _) | (_, EditionKind::Redirect { .. }) => false,
+        _ if new.to_stable_link() == old.to_stable_link() => new.serial > old.serial,
+        // A new key signs the catalog again.
+        (EditionKind::Catalog, EditionKind::Catalog) => {
+            new.title == old.title && new.serial > old.serial
+        }
+        _ => has_same_directory,
+    }
+}
