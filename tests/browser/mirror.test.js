@@ -102,14 +102,14 @@ test("a refused link lowers no quota, and a refused quota follows no link", asyn
   assert.equal((await node.sendRequest("GET", "mirror")).quota_bytes, 2e9);
 });
 
-test("known issue: a new catalog has the earlier quota during its lookup", async () => {
+test("a new catalog and its quota are one request", async () => {
   await node.runCommand("mirror", "quota", "2");
   const link = await node.runCommand("catalog", "create", "Third", "--planned-gb", "1");
   const page = await openPage(node);
-  const quotasAtLookup = [];
-  await page.route("**/api/mirror/follow", async (route) => {
-    quotasAtLookup.push((await node.sendRequest("GET", "mirror")).quota_bytes);
-    await route.fulfill({ json: {} });
+  const writes = [];
+  page.on("request", (request) => {
+    const { pathname } = new URL(request.url());
+    if (request.method() !== "GET" && /mirror|settings/.test(pathname)) writes.push(pathname);
   });
   await openView(page, "settings");
   await clickButton(page, "Change the space or the catalog");
@@ -118,6 +118,5 @@ test("known issue: a new catalog has the earlier quota during its lookup", async
   await clickButton(page, "I agree");
   await page.getByRole("dialog").waitFor({ state: "detached" });
   assert.equal((await node.sendRequest("GET", "mirror")).quota_bytes, 5e8);
-  // The expected failure. This test fails once the bug is fixed.
-  assert.throws(() => assert.deepEqual(quotasAtLookup, [5e8]), { actual: [2e9] });
+  assert.deepEqual(writes, ["/api/mirror/follow"]);
 });

@@ -834,6 +834,14 @@ def test_port_mapping_is_not_published_once_a_vpn_has_the_default_route(network:
     assert invite["addresses"] == [f"10.8.0.2:{PORT}"]
 
 
+def test_port_mapping_without_tcp_is_reported(network: Network) -> None:
+    anna = network.add_home_host("anna")
+    anna.router.start_upnp_mock(refused_protocol="TCP")
+    anna.start(port_mapping=True)
+    wait_until(lambda: anna.get_status()["port_mapping"]["state"] == "mapped", "UDP is mapped")
+    assert anna.get_status()["port_mapping"].get("tcp_failure")
+
+
 def test_port_mapping_ignores_the_http_proxy(network: Network) -> None:
     anna = network.add_home_host("anna")
     anna.router.start_upnp_mock()

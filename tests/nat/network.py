@@ -150,7 +150,7 @@ class Router(Namespace):
         chain = self.run("nft", "list", "chain", "inet", "router", "input")
         return sum(map(int, re.findall(r"packets (\d+)", chain)))
 
-    def start_upnp_mock(self, removal_delay_s: float = 0) -> None:
+    def start_upnp_mock(self, removal_delay_s: float = 0, refused_protocol: str = "") -> None:
         self.spawn(
             sys.executable,
             "-B",
@@ -158,6 +158,7 @@ class Router(Namespace):
             self.lan_ip,
             self.public_ip,
             str(removal_delay_s),
+            refused_protocol,
         )
         wait_until(lambda: ":1900" in self.run("ss", "-uln"), "the UPnP mock listens")
 

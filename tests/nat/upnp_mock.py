@@ -1,4 +1,4 @@
-"""The UPnP gateway of a test router: upnp_mock.py LAN_IP PUBLIC_IP REMOVAL_DELAY_S.
+"""The UPnP gateway of a test router: upnp_mock.py LAN_IP PUBLIC_IP REMOVAL_DELAY_S REFUSED_PROTOCOL.
 
 It runs in the router's namespace, and turns port mappings into nftables rules.
 """
@@ -12,7 +12,7 @@ import threading
 import time
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
-LAN_IP, PUBLIC_IP, REMOVAL_DELAY_S = sys.argv[1:]
+LAN_IP, PUBLIC_IP, REMOVAL_DELAY_S, REFUSED_PROTOCOL = sys.argv[1:]
 HTTP_PORT = 5000
 SERVICE = "urn:schemas-upnp-org:service:WANIPConnection:1"
 
@@ -51,6 +51,9 @@ class Handler(BaseHTTPRequestHandler):
         action = self.headers["SOAPAction"].strip('"').split("#")[1]
         body = self.rfile.read(int(self.headers["Content-Length"])).decode()
         arguments = dict(re.findall(r"<New(\w+)>([^<]*)<", body))
+        if arguments.get("Protocol") == REFUSED_PROTOCOL:
+            self.send_error(500)
+            return
         if action in ARGUMENT_NAMES:
             protocol = arguments["Protocol"].lower()
             RULES.pop(protocol, None)

@@ -108,9 +108,15 @@ pub enum OfflineReason {
     /// Nothing has arrived from the friend.
     #[error("no reply from any known address")]
     NoReply,
-    /// No SOCKS5 proxy without authentication answers at the proxy's address.
+    /// No SOCKS5 proxy answers at the proxy's address.
     #[error("the proxy does not answer")]
     ProxyUnreachable,
+    /// The proxy takes no client without authentication.
+    #[error("the proxy requires authentication")]
+    ProxyNeedsAuthentication,
+    /// The proxy does not allow or support a connection to any of the friend's addresses.
+    #[error("the proxy refuses to connect to the friend")]
+    ProxyRefused,
     /// The friend's packets arrive, but no handshake completes.
     #[error("the friend's packets arrive, but ours do not reach the friend")]
     OneWay,

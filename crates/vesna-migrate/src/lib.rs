@@ -3,26 +3,38 @@
 //! Only this crate reads those formats. Each module is frozen: it reads files that no release
 //! writes any more, and changes nothing but the [`Changeset`] that it is given.
 
+mod housekeeping;
+
+use std::path::Path;
+
 use vesna_store::{Changeset, DataDirectory, Error, Table};
 
 /// Has a row from the transaction of the import on, so that leftover files are not read again.
 const IMPORTED: Table<(), ()> = Table::new("imported");
 
 /// The names of the files that each module replaces, without `.vesna`.
-const REPLACED_FILES: &[&[&str]] = &[];
+const REPLACED_FILES: &[&[&str]] = &[housekeeping::FILES];
 
 /// Imports the old files of `directory` in one transaction, and then erases them. After an error
 /// or a kill, either the old files or the new rows are whole, and the next call goes on.
 pub fn import(directory: &DataDirectory) -> Result<(), Error> {
-    let names = REPLACED_FILES.iter().copied().flatten();
-    let present_names: Vec<_> = names.filter(|name| directory.has_old_file(name)).collect();
-    if present_names.is_empty() {
+    if !has_old_files(directory.path()) {
         return Ok(());
     }
     if directory.get_row(IMPORTED, &())?.is_none() {
         let mut changes = Changeset::default();
+        housekeeping::import(directory, &mut changes)?;
         changes.put(IMPORTED, &(), &());
         directory.commit(changes)?;
     }
-    present_names.into_iter().try_for_each(|name| directory.erase_old_file(name))
+    iter_old_names().try_for_each(|name| directory.erase_old_file(name))
+}
+
+/// Returns whether [`import`] has work to do in the data directory at `path`.
+pub fn has_old_files(path: &Path) -> bool {
+    iter_old_names().any(|name| vesna_store::has_old_file(path, name))
+}
+
+fn iter_old_names() -> impl Iterator<Item = &'static str> {
+    REPLACED_FILES.iter().copied().flatten().copied()
 }

@@ -11,6 +11,7 @@ use vesna_proto::deposit::{Accounts, Choice};
 use vesna_proto::mirror::MirrorState;
 use vesna_store::{
     ACCOUNTS, CUSTODIAN, DataDirectory, DetachedDocument, IDENTITY, LibraryBackup, PUBLISHERS,
+    SealedSnapshot,
 };
 use zeroize::Zeroizing;
 
@@ -18,7 +19,8 @@ use crate::context::get_unix_time;
 use crate::documents::Document;
 use crate::error::system::SystemError;
 use crate::friends::format::{self, StoredFriends};
-use crate::quota::StoredUsage;
+use crate::node::import_old_files;
+use crate::quota::{StoredUsage, USAGE};
 use crate::{Error, Handle, Reply};
 
 /// The content of a backup of version 1. `friends` is version 2 of that document.
@@ -57,6 +59,7 @@ pub fn export_backup(
     backup_passphrase: &str,
     settings: Option<String>,
 ) -> Result<Vec<u8>, Error> {
+    import_old_files(data_directory, passphrase)?;
     let identity = DetachedDocument::load(data_directory, IDENTITY, passphrase)?
         .ok_or_else(|| vesna_store::Error::NotInitialized { path: data_directory.to_owned() })?;
     let friends =
@@ -66,9 +69,8 @@ pub fn export_backup(
     let accounts = DetachedDocument::load(data_directory, ACCOUNTS, passphrase)?;
     let mirror_catalog =
         DetachedDocument::load(data_directory, Document::Mirror.get_format(), passphrase)?;
-    let mut usage: StoredUsage =
-        DetachedDocument::load(data_directory, Document::Usage.get_format(), passphrase)?
-            .unwrap_or_default();
+    let snapshot = SealedSnapshot::read(data_directory, &[USAGE.name()])?.open(passphrase)?;
+    let ((), mut usage) = snapshot.load_rows(USAGE)?.pop().unwrap_or_default();
     usage.updated_at_unix_s = get_unix_time();
     let json = serde_json::to_vec(&Backup {
         identity,
@@ -155,7 +157,7 @@ impl OpenedBackup {
             .map_or(Ok(()), |document| directory.save(Document::Mirror.get_format(), &document))?;
         mirror_purges
             .map_or(Ok(()), |purges| directory.save(vesna_store::MIRROR_PURGES, &purges))?;
-        directory.save(Document::Usage.get_format(), &usage)?;
+        directory.commit(usage.to_changes())?;
         library.restore(directory)?;
         directory.save(IDENTITY, &identity)?;
         Ok(friends.records.len())

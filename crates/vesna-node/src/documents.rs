@@ -8,7 +8,7 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use vesna_store::{DataDirectory, DocumentFormat, EventQueue, JobQueue};
+use vesna_store::{Changeset, DataDirectory, DocumentFormat, EventQueue, JobQueue};
 
 use crate::Error;
 use crate::channel::Responder;
@@ -19,7 +19,7 @@ const LAZY_SAVE_DELAY: Duration = Duration::from_secs(1);
 /// The wait after a failed write, which is usually a full disk.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 
-/// A part of the node's state that is stored as one file.
+/// A part of the node's state that is saved as a whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Document {
     Friends,
@@ -140,13 +140,28 @@ impl Documents {
         document: Document,
         snapshot: impl Serialize + Send + 'static,
     ) {
+        self.start_write(document, move |directory| {
+            directory.save(document.get_format(), &snapshot)
+        });
+    }
+
+    /// Starts to commit `changes`, which store `document` in the database.
+    pub(crate) fn write_rows(&mut self, document: Document, changes: Changeset) {
+        self.start_write(document, |directory| directory.commit(changes));
+    }
+
+    fn start_write(
+        &mut self,
+        document: Document,
+        write: impl FnOnce(&DataDirectory) -> Result<(), vesna_store::Error> + Send + 'static,
+    ) {
         let slot = &mut self.slots[document as usize];
         slot.due_at = None;
         slot.running_write_count += 1;
         let waiters = std::mem::take(&mut slot.waiters);
         let (directory, ended_writes) = (self.directory.clone(), self.ended_writes.clone());
         self.jobs.submit((), move || {
-            let result = directory.save(document.get_format(), &snapshot).map_err(|cause| {
+            let result = write(&directory).map_err(|cause| {
                 tracing::warn!(?document, cause = ?cause.kind(), "cannot save a document");
                 let mut error = Error::from(cause);
                 error.message += "; the change is in effect, and the node keeps trying to save it";

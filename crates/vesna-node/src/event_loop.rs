@@ -109,6 +109,7 @@ impl EventLoop {
         }
         self.resume_saved_links();
         self.context.links.receive(now, socket)?;
+        self.reachability.has_tcp_port_failed = socket.has_tcp_port_failed();
         self.handle_link_events();
         // A command must not find a download running that the protocol has just ended.
         self.handle_protocol_events();

@@ -51,13 +51,13 @@ pub use friends::{
 };
 pub use handle::{FetchedCollection, Handle};
 pub use mirror::{FollowedCatalog, MirrorStatus};
-pub use node::{Node, check_listen_address, create_identity, init, wipe};
+pub use node::{Node, add_passphrase, check_listen_address, create_identity, init, wipe};
 pub use quota::QuotaState;
 pub use searches::{
     SearchOptions, SearchProgress, SearchResult, SearchRow, SearchState, SearchUpdate, Suggestion,
 };
 pub use series::{Gap, NextEpisode, find_next_episode};
-pub use status::{PortMapping, Status, TrafficSample};
+pub use status::{ListenState, PortMapping, Status, TrafficSample};
 pub use vesna_downloads::{
     CollectionSummary, Download, DownloadFailure, DownloadState, EditionFallback, EditionRank,
     FailureCause, FallbackSelection, Label, Membership, NewRequest, Presence, Removal, Selection,

@@ -36,6 +36,8 @@ pub struct MirrorStatus {
     pub is_loading: bool,
     /// Why they cannot be loaded, in English.
     pub load_failure: Option<String>,
+    /// Why they are not offered until the disk takes writes again, in English.
+    pub write_failure: Option<String>,
     /// Whether the catalog's copies are not offered, because the node has a custodian.
     pub has_custodian: bool,
     /// The catalog that the user has chosen.
@@ -190,6 +192,7 @@ impl Mirror {
             used_bytes: space.used_bytes,
             is_loading: store.mirror_quota() > 0 && policy.is_none(),
             load_failure: store.get_mirror_load_failure(),
+            write_failure: store.get_mirror_write_failure(),
             has_custodian: store.has_custodian(),
             catalog: self.subscription.as_ref().map(describe_catalog),
             progress: policy

@@ -26,6 +26,25 @@ pub fn create_identity(directory: &DataDirectory) -> Result<(), Error> {
     Ok(directory.save(vesna_store::IDENTITY, &identity)?)
 }
 
+/// Encrypts the data directory of a stopped node.
+pub fn add_passphrase(data_directory: &Path, passphrase: &str) -> Result<(), Error> {
+    if !vesna_store::has_passphrase(data_directory) {
+        import_old_files(data_directory, None)?;
+    }
+    Ok(vesna_store::add_passphrase(data_directory, passphrase)?)
+}
+
+/// Imports what an earlier release has left in `data_directory`. That fails while its node runs.
+pub(crate) fn import_old_files(
+    data_directory: &Path,
+    passphrase: Option<&str>,
+) -> Result<(), Error> {
+    if vesna_migrate::has_old_files(data_directory) {
+        vesna_migrate::import(&DataDirectory::open(data_directory, passphrase)?)?;
+    }
+    Ok(())
+}
+
 /// Fails if another program uses the port of `listen`.
 pub fn check_listen_address(listen: SocketAddr) -> Result<(), Error> {
     match UdpTcpSocket::bind(listen) {

@@ -30,6 +30,7 @@ struct Mapping {
     gateway: Gateway<Tokio>,
     external_address: SocketAddr,
     local_ip: IpAddr,
+    tcp_failure: Option<String>,
 }
 
 /// Keeps a mapping alive from a thread of its own. Dropping it removes the mapping.
@@ -63,7 +64,10 @@ impl PortMapper {
                 match runtime.block_on(add_mapping(listen, external_port)) {
                     Ok(new) => {
                         report(
-                            PortMapping::Mapped { address: new.external_address },
+                            PortMapping::Mapped {
+                                address: new.external_address,
+                                tcp_failure: new.tcp_failure.clone(),
+                            },
                             Some(new.local_ip),
                         );
                         (mapping, awaits_route) = (Some(new), false);
@@ -132,10 +136,9 @@ async fn add_mapping(
             Ok(()) => external_port,
             Err(_) => gateway.add_any_port(UDP, local_address, LEASE_DURATION_S, "UDP").await?,
         };
-    if let Err(error) =
-        gateway.add_port(TCP, external_port, local_address, LEASE_DURATION_S, "TCP").await
-    {
-        tracing::warn!(%error, "the router forwards the port for UDP, but not for TCP");
-    }
-    Ok(Mapping { gateway, external_address: SocketAddr::new(external_ip, external_port), local_ip })
+    let tcp_result =
+        gateway.add_port(TCP, external_port, local_address, LEASE_DURATION_S, "TCP").await;
+    let tcp_failure = tcp_result.err().map(|error| error.to_string());
+    let external_address = SocketAddr::new(external_ip, external_port);
+    Ok(Mapping { gateway, external_address, local_ip, tcp_failure })
 }

@@ -5,6 +5,10 @@ use std::time::{Duration, Instant};
 use jiff::Timestamp;
 use jiff::tz::Offset;
 use serde::{Deserialize, Serialize};
+use vesna_store::{Changeset, Table};
+
+/// In the database, whose reserve lets a full disk take the counts.
+pub(crate) const USAGE: Table<(), StoredUsage> = Table::new("usage");
 
 /// The longest time between two saves of a changed count.
 const SAVE_INTERVAL: Duration = Duration::from_secs(10 * 60);
@@ -31,6 +35,14 @@ pub(crate) struct StoredUsage {
     /// The clock's last reading.
     #[serde(default)]
     pub(crate) updated_at_unix_s: u64,
+}
+
+impl StoredUsage {
+    pub(crate) fn to_changes(&self) -> Changeset {
+        let mut changes = Changeset::default();
+        changes.put(USAGE, &(), self);
+        changes
+    }
 }
 
 /// The year and the month in UTC.

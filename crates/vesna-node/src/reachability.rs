@@ -20,6 +20,7 @@ use crate::error::system::SystemError;
 use crate::friends::Friends;
 use crate::interfaces::{find_default_ip, is_on_default_interface, list_interface_addresses};
 use crate::port_mapping::PortMapper;
+use crate::status::ListenState;
 use crate::{Config, Error, PortMapping};
 
 /// A link that goes down within this long of a new own address may have been lost to it. An idle link
@@ -31,6 +32,7 @@ pub(crate) struct Reachability {
     listen: SocketAddr,
     advertised_addresses: Vec<Address>,
     has_proxy: bool,
+    pub(crate) has_tcp_port_failed: bool,
     /// Whether the results of earlier look-ups are void.
     is_proxy_changed: bool,
     /// A default route that has gone may be a VPN's, and then no public address is published.
@@ -65,6 +67,7 @@ impl Reachability {
             listen,
             advertised_addresses: Vec::new(),
             has_proxy: false,
+            has_tcp_port_failed: false,
             is_proxy_changed: false,
             has_seen_default_route: false,
             has_had_link: false,
@@ -83,6 +86,15 @@ impl Reachability {
 
     pub(crate) fn listen(&self) -> SocketAddr {
         self.listen
+    }
+
+    pub(crate) fn get_listen_state(&self) -> ListenState {
+        match (self.has_proxy, self.has_tcp_port_failed) {
+            (false, false) => ListenState::UdpAndTcp,
+            (false, true) => ListenState::TcpPortTaken,
+            (true, false) => ListenState::Proxy,
+            (true, true) => ListenState::OnionPortTaken,
+        }
     }
 
     pub(crate) fn port_mapping(&self) -> &PortMapping {
@@ -167,7 +179,7 @@ impl Reachability {
         context.links.set_local_addresses(addresses);
         context.links.set_interface_addresses(interface_addresses);
         context.links.set_mapped_address(match self.port_mapping {
-            PortMapping::Mapped { address } if is_mapping_current => Some(address),
+            PortMapping::Mapped { address, .. } if is_mapping_current => Some(address),
             _ => None,
         });
     }

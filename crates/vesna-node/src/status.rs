@@ -12,6 +12,8 @@ use crate::{CircuitBreak, FriendSummary, QuotaState};
 pub struct Status {
     /// The address of the UDP socket and of the TCP listener.
     pub listen: SocketAddr,
+    /// What arrives at `listen`.
+    pub listen_state: ListenState,
     /// The addresses that an invite can name.
     pub addresses: Vec<String>,
     /// The state of the router's port mapping.
@@ -65,6 +67,20 @@ pub struct Status {
     pub counters: BTreeMap<String, u64>,
 }
 
+/// The transports on which friends can dial the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ListenState {
+    /// Both.
+    UdpAndTcp,
+    /// Only UDP, since the TCP port cannot be opened.
+    TcpPortTaken,
+    /// None but an onion service, since a proxy is set.
+    Proxy,
+    /// None, since a proxy is set and the TCP port of the onion service cannot be opened.
+    OnionPortTaken,
+}
+
 /// The state of the router's port mapping.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "state", rename_all = "snake_case")]
@@ -77,6 +93,9 @@ pub enum PortMapping {
     Mapped {
         /// The router's external address.
         address: SocketAddr,
+        /// Why it forwards only UDP.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        tcp_failure: Option<String>,
     },
     /// The request failed, and will be repeated.
     Failed {

@@ -13,7 +13,7 @@ mod verification;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs;
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -87,6 +87,7 @@ pub struct CopyStore {
     pending_hides: Mutex<BTreeSet<ContentHash>>,
     /// The files that are under another key, or of a newer version.
     foreign_ids: Mutex<HashSet<CopyId>>,
+    is_suspended: AtomicBool,
     external_change_count: AtomicU64,
     verification: Mutex<Verification>,
     /// Whether a copy takes the `owner_data` of a duplicate file, if that is lower.
@@ -104,6 +105,7 @@ impl CopyStore {
             pending_deletions: Mutex::default(),
             pending_hides: Mutex::default(),
             foreign_ids: Mutex::default(),
+            is_suspended: AtomicBool::new(false),
             external_change_count: AtomicU64::new(0),
             verification: Mutex::default(),
             keeps_min_owner_data: false,
@@ -351,6 +353,17 @@ impl CopyStore {
         self.unlink_pending(|_, other_hash| other_hash == hash)
     }
 
+    /// Sets whether no copy is offered, whatever its state.
+    pub(crate) fn set_suspended(&self, is_suspended: bool) {
+        self.is_suspended.store(is_suspended, Ordering::SeqCst);
+    }
+
+    /// Fails unless the directory exists or can be created, and takes a new file of one block.
+    pub(crate) fn probe_writes(&self) -> io::Result<()> {
+        platform::create_durable_directory(self.path())?;
+        tempfile::tempfile_in(self.path())?.write_all(&[0; 4096])
+    }
+
     /// Returns the copies that were hidden or deleted, and that the next [`Self::load`] may offer.
     pub(crate) fn list_unwritten_retractions(&self) -> BTreeSet<ContentHash> {
         let mut hashes = BTreeSet::from_iter(self.pending_deletions.lock().values().copied());
@@ -407,6 +420,9 @@ impl CopyStore {
 
     /// Returns up to `limit` offered copies that have all of `terms`. `seed` selects among more.
     pub fn find_by_terms(&self, terms: &[Term], limit: usize, seed: u64) -> Matches {
+        if self.is_suspended.load(Ordering::SeqCst) {
+            return Matches::default();
+        }
         let index = self.index.lock();
         let mut matches = index.find_by_terms(terms, seed);
         let files = matches.by_ref().take(limit).cloned().collect();
@@ -415,6 +431,9 @@ impl CopyStore {
 
     /// Returns the offered copy whose hash has `locator`.
     pub fn find_by_locator(&self, locator: &Locator) -> Option<FileInfo> {
+        if self.is_suspended.load(Ordering::SeqCst) {
+            return None;
+        }
         self.index.lock().get_complete(locator)?.get_offered_file().cloned()
     }
 
@@ -425,7 +444,7 @@ impl CopyStore {
         index: u32,
         output: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
-        if !self.index.lock().is_offered(hash) {
+        if self.is_suspended.load(Ordering::SeqCst) || !self.index.lock().is_offered(hash) {
             return Err(ReadError::Unavailable);
         }
         self.read_copy(hash, |file| file.read_chunk(index, output))

@@ -32,6 +32,7 @@ pub use self::encrypt::add_passphrase;
 pub(crate) use self::format::{Format, HEADER_LEN};
 pub(crate) use self::lock::LOCK_FILE;
 use self::lock::LockFile;
+pub use self::old_files::has_old_file;
 use self::own_files::list_files;
 pub(crate) use self::passphrase::SealedMasterKey;
 pub use self::passphrase::{
@@ -40,7 +41,9 @@ pub use self::passphrase::{
 };
 pub(crate) use self::shared_document::SharedDocument;
 pub use self::temporary::create_recorded_file;
-pub use self::wipe::{destroy_keys, discard_volatile_state, list_unreachable_paths, wipe};
+pub use self::wipe::{
+    destroy_keys, discard_volatile_state, list_unreachable_paths, may_have_only_copies, wipe,
+};
 pub use self::wipe_markers::{WipeMarkers, has_unrecorded_downloads, list_covered_directories};
 use crate::atomic_file::{WriteMode, write_file};
 use crate::database::{DatabaseFile, STATE};
@@ -147,7 +150,7 @@ impl DataDirectory {
             Some(passphrase) => passphrase::create_master_key(&path, passphrase)?,
             None => Cipher::PLAINTEXT,
         };
-        Self::new(&path, cipher, lock_file).inspect(Self::mark_checked_mounts)
+        Self::new(&path, cipher, lock_file)
     }
 
     /// Opens an initialized directory. `passphrase` must be given if and only if it has one.

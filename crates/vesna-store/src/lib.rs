@@ -39,8 +39,9 @@ pub use directory::{
     ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat,
     FRIENDS, IDENTITY, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS, SHARES,
     WipeMarkers, add_passphrase, change_passphrase, check_passphrase, create_recorded_file,
-    destroy_keys, discard_volatile_state, has_passphrase, has_unrecorded_downloads, is_initialized,
-    list_covered_directories, list_unreachable_paths, seal_archive, unseal_archive, wipe,
+    destroy_keys, discard_volatile_state, has_old_file, has_passphrase, has_unrecorded_downloads,
+    is_initialized, list_covered_directories, list_unreachable_paths, may_have_only_copies,
+    seal_archive, unseal_archive, wipe,
 };
 pub use download::{
     DownloadEvent, Output, OutputKind, RecordedFile, RecordedFileList, Relocation,
@@ -56,7 +57,7 @@ pub use library::{
     RECORDING_EXTENSIONS, SavedDownload, Share, ShareOptions, ShareRemoval, Totals, UnsketchedFile,
     provision_shares,
 };
-pub use mirror::{MIRROR_PURGES, has_mirror, read_mirror_purges};
+pub use mirror::{MIRROR_PENDING_HIDES, MIRROR_PURGES, has_mirror, read_mirror_purges};
 pub use panic::install_panic_hook;
 pub use store::Store;
 pub use vesna_downloads::path_format;

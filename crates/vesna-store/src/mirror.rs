@@ -1,11 +1,10 @@
 //! The copies that a mirror stores for its catalog.
 //!
 //! They are in a [`CopyStore`], whose key is a document of the data directory. The event loop reads
-//! only what is in memory, and one thread does all writing, in order.
+//! only what is in memory, and one thread does all writing, in order. After a failed write, the mirror
+//! offers nothing until every change is on disk, since it may be unable to record a withdrawal.
 
-mod buffers;
-
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -20,14 +19,13 @@ use vesna_proto::mirror::{
 use vesna_proto::{ContentHash, FileInfo, Resume, WriteError, WriteStatus};
 use zeroize::Zeroizing;
 
-use self::buffers::{Buffer, MetadataBuffers};
 use crate::chunk_io::{ChunkSink, ChunkWriter};
 use crate::deposit::OpenDeposits;
 use crate::directory::{MIRROR_DIRECTORY, MIRROR_KEY, build_file_path, generate_bytes};
 use crate::error::IoResultExt;
 use crate::{
-    CatalogError, Catalogs, CopyDescription, CopyStore, DataDirectory, DetachedDocument, Edition,
-    Error, platform,
+    CatalogError, Catalogs, Changeset, CopyDescription, CopyStore, DataDirectory, DetachedDocument,
+    Edition, Error, Table, platform,
 };
 
 /// The name of the document with the [`MirrorState`].
@@ -36,11 +34,8 @@ const MIRROR_STATE: &str = "mirror-state";
 /// That document and its copy. Without the state, the files of a changed shard would be unlisted.
 const STATE_DOCUMENTS: [&str; 2] = [MIRROR_STATE, "mirror-state-copy"];
 
-/// The name of the document with the editions and shards that the disk of the copies has refused.
-const MIRROR_BUFFERS: &str = "mirror-buffers";
-
-/// The name of the document with the copies that their disk has refused to hide or to delete.
-const MIRROR_RETRACTIONS: &str = "mirror-retractions";
+/// The copies that are hidden or deleted, until their disk has taken that change.
+pub const MIRROR_PENDING_HIDES: Table<ContentHash, ()> = Table::new("mirror-pending-hides");
 
 /// The name of the document with the purges. It outlasts the state, the key and the copies.
 pub const MIRROR_PURGES: &str = "mirror-purges";
@@ -117,13 +112,14 @@ struct Cache {
     /// The content of [`MIRROR_PURGES`].
     saved_purges: Option<MirrorState>,
     load_failure: Option<String>,
+    /// The last write that failed. While it is set, the copies are not offered.
+    write_failure: Option<String>,
     /// The contents that were asked for. `None` is a failure.
     contents: HashMap<ContentHash, Poll<Option<Vec<u8>>>>,
-    buffers: MetadataBuffers,
-    /// The descriptions in [`MIRROR_BUFFERS`].
-    saved_buffers: BTreeMap<ContentHash, CopyDescription>,
-    /// The content of [`MIRROR_RETRACTIONS`].
-    saved_retractions: BTreeSet<ContentHash>,
+    /// The keys of [`MIRROR_PENDING_HIDES`].
+    pending_hides: BTreeSet<ContentHash>,
+    /// The editions and shards. They may use the last free space, since they bring withdrawals.
+    metadata_hashes: BTreeSet<ContentHash>,
 }
 
 impl Mirror {
@@ -174,20 +170,16 @@ impl Mirror {
     }
 
     /// Measures the free space again, and loads the copies unless that has succeeded. It also
-    /// verifies some copies, and repeats the writes of the state and the metadata that have failed.
+    /// verifies some copies, and repeats the writes that have failed.
     pub(crate) fn check_disk(&mut self) {
         if self.quota_bytes > 0 {
             self.submit_job(|shared| {
                 let result = shared.load_copies();
                 shared.cache.lock().load_failure = result.as_ref().err().map(Error::to_string);
                 result?;
-                // `save_state` has logged the failure.
-                let _ = shared.write_state();
-                // The next check tries again.
-                let _ = shared.write_buffers();
-                let _ = shared.save_buffers();
-                let _ = shared.get_copies().map(|copies| copies.write_pending_hides());
-                let _ = shared.save_retractions();
+                if shared.cache.lock().write_failure.is_some() {
+                    shared.check_writes();
+                }
                 Ok(())
             });
         }
@@ -196,6 +188,11 @@ impl Mirror {
     /// Returns why the copies cannot be loaded.
     pub(crate) fn get_load_failure(&self) -> Option<String> {
         self.shared.cache.lock().load_failure.clone()
+    }
+
+    /// Returns why the copies are not offered.
+    pub(crate) fn get_write_failure(&self) -> Option<String> {
+        self.shared.cache.lock().write_failure.clone()
     }
 
     /// Calls `notify` on another thread when all earlier changes have taken effect.
@@ -236,8 +233,11 @@ impl Mirror {
             let Some(copies) = shared.get_copies() else { return Ok(()) };
             let result = update(&copies).add_context("write in", copies.path());
             shared.failed_write_count.fetch_add(result.is_err().into(), Ordering::Relaxed);
-            // A failure may leave a record to write, and a success one to erase.
-            result.and(shared.save_retractions())
+            // A failure may leave a row to write, and a success one to erase.
+            if result.is_err() || !shared.cache.lock().pending_hides.is_empty() {
+                shared.check_writes();
+            }
+            result
         });
     }
 
@@ -254,19 +254,14 @@ impl Mirror {
         None
     }
 
-    fn find_buffered_chunks(&self, hash: &ContentHash) -> Option<Resume> {
-        self.shared.cache.lock().buffers.find_unwritten(hash).map(Buffer::to_resume)
-    }
-
     fn poll_content(&mut self, hash: ContentHash) -> Poll<Option<Vec<u8>>> {
         let previous = self.shared.cache.lock().contents.insert(hash, Poll::Pending);
         match &previous {
             Some(Poll::Ready(_)) => drop(self.shared.cache.lock().contents.remove(&hash)),
             Some(Poll::Pending) => {}
             None => self.submit_job(move |shared| {
-                let content = shared
-                    .read_buffer(&hash)
-                    .or_else(|| shared.get_copies()?.read_content(&hash).ok());
+                let content =
+                    shared.get_copies().and_then(|copies| copies.read_content(&hash).ok());
                 shared.cache.lock().contents.insert(hash, Poll::Ready(content));
                 Ok(())
             }),
@@ -308,9 +303,11 @@ impl SharedMirror {
             let mut copies = CopyStore::new(path.clone(), &*self.load_key(&path)?);
             // A file that was fetched again while its disk was absent keeps its generation.
             copies.keeps_min_owner_data = true;
-            let saved_retractions: BTreeSet<ContentHash> =
-                self.directory.load_replaceable(MIRROR_RETRACTIONS)?.unwrap_or_default();
-            copies.set_pending_hides(saved_retractions.clone());
+            let mut pending_hides = BTreeSet::new();
+            self.directory.visit_rows(MIRROR_PENDING_HIDES, |hash, ()| {
+                pending_hides.insert(hash);
+            })?;
+            copies.set_pending_hides(pending_hides.clone());
             let copies = Arc::new(copies);
             let saved_purges: Option<MirrorState> =
                 self.directory.load_replaceable(MIRROR_PURGES)?;
@@ -320,19 +317,18 @@ impl SharedMirror {
             };
             let state =
                 state.into_iter().chain(saved_purges.clone()).reduce(MirrorState::merge_purges);
-            let buffers = MetadataBuffers::from_saved(
-                self.directory.load_replaceable(MIRROR_BUFFERS)?.unwrap_or_default(),
-            );
+            // The disk may still refuse the writes that it refused before the start.
+            let probe_result = copies.probe_writes().add_context("write in", &path);
+            copies.set_suspended(probe_result.is_err());
             *self.cache.lock() = Cache {
                 copies: Some(copies.clone()),
                 state,
                 saved_purges,
-                saved_buffers: buffers.list_committed(),
-                buffers,
-                saved_retractions,
+                pending_hides,
                 ..Cache::default()
             };
             copies.load(&self.is_stopping).add_context("read", &path)?;
+            self.check_writes();
         }
         // This can load the copies of a disk that was absent, which the capacity must include.
         self.get_copies().inspect(|copies| copies.verify_next_copies());
@@ -370,76 +366,29 @@ impl SharedMirror {
             self.directory.save(MIRROR_PURGES, &purges)?;
             self.cache.lock().saved_purges = purges;
         }
-        // `state` may name an edition or a shard that only a buffer has.
-        self.save_buffers()?;
         self.directory.save_redundant(STATE_DOCUMENTS, &state)?;
         self.cache.lock().unsaved_state = None;
         Ok(())
     }
 
-    /// Updates [`MIRROR_BUFFERS`], if the committed buffers have changed.
-    fn save_buffers(&self) -> Result<(), Error> {
-        let descriptions = self.cache.lock().buffers.list_committed();
-        if descriptions != self.cache.lock().saved_buffers {
-            let buffers = self.cache.lock().buffers.to_saved();
-            match buffers.is_empty() {
-                true => self.directory.destroy_document(MIRROR_BUFFERS)?,
-                false => self.directory.save(MIRROR_BUFFERS, &buffers)?,
-            }
-            self.cache.lock().saved_buffers = descriptions;
-        }
-        Ok(())
+    /// Repeats the writes that have failed, and offers the copies only if they all succeed.
+    fn check_writes(&self) {
+        let Some(copies) = self.get_copies() else { return };
+        let result = (copies.flush_deletions().add_context("delete in", copies.path()))
+            .and_then(|()| copies.write_pending_hides().add_context("write in", copies.path()))
+            .and_then(|()| copies.probe_writes().add_context("write in", copies.path()))
+            .and_then(|()| self.write_state());
+        let result = result.and(self.save_pending_hides(copies.list_unwritten_retractions()));
+        copies.set_suspended(result.is_err());
+        self.cache.lock().write_failure = result.err().map(|error| error.to_string());
     }
 
-    /// Updates [`MIRROR_RETRACTIONS`], if the unwritten retractions have changed.
-    fn save_retractions(&self) -> Result<(), Error> {
-        let Some(copies) = self.get_copies() else { return Ok(()) };
-        let hashes = copies.list_unwritten_retractions();
-        if hashes != self.cache.lock().saved_retractions {
-            match hashes.is_empty() {
-                true => self.directory.destroy_document(MIRROR_RETRACTIONS)?,
-                false => self.directory.save(MIRROR_RETRACTIONS, &hashes)?,
-            }
-            self.cache.lock().saved_retractions = hashes;
-        }
-        Ok(())
-    }
-
-    fn read_buffer(&self, hash: &ContentHash) -> Option<Vec<u8>> {
-        self.cache.lock().buffers.find_unwritten(hash)?.to_content()
-    }
-
-    /// Completes the copy of `description` in memory, and returns whether it is metadata with all of
-    /// its chunks. `read_local` returns the content, if it does not come from the network.
-    fn commit_buffer(
-        &self,
-        description: CopyDescription,
-        read_local: impl FnOnce() -> Option<Vec<u8>>,
-    ) -> bool {
-        let FileInfo { hash, size, .. } = description.file;
-        let has_buffer = self.cache.lock().buffers.open_buffer(&hash, size).is_some();
-        let content = has_buffer.then(read_local).flatten();
-        let mut cache = self.cache.lock();
-        let Some(buffer) = cache.buffers.open_buffer(&hash, size) else { return false };
-        if let Some(content) = content {
-            buffer.set_content(&content);
-        }
-        buffer.commit(description);
-        buffer.is_complete()
-    }
-
-    /// Moves the copies that are complete in memory to the disk.
-    fn write_buffers(&self) -> io::Result<()> {
-        let descriptions = self.cache.lock().buffers.list_committed();
-        for (hash, description) in descriptions {
-            let Some((copies, content)) = self.get_copies().zip(self.read_buffer(&hash)) else {
-                continue;
-            };
-            self.check_free_space()?;
-            copies.write_content(&content)?;
-            copies.commit_copies(&[description])?;
-            self.cache.lock().buffers.remove_buffer(&hash);
-        }
+    fn save_pending_hides(&self, hashes: BTreeSet<ContentHash>) -> Result<(), Error> {
+        let (saved, mut changes) = (self.cache.lock().pending_hides.clone(), Changeset::default());
+        saved.difference(&hashes).for_each(|hash| changes.delete(MIRROR_PENDING_HIDES, hash));
+        hashes.difference(&saved).for_each(|hash| changes.put(MIRROR_PENDING_HIDES, hash, &()));
+        self.directory.commit(changes)?;
+        self.cache.lock().pending_hides = hashes;
         Ok(())
     }
 
@@ -463,8 +412,11 @@ impl SharedMirror {
         KEY_DOCUMENTS.iter().try_for_each(|name| self.directory.destroy_document(name))?;
         let path = self.directory.path().join(MIRROR_DIRECTORY);
         CopyStore::delete_directory(&path).add_context("delete", &path)?;
-        self.directory.destroy_document(MIRROR_BUFFERS)?;
-        self.directory.destroy_document(MIRROR_RETRACTIONS)?;
+        let mut changes = Changeset::default();
+        self.directory.visit_rows(MIRROR_PENDING_HIDES, |hash, ()| {
+            changes.delete(MIRROR_PENDING_HIDES, &hash);
+        })?;
+        self.directory.commit(changes)?;
         // Release fb2d487 kept the purges in the state alone.
         let state: Option<MirrorState> = self.directory.load_replaceable(MIRROR_STATE)?;
         if let Some(purges) = state.as_ref().and_then(MirrorState::extract_purges)
@@ -488,20 +440,11 @@ impl ChunkSink for Arc<SharedMirror> {
         index: u32,
         encoded_chunk: &[u8],
     ) -> io::Result<()> {
-        if let Some(buffer) = self.cache.lock().buffers.open_buffer(hash, size) {
-            buffer.insert_chunk(index, encoded_chunk);
-            if buffer.has_failed_write {
-                return Ok(());
-            }
-        }
         let copies = self.get_copies().ok_or(io::ErrorKind::NotFound)?;
-        let result = self
-            .check_free_space()
-            .and_then(|()| copies.write_chunk(hash, size, index, encoded_chunk));
-        result.or_else(|error| {
-            self.cache.lock().buffers.open_buffer(hash, size).ok_or(error)?.has_failed_write = true;
-            Ok(())
-        })
+        if !self.cache.lock().metadata_hashes.contains(hash) {
+            self.check_free_space()?;
+        }
+        copies.write_chunk(hash, size, index, encoded_chunk).inspect_err(|_| self.check_writes())
     }
 }
 
@@ -535,7 +478,7 @@ impl MirrorStorage for Mirror {
 
     fn set_metadata_hashes(&mut self, hashes: BTreeSet<ContentHash>) {
         self.submit_job(|shared| {
-            shared.cache.lock().buffers.set_hashes(hashes);
+            shared.cache.lock().metadata_hashes = hashes;
             Ok(())
         });
     }
@@ -548,15 +491,12 @@ impl MirrorStorage for Mirror {
         let state = state.clone();
         self.submit_job(move |shared| {
             shared.cache.lock().unsaved_state = Some(state);
-            shared.write_state()
+            shared.write_state().inspect_err(|_| shared.check_writes())
         });
     }
 
     fn list_copies(&self) -> Vec<StoredCopy> {
-        let buffered = self.shared.cache.lock().buffers.list_committed();
         (self.shared.get_copies().into_iter().flat_map(|copies| copies.list_copies()))
-            .filter(|copy| !buffered.contains_key(&copy.file.hash))
-            .chain(buffered.values().cloned())
             .map(|CopyDescription { file, state, owner_data, is_damaged, .. }| StoredCopy {
                 file,
                 state,
@@ -567,16 +507,11 @@ impl MirrorStorage for Mirror {
     }
 
     fn get_state(&self, hash: &ContentHash) -> Option<CopyState> {
-        let buffered = (self.shared.cache.lock().buffers.find_unwritten(hash))
-            .and_then(|buffer| buffer.description.clone());
-        Some(buffered.or_else(|| self.shared.get_copies()?.get_description(hash))?.state)
+        Some(self.shared.get_copies()?.get_description(hash)?.state)
     }
 
     fn count_partial_chunks(&self, hash: &ContentHash) -> u32 {
-        match self.find_buffered_chunks(hash) {
-            Some(resume) => resume.verified.len(),
-            None => self.shared.get_copies().map_or(0, |copies| copies.count_partial_chunks(hash)),
-        }
+        self.shared.get_copies().map_or(0, |copies| copies.count_partial_chunks(hash))
     }
 
     fn start_copy(&mut self, hash: ContentHash, size: u64) -> Option<Resume> {
@@ -588,11 +523,7 @@ impl MirrorStorage for Mirror {
             return self.start_import(hash, size, move |copies| copies.import_copy(&deposit, hash));
         }
         if self.has_custodian || !self.own_catalogs.has_part(&hash) {
-            let stored = self.shared.get_copies()?.start_copy(hash, size)?;
-            return match self.find_buffered_chunks(&hash).filter(|buffered| buffered.size == size) {
-                Some(buffered) => (buffered.verified.count_absent() > 0).then_some(buffered),
-                None => Some(stored),
-            };
+            return self.shared.get_copies()?.start_copy(hash, size);
         }
         let own_catalogs = self.own_catalogs.clone();
         self.update_copies(move |copies| {
@@ -618,34 +549,18 @@ impl MirrorStorage for Mirror {
 
     fn commit_copy(&mut self, file: FileInfo, is_offered: bool) {
         let state = if is_offered { CopyState::Offered } else { CopyState::Hidden };
-        let (generation, hash, shared) = (self.generation, file.hash, self.shared.clone());
-        let (own_catalogs, deposits) = (self.own_catalogs.clone(), self.deposits.clone());
-        let read_local = move || {
-            own_catalogs
-                .read_part(&hash)
-                .or_else(|| deposits.find_released(&hash)?.read_content(&hash).ok())
-        };
+        let generation = self.generation;
         self.update_copies(move |copies| {
             let complete = (copies.get_description(&file.hash))
                 .filter(|copy| copy.state != CopyState::Partial || copy.is_damaged);
             let owner_data = complete.map_or(generation, |copy| copy.owner_data);
             let description = CopyDescription { owner_data, ..CopyDescription::new(file, state) };
-            let result = copies.commit_copies(std::slice::from_ref(&description));
-            if copies.get_description(&hash).is_some_and(|copy| copy.state != CopyState::Partial) {
-                shared.cache.lock().buffers.remove_buffer(&hash);
-            } else if shared.commit_buffer(description, read_local) {
-                return Ok(());
-            }
-            result
+            copies.commit_copies(&[description])
         });
     }
 
     fn delete_copy(&mut self, &hash: &ContentHash) {
-        let shared = self.shared.clone();
-        self.update_copies(move |copies| {
-            shared.cache.lock().buffers.remove_buffer(&hash);
-            copies.delete_copy(&hash)
-        });
+        self.update_copies(move |copies| copies.delete_copy(&hash));
     }
 
     fn poll_catalog(&mut self, hash: &ContentHash) -> Poll<Option<Catalog>> {

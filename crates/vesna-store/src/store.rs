@@ -191,6 +191,11 @@ impl Store {
         self.mirror.get_load_failure()
     }
 
+    /// Returns the failed write because of which the mirror offers nothing.
+    pub fn get_mirror_write_failure(&self) -> Option<String> {
+        self.mirror.get_write_failure()
+    }
+
     /// Returns whether the mirror has a copy of `hash`, complete or not.
     pub fn has_mirror_copy(&self, hash: &ContentHash) -> bool {
         self.mirror.get_state(hash).is_some()

@@ -39,25 +39,30 @@ pub(crate) enum StartupError {
     AlreadySetUp,
     #[error(
         "nothing was restored: that would destroy friends' deposits, which may be their only \
-         copies; delete each with `vesna deposit delete` first, or run `vesna stop` and restore \
-         after the next start, which destroys them"
+         copies; delete each with `vesna deposit delete` first, or destroy them with \
+         `vesna wipe`"
     )]
     RestoreDestroysDeposits,
     #[error(
         "nothing was restored: that would destroy the only copy of your publishing key; run \
-         `vesna publisher export` first, or run `vesna stop` and restore after the next start, \
-         which destroys it"
+         `vesna publisher export` first, or destroy it with `vesna wipe`"
     )]
     RestoreDestroysKey,
+    #[error(
+        "nothing was restored: this node may have friends' deposits or a publishing key, which that \
+         would destroy; start it and restore then, or destroy them with `vesna wipe`"
+    )]
+    RestoreNeedsRunningNode,
 }
 
 impl Cause for StartupError {
     fn kind(&self) -> ErrorKind {
         match self {
             Self::NodeNotStarted | Self::PageLocked => ErrorKind::Stopped,
-            Self::AlreadySetUp | Self::RestoreDestroysDeposits | Self::RestoreDestroysKey => {
-                ErrorKind::Conflict
-            }
+            Self::AlreadySetUp
+            | Self::RestoreDestroysDeposits
+            | Self::RestoreDestroysKey
+            | Self::RestoreNeedsRunningNode => ErrorKind::Conflict,
         }
     }
 }
@@ -66,6 +71,12 @@ impl Cause for StartupError {
 pub(crate) fn start_node(data_directory: &Path, request: &StartupRequest) -> Result<Node> {
     if let Some(upload) = &request.backup {
         let plan = plan_restore(data_directory, upload, request.get_passphrase(), None)?;
+        // Only a running node can tell whether its deposits and its key have other copies.
+        if vesna_store::is_initialized(data_directory)
+            && vesna_store::may_have_only_copies(data_directory)
+        {
+            return Err(vesna_node::Error::from(StartupError::RestoreNeedsRunningNode).into());
+        }
         return start_restored_node(data_directory, plan, upload, request.get_passphrase());
     }
     if !vesna_store::is_initialized(data_directory) {

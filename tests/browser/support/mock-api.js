@@ -96,6 +96,7 @@ export async function mockApi(page, hits) {
       ...{ entry_count: 2, entry_vacancy_count: 0, active_entry: "Boris", held_friend_count: 0 },
       ...{ online_entry_count: 1, unverified_entries: [], duplicated_friends: [] },
       ...{ month_bytes: 41e9, quota_state: "available" },
+      listen_state: "udp_and_tcp",
       port_mapping: { state: "disabled" },
     };
     return route.fulfill({ json });

@@ -9,7 +9,7 @@ tests+=(reported_bytes_survive_a_power_loss download_is_not_saved_below_an_unmou
     original_with_the_inode_of_a_download_is_kept wipe_names_an_unmounted_bind_mount
     wipe_names_a_mount_point_that_was_used_without_its_disk restore_keeps_the_mount_markers
     wipe_names_a_directory_that_had_files_before_its_first_mount
-    wipe_names_a_disk_that_was_mounted_before_the_upgrade wipe_succeeds_with_a_link_to_a_disk
+    wipe_empties_a_linked_disk
     wipe_names_a_linked_mount_point_that_was_used_without_its_disk start_refuses_a_set_up_below_a_listed_mount_point)
 
 test_reported_bytes_survive_a_power_loss() {
@@ -152,7 +152,7 @@ test_wipe_names_an_unmounted_subdirectory() {
     umount unmounted/data/partial
     if run_quietly unmounted wipe --yes; then fail "the wipe ignores the unmounted disk"; fi
     grep -qF "data/partial (its disk" output || fail "the unmounted disk is not named"
-    if grep -qF data/trees output; then fail "the mounted disk is named"; fi
+    grep -qF "data/trees (unmount its disk" output || fail "the mounted disk is not named"
     umount unmounted/data/trees
 }
 
@@ -223,25 +223,11 @@ test_wipe_names_a_directory_that_had_files_before_its_first_mount() {
     cover_partial_download enlarged
     mkdir -p enlarged/data/mirror && mount -t tmpfs tmpfs enlarged/data/mirror
     expect_incomplete_wipe enlarged "data/partial (unmount its disk"
-    if grep -qF data/mirror output; then fail "a mount point that never had files is named"; fi
+    grep -qF "data/mirror (unmount its disk" output || fail "a mount point is not named"
     umount enlarged/data/{partial,mirror}
 }
 
-test_wipe_names_a_disk_that_was_mounted_before_the_upgrade() {
-    for name in unmarked upgraded; do
-        cover_partial_download $name
-        # Release 0.2.0 writes no marker.
-        rm -f $name/data/{partial.unmounted,mounts.checked}.vesna
-        if [[ $name == upgraded ]]; then
-            start_node $name
-            kill_node $name
-        fi
-        expect_incomplete_wipe $name "data/partial (unmount its disk"
-        umount $name/data/partial
-    done
-}
-
-test_wipe_succeeds_with_a_link_to_a_disk() {
+test_wipe_empties_a_linked_disk() {
     cover_partial_download linked
     umount linked/data/partial
     mkdir linked-disk && mount -t tmpfs tmpfs linked-disk
@@ -249,7 +235,7 @@ test_wipe_succeeds_with_a_link_to_a_disk() {
     rmdir linked/data/partial && ln -s "$root/linked-disk" linked/data/partial
     start_node linked
     kill_node linked
-    run_quietly linked wipe --yes || fail "the wipe failed: $(<output)"
+    expect_incomplete_wipe linked "data/partial (unmount its disk"
     [[ -z $(ls -A linked-disk) ]] || fail "a partial file remains"
     umount linked-disk
 }

@@ -1,7 +1,7 @@
 # shellcheck shell=bash
-# Disk faults of a mirror whose copies have a disk of their own.
+# Disk faults of a mirror whose copies have a disk of their own, and of a metered node.
 
-test_restarted_mirror_keeps_the_edition_that_its_disk_refused() {
+test_mirror_on_a_read_only_disk_offers_nothing_until_it_can_write() {
     local name link withdrawn_hash
     for name in maintainer replica; do
         run_quietly $name init --listen 127.0.0.1:0
@@ -24,19 +24,28 @@ test_restarted_mirror_keeps_the_edition_that_its_disk_refused() {
     mount -o remount,bind,ro replica/data/mirror
     start_node replica
     wait_until has_friend_field replica '"online":true'
-    wait_until run_quietly maintainer catalog remove "$withdrawn_hash"
-    wait_until run_quietly replica mirror follow "$link"
-    wait_until has_mirror_field replica '"hidden_count":1,'
-    kill_node maintainer
-    run_quietly replica stop
-    # shellcheck disable=SC2154
-    wait "${pids[replica]}"
+    wait_until has_mirror_field replica '"write_failure":"cannot write'
+    run_quietly maintainer share remove maintainer/share
+    if run_command maintainer search withdrawn --json | grep -qF "$withdrawn_hash"; then fail "the copy is offered"; fi
     mount -o remount,bind,rw replica/data/mirror
-    start_node replica
-    wait_until has_mirror_field replica '"hidden_count":1,'
-    wait_until has_mirror_field replica '"missing_count":0,'
-    wait_until test ! -e replica/data/mirror-buffers.vesna
+    wait_until has_mirror_field replica '"write_failure":null'
+    run_command maintainer search withdrawn --json | grep -F "$withdrawn_hash" >/dev/null || fail "the copy is not offered"
+    kill_node maintainer
     kill_node replica
 }
 
-tests+=(restarted_mirror_keeps_the_edition_that_its_disk_refused)
+test_traffic_count_survives_a_restart_on_a_full_disk() {
+    mkdir -p metered lectures && mount -t tmpfs -o size=8M tmpfs metered
+    head --bytes 4M /dev/urandom >lectures/lecture.ogg
+    create_downloader metered
+    run_quietly metered share add lectures
+    fill_disk metered
+    run_quietly source get --wait "$(run_command metered share files --json | grep -oP '"hash":"\K\w+')" --output lecture.ogg
+    run_quietly metered stop
+    kill_node metered
+    start_node metered
+    (($(run_command metered status --json | grep -oP '"month_bytes":\K\d+') > 4000000)) || fail "the count fell"
+    kill_node metered
+}
+
+tests+=(traffic_count_survives_a_restart_on_a_full_disk mirror_on_a_read_only_disk_offers_nothing_until_it_can_write)

@@ -74,7 +74,7 @@ impl Catalog {
             }
         }
         let link = StableLink::new(derive_publisher_key(KEY_SEED), TITLE).to_string();
-        let request = CatalogLinkRequest { link };
+        let request = CatalogLinkRequest { link, settings: None };
         let follow_link = |mirror| post_request(&nodes[mirror], "/api/mirror/follow", &request);
         try_join_all(self.mirrors.iter().map(follow_link)).await.map(drop)
     }

@@ -32,6 +32,11 @@ pub enum Address {
 pub struct ParseAddressError;
 
 impl Address {
+    /// Returns whether this is an IP address that only its own machine or local network can dial.
+    pub fn is_private(&self) -> bool {
+        matches!(self, Self::Ip(address) if super::own_addresses::is_private(address))
+    }
+
     /// Returns whether only Tor can reach this address. DNS must never see its name.
     pub fn is_onion(&self) -> bool {
         matches!(self, Self::Host(host, _) if host.trim_end_matches('.').ends_with(".onion"))

@@ -35,9 +35,6 @@ const MAX_BODY_LEN: usize = 2048;
 /// A word with this many symbols, digits among them, is taken for a part of a code.
 const MIN_FRAGMENT_LEN: usize = 20;
 
-/// How every code of version 1 starts.
-const VERSION_1_PREFIX: &str = "vesna-0";
-
 static BASE32: LazyLock<Encoding> = LazyLock::new(|| {
     let mut specification = Specification::new();
     specification.symbols.push_str("0123456789abcdefghjkmnpqrstvwxyz");
@@ -161,7 +158,6 @@ impl FromStr for Invite {
             word.len() >= MIN_FRAGMENT_LEN && word.contains(|symbol: char| symbol.is_ascii_digit())
         };
         Err(match words.into_iter().any(is_fragment) {
-            _ if text.contains(VERSION_1_PREFIX) => InviteError::Version(1),
             true => InviteError::Corrupt,
             false => InviteError::NotACode,
         })

@@ -46,6 +46,11 @@ pub trait Socket {
     /// Opens or closes the TCP port as `mode` requires. It is cheap if the mode is unchanged.
     fn set_tcp_mode(&mut self, _mode: TcpMode) {}
 
+    /// Returns whether the TCP port is closed although the mode requires it, as when it is taken.
+    fn has_tcp_port_failed(&self) -> bool {
+        false
+    }
+
     /// Blocks until `deadline`, whatever arrives, so that TCP segments accumulate.
     fn defer_tcp_reads(&mut self, _deadline: Instant) {}
 

@@ -133,6 +133,10 @@ impl Socket for UdpTcpSocket {
         self.start_listening(bind_tcp_socket(address));
     }
 
+    fn has_tcp_port_failed(&self) -> bool {
+        self.mode != TcpMode::Proxied && self.listener.is_none() && self.reserved_port.is_none()
+    }
+
     fn defer_tcp_reads(&mut self, deadline: Instant) {
         std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
     }

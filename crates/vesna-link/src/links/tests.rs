@@ -11,9 +11,8 @@ use vesna_proto::{Lane, MAX_MESSAGE_LEN};
 
 use crate::transport::carrier::Class;
 use crate::transport::quic::framing::SIGNAL_STREAM;
-use crate::transport::quic::mask::SealKeys;
 use crate::transport::signal::{Hello, Signal};
-use crate::{Event, Friend, Identity, Links, OfflineReason, SendBatch, Socket, UdpSocket};
+use crate::{Event, Friend, Identity, Links, OfflineReason, Socket, UdpSocket};
 
 struct Node {
     socket: UdpSocket,
@@ -129,22 +128,6 @@ fn a_link_without_stream_credit_takes_no_uplink_budget() {
     connection.push_message(now, Lane::Bulk, vec![0; MAX_MESSAGE_LEN]);
     assert_eq!(connection.grant_bulk(usize::MAX), 0);
     assert!(!connection.is_ready(Lane::Bulk));
-}
-
-#[test]
-fn a_dial_of_wire_version_1_is_reported() {
-    let now = Instant::now();
-    let [node, mut other] = create_star(now);
-    let friend = &other.links.peers[0].friend;
-    let keys = SealKeys::new(friend.secret.as_ref().unwrap(), friend.is_inviter);
-    let mut contents = Vec::new();
-    keys.seal(&[1], 100, &mut other.links.context.rng, &mut contents);
-    let destination = node.socket.get_local_address();
-    other
-        .socket
-        .send(&SendBatch { destination, local_ip: None, contents: &contents, segment_len: 100 })
-        .unwrap();
-    wait_for_reasons(now, &mut [node], &[Some(OfflineReason::FriendOutdated)]);
 }
 
 #[test]

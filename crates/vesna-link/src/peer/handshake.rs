@@ -149,8 +149,8 @@ impl Handshake {
         }
         Err(match &self.session.carrier {
             Carrier::Udp(_) if self.has_reply => OfflineReason::OneWay,
-            Carrier::Tcp(group) if group.is_proxy_silent() => OfflineReason::ProxyUnreachable,
-            _ => OfflineReason::NoReply,
+            Carrier::Tcp(group) => group.diagnose_proxy().unwrap_or(OfflineReason::NoReply),
+            Carrier::Udp(_) => OfflineReason::NoReply,
         })
     }
 }

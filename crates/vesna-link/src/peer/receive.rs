@@ -3,15 +3,13 @@
 use std::net::{IpAddr, SocketAddr};
 use std::time::Instant;
 
-use vesna_proto::wire::DecodeError;
-
 use super::Peer;
 use crate::congestion::delay::Trailer;
 use crate::context::Context;
-use crate::event::{OfflineReason, Transport};
+use crate::event::Transport;
 use crate::friend::identity::Secret;
 use crate::transport::carrier::Carrier;
-use crate::transport::quic::envelope::{ENVELOPE_VERSION, Envelope};
+use crate::transport::quic::envelope::Envelope;
 use crate::transport::quic::session::Reception;
 use crate::transport::tcp::group::StreamGroup;
 use crate::transport::tcp::listener::UnclaimedStream;
@@ -137,9 +135,6 @@ impl Peer {
                     .find_map(|handshake| {
                         handshake.handle_udp_packet(time, source, packet, context)
                     });
-            }
-            Err(DecodeError::UnsupportedVersion(..ENVELOPE_VERSION)) => {
-                self.set_offline_reason(time, OfflineReason::FriendOutdated)
             }
             Ok(Envelope::Probe { .. }) | Err(_) => {}
         }

@@ -158,9 +158,6 @@ fn a_damaged_code_is_refused() {
     let code = invite.to_string();
     assert!(code.len() <= 136, "{} characters", code.len());
     assert_eq!("hello".parse::<Invite>(), Err(InviteError::NotACode));
-    let version_1_code =
-        "vesna-06ec8w5v3k9d1x7h2m4q0r8t6y5b3n1p9s7a4f2g0j8c6e5w3z1k9d7h2m4q0r8t6y5b3n1p9s7a4";
-    assert_eq!(version_1_code.parse::<Invite>(), Err(InviteError::Version(1)));
     for index in 0..code.len() {
         let expected = if index < 20 { InviteError::NotACode } else { InviteError::Corrupt };
         assert_eq!(code[..index].parse::<Invite>(), Err(expected));

@@ -141,6 +141,7 @@ impl EventLoop {
         let deposits = self.deposits.get_summary();
         Status {
             listen: reachability.listen(),
+            listen_state: reachability.get_listen_state(),
             addresses: addresses.iter().map(ToString::to_string).collect(),
             port_mapping: reachability.port_mapping().clone(),
             uptime_s: (context.now - self.started_at).as_secs(),

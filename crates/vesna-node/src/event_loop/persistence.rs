@@ -23,7 +23,7 @@ use crate::editions::{Editions, Resolver};
 use crate::friends::Friends;
 use crate::library::Library;
 use crate::mirror::Mirror;
-use crate::quota::{Quota, StoredUsage};
+use crate::quota::{Quota, USAGE};
 use crate::reachability::Reachability;
 use crate::route_keys::{RouteKeys, create_key_error, wait_for_keys};
 use crate::searches::Searches;
@@ -55,7 +55,7 @@ impl EventLoop {
         let uplink_rate: Option<u64> =
             directory.load(Document::UplinkRate.get_format()).ok().flatten();
         let subscription = directory.load(Document::Mirror.get_format())?.flatten();
-        let usage: StoredUsage = directory.load(Document::Usage.get_format())?.unwrap_or_default();
+        let usage = directory.get_row(USAGE, &())?.unwrap_or_default();
         let stored_keys = directory.load_keys()?.and_then(|bytes| KeyRing::decode(&bytes).ok());
         let keys = stored_keys.unwrap_or_else(|| KeyRing::generate(&mut rng));
 
@@ -166,7 +166,9 @@ impl EventLoop {
             Document::Friends => documents.write_snapshot(document, self.friends.to_document()),
             Document::Downloads => documents.write_snapshot(document, self.downloads.to_stored()),
             Document::Mirror => documents.write_snapshot(document, self.mirror.to_document()),
-            Document::Usage => documents.write_snapshot(document, self.quota.to_document()),
+            Document::Usage => {
+                documents.write_rows(document, self.quota.to_document().to_changes())
+            }
             Document::UplinkRate => {
                 documents.write_snapshot(document, links.get_stats().uplink_bits_per_s);
             }

@@ -147,6 +147,15 @@ pub enum ConnectionProblem {
     WrongIdentity,
     #[error("the proxy does not answer; start it, or correct `proxy` in the settings")]
     ProxyUnreachable,
+    #[error("the proxy asks for a password, which Vesna cannot send; use a proxy without one")]
+    ProxyNeedsPassword,
+    #[error("the proxy refuses to connect to this friend's address; check its rules")]
+    ProxyRefused,
+    #[error(
+        "the invite has no address, as when its maker uses a proxy, and no common friend has found \
+         them; remove this friend, and send them an invite of yours"
+    )]
+    InviteWithoutAddress,
     #[error("the friend has not upgraded Vesna; the two of you connect again once they have")]
     FriendOutdated,
     #[error("the friend runs a newer version of Vesna; upgrade yours to connect again")]
@@ -292,6 +301,8 @@ impl Friends {
             Some(OfflineReason::Closed) => ConnectionProblem::Stopped,
             Some(OfflineReason::WrongIdentity) => ConnectionProblem::WrongIdentity,
             Some(OfflineReason::ProxyUnreachable) => ConnectionProblem::ProxyUnreachable,
+            Some(OfflineReason::ProxyNeedsAuthentication) => ConnectionProblem::ProxyNeedsPassword,
+            Some(OfflineReason::ProxyRefused) => ConnectionProblem::ProxyRefused,
             Some(OfflineReason::FriendOutdated) => ConnectionProblem::FriendOutdated,
             Some(OfflineReason::NodeOutdated) => ConnectionProblem::NodeOutdated,
             Some(OfflineReason::Malformed) => ConnectionProblem::ProtocolViolation,
@@ -300,6 +311,11 @@ impl Friends {
                 ConnectionProblem::Connecting
             }
             Some(OfflineReason::OneWay) => ConnectionProblem::OneWay,
+            Some(OfflineReason::NoAddress)
+                if !state.is_established() && !state.record.is_inviter =>
+            {
+                ConnectionProblem::InviteWithoutAddress
+            }
             _ if !state.is_established() && !state.record.is_inviter => {
                 ConnectionProblem::InviterUnreachable
             }

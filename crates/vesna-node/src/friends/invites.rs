@@ -52,6 +52,8 @@ pub struct Invite {
     pub expires_at_unix_s: u64,
     /// The addresses that the code names.
     pub addresses: Vec<String>,
+    /// Whether one of them may be dialed from outside the local network.
+    pub has_public_address: bool,
 }
 
 impl Friends {
@@ -62,6 +64,7 @@ impl Friends {
         addresses: Vec<Address>,
     ) -> Result<Invite, Error> {
         let address_texts = addresses.iter().map(ToString::to_string).collect();
+        let has_public_address = !addresses.iter().all(Address::is_private);
         let expiry_time = get_unix_time() + INVITE_LIFETIME_S;
         let (link, invite) = vesna_link::Friend::create_invite(
             &self.identity,
@@ -71,7 +74,13 @@ impl Friends {
         );
         let Friend { name, .. } = self.add_record(context, name, true, link)?;
         let code = invite.to_string();
-        Ok(Invite { name, code, expires_at_unix_s: expiry_time, addresses: address_texts })
+        Ok(Invite {
+            name,
+            code,
+            expires_at_unix_s: expiry_time,
+            addresses: address_texts,
+            has_public_address,
+        })
     }
 
     pub(crate) fn accept_invite(

@@ -83,7 +83,7 @@ impl DataDirectory {
     }
 
     /// Like [`Self::load`], but treats a damaged document `name` as absent.
-    pub(crate) fn load_replaceable<T: DeserializeOwned>(
+    pub fn load_replaceable<T: DeserializeOwned>(
         &self,
         name: &'static str,
     ) -> Result<Option<T>, Error> {

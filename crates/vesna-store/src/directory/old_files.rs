@@ -1,17 +1,23 @@
 //! Access to the files of earlier releases, for `vesna-migrate`.
 
 use std::fs;
+use std::path::Path;
 
 use zeroize::Zeroizing;
 
-use super::{DataDirectory, build_marker_path, read_file};
+use super::{DataDirectory, build_file_path, build_marker_path, read_file};
 use crate::Error;
 use crate::error::IoResultExt;
+
+/// Returns whether `directory` has `NAME.vesna`, or has lost it although it is irreplaceable.
+pub fn has_old_file(directory: &Path, name: &str) -> bool {
+    build_file_path(directory, name).exists() || build_marker_path(directory, name).exists()
+}
 
 impl DataDirectory {
     /// Returns whether `NAME.vesna` exists, or was irreplaceable and is lost.
     pub fn has_old_file(&self, name: &str) -> bool {
-        self.get_file_path(name).exists() || build_marker_path(self.path(), name).exists()
+        has_old_file(self.path(), name)
     }
 
     /// Returns the bytes of `NAME.vesna` with their header, or `None` if it has never existed.

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use super::lock::{self, LOCK_FILE, LockFile};
 use super::wipe_markers::is_disk_unmounted;
 use super::{
-    DEPOSIT_DIRECTORY, IRREPLACEABLE, PASSPHRASE, REQUESTS, SUBDIRECTORIES, build_file_path,
-    encrypt, is_initialized, list_content_files, list_files, temporary,
+    DEPOSIT_DIRECTORY, IRREPLACEABLE, PASSPHRASE, PUBLISHERS, REQUESTS, SUBDIRECTORIES,
+    build_file_path, encrypt, is_initialized, list_content_files, list_files, temporary,
 };
 use crate::error::IoResultExt;
 use crate::{Error, platform};
@@ -70,6 +70,16 @@ pub fn list_unreachable_paths(path: &Path) -> Vec<PathBuf> {
         })
         .chain(temporary::list_unreachable_files(path))
         .collect()
+}
+
+/// Returns whether [`wipe`] may destroy a friend's deposit or a publishing key, as far as the files
+/// in `path` tell without the passphrase.
+pub fn may_have_only_copies(path: &Path) -> bool {
+    let deposits = fs::read_dir(path.join(DEPOSIT_DIRECTORY)).into_iter().flatten();
+    deposits.count() > 0
+        || path.join(DEPOSIT_DIRECTORY).is_symlink()
+        || is_disk_unmounted(path, DEPOSIT_DIRECTORY)
+        || build_file_path(path, PUBLISHERS).exists()
 }
 
 /// Deletes all of a stopped node's state except its identity, its friends and its shares.

@@ -213,7 +213,10 @@ fn copy_that_the_disk_refused_to_hide_or_delete_is_not_offered_after_a_restart()
         assert_eq!(fixture.serve(&recording), Err(ReadError::Unavailable));
 
         // The disk has taken the change by now, so the record is erased.
-        assert!(!fixture.get_path("data/mirror-retractions.vesna").exists());
+        let name = vesna_store::MIRROR_PENDING_HIDES.name();
+        let snapshot = vesna_store::SealedSnapshot::read(&fixture.get_path("data"), &[name]);
+        let snapshot = snapshot.unwrap().open(None).unwrap();
+        assert_eq!(snapshot.load_rows(vesna_store::MIRROR_PENDING_HIDES).unwrap(), []);
         let mut fixture = fixture.restart(|_| {}).start_mirror();
         assert_eq!(fixture.search("mp3"), ["listed.mp3"]);
         fixture.store.mirror().commit_copy(recording.info.clone(), true);

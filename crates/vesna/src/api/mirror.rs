@@ -4,14 +4,19 @@
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 use vesna_node::{ContentHash, Link, MirrorStatus};
 
+use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult, LIST_BODY_LIMIT};
+use super::settings::{apply_changes, check_changes};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CatalogLinkRequest {
     pub link: String,
+    /// Changes as for `PATCH /api/settings`, which apply only if the link is accepted.
+    pub settings: Option<Map<String, Value>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,8 +47,18 @@ async fn follow_catalog(
     Input(request): Input<CatalogLinkRequest>,
 ) -> JsonResult<MirrorStatus> {
     let link = request.link.parse().and_then(Link::into_stable)?;
-    app.node.follow_catalog(link).await?;
-    get_mirror_status(app).await
+    // The task goes on if the client disconnects.
+    let task = tokio::spawn(async move {
+        if let Some(changes) = &request.settings {
+            check_changes(&app, changes.clone()).await?;
+        }
+        app.node.follow_catalog(link).await?;
+        if let Some(changes) = request.settings {
+            apply_changes(&app, changes).await?;
+        }
+        get_mirror_status(app).await
+    });
+    task.await.map_err(ApiError::io)?
 }
 
 async fn purge_copies(app: App, Input(request): Input<PurgeRequest>) -> JsonResult<PurgeResponse> {

@@ -64,7 +64,7 @@ async fn set_passphrase(app: App, Input(request): Input<PassphraseRequest>) -> J
         let mut config = app.node.get_config().wait()?;
         config.listen = app.node.get_status().wait()?.listen;
         app.node.shut_down().wait()?;
-        let result = vesna_store::add_passphrase(&directory, &new);
+        let result = vesna_node::add_passphrase(&directory, &new);
         let passphrase = vesna_store::has_passphrase(&directory).then_some(new.as_str());
         *app.successor.blocking_lock() = Some(Node::start(&directory, passphrase, config)?);
         Ok(result?)

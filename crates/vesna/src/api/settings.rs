@@ -17,13 +17,29 @@ async fn get_settings(app: App) -> JsonResult<Config> {
     Ok(Json(app.node.get_config().await?))
 }
 
-/// Saves and applies the given fields, or else changes nothing.
 async fn patch_settings(app: App, Input(changes): Input<Map<String, Value>>) -> JsonResult<Config> {
-    let data_directory = app.data_directory.lock().await;
+    apply_changes(&app, changes).await.map(Json)
+}
+
+/// Returns the settings before and after `changes`, or why they would be refused.
+pub(super) async fn check_changes(
+    app: &App,
+    changes: Map<String, Value>,
+) -> Result<(Config, Config), ApiError> {
     let old = app.node.get_config().await?;
-    let names = Vec::from_iter(changes.keys().cloned());
     let new = merge_changes(&old, changes)?;
     app.node.check_config(new.clone()).await?;
+    Ok((old, new))
+}
+
+/// Saves and applies the given fields, or else changes nothing.
+pub(super) async fn apply_changes(
+    app: &App,
+    changes: Map<String, Value>,
+) -> Result<Config, ApiError> {
+    let data_directory = app.data_directory.lock().await;
+    let names = Vec::from_iter(changes.keys().cloned());
+    let (old, new) = check_changes(app, changes).await?;
     let text = read_text(&data_directory).map_err(convert_error)?;
     // Applying a value can delete copies or dial without a proxy, which no failed save could undo.
     save_changed_text(&data_directory, text.as_deref(), &old, &new, &names)
@@ -36,7 +52,7 @@ async fn patch_settings(app: App, Input(changes): Input<Map<String, Value>>) -> 
     if new.mirror_quota_bytes == 0 && names.iter().any(|name| name == "mirror_quota_gb") {
         app.node.flush_mirror().await?;
     }
-    Ok(Json(new))
+    Ok(new)
 }
 
 fn merge_changes(old: &Config, changes: Map<String, Value>) -> Result<Config, ApiError> {

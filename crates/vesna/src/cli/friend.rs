@@ -125,6 +125,17 @@ fn create_invite(client: &Client, name: FriendName, format: Format) -> Result<()
         invite.name,
         HumanDuration(Duration::from_secs(lifetime_s)),
     ));
+    if invite.addresses.is_empty() {
+        print_notice(
+            "Warning: with a proxy, this code connects only through a common friend who is online. \
+             Otherwise ask for their invite.",
+        );
+    } else if !invite.has_public_address {
+        print_notice(
+            "Warning: from outside your local network, this code connects only through a common \
+             friend. Otherwise turn on `port_mapping`, or ask for their invite.",
+        );
+    }
     let StatusResponse { status, .. } = client.get("status")?;
     if status.friends.entry_vacancy_count > 0 {
         print_notice(format_args!("Your first two friends become your entries. {ENTRY_NOTICE}"));

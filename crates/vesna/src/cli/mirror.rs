@@ -75,7 +75,7 @@ pub(super) fn run_command(client: &Client, command: MirrorCommand, format: Forma
             client.get("mirror")?
         }
         MirrorCommand::Follow { link } => {
-            client.post("mirror/follow", &CatalogLinkRequest { link })?
+            client.post("mirror/follow", &CatalogLinkRequest { link, settings: None })?
         }
         MirrorCommand::Purge { files, unlisted } => {
             let path = if unlisted { "mirror/purge-unlisted" } else { "mirror/purge" };
@@ -114,6 +114,9 @@ fn describe_status(status: &MirrorStatus) -> String {
     if let Some(failure) = &status.load_failure {
         return format!("The mirror cannot start: {failure}.");
     }
+    if let Some(failure) = &status.write_failure {
+        return format!("The mirror offers nothing until it can write again: {failure}.");
+    }
     let (progress, used) = (&status.progress, format_size(status.used_bytes));
     let mut text = match status.is_loading {
         true => format!("The mirror is starting, with a quota of {quota}."),
@@ -134,6 +137,13 @@ fn describe_status(status: &MirrorStatus) -> String {
     }
     if progress.missing_count > 0 {
         text += &format!(" Still to copy: {}.", progress.missing_count);
+    }
+    if progress.skipped_shard_count > 0 {
+        let parts = format_count(progress.skipped_shard_count as u64, "part");
+        text += &format!(
+            " It leaves out {parts} of the catalog: one mirror lists at most 32 MiB of names and \
+             tags, or about 120,000 files."
+        );
     }
     // A catalog that is revoked or not found lists nothing, and the next edition may list it all.
     let has_no_edition = status.catalog.as_ref().is_some_and(|found| found.file_count.is_none());

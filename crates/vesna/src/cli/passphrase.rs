@@ -94,7 +94,7 @@ pub(super) fn set_passphrase(data_directory: &Path, arguments: PassphraseArgumen
             Ok(endpoint) => {
                 Client::new(endpoint).post("passphrase", &PassphraseRequest { current, new })?
             }
-            Err(_) => vesna_store::add_passphrase(data_directory, &new)?,
+            Err(_) => vesna_node::add_passphrase(data_directory, &new)?,
         },
     }
     print_notice("The passphrase is set. `vesna run` asks for it from now on.");

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::HumanDuration;
-use vesna_node::{CircuitBreak, PortMapping, QuotaState, Role};
+use vesna_node::{CircuitBreak, ListenState, PortMapping, QuotaState, Role};
 
 use super::entry::{PARTITION_WARNING, describe_entries};
 use super::output::{
@@ -30,7 +30,10 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
     let (sent, received) = (format_size(status.sent_bytes), format_size(status.received_bytes));
     let mut rows = vec![
         ("Version", format!("{version}, running for {uptime}")),
-        ("Listening", format!("{} (UDP and TCP)", status.listen)),
+        (
+            "Listening",
+            format!("{} ({})", status.listen, describe_listen_state(status.listen_state)),
+        ),
         ("Addresses", status.addresses.join(", ")),
         ("Port mapping", describe_port_mapping(&status.port_mapping)),
         ("Friends", format!("{} of {} online", status.online_friend_count, status.friend_count)),
@@ -78,11 +81,23 @@ fn describe_quota(state: QuotaState) -> &'static str {
     }
 }
 
+fn describe_listen_state(state: ListenState) -> &'static str {
+    match state {
+        ListenState::UdpAndTcp => "UDP and TCP",
+        ListenState::TcpPortTaken => "UDP only; another program has the TCP port",
+        ListenState::Proxy => "closed but to an onion service, since a proxy is set",
+        ListenState::OnionPortTaken => "closed; another program has the onion service's TCP port",
+    }
+}
+
 fn describe_port_mapping(mapping: &PortMapping) -> String {
     match mapping {
         PortMapping::Disabled => "off".to_owned(),
         PortMapping::Pending => "waiting for the router".to_owned(),
-        PortMapping::Mapped { address } => address.to_string(),
+        PortMapping::Mapped { address, tcp_failure: None } => address.to_string(),
+        PortMapping::Mapped { address, tcp_failure: Some(cause) } => {
+            format!("{address}, for UDP only; the router refuses TCP: {cause}")
+        }
         PortMapping::Failed { message } => format!("failed: {message}"),
     }
 }

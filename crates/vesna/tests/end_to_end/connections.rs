@@ -1,6 +1,14 @@
 //! What the user is told when the node cannot connect.
 
+use std::io::{self, Write};
+use std::net::TcpListener;
+use std::thread;
+
+use serde_json::json;
+
+use crate::downloads::connect_client;
 use crate::harness::{TestNode, start_line, wait_until};
+use crate::operator::change_settings;
 
 #[test]
 fn used_up_quota_is_named_as_the_cause() {
@@ -16,23 +24,37 @@ fn used_up_quota_is_named_as_the_cause() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the month's count fell")]
-fn known_issue_restart_on_a_full_disk_forgets_traffic() {
-    let [mut node, source] = start_line();
-    let get_month_bytes =
-        |node: &TestNode| node.query_json(&["status"])[0]["month_bytes"].as_u64().unwrap();
-    let hash = node.share_file("interview.mp3", &vec![7; 4_000_000]);
+fn taken_tcp_port_is_named_in_the_status() {
+    let mut node = TestNode::start();
+    assert!(node.expect_success(&["status"]).contains("(UDP and TCP)"));
+    let address = node.query_json(&["status"])[0]["listen"].as_str().unwrap().to_owned();
     node.stop_process();
-    node.run_with_faulty_disk();
-    node.wait_for_indexing();
-    node.wait_for_friends();
-    node.set_writes_failing(true);
-    source.expect_success(&["get", &hash]);
-    wait_until(|| get_month_bytes(&node) >= 4_000_000);
-    node.expect_success(&["stop"]);
-    node.wait_for_exit();
+    let _listener = TcpListener::bind(address).unwrap();
     node.run(&[]);
-    assert!(get_month_bytes(&node) >= 4_000_000, "known issue: the month's count fell");
+    let status = node.expect_success(&["status"]);
+    assert!(status.contains("another program has the TCP port"), "{status}");
+}
+
+#[test]
+fn refusal_of_the_proxy_is_named_as_the_cause() {
+    let cases: [(&[u8], _); 2] =
+        [(&[5, 0xff], "proxy_needs_password"), (&[5, 0, 5, 2, 0, 1], "proxy_refused")];
+    for (replies, expected_problem) in cases {
+        let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+        let changes = json!({ "proxy": proxy.local_addr().unwrap() });
+        thread::spawn(move || {
+            for mut stream in proxy.incoming().flatten() {
+                let _ = stream.write_all(replies);
+                let _ = io::copy(&mut stream, &mut io::sink());
+            }
+        });
+        let [node, _friend] = start_line();
+        change_settings(&connect_client(&node), &changes).unwrap();
+        let get_problem = || node.query_json(&["friend", "list"])[0]["problem"].clone();
+        wait_until(|| get_problem().as_str().is_some_and(|problem| problem != "connecting"));
+        assert_eq!(get_problem(), expected_problem);
+        assert!(!node.expect_success(&["status"]).contains("UDP and TCP"));
+    }
 }
 
 #[test]

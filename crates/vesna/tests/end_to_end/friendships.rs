@@ -65,10 +65,30 @@ fn inviter_has_stored_the_address_of_a_friend_that_it_reports_online() {
 }
 
 #[test]
-fn invite_behind_a_proxy_says_that_it_names_no_address() {
+fn invite_behind_a_proxy_warns_both_friends_that_it_names_no_address() {
     let node = TestNode::start();
     change_settings(&connect_client(&node), &json!({ "proxy": "127.0.0.1:9" })).unwrap();
     let output = node.build_command(&["friend", "invite", "Boris"]).output().unwrap();
     let notices = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.success() && notices.contains("names no address"), "{notices}");
+    assert!(notices.contains("Warning: with a proxy"), "{notices}");
+    let acceptor = TestNode::start();
+    let code = String::from_utf8(output.stdout).unwrap();
+    acceptor.expect_success(&["friend", "accept", "Anna", code.trim()]);
+    let get_problem = || acceptor.query_json(&["friend", "list"])[0]["problem"].clone();
+    wait_until(|| get_problem() != "connecting");
+    assert_eq!(get_problem(), "invite_without_address");
+}
+
+#[test]
+fn invite_warns_unless_it_has_a_public_address() {
+    let node = TestNode::start();
+    let has_warning = |name| {
+        let output = node.build_command(&["friend", "invite", name]).output().unwrap();
+        String::from_utf8_lossy(&output.stderr).contains("outside your local network")
+    };
+    assert!(has_warning("Boris"));
+    let changes = json!({ "advertised_addresses": ["192.0.2.7:20000"] });
+    change_settings(&connect_client(&node), &changes).unwrap();
+    assert!(!has_warning("Vera"));
 }

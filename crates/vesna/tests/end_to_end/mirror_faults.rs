@@ -501,66 +501,48 @@ fn known_issue_key_of_an_added_link_lists_a_file_under_a_false_name_first() {
 
 #[cfg(target_os = "linux")]
 #[test]
-fn read_only_mirror_hides_a_withdrawn_file_and_stores_the_edition_later() {
+fn mirror_that_cannot_write_offers_nothing_until_it_has_stored_a_withdrawal() {
     let [maintainer, mut mirror] = start_line();
     mirror.stop_process();
     mirror.run_with_faulty_disk();
     mirror.wait_for_friends();
-    let name = "Эфир 1.mp3";
-    let link = mirror_files(&maintainer, &mirror, &[name]);
+    let names = ["Эфир 1.mp3", "Эфир 2.mp3"];
+    let link = mirror_files(&maintainer, &mirror, &names);
     wait_for_settled_mirror(&mirror);
-    let failed_count = get_mirror_status(&mirror)["failed_count"].clone();
     mirror.set_writes_failing(true);
     maintainer.expect_success(&["share", "remove", "radio"]);
-    maintainer.expect_success(&["catalog", "remove", &blake3::hash(name.as_bytes()).to_hex()]);
+    maintainer.expect_success(&["catalog", "remove", &blake3::hash(names[0].as_bytes()).to_hex()]);
     // This command starts a lookup, and may fail to store its result.
     mirror.build_command(&["mirror", "follow", &link]).output().unwrap();
-    wait_until(|| {
-        let status = get_mirror_status(&mirror);
-        status["hidden_count"] == 1 || status["failed_count"] != failed_count
-    });
-    assert!(search_names(&maintainer).is_empty(), "the withdrawn file is offered");
+    wait_until(|| mirror.expect_success(&["mirror", "status"]).contains("offers nothing"));
+    assert_eq!(search_names(&maintainer), [""; 0]);
 
-    let count_written_files = || {
-        let entries = fs::read_dir(mirror.resolve_path("data/mirror")).unwrap().flatten();
-        entries.filter(|entry| entry.metadata().is_ok_and(|metadata| metadata.len() > 0)).count()
-    };
-    // Memory has the edition and the changed shard, which equals the list of withdrawals.
-    let expected_count = count_written_files() + 2;
-    wait_for_mirror(&mirror, "missing_count", 0);
-    drop(maintainer);
     mirror.set_writes_failing(false);
-    wait_until(|| count_written_files() == expected_count);
+    wait_for_mirror(&mirror, "hidden_count", 1);
+    wait_until(|| get_mirror_status(&mirror)["write_failure"].is_null());
+    wait_for_settled_mirror(&mirror);
+    assert_eq!(search_names(&maintainer), names[1..]);
+    drop(maintainer);
     mirror.stop_process();
     mirror.run(&[]);
     wait_for_mirror(&mirror, "hidden_count", 1);
 }
 
-#[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "known issue: the withdrawn file is offered")]
-fn known_issue_mirror_that_can_write_nothing_forgets_a_withdrawal_at_a_restart() {
-    let [mut maintainer, mut mirror, mut stranger] = start_line();
-    mirror.stop_process();
-    mirror.run_with_faulty_disk();
-    mirror.wait_for_friends();
-    let name = "Эфир 1.mp3";
-    let link = mirror_files(&maintainer, &mirror, &[name]);
-    wait_for_settled_mirror(&mirror);
-    mirror.set_writes_failing(true);
-    maintainer.expect_success(&["share", "remove", "radio"]);
-    maintainer.expect_success(&["catalog", "remove", &blake3::hash(name.as_bytes()).to_hex()]);
-    // This command starts a lookup, and may fail to store its result.
-    mirror.build_command(&["mirror", "follow", &link]).output().unwrap();
-    wait_for_mirror(&mirror, "hidden_count", 1);
-    maintainer.kill();
-    stranger.stop_process();
-    mirror.kill();
-    mirror.run(&[]);
-    stranger.run(&[]);
-    stranger.wait_for_friends();
-    wait_for_mirror(&mirror, "copy_count", 1);
-    mirror.share_file("Эфир 2.mp3", b"proves that the mirror answers");
-    wait_until(|| search_names(&stranger).contains(&"Эфир 2.mp3".into()));
-    assert_eq!(search_names(&stranger).len(), 1, "known issue: the withdrawn file is offered");
+fn refused_link_changes_no_quota_and_refused_quota_no_link() {
+    let [maintainer, mirror] = &start_line();
+    maintainer.write_file("radio/Серия/1.mp3", b"episode");
+    maintainer.expect_success(&["share", "add", "radio"]);
+    let edition = maintainer.query_json(&["collection", "create", "radio/Серия", "--sign"]);
+    let link = json!(create_catalog(maintainer));
+    let follow_link = |link: &Value, quota_gb: f64| {
+        let request = json!({ "link": link, "settings": { "mirror_quota_gb": quota_gb } });
+        crate::downloads::connect_client(mirror).post::<Value>("mirror/follow", &request)
+    };
+    assert!(follow_link(&edition[0]["stable_link"], 0.5).is_err());
+    assert!(follow_link(&link, -1.0).is_err());
+    let status = get_mirror_status(mirror);
+    assert_eq!((&status["quota_bytes"], &status["catalog"]), (&json!(0), &Value::Null));
+    let status = follow_link(&link, 0.5).unwrap();
+    assert_eq!((&status["quota_bytes"], &status["catalog"]["link"]), (&json!(500_000_000), &link));
 }

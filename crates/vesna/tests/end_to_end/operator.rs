@@ -56,8 +56,7 @@ fn page_restore_is_refused_while_the_node_stores_a_deposit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the restore deletes the deposit")]
-fn known_issue_page_restore_before_the_passphrase_deletes_a_deposit() {
+fn page_restore_before_the_passphrase_keeps_a_deposit() {
     let [publisher, mut custodian] = start_line();
     publisher.share_file("Эфир.mp3", b"only copy");
     deposits::start_deposit(&publisher, &custodian);
@@ -68,15 +67,12 @@ fn known_issue_page_restore_before_the_passphrase_deletes_a_deposit() {
     custodian.run_from_page();
     let startup: Value = connect_client(&custodian).get("startup").unwrap();
     assert_eq!(startup["state"], "locked");
-    if let Err(error) = restore_from_page(&custodian, &copy, json!({ "resume_mirror": true })) {
-        assert!(error.to_string().contains("deposit"), "{error}");
-        return;
-    }
-    let status = deposits::get_status(&custodian);
-    assert_eq!(
-        status["stored"][0]["file_count"], 1,
-        "known issue: the restore deletes the deposit"
-    );
+    let error = restore_from_page(&custodian, &copy, json!({ "resume_mirror": true }))
+        .expect_err("the restore destroyed the deposit");
+    assert!(error.to_string().contains("deposit"), "{error}");
+    custodian.stop_process();
+    custodian.run(&["--passphrase-file", "passphrase.txt"]);
+    wait_until(|| deposits::get_status(&custodian)["stored"][0]["file_count"] == 1);
 }
 
 #[test]

@@ -74,7 +74,8 @@
  * @property {string} version
  * @property {string} listen
  * @property {string[]} addresses
- * @property {{ state: "disabled" | "pending" | "mapped" | "failed" }} port_mapping
+ * @property {{ state: "disabled" | "pending" | "mapped" | "failed", tcp_failure?: string }} port_mapping
+ * @property {"udp_and_tcp" | "tcp_port_taken" | "proxy" | "onion_port_taken"} listen_state
  * @property {number} friend_count
  * @property {number} online_friend_count
  * @property {number} entry_count
@@ -114,7 +115,7 @@
  */
 
 /** @typedef {{ sent_bytes: number, received_bytes: number }} TrafficSample */
-/** @typedef {{ name: string, code: string, qr_rows: string[], expires_at_unix_s: number }} Invite */
+/** @typedef {{ name: string, code: string, qr_rows: string[], expires_at_unix_s: number, addresses: string[], has_public_address: boolean }} Invite */
 /** @typedef {{ token: string, content_token: string, link?: string | null }} Session */
 
 const LOGIN_CODE_KEY = "login-code";

@@ -113,7 +113,8 @@ function createTrustNotice() {
  * @param {Dialog} dialog
  * @param {Invite} invite
  */
-function showInvite(dialog, { name, code, qr_rows, expires_at_unix_s }) {
+function showInvite(dialog, invite) {
+  const { name, code, qr_rows, expires_at_unix_s, addresses, has_public_address } = invite;
   const copyButton = createButton(
     "invite.copy",
     async () => {
@@ -131,6 +132,8 @@ function showInvite(dialog, { name, code, qr_rows, expires_at_unix_s }) {
       createBox("stack", createElement("code", {}, code), copyButton),
     ),
     createNotice(translate("invite.secret")),
+    !has_public_address &&
+      createNotice(translate(addresses.length ? "invite.localAddress" : "invite.noAddress")),
     createConnectionWatcher(dialog, name),
   );
 }

@@ -24,12 +24,14 @@ import {
  * @property {number} used_bytes
  * @property {number} copy_count
  * @property {number} missing_count
+ * @property {number} skipped_shard_count
  * @property {number} unlisted_count
  * @property {boolean} is_loading
  * @property {boolean} is_idle
  * @property {boolean} has_custodian
  * @property {boolean} has_unreadable_edition
  * @property {string | null} load_failure
+ * @property {string | null} write_failure
  * @property {FollowedCatalog | null} catalog
  */
 
@@ -118,10 +120,12 @@ export function openMirrorDialog() {
       async onSubmit() {
         const gigabytes = parseQuota(quota.value);
         if (followedLink && !link.value.trim()) throw new ApiError("catalog_link_required");
-        // A lower quota deletes copies, so it waits until the link is accepted.
-        if (link.value.trim() && link.value !== followedLink)
-          await sendRequest("POST", "/api/mirror/follow", { link: link.value });
-        await setQuota(gigabytes, shareDownloads.checked || undefined);
+        const isNewLink = link.value.trim() && link.value !== followedLink;
+        await setQuota(
+          gigabytes,
+          shareDownloads.checked || undefined,
+          isNewLink ? link.value : undefined,
+        );
         dialog.close();
       },
     }),
@@ -152,10 +156,12 @@ function confirmTurnOff() {
 /**
  * @param {number} gigabytes
  * @param {true} [shareDownloads]
+ * @param {string} [link] A catalog to follow. If it is refused, nothing changes.
  */
-async function setQuota(gigabytes, shareDownloads) {
-  const changes = { mirror_quota_gb: gigabytes, share_downloads: shareDownloads };
-  await sendRequest("PATCH", "/api/settings", changes);
+async function setQuota(gigabytes, shareDownloads, link) {
+  const settings = { mirror_quota_gb: gigabytes, share_downloads: shareDownloads };
+  if (link) await sendRequest("POST", "/api/mirror/follow", { link, settings });
+  else await sendRequest("PATCH", "/api/settings", settings);
   document.dispatchEvent(new Event(MIRROR_CHANGE_EVENT));
   mirror.refresh();
 }
@@ -184,6 +190,7 @@ function describeStatus(status) {
   const { quota_bytes, capacity_bytes, missing_count, unlisted_count } = status;
   if (quota_bytes === 0) return translate("mirror.off");
   if (status.load_failure) return translate("mirror.loadFailure");
+  if (status.write_failure) return translate("mirror.writeFailure");
   if (status.is_loading) return translate("mirror.loading");
   const sizes = { used: formatSize(status.used_bytes), quota: formatSize(quota_bytes) };
   const sentences = [
@@ -194,6 +201,8 @@ function describeStatus(status) {
     status.has_custodian && status.catalog && translate("mirror.hasCustodian"),
     status.has_unreadable_edition && translate("mirror.unreadable"),
     missing_count > 0 && translate("mirror.missing", { count: missing_count }),
+    status.skipped_shard_count > 0 &&
+      translate("mirror.skipped", { count: status.skipped_shard_count }),
     hasUnlistedCopies(status) && translate("mirror.unlisted", { count: unlisted_count }),
   ];
   return sentences.filter(Boolean).join(" ");

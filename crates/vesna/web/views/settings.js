@@ -80,19 +80,18 @@ export class SettingsView {
     void loadForm();
     // Turning the mirror on or off can change `share_downloads`.
     document.addEventListener(MIRROR_CHANGE_EVENT, loadForm, { signal });
-    status.subscribe(({ version, listen, addresses, port_mapping, sent_bytes, received_bytes }) => {
+    status.subscribe((current) => {
+      const { version, listen, addresses, sent_bytes, received_bytes } = current;
       const totals = { sent: formatSize(sent_bytes), received: formatSize(received_bytes) };
       setText(this.#totals, translate("traffic.totals", totals));
       const port = listen.slice(listen.lastIndexOf(":") + 1);
       setText(this.#about, translate("settings.about", { version, port }));
-      const mapping =
-        port_mapping.state === "disabled"
-          ? ""
-          : translate(`settings.mapping.${port_mapping.state}`);
-      setText(
-        this.#reachability,
-        `${translate("settings.addresses", { addresses: addresses.join(", ") })} ${mapping}`,
-      );
+      const sentences = [
+        translate("settings.addresses", { addresses: addresses.join(", ") }),
+        current.listen_state.endsWith("_taken") && translate("settings.tcpPortTaken", { port }),
+        describeMapping(current.port_mapping),
+      ];
+      setText(this.#reachability, sentences.filter(Boolean).join(" "));
     }, signal);
   }
 }
@@ -224,4 +223,10 @@ async function chooseDirectory(input) {
       },
     }),
   );
+}
+
+/** @param {import("../lib/api.js").Status["port_mapping"]} mapping */
+function describeMapping({ state, tcp_failure }) {
+  if (state === "disabled") return "";
+  return translate(tcp_failure ? "settings.mapping.udpOnly" : `settings.mapping.${state}`);
 }

@@ -12,7 +12,7 @@ use crate::congestion::capacity_probe::Probe;
 
 /// The first wire version with this envelope. It never changes: later versions are negotiated
 /// inside TLS, and may add kinds of envelope, which this version ignores.
-pub(crate) const ENVELOPE_VERSION: u8 = 2;
+const ENVELOPE_VERSION: u8 = 2;
 
 /// The longest sealed datagram. It fits the smallest MTU of IPv6.
 pub(crate) const MAX_SEALED_LEN: usize = 1232;

@@ -15,6 +15,7 @@ use super::listener::UnclaimedStream;
 use super::stream::{HandshakeTraffic, Route, TlsStream};
 use super::tls::OuterTls;
 use super::token::Token;
+use crate::event::OfflineReason;
 use crate::io::socket::Socket;
 use crate::transport::carrier::Class;
 
@@ -234,8 +235,10 @@ impl StreamGroup {
         self.streams[..count].iter().all(TlsStream::is_closed)
     }
 
-    pub(crate) fn is_proxy_silent(&self) -> bool {
-        self.streams.iter().all(TlsStream::is_proxy_silent)
+    /// Returns the proxy's fault, if every stream has failed by one.
+    pub(crate) fn diagnose_proxy(&self) -> Option<OfflineReason> {
+        let reasons: Option<Vec<_>> = self.streams.iter().map(TlsStream::diagnose_proxy).collect();
+        reasons?.pop()
     }
 
     fn get_full_count(&self) -> usize {

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::IpAddr;
 
+use crate::event::OfflineReason;
 use crate::friend::address::Address;
 use crate::io::socket::ByteStream;
 
@@ -10,6 +11,9 @@ const VERSION: u8 = 5;
 const NO_AUTHENTICATION: u8 = 0;
 const CONNECT: u8 = 1;
 const SUCCEEDED: u8 = 0;
+/// The replies that concern the proxy and not the target: not allowed by its rules, command not
+/// supported, and address type not supported.
+const REFUSALS: [u8; 3] = [2, 7, 8];
 
 const IPV4: u8 = 1;
 const HOST: u8 = 3;
@@ -45,6 +49,18 @@ impl SocksHandshake {
     /// Returns whether a SOCKS5 proxy has answered.
     pub(super) fn is_greeted(&self) -> bool {
         self.request.is_none()
+    }
+
+    /// Returns why the proxy has not connected, unless it has tried to.
+    pub(super) fn diagnose_failure(&self) -> Option<OfflineReason> {
+        match (self.is_greeted(), &self.input[..]) {
+            (false, [VERSION, _, ..]) => Some(OfflineReason::ProxyNeedsAuthentication),
+            (false, _) => Some(OfflineReason::ProxyUnreachable),
+            (true, [VERSION, reply, ..]) if REFUSALS.contains(reply) => {
+                Some(OfflineReason::ProxyRefused)
+            }
+            (true, _) => None,
+        }
     }
 
     /// Returns `Ok` once the proxy has connected, and `WouldBlock` until then.

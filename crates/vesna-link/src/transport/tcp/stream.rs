@@ -12,6 +12,7 @@ use super::listener::UnclaimedStream;
 use super::socks::SocksHandshake;
 use super::tls::OuterTls;
 use super::token::Token;
+use crate::event::OfflineReason;
 use crate::friend::address::Address;
 use crate::io::socket::{ByteStream, Socket};
 
@@ -166,9 +167,9 @@ impl TlsStream {
         self.blocked_time.is_none() && !self.is_closed
     }
 
-    /// Returns whether the stream goes through a proxy that has not answered.
-    pub(super) fn is_proxy_silent(&self) -> bool {
-        self.socks.as_ref().is_some_and(|socks| !socks.is_greeted())
+    /// Returns why the stream's proxy has not connected, if that is the proxy's fault.
+    pub(super) fn diagnose_proxy(&self) -> Option<OfflineReason> {
+        self.socks.as_ref()?.diagnose_failure()
     }
 
     /// Reads and writes what it can. Returns whether more may be waiting to be read.

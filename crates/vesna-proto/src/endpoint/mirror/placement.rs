@@ -39,6 +39,8 @@ pub(super) struct Placement {
     /// The number of shards at the end of `shards` that are only retained.
     retained_count: usize,
     pub(super) offers_catalog: bool,
+    /// The shards that the quota would hold, and [`MAX_LISTING_SIZE`] does not.
+    pub(super) skipped_shards: BTreeSet<ShardIndex>,
     selected_bytes: u64,
     listing_size: u64,
     /// The footprint of the selected ordinary shards, the one that repair aims at, and its limit.
@@ -149,7 +151,12 @@ impl Placement {
     fn select_shard(&mut self, index: ShardIndex, entry: ShardEntry, limit_bytes: u64) {
         let selected_bytes = self.selected_bytes + entry.footprint;
         let listing_size = self.listing_size + u64::from(entry.size);
-        if selected_bytes <= limit_bytes && listing_size <= MAX_LISTING_SIZE {
+        if selected_bytes > limit_bytes {
+            return;
+        }
+        if listing_size > MAX_LISTING_SIZE {
+            self.skipped_shards.insert(index);
+        } else {
             (self.selected_bytes, self.listing_size) = (selected_bytes, listing_size);
             self.shards.push((index, entry));
         }
@@ -162,4 +169,25 @@ fn derive_weights(secret: &[u8; 32], count: usize) -> Vec<f64> {
     blake3::Hasher::new_keyed(secret).update(b"weights").finalize_xof().fill(&mut bytes);
     let words = bytes.as_chunks().0.iter().map(|&word| u32::from_be_bytes(word));
     words.map(|word| f64::from(word) / (1u64 << u32::BITS) as f64).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ContentHash;
+
+    #[test]
+    fn shards_beyond_the_listing_limit_are_counted() {
+        let entry = ShardEntry {
+            hash: ContentHash([1; 32]),
+            size: 1 << 20,
+            footprint: 1 << 30,
+            is_priority: false,
+        };
+        let catalog = Catalog { planned_bytes: 40 << 30, slots: vec![Some(entry); 40] };
+        for (quota_bytes, expected_count) in [(400 << 30, 8), (10 << 30, 0)] {
+            let placement = Placement::new(&catalog, &[7; 32], quota_bytes, &BTreeSet::new());
+            assert_eq!(placement.skipped_shards.len(), expected_count);
+        }
+    }
 }

@@ -115,6 +115,10 @@ pub struct MirrorProgress {
     pub hidden_count: usize,
     /// The listed files and shards that have no complete copy.
     pub missing_count: usize,
+    /// The shards that the quota would hold, and that are not read or copied because the mirror's
+    /// list of files has reached its limit. Their files do not count as missing.
+    #[serde(default)]
+    pub skipped_shard_count: usize,
     /// The missing files and shards that are being downloaded.
     pub running_count: usize,
     /// The attempts since the start that ended without a complete copy.
@@ -335,6 +339,7 @@ impl Policy {
             unlisted_count: unlisted().count(),
             hidden_count: unlisted().filter(|copy| !copy.state.is_offered()).count(),
             missing_count,
+            skipped_shard_count: self.listing.placement.skipped_shards.len(),
             running_count: self.queue.count_running(),
             failed_count: self.queue.failed_count,
             is_idle: is_current && self.listing.is_complete && missing_count == unavailable_count,

@@ -30,6 +30,15 @@ export const FRIENDS = {
     "Either the invite was already used, or Vesna was set up anew on their computer. Ask them which, then remove this friend and exchange a new invite.",
   "friend.proxy_unreachable":
     "The proxy does not answer. Start it, or correct its address in Settings.",
+  "friend.proxy_needs_password":
+    "The proxy asks for a password, which Vesna cannot send. Use a proxy without one.",
+  "friend.proxy_refused": "The proxy refuses to connect to this friend’s address. Check its rules.",
+  "friend.invite_without_address":
+    "This invite has no address, as when its maker uses a proxy. Remove this friend, and send them an invite of yours.",
+  "invite.noAddress":
+    "This invite has no address, because you use a proxy. It connects only if you have a friend in common online. Otherwise ask for their invite.",
+  "invite.localAddress":
+    "This invite has only addresses of your local network. From elsewhere, it connects only through a friend in common. Otherwise let Vesna open a port in Settings, or ask for their invite.",
   "friend.friend_outdated":
     "They have not upgraded Vesna yet. You will reconnect once they have, without a new invite.",
   "friend.node_outdated":

@@ -33,6 +33,10 @@ export const MIRROR = {
   "mirror.hasCustodian": "While you have a custodian, it offers none of the catalog’s files.",
   "mirror.missing": "Still to copy: {count}.",
   "mirror.unlisted": "Copies that the catalog does not list for this mirror: {count}.",
+  "mirror.skipped":
+    "Parts of the catalog that are left out: {count}. One mirror lists at most about 120,000 files.",
+  "mirror.writeFailure":
+    "The mirror cannot write to its disk, and offers nothing until it can. Check the disk.",
   "mirror.loadFailure": "The mirror cannot read its copies. Check the disk.",
   "mirror.purge": "Delete unlisted copies",
   "mirror.purgeTitle": "Delete the copies that the catalog does not list?",

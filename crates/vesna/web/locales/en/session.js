@@ -51,7 +51,7 @@ export const SESSION = {
   "wipe.absentFiles":
     "The disk or folder of these recordings is absent. Connect it, and delete them yourself:",
   "wipe.hiddenFiles":
-    "Vesna has also run without the disks of these folders. Disconnect the disks, and delete the files that then appear:",
+    "A disk is mounted on each of these folders, and may hide earlier files. Disconnect the disks, and delete the files that then appear:",
   "wipe.undeletedFiles": "These files have changed, or could not be deleted. Delete them yourself:",
   "wipe.ownFiles": "You had these files before you requested them, so they were kept:",
   "wipe.missingFiles":

@@ -14,6 +14,10 @@ export const SETTINGS = {
   "settings.portMappingHint":
     "Try this when a friend cannot connect. It leaves an entry in the router that others on your local network can see.",
   "settings.mapping.pending": "Waiting for the router.",
+  "settings.tcpPortTaken":
+    "Another program uses TCP port {port}, so friends cannot reach you over TCP. Close it, and restart Vesna.",
+  "settings.mapping.udpOnly":
+    "The router has opened the port for UDP only. Friends whose network blocks UDP cannot reach you.",
   "settings.mapping.mapped": "The router has opened the port.",
   "settings.mapping.failed": "The router did not open the port. Turn on UPnP in its settings.",
   "settings.address": "My address for invites",
@@ -27,7 +31,7 @@ export const SETTINGS = {
     "For a network that blocks your friends’ addresses, such as 127.0.0.1:1080. You then reach only friends with an open port, and the proxy sees their addresses.",
   "settings.save": "Save",
   "settings.saved": "Settings saved.",
-  "settings.about": "Vesna {version} · port {port} (UDP and TCP)",
+  "settings.about": "Vesna {version} · port {port}",
 
   "traffic.title": "Traffic",
   "traffic.graph": "Traffic in the last 2 minutes",

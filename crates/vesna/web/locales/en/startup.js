@@ -34,9 +34,11 @@ export const STARTUP = {
   "error.already_set_up":
     "Vesna has already been set up, probably in another tab. What you entered here was not applied. Reload this page; the passphrase can be changed in Settings.",
   "error.restore_destroys_deposits":
-    "Nothing was restored: that would destroy your friends’ deposits, which may be their only copies. Unlock Vesna, and delete them in Library or with “vesna deposit delete”. If you have lost the passphrase and accept the loss, run “vesna stop”, start Vesna again, and restore then.",
+    "Nothing was restored: that would destroy your friends’ deposits, which may be their only copies. Unlock Vesna, and delete them in Library or with “vesna deposit delete”. If you have lost the passphrase and accept the loss, run “vesna wipe”, start Vesna again, and restore then.",
   "error.restore_destroys_key":
-    "Nothing was restored: that would destroy your publishing key, which is not in this backup and was never exported. Unlock Vesna, and export it with “vesna publisher export”. If you have lost the passphrase and accept the loss, run “vesna stop”, start Vesna again, and restore then.",
+    "Nothing was restored: that would destroy your publishing key, which is not in this backup and was never exported. Unlock Vesna, and export it with “vesna publisher export”. If you have lost the passphrase and accept the loss, run “vesna wipe”, start Vesna again, and restore then.",
+  "error.restore_needs_running_node":
+    "Nothing was restored: this computer may have your friends’ deposits or a publishing key, which that would destroy. Unlock Vesna first. If you cannot, and accept the loss, run “vesna wipe”, start Vesna again, and restore then.",
   "error.missing_config_file":
     "The file config.toml in Vesna’s data folder is missing or empty. Restore it, or write “version = 2” in it for the default settings.",
   "error.inaccessible_config_file":

@@ -14,6 +14,10 @@ export const SETTINGS = {
   "settings.portMappingHint":
     "Включите, если друг не может соединиться. В роутере останется запись, видимая другим в вашей локальной сети.",
   "settings.mapping.pending": "Ждём ответа роутера.",
+  "settings.tcpPortTaken":
+    "TCP-порт {port} занят другой программой, поэтому друзья не могут подключиться к вам по TCP. Закройте её и перезапустите Vesna.",
+  "settings.mapping.udpOnly":
+    "Роутер открыл порт только для UDP. Друзья, у которых UDP заблокирован, не смогут к вам подключиться.",
   "settings.mapping.mapped": "Роутер открыл порт.",
   "settings.mapping.failed": "Роутер не открыл порт. Включите UPnP в его настройках.",
   "settings.address": "Мой адрес для приглашений",
@@ -27,7 +31,7 @@ export const SETTINGS = {
     "Для сети, где заблокированы адреса друзей. Например, 127.0.0.1:1080. Через прокси доступны только друзья с открытым портом, и он видит их адреса.",
   "settings.save": "Сохранить",
   "settings.saved": "Настройки сохранены.",
-  "settings.about": "Vesna {version} · порт {port} (UDP и TCP)",
+  "settings.about": "Vesna {version} · порт {port}",
 
   "traffic.title": "Трафик",
   "traffic.graph": "Трафик за последние 2 минуты",
