@@ -1,39 +1,40 @@
 //! The collections and editions that the library holds, and their offers.
 //!
 //! A collection belongs to a directory: the user made it there, or fetched it into it. It is offered
-//! while one of its files is. A catalog or a statement has no directory, and is always offered.
+//! while one of its files is, unless it is the user's own and names something withdrawn or hidden.
+//! A catalog or a statement has no directory, and is always offered.
 
 mod backup;
 mod creation;
 mod deposit;
 mod fetched;
 mod following;
-mod member_paths;
 mod offering;
-mod sealing;
+mod record;
+mod revision;
 mod signing;
+mod state;
+mod storage;
 
-use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use vesna_proto::deposit::Removal;
 use vesna_proto::tree;
 use vesna_proto::{ContentHash, FileInfo, Locator, ReadError, Term};
 
 pub(super) use self::backup::StatementBackup;
-pub(crate) use self::deposit::is_successor;
+pub(crate) use self::deposit::{DepositList, ListState, is_successor};
 pub use self::following::Follow;
 use self::following::KnownEditions;
-use self::offering::{Offering, Record, ServedFile};
+use self::offering::{Offering, ServedFile};
+use self::record::Origin;
+pub use self::state::{CollectionCause, CollectionState};
+use self::storage::Ending;
 use super::{Library, Omission, OmissionReason, rules};
-use crate::directory::SharedDocument;
-use crate::{CollectionClaim, DataDirectory, DocumentFormat, Error, Event, Publishers, Resolution};
-
-/// Version 1 has only collections that the user made.
-const FORMAT: DocumentFormat = DocumentFormat::new("collections", &[Some]);
+use crate::{CollectionClaim, DataDirectory, Error, Publishers, Resolution};
 
 const MAX_OMISSION_COUNT: usize = 10;
 
@@ -54,31 +55,29 @@ pub struct OwnCollection {
     pub claim: CollectionClaim,
     /// Whether it is offered.
     pub state: CollectionState,
+    /// Why `state` is not [`CollectionState::Offered`].
+    pub cause: Option<CollectionCause>,
+    /// The listed path that `cause` is about, if it is about one.
+    pub cause_path: Option<String>,
+    /// The number of offered files in the directory that it does not list.
+    pub unlisted_count: u64,
     /// Whether somebody else made it, and the user has fetched and shared it.
     pub is_fetched: bool,
     /// The first files in the directory that it cannot list until the user or the disk acts.
     pub omissions: Vec<Omission>,
 }
 
-/// Whether an [`OwnCollection`] is offered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum CollectionState {
-    /// It is, and so is each of its files.
-    Offered,
-    /// It is, but one of its files is absent, renamed or changed.
-    Incomplete,
-    /// Not while none of its files is offered, or its directory is not shared.
-    Suspended,
-    /// Not until it is made again or that file is offered again, because it named a withdrawn file
-    /// or a hidden directory.
-    Outdated,
-}
-
 pub(super) struct Collections {
-    /// The newest last.
-    offerings: SharedDocument<Vec<Arc<Offering>>>,
-    known_editions: SharedDocument<KnownEditions>,
+    /// Ordered by directory.
+    offerings: RwLock<Arc<Vec<Arc<Offering>>>>,
+    /// Held while `offerings` is changed and stored. Readers never take it.
+    offerings_writer: Mutex<()>,
+    /// Counts the changes of `offerings`.
+    revision: AtomicU64,
+    /// Whether a deposit needs the editions that have a successor.
+    keeps_history: AtomicBool,
+    known_editions: RwLock<Arc<KnownEditions>>,
+    known_editions_writer: Mutex<()>,
     /// What the disk has refused to store in `known_editions`, one element for each link.
     unsaved_resolutions: Mutex<Vec<Resolution>>,
     publishers: Publishers,
@@ -86,9 +85,14 @@ pub(super) struct Collections {
 
 impl Collections {
     pub(super) fn load(directory: &DataDirectory) -> Result<Self, Error> {
+        let known_editions = directory.get_row(following::KNOWN_EDITIONS, &())?.unwrap_or_default();
         Ok(Self {
-            offerings: SharedDocument::load(directory, FORMAT)?,
-            known_editions: SharedDocument::load(directory, following::FORMAT)?,
+            offerings: RwLock::new(Arc::new(storage::load_offerings(directory)?)),
+            offerings_writer: Mutex::default(),
+            revision: AtomicU64::new(0),
+            keeps_history: AtomicBool::new(false),
+            known_editions: RwLock::new(Arc::new(known_editions)),
+            known_editions_writer: Mutex::default(),
             unsaved_resolutions: Mutex::default(),
             publishers: Publishers::load(directory)?,
         })
@@ -101,11 +105,11 @@ impl Library {
         &self.collections.publishers
     }
 
-    /// Returns the collections of the shared directories, the newest last.
+    /// Returns the collections of the shared directories, ordered by path. It reads the disk.
     pub fn list_collections(&self) -> Vec<OwnCollection> {
-        let offerings = self.collections.offerings.get_snapshot();
-        (offerings.iter().filter_map(|offering| self.describe_collection(offering)))
-            .filter(|listed| !listed.is_fetched || listed.state != CollectionState::Suspended)
+        (self.get_offerings().iter())
+            .filter(|offering| offering.is_own() || self.is_offered(offering))
+            .filter_map(|offering| self.describe_collection(offering))
             .collect()
     }
 
@@ -113,18 +117,17 @@ impl Library {
     /// downloads has it. Its files stay shared.
     pub fn remove_collection(&self, path: &Path) -> Result<(), Error> {
         let root = self.resolve_known_path(path);
-        self.update_offerings(|offerings| {
+        self.update_offerings(Ending::Withdrawn, |offerings| {
             let is_target =
-                |old: &mut Arc<Offering>| old.path() == Some(&root) && !old.record.is_removed;
+                |old: &mut Arc<Offering>| old.path() == Some(&root) && !old.record.is_removed();
             let old = (offerings.extract_if(.., is_target).last())
                 .ok_or_else(|| Error::NoCollection { path: path.to_owned() })?;
-            if old.record.is_in_downloads {
-                offerings.push(Arc::new(Record { is_removed: true, ..old.record.clone() }.into()));
+            if old.record.is_in_downloads() {
+                let origin = Origin::Fetched { is_in_downloads: true, is_removed: true };
+                offerings.push(old.with_origin(origin));
             }
             Ok(())
-        })?;
-        self.record_removal(Removal { path: root, hashes: Vec::new(), has_files: false });
-        Ok(())
+        })
     }
 
     /// Returns the description and the content of each offered collection, edition and statement.
@@ -138,47 +141,23 @@ impl Library {
             .pop()
     }
 
-    /// Erases the fetched collections that left the shares, and seals or unseals the user's own.
+    /// Takes the withdrawn files out of the user's own collections, and erases the fetched ones
+    /// that have left the shares. A second call changes nothing.
     pub(super) fn prune_collections(&self) -> Result<(), Error> {
-        self.update_offerings(|offerings| {
-            let policy = self.get_policy();
-            offerings.retain(|offering| {
-                let is_shared =
-                    offering.path().is_none_or(|path| policy.find_share(path).is_some());
-                match offering.record {
-                    Record { is_in_downloads: true, .. } => true,
-                    Record { is_removed: true, .. } => false,
-                    Record { is_fetched: true, .. } => {
-                        is_shared && offering.has_indexed_member(self)
-                    }
-                    Record { .. } => true,
-                }
-            });
+        self.update_offerings(Ending::Withdrawn, |offerings| {
+            self.prune_fetched_collections(offerings);
             for offering in offerings {
-                if offering.record.is_removed
-                    && offering.path().is_some_and(|path| policy.find_share(path).is_none())
-                {
-                    *offering =
-                        Arc::new(Record { is_removed: false, ..offering.record.clone() }.into());
-                }
-                if let Some(record) = self.update_seal(offering)? {
-                    *offering = Arc::new(record.into());
+                if let Some(record) = self.revise_collection(offering)? {
+                    *offering = Offering::new(record);
                 }
             }
             Ok(())
         })
     }
 
-    /// Returns the hashes of the files in the user's own collections.
-    pub(super) fn list_member_hashes(&self) -> HashSet<ContentHash> {
-        let offerings = self.collections.offerings.get_snapshot();
-        let own = offerings.iter().filter(|offering| !offering.record.is_fetched);
-        own.flat_map(|offering| offering.members()).map(|member| member.hash).collect()
-    }
-
     /// Returns whether a catalog or a statement is offered.
     pub(super) fn has_standalone_editions(&self) -> bool {
-        self.collections.offerings.get_snapshot().iter().any(|offering| offering.path().is_none())
+        self.get_offerings().iter().any(|offering| offering.path().is_none())
     }
 
     /// Returns the offered collections for whose locators and terms `is_match` holds.
@@ -214,56 +193,54 @@ impl Library {
         is_match: impl Fn(&ServedFile) -> bool,
         convert: impl Fn(&Arc<ServedFile>) -> T,
     ) -> Vec<T> {
-        (self.collections.offerings.get_snapshot().iter())
+        (self.get_offerings().iter())
             .flat_map(|offering| offering.files.iter().map(move |served| (offering, served)))
-            .filter(|(offering, served)| is_match(served) && offering.is_offered(self))
+            .filter(|(offering, served)| is_match(served) && self.is_offered(offering))
             .map(|(_, served)| convert(served))
             .collect()
     }
 
     fn describe_collection(&self, offering: &Offering) -> Option<OwnCollection> {
-        let (path, title) = (offering.path()?.to_owned(), offering.record.title.clone());
-        let mut file = offering.record.file.clone();
+        let root = offering.path()?;
+        let mut file = offering.record.edition.file.clone();
         let mut claim = self.extract_claim(&mut file)?;
         claim.stable_link = claim.stable_link.map(|link| self.find_root_link(link));
-        let (state, is_fetched) = (offering.get_state(self), offering.record.is_fetched);
-        let mut omissions = self.list_omissions(Some(&path), 0, usize::MAX).omissions;
-        let root = &path;
-        for share in &self.schedule.lock().shares {
-            let unlisted = share.omissions.unlisted.values();
-            omissions.extend(unlisted.filter(|found| found.path.starts_with(root)).cloned());
-        }
-        omissions.retain(|Omission { reason, path }| match reason {
-            OmissionReason::Download => !is_fetched,
-            OmissionReason::SymbolicLink => {
-                !is_fetched && rules::is_recording(path) && !self.is_internal_link(root, path)
-            }
-            _ => *reason < OmissionReason::Withdrawn,
-        });
-        omissions.truncate(MAX_OMISSION_COUNT);
+        let state = self.get_state(offering);
+        let (cause, cause_path) = self.find_cause(offering, root, state).unzip();
         Some(OwnCollection {
-            path,
-            title,
+            path: root.to_owned(),
+            title: offering.record.title.clone(),
             name: file.name,
             hash: file.hash,
             claim,
             state,
-            is_fetched,
-            omissions,
+            cause,
+            cause_path: cause_path.flatten(),
+            unlisted_count: self.count_unlisted_files(offering, root),
+            is_fetched: !offering.is_own(),
+            omissions: self.list_collection_omissions(offering, root),
         })
     }
 
-    fn update_offerings<T>(
-        &self,
-        change: impl FnOnce(&mut Vec<Arc<Offering>>) -> Result<T, Error>,
-    ) -> Result<T, Error> {
-        let before = self.collections.offerings.get_snapshot();
-        let result = self.collections.offerings.update(change)?;
-        if !Arc::ptr_eq(&before, &self.collections.offerings.get_snapshot()) {
-            self.events.push(Event::LibraryChanged);
-            // What was known about the link of an erased collection goes with it.
-            self.update_known_editions(|_| Ok(()))?;
-        }
-        Ok(result)
+    fn list_collection_omissions(&self, offering: &Offering, root: &Path) -> Vec<Omission> {
+        let mut omissions = self.list_omissions(Some(root), 0, usize::MAX).omissions;
+        omissions.retain(|Omission { reason, path }| match reason {
+            OmissionReason::Download => offering.is_own(),
+            OmissionReason::SymbolicLink => {
+                offering.is_own() && rules::is_recording(path) && !self.is_internal_link(root, path)
+            }
+            _ => *reason < OmissionReason::Withdrawn,
+        });
+        omissions.truncate(MAX_OMISSION_COUNT);
+        omissions
+    }
+
+    /// Returns whether the symbolic link `path` leads to an accepted or withdrawn file below `root`,
+    /// and so adds no recording.
+    fn is_internal_link(&self, root: &Path, path: &Path) -> bool {
+        path.canonicalize().is_ok_and(|target| {
+            target.starts_with(root)
+                && (self.get_entry(&target).is_some() || self.is_path_withdrawn(&target))
+        })
     }
 }

@@ -1,43 +1,117 @@
 //! The collections, catalogs and statements as a deposit sees them.
 
-use vesna_proto::deposit::{FileOrigin, LibraryFile, Member};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use vesna_proto::deposit::FileOrigin;
 use vesna_proto::mirror::Catalog;
 use vesna_proto::{ContentHash, FileInfo};
 
+use super::CollectionState;
 use super::offering::Offering;
+use super::record::StoredEdition;
+use super::storage::Ending;
 use crate::library::Library;
-use crate::{Announcement, Edition, EditionKind};
+use crate::{Announcement, Edition, EditionKind, Error};
+
+/// An edition of a collection or a catalog, or a statement.
+pub(crate) struct DepositList {
+    pub(crate) file: FileInfo,
+    pub(crate) content: Arc<[u8]>,
+    /// The directory of a collection.
+    pub(crate) directory: Option<PathBuf>,
+    /// The files of the user's own collection, or the shards of a catalog.
+    pub(crate) members: Vec<ContentHash>,
+    /// The hashes that this edition had before withdrawals took files out of it.
+    pub(crate) replaces: Vec<ContentHash>,
+    pub(crate) state: ListState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ListState {
+    /// Each of its files is offered.
+    Complete,
+    /// One of its files is absent, renamed or changed.
+    Incomplete,
+    /// It names a withdrawn file or a hidden directory.
+    Hidden,
+}
 
 impl Library {
-    /// Returns the offered editions and statements, each with its shards if it is a catalog.
-    pub(crate) fn list_deposit_editions(&self) -> Vec<(LibraryFile, Vec<ContentHash>)> {
-        let mut editions = Vec::new();
-        let offerings = self.collections.offerings.get_snapshot();
-        for offering in offerings.iter().filter(|offering| offering.is_offered(self)) {
-            for served in &offering.files {
-                let (name, file) = (served.file.name.clone(), served.file.clone());
-                let mut listed =
-                    LibraryFile::new(file, FileOrigin::Collection { name, directory: None });
-                let mut shards = Vec::new();
-                if served.file.hash == offering.record.file.hash {
-                    shards = list_shards(offering).unwrap_or_default();
-                    // The list of a fetched collection is public already.
-                    let files = offering
-                        .collection
-                        .iter()
-                        .filter(|_| !offering.record.is_fetched)
-                        .flat_map(|listed| &listed.members);
-                    listed.members = (files.map(|member| Member::new(member.hash, &member.path)))
-                        .chain(shards.iter().map(|&hash| Member::new(hash, "")))
-                        .collect();
-                    listed.origin =
-                        FileOrigin::from_collection(served.file.name.clone(), offering.path());
-                }
-                listed.content = Some(served.content.clone());
-                editions.push((listed, shards));
+    /// Returns every kept edition of the user's, the oldest of each title first, and the offered
+    /// statements and fetched collections.
+    pub(crate) fn list_deposit_lists(&self) -> Vec<DepositList> {
+        let mut lists = Vec::new();
+        for offering in self.get_offerings().iter() {
+            if offering.is_own() {
+                self.append_own_editions(offering, &mut lists);
+            } else if self.is_offered(offering) {
+                lists.extend(offering.files.iter().enumerate().map(|(index, served)| DepositList {
+                    file: served.file.clone(),
+                    content: served.content.clone(),
+                    directory: offering.record.path.clone().filter(|_| index == 0),
+                    members: Vec::new(),
+                    replaces: Vec::new(),
+                    state: ListState::Complete,
+                }));
             }
         }
-        editions
+        lists
+    }
+
+    fn append_own_editions(&self, offering: &Offering, lists: &mut Vec<DepositList>) {
+        for (edition, listed) in offering.record.iter_editions().zip(offering.iter_collections()) {
+            let (members, state) = match offering.path().zip(listed) {
+                Some((root, listed)) => (
+                    listed.members.iter().map(|member| member.hash).collect(),
+                    match self.compute_state(offering, root, listed) {
+                        CollectionState::Offered => ListState::Complete,
+                        CollectionState::Incomplete | CollectionState::Suspended => {
+                            ListState::Incomplete
+                        }
+                        CollectionState::Outdated => ListState::Hidden,
+                    },
+                ),
+                None => (list_shards(&edition.content).unwrap_or_default(), ListState::Complete),
+            };
+            let is_newest = edition.file.hash == offering.record.edition.file.hash;
+            lists.push(DepositList {
+                file: if is_newest { offering.files[0].file.clone() } else { edition.file.clone() },
+                content: edition.content[..].into(),
+                directory: offering.record.path.clone(),
+                members,
+                replaces: edition.replaces.clone(),
+                state,
+            });
+        }
+    }
+
+    /// Returns a number that changes with the stored lists. Their states change with
+    /// [`Self::get_revision`] too.
+    pub(crate) fn get_collections_revision(&self) -> u64 {
+        self.collections.revision.load(Ordering::Acquire)
+    }
+
+    /// Sets whether a new edition keeps those before it, until [`Self::discard_editions_before`].
+    pub fn keep_edition_history(&self, is_kept: bool) {
+        self.collections.keeps_history.store(is_kept, Ordering::Relaxed);
+    }
+
+    /// Erases the editions before the one with `released_hash`, durably.
+    pub fn discard_editions_before(&self, released_hash: &ContentHash) -> Result<(), Error> {
+        self.update_offerings(Ending::Replaced, |offerings| {
+            for offering in offerings {
+                let is_released = |edition: &StoredEdition| edition.file.hash == *released_hash;
+                let index = offering.record.iter_editions().position(is_released);
+                if let Some(index @ 1..) = index {
+                    let mut record = offering.record.clone();
+                    record.earlier_editions.drain(..index);
+                    *offering = Offering::new(record);
+                }
+            }
+            Ok(())
+        })
     }
 }
 
@@ -73,9 +147,7 @@ pub(crate) fn is_successor(
     }
 }
 
-fn list_shards(offering: &Offering) -> Option<Vec<ContentHash>> {
-    let announcement =
-        offering.announcement.clone().filter(|found| found.kind == EditionKind::Catalog)?;
-    let edition = Edition::new(announcement, &offering.record.content[..]).ok()?;
-    Some(Catalog::decode(edition.body()).ok()?.iter_shard_hashes().collect())
+fn list_shards(content: &[u8]) -> Option<Vec<ContentHash>> {
+    let (_, body) = Edition::split_catalog(content)?;
+    Some(Catalog::decode(body).ok()?.iter_shard_hashes().collect())
 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use vesna_proto::ContentHash;
 
-use super::offering::{Offering, Record};
+use super::offering::Offering;
+use super::record::{Origin, Record, StoredEdition};
+use super::storage::Ending;
 use crate::collection::describe_unsigned;
 use crate::library::Library;
 use crate::{Announcement, Collection, Error, Relocation};
@@ -26,66 +28,38 @@ impl Library {
         let unsigned = describe_unsigned(&collection, content);
         let signed = (announcement.cloned())
             .and_then(|found| Some(found.confirm_collection(&collection, content)?.to_file_info()));
-        self.update_offerings(|offerings| {
+        self.update_offerings(Ending::Replaced, |offerings| {
+            if offerings.iter().any(|old| old.path() == Some(&root) && old.is_own()) {
+                return Ok(());
+            }
             let old = offerings.extract_if(.., |offering| offering.path() == Some(&root)).last();
-            let mut record = match old {
-                Some(old)
-                    if !old.record.is_fetched
-                        || (old.record.file.hash == unsigned.hash && signed.is_none())
-                        || old.collection.as_ref().is_some_and(|old| {
-                            old.publisher_key == collection.publisher_key
-                                && old.serial > collection.serial
-                        }) =>
-                {
-                    old.record.clone()
+            let is_removed = old.as_ref().is_some_and(|old| old.record.is_removed());
+            let adds_nothing = signed.is_none();
+            let edition = StoredEdition::new(signed.unwrap_or(unsigned), content);
+            let mut record = Record::new(Some(&root), &collection.title, edition);
+            if let Some(old) = old
+                && let Some(listed) = &old.collection
+                && listed.publisher_key == collection.publisher_key
+            {
+                // The redirects to the key are found only through the first key's link.
+                record.statements.clone_from(&old.record.statements);
+                let is_same = old.record.edition.file.hash == record.edition.file.hash;
+                if listed.serial > collection.serial || (is_same && adds_nothing) {
+                    record = old.record.clone();
                 }
-                old => {
-                    // The redirects to the key are found only through the first key's link.
-                    let has_same_key = |old: &Arc<Offering>| {
-                        let listed = old.collection.as_ref();
-                        listed.is_some_and(|old| old.publisher_key == collection.publisher_key)
-                    };
-                    let is_removed = old.as_ref().is_some_and(|old| old.record.is_removed);
-                    let statements =
-                        old.filter(has_same_key).map(|old| old.record.statements.clone());
-                    let file = signed.unwrap_or(unsigned);
-                    let record = Record::new(Some(&root), &collection.title, file, content);
-                    Record {
-                        is_fetched: true,
-                        is_removed,
-                        statements: statements.unwrap_or_default(),
-                        ..record
-                    }
-                }
-            };
-            record.is_in_downloads = record.is_fetched;
-            offerings.push(Arc::new(record.into()));
+            }
+            record.origin = Origin::Fetched { is_in_downloads: true, is_removed };
+            offerings.push(Offering::new(record));
             Ok(())
         })
     }
 
-    /// Durably moves the fetched collection of `old_directory` to `directory`.
-    pub fn move_fetched_collection(
-        &self,
-        old_directory: &Path,
-        directory: &Path,
-    ) -> Result<(), Error> {
-        let [old_root, root] = [old_directory, directory].map(|path| self.resolve_known_path(path));
-        let relocation = Relocation::new(Some(&old_root), &root);
-        relocation.map_or(Ok(()), |relocation| self.relocate_fetched_collections(&relocation))
-    }
-
     /// Durably moves the fetched collections whose directories have moved with the data directory.
-    pub(in crate::library) fn relocate_fetched_collections(
-        &self,
-        relocation: &Relocation,
-    ) -> Result<(), Error> {
-        self.update_offerings(|offerings| {
-            for offering in offerings.iter_mut().filter(|offering| offering.record.is_fetched) {
-                if let Some(path) = offering.path().and_then(|path| relocation.find_new_path(path))
-                {
-                    *offering =
-                        Arc::new(Record { path: Some(path), ..offering.record.clone() }.into());
+    pub(crate) fn relocate_fetched_collections(&self, relocation: &Relocation) -> Result<(), Error> {
+        self.update_offerings(Ending::Replaced, |offerings| {
+            for offering in offerings.iter_mut().filter(|offering| !offering.is_own()) {
+                if let Some(path) = offering.path().and_then(|path| relocation.find_new_path(path)) {
+                    *offering = Offering::new(Record { path: Some(path), ..offering.record.clone() });
                 }
             }
             Ok(())
@@ -94,23 +68,16 @@ impl Library {
 
     /// Returns the stored content of the collection with `hash`, if the list of downloads has it.
     pub(crate) fn read_fetched_collection(&self, hash: &ContentHash) -> Option<Vec<u8>> {
-        let offerings = self.collections.offerings.get_snapshot();
+        let offerings = self.get_offerings();
         let mut records = offerings.iter().map(|offering| &offering.record);
-        let record = records.find(|record| record.is_in_downloads && record.file.hash == *hash)?;
-        Some(record.content.clone()).filter(|content| !content.is_empty())
-    }
-
-    /// Returns the hashes that the collection of the canonical `directory` lists.
-    pub(in crate::library) fn list_edition_hashes(&self, directory: &Path) -> Vec<ContentHash> {
-        let offerings = self.collections.offerings.get_snapshot();
-        let editions = offerings.iter().filter(|offering| offering.path() == Some(directory));
-        editions.flat_map(|offering| offering.members()).map(|member| member.hash).collect()
+        let record =
+            records.find(|record| record.is_in_downloads() && record.edition.file.hash == *hash)?;
+        Some(record.edition.content.clone())
     }
 
     /// Returns whether the user has made the collection with `hash`.
     pub fn is_own_collection(&self, hash: &ContentHash) -> bool {
-        let offerings = self.collections.offerings.get_snapshot();
-        offerings.iter().any(|own| own.record.file.hash == *hash && !own.record.is_fetched)
+        self.get_offerings().iter().any(|own| own.record.edition.file.hash == *hash && own.is_own())
     }
 
     /// Records that the list of downloads has collections in no other than `directories`. The
@@ -118,17 +85,37 @@ impl Library {
     pub fn retain_fetched_collections(&self, directories: &[PathBuf]) -> Result<(), Error> {
         let roots: HashSet<_> =
             directories.iter().map(|path| self.resolve_known_path(path)).collect();
-        let has_released = self.update_offerings(|offerings| {
-            let mut has_released = false;
-            for offering in offerings.iter_mut().filter(|offering| offering.record.is_in_downloads)
-            {
+        self.update_offerings(Ending::Withdrawn, |offerings| {
+            for offering in offerings.iter_mut().filter(|offering| offering.record.is_in_downloads()) {
                 if offering.path().is_none_or(|path| !roots.contains(path)) {
-                    let record = Record { is_in_downloads: false, ..offering.record.clone() };
-                    (*offering, has_released) = (Arc::new(record.into()), true);
+                    let is_removed = offering.record.is_removed();
+                    *offering =
+                        offering.with_origin(Origin::Fetched { is_in_downloads: false, is_removed });
                 }
             }
-            Ok(has_released)
-        })?;
-        if has_released { self.prune_collections() } else { Ok(()) }
+            self.prune_fetched_collections(offerings);
+            Ok(())
+        })
+    }
+
+    /// Keeps a fetched collection while the list of downloads has it, or the library one of its files.
+    pub(super) fn prune_fetched_collections(&self, offerings: &mut Vec<Arc<Offering>>) {
+        offerings.retain_mut(|offering| {
+            let (Origin::Fetched { is_in_downloads, is_removed }, Some(root)) =
+                (offering.record.origin, offering.path())
+            else {
+                return true;
+            };
+            let is_shared = self.find_share(root).is_some();
+            if !is_in_downloads {
+                let mut paths =
+                    offering.members().iter().flat_map(|member| self.list_own_paths(&member.hash));
+                return is_shared && !is_removed && paths.any(|path| path.starts_with(root));
+            }
+            if is_removed && !is_shared {
+                *offering = offering.with_origin(Origin::Fetched { is_in_downloads, is_removed: false });
+            }
+            true
+        });
     }
 }

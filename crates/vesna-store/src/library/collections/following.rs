@@ -10,14 +10,16 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo};
 
-use super::offering::Record;
+use super::offering::Offering;
+use super::record::Record;
+use super::storage::Ending;
 use crate::library::Library;
 use crate::{
-    Announcement, Collection, CollectionClaim, CollectionMember, DocumentFormat, EditionStatus,
+    Announcement, Changeset, Collection, CollectionClaim, CollectionMember, EditionStatus, Table,
     Error, PublisherError, PublisherKey, Resolution, StableLink,
 };
 
-pub(super) const FORMAT: DocumentFormat = DocumentFormat::new("editions", &[]);
+pub(super) const KNOWN_EDITIONS: Table<(), KnownEditions> = Table::new("editions");
 
 /// Each followed link costs the network two or three floods every 6 hours.
 const MAX_FOLLOW_COUNT: usize = 100;
@@ -51,7 +53,6 @@ pub(super) struct KnownEditions {
     pub(super) announcements: Vec<Announcement>,
     pub(super) follows: Vec<Arc<Follow>>,
     /// The keys of the statements from a backup, each until another link of interest keeps it.
-    #[serde(default)]
     pub(super) restored_keys: Vec<PublisherKey>,
 }
 
@@ -61,7 +62,7 @@ impl Library {
         // A resolution leaves this list after it was saved, so the list is read first.
         let unsaved = self.collections.unsaved_resolutions.lock().clone();
         let (known, offerings) =
-            (self.get_known_editions(), self.collections.offerings.get_snapshot());
+            (self.get_known_editions(), self.get_offerings());
         let mut resolution = Resolution::new(link);
         let held = offerings
             .iter()
@@ -79,7 +80,7 @@ impl Library {
     /// Returns whether the key of `link` is revoked or redirected, or whether the redirects that
     /// led to it when the edition before `serial` was fetched now lead elsewhere.
     pub fn is_key_retired(&self, link: &StableLink, serial: u64) -> bool {
-        let offerings = self.collections.offerings.get_snapshot();
+        let offerings = self.get_offerings();
         let editions = offerings.iter().filter_map(|held| Some((held, held.collection.as_ref()?)));
         let newest = editions
             .filter(|(_, listed)| listed.serial <= serial)
@@ -143,12 +144,12 @@ impl Library {
             Ok(())
         })?;
         let keys: HashSet<_> = resolution.iter_announcements().map(|found| found.key).collect();
-        self.update_offerings(|offerings| {
-            for offering in offerings.iter_mut().filter(|offering| offering.record.is_fetched) {
+        self.update_offerings(Ending::Replaced, |offerings| {
+            for offering in offerings.iter_mut().filter(|offering| !offering.is_own()) {
                 let key = offering.collection.as_ref().and_then(|listed| listed.publisher_key);
                 if key.is_some_and(|key| keys.contains(&key)) {
                     *offering =
-                        Arc::new(add_announcements(&offering.record, key, resolution).into());
+                        Offering::new(add_announcements(&offering.record, key, resolution));
                 }
             }
             Ok(())
@@ -266,10 +267,12 @@ impl Library {
         &self,
         change: impl FnOnce(&mut KnownEditions) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        self.collections.known_editions.update(|known| {
-            let result = change(known)?;
+        let _writer = self.collections.known_editions_writer.lock();
+        let old = self.get_known_editions();
+        let mut known = KnownEditions::clone(&old);
+        let result = change(&mut known)?;
             let (offerings, own_key) =
-                (self.collections.offerings.get_snapshot(), self.publishers().get_own_key());
+                (self.get_offerings(), self.publishers().get_own_key());
             let own = known.announcements.iter().filter(|found| Some(found.key) == own_key);
             let publishers = self.publishers().list_known();
             let links = (known.follows.iter().map(|follow| follow.link.clone()))
@@ -288,12 +291,17 @@ impl Library {
             let restored_links = known.restored_keys.iter().copied().map(to_statement_link);
             kept_hashes.extend(restored_links.flat_map(list_winners));
             known.announcements.retain(|found| kept_hashes.remove(&(found.key, found.hash)));
-            Ok(result)
-        })
+        if known != *old {
+            let mut changes = Changeset::default();
+            changes.put(KNOWN_EDITIONS, &(), &known);
+            self.directory.commit(changes)?;
+            *self.collections.known_editions.write() = Arc::new(known);
+        }
+        Ok(result)
     }
 
     fn get_known_editions(&self) -> Arc<KnownEditions> {
-        self.collections.known_editions.get_snapshot()
+        self.collections.known_editions.read().clone()
     }
 }
 
@@ -340,9 +348,9 @@ fn add_announcements(
         record.statements.push(statement.clone());
     }
     if let Some(edition) = &resolution.edition
-        && (edition.hash, Some(edition.key)) == (record.file.hash, key)
+        && (edition.hash, Some(edition.key)) == (record.edition.file.hash, key)
     {
-        record.file = edition.to_file_info();
+        record.edition.file = edition.to_file_info();
     }
     record
 }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use super::following::to_statement_link;
-use super::offering::{Offering, Record};
+use super::offering::Offering;
+use super::record::{Record, StoredEdition};
+use super::storage::Ending;
 use crate::collection::Signer;
 use crate::library::Library;
 use crate::{
@@ -20,21 +22,24 @@ impl Library {
         totals: EditionTotals,
         body: &[u8],
     ) -> Result<Edition, Error> {
-        self.update_offerings(|offerings| {
-            offerings
-                .retain(|offering| offering.path().is_some() || !offering.is_edition_of(title));
+        self.update_offerings(Ending::Replaced, |offerings| {
+            let previous = offerings
+                .extract_if(.., |offering| offering.path().is_none() && offering.is_edition_of(title))
+                .last();
             self.release_title(offerings, title)?;
             self.restore_redirects(offerings);
             let Signer { key, serial } = self.reserve_edition(title)?;
             let edition = Edition::sign_catalog(&key, serial, title, totals, body)?;
-            offerings.push(Arc::new(Record::from_standalone(&edition).into()));
+            let mut record = Record::from_standalone(&edition);
+            self.inherit_editions(&mut record, previous.as_deref());
+            offerings.push(Offering::new(record));
             Ok(edition)
         })
     }
 
     /// Returns the edition that the user last signed under `title`.
     pub fn find_own_edition(&self, title: &str) -> Option<Edition> {
-        let offerings = self.collections.offerings.get_snapshot();
+        let offerings = self.get_offerings();
         offerings.iter().find(|offering| offering.is_edition_of(title))?.to_edition()
     }
 
@@ -61,13 +66,13 @@ impl Library {
     /// Without a `target`, that is a new key, which replaces the user's and signs the user's
     /// editions again. The old key then exists only where the user has exported it.
     pub fn redirect_key(&self, target: Option<PublisherKey>) -> Result<PublisherKey, Error> {
-        self.update_offerings(|offerings| {
+        self.update_offerings(Ending::Replaced, |offerings| {
             let publishers = self.publishers();
             let statement = self.find_statement(publishers.get_signing_key()?.public_key());
             if let Some(Announcement { kind: EditionKind::Revocation, key, .. }) = statement {
                 return Err(PublisherError::KeyRevoked { key }.into());
             }
-            let (now, min_serial) = (self.clock.read()(), statement.map_or(0, |old| old.serial));
+            let (now, min_serial) = (self.get_time(), statement.map_or(0, |old| old.serial));
             let old_signer = publishers.reserve_redirect_serial(now, min_serial)?;
             if let Some(target) = target {
                 let Signer { key, serial } = &old_signer;
@@ -80,9 +85,12 @@ impl Library {
             let signer = publishers.reserve_serial(now, 0)?;
             for offering in offerings {
                 if offering.get_own().is_some_and(|own| old_keys.contains(&own.key))
-                    && let Some(record) = offering.sign_again(&signer)
+                    && let Some(edition) = offering.sign_again(&signer)
                 {
-                    *offering = Arc::new(record.into());
+                    let earlier_editions = Vec::new();
+                    let mut record = Record { edition, earlier_editions, ..offering.record.clone() };
+                    self.inherit_editions(&mut record, Some(offering));
+                    *offering = Offering::new(record);
                 }
             }
             Ok(signer.key.public_key())
@@ -101,7 +109,7 @@ impl Library {
             .ok()
             .filter(|edition| edition.announcement.kind == EditionKind::Revocation)
             .ok_or(PublisherError::InvalidRevocation)?;
-        self.update_offerings(|offerings| {
+        self.update_offerings(Ending::Withdrawn, |offerings| {
             offerings.retain(|offering| offering.get_own().is_none_or(|own| own.key != key));
             offer_statement(offerings, &revocation);
             Ok(())
@@ -128,7 +136,7 @@ impl Library {
             let newest = self.get_resolution(StableLink::new(key, title)).edition;
             min_serial = newest.map_or(0, |edition| edition.serial);
         }
-        self.publishers().reserve_serial(self.clock.read()(), min_serial)
+        self.publishers().reserve_serial(self.get_time(), min_serial)
     }
 
     /// Offers the redirects to the user's key that came with a backup or a key file.
@@ -145,24 +153,26 @@ impl Library {
         }
     }
 
-    /// Removes the user's edition of `title` if it is not offered, as when its directory has moved.
+    /// Takes out the user's edition of `title` if it is not offered, as when its directory has moved.
     pub(super) fn release_title(
         &self,
         offerings: &mut Vec<Arc<Offering>>,
         title: &str,
-    ) -> Result<(), Error> {
-        let mut others = offerings.extract_if(.., |offering| offering.is_edition_of(title));
-        others.find(|other| other.is_offered(self)).map_or(Ok(()), |other| {
-            let path = other.path().unwrap_or(other.record.file.name.as_ref()).to_owned();
-            Err(Error::CollectionTitleTaken { path })
-        })
+    ) -> Result<Option<Arc<Offering>>, Error> {
+        match offerings.extract_if(.., |offering| offering.is_edition_of(title)).last() {
+            Some(other) if self.is_offered(&other) => {
+                let path = other.path().unwrap_or(other.record.edition.file.name.as_ref());
+                Err(Error::CollectionTitleTaken { path: path.to_owned() })
+            }
+            other => Ok(other),
+        }
     }
 }
 
 impl Offering {
     /// Returns the announcement, unless this is a fetched collection.
     pub(super) fn get_own(&self) -> Option<&Announcement> {
-        self.announcement.as_ref().filter(|_| !self.record.is_fetched)
+        self.announcement.as_ref().filter(|_| self.is_own())
     }
 
     /// Returns whether this is the user's signed collection or catalog with the link of `title`.
@@ -173,11 +183,11 @@ impl Offering {
     }
 
     fn to_edition(&self) -> Option<Edition> {
-        Edition::new(self.get_own()?.clone(), &self.record.content[..]).ok()
+        Edition::new(self.get_own()?.clone(), &self.record.edition.content[..]).ok()
     }
 
-    /// Returns this record under the key of `signer`, if it is an edition of the user's.
-    fn sign_again(&self, Signer { key, serial }: &Signer) -> Option<Record> {
+    /// Returns the newest edition under the key of `signer`, if it is the user's own.
+    fn sign_again(&self, Signer { key, serial }: &Signer) -> Option<StoredEdition> {
         let (old, title) = (self.to_edition()?, &self.record.title);
         let edition = match (&self.collection, old.announcement.kind) {
             (Some(listed), _) => {
@@ -188,9 +198,7 @@ impl Offering {
             }
             (None, _) => return None,
         };
-        let Edition { announcement, content } = edition.ok()?;
-        let record = Record::new(self.path(), title, announcement.to_file_info(), &content);
-        Some(Record { is_title_approved: self.record.is_title_approved, ..record })
+        Some((&edition.ok()?).into())
     }
 }
 
@@ -199,5 +207,5 @@ fn offer_statement(offerings: &mut Vec<Arc<Offering>>, statement: &Edition) {
     let is_replaced =
         |old: &Announcement| old.kind.is_statement() && old.key == statement.announcement.key;
     offerings.retain(|offering| !offering.announcement.as_ref().is_some_and(is_replaced));
-    offerings.push(Arc::new(Record::from_standalone(statement).into()));
+    offerings.push(Offering::new(Record::from_standalone(statement)));
 }

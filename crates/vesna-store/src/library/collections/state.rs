@@ -1,0 +1,189 @@
+//! Derives whether a collection is offered from the library's entries and exclusions.
+
+use std::collections::HashSet;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use super::offering::{Offering, name_member};
+use super::record::Origin;
+use crate::library::Library;
+use crate::{Collection, CollectionMember};
+
+/// Whether an [`super::OwnCollection`] is offered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CollectionState {
+    /// It is, and so is each of its files.
+    Offered,
+    /// It is, but one of its files is absent, renamed or changed.
+    Incomplete,
+    /// Not while none of its files is offered.
+    Suspended,
+    /// Not until it is made again, because it names something that is withdrawn or hidden.
+    Outdated,
+}
+
+/// Why a collection is not in the state [`CollectionState::Offered`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CollectionCause {
+    /// Its directory is renamed or deleted, or is on an absent disk.
+    DirectoryMissing,
+    /// No file is at a listed path.
+    FileMissing,
+    /// The file at a listed path has other content, or cannot be read.
+    FileChanged,
+    /// It names a withdrawn file, and the edition without that file could not be stored yet.
+    FileWithdrawn,
+    /// A withdrawal has left no list: it took every file, or the key could not sign a new edition.
+    ListWithdrawn,
+    /// Its title or a listed path has a directory name that its share does not send.
+    HiddenNames,
+}
+
+/// What the library says about one file of a list.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum MemberState {
+    /// It is offered under its listed path.
+    Offered,
+    /// It is not, and the user has not withdrawn it.
+    Missing,
+    /// Its listed path has a directory name that its share does not send.
+    Hidden,
+    /// Its path or its content is excluded, or no share has its path.
+    Withdrawn,
+}
+
+impl Library {
+    pub(super) fn is_offered(&self, offering: &Offering) -> bool {
+        matches!(self.get_state(offering), CollectionState::Offered | CollectionState::Incomplete)
+    }
+
+    /// The state is cached under the library's revision, so it follows a withdrawal at once.
+    pub(super) fn get_state(&self, offering: &Offering) -> CollectionState {
+        let Some(root) = offering.path() else { return CollectionState::Offered };
+        let revision = self.get_revision();
+        if let Some((state, cached_revision)) = *offering.cached_state.lock()
+            && cached_revision == revision
+        {
+            return state;
+        }
+        let state = match &offering.collection {
+            Some(collection) => self.compute_state(offering, root, collection),
+            None => CollectionState::Outdated,
+        };
+        *offering.cached_state.lock() = Some((state, revision));
+        state
+    }
+
+    /// Returns the state of `collection`, which is any edition of `offering`.
+    pub(super) fn compute_state(
+        &self,
+        offering: &Offering,
+        root: &Path,
+        collection: &Collection,
+    ) -> CollectionState {
+        let states =
+            Vec::from_iter(collection.members.iter().map(|member| self.check_member(root, member)));
+        let has_state = |state| states.contains(&state);
+        // The list of a fetched collection is public already, and says nothing about this user.
+        if offering.is_own()
+            && (has_state(MemberState::Withdrawn)
+                || has_state(MemberState::Hidden)
+                || self.has_hidden_title(offering, root, &collection.title))
+        {
+            return CollectionState::Outdated;
+        }
+        // Sharing one file of a fetched collection does not publish its title and its list.
+        if offering.record.is_removed() || self.find_share(root).is_none() {
+            return CollectionState::Suspended;
+        }
+        if states.iter().all(|&state| state == MemberState::Offered) {
+            CollectionState::Offered
+        } else if collection.members.iter().any(|member| self.is_offered_below(root, member)) {
+            CollectionState::Incomplete
+        } else {
+            CollectionState::Suspended
+        }
+    }
+
+    pub(super) fn check_member(&self, root: &Path, member: &CollectionMember) -> MemberState {
+        let depth = member.path.matches('/').count();
+        // Only the library has the bytes of a name that was decoded from a legacy encoding.
+        let mut sent_depth = None;
+        self.visit_offered_paths(&member.hash, |path, depth| {
+            if name_member(root, path).is_some_and(|name| name == member.path) {
+                sent_depth = Some(usize::from(depth));
+            }
+        });
+        if let Some(sent_depth) = sent_depth {
+            return if sent_depth < depth { MemberState::Hidden } else { MemberState::Offered };
+        }
+        let path = root.join(&member.path);
+        if self.is_content_withdrawn(&member.hash)
+            || self.is_path_withdrawn(&path)
+            || self.list_enclosing_shares(&path).is_empty()
+        {
+            MemberState::Withdrawn
+        } else if usize::from(self.get_directory_depth(&path)) < depth {
+            MemberState::Hidden
+        } else {
+            MemberState::Missing
+        }
+    }
+
+    fn is_offered_below(&self, root: &Path, member: &CollectionMember) -> bool {
+        let mut is_offered = false;
+        self.visit_offered_paths(&member.hash, |path, _| is_offered |= path.starts_with(root));
+        is_offered
+    }
+
+    fn has_hidden_title(&self, offering: &Offering, root: &Path, title: &str) -> bool {
+        let is_approved = offering.record.origin == Origin::Own { is_title_approved: true }
+            && offering.record.title == title;
+        !is_approved && self.has_hidden_names(root, title)
+    }
+
+    /// Returns why `offering` has `state`, and the listed path that this is about. It reads the disk.
+    pub(super) fn find_cause(
+        &self,
+        offering: &Offering,
+        root: &Path,
+        state: CollectionState,
+    ) -> Option<(CollectionCause, Option<String>)> {
+        let find_path = |is_match: fn(MemberState) -> bool| {
+            let mut members = offering.members().iter();
+            let member = members.find(|member| is_match(self.check_member(root, member)))?;
+            Some(member.path.clone())
+        };
+        match state {
+            CollectionState::Offered => None,
+            CollectionState::Outdated if offering.collection.is_none() => {
+                Some((CollectionCause::ListWithdrawn, None))
+            }
+            CollectionState::Outdated => match find_path(|state| state == MemberState::Withdrawn) {
+                Some(path) => Some((CollectionCause::FileWithdrawn, Some(path))),
+                None => Some((CollectionCause::HiddenNames, None)),
+            },
+            _ if !root.is_dir() => Some((CollectionCause::DirectoryMissing, None)),
+            CollectionState::Incomplete | CollectionState::Suspended => {
+                let path = find_path(|state| state != MemberState::Offered)?;
+                if root.join(&path).exists() {
+                    Some((CollectionCause::FileChanged, Some(path)))
+                } else {
+                    Some((CollectionCause::FileMissing, Some(path)))
+                }
+            }
+        }
+    }
+
+    pub(super) fn count_unlisted_files(&self, offering: &Offering, root: &Path) -> u64 {
+        let hashes: HashSet<_> = offering.members().iter().map(|member| member.hash).collect();
+        let files = self.list_offered_files(root).into_iter();
+        let unlisted = files.filter(|local| {
+            !hashes.contains(&local.file.hash) && name_member(root, &local.path).is_some()
+        });
+        unlisted.count() as u64
+    }
+}

@@ -1,0 +1,112 @@
+//! Keeps the offerings in the state database, one row each.
+
+use std::collections::{BTreeSet, HashMap};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::ContentHash;
+
+use super::offering::Offering;
+use super::record::Record;
+use crate::library::{CommandEffect, Library};
+use crate::{Changeset, DataDirectory, Error, Event, Table};
+
+pub(super) const RECORDS: Table<RecordKey, Record> = Table::new("collections");
+
+/// The directory, if there is one, and the hash of the newest edition.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(super) struct RecordKey(#[serde(with = "crate::path_format::optional")] Option<PathBuf>, ContentHash);
+
+/// What a change means for the lists that it drops.
+#[derive(Clone, Copy)]
+pub(super) enum Ending {
+    /// They have a successor.
+    Replaced,
+    /// Nobody may get them any more.
+    Withdrawn,
+}
+
+impl Record {
+    pub(super) fn to_key(&self) -> RecordKey {
+        RecordKey(self.path.clone(), self.edition.file.hash)
+    }
+}
+
+pub(super) fn load_offerings(directory: &DataDirectory) -> Result<Vec<Arc<Offering>>, Error> {
+    let mut rows = directory.load_rows(RECORDS)?;
+    rows.sort_by(|left, right| left.0.cmp(&right.0));
+    Ok(rows.into_iter().map(|(_, record)| Offering::new(record)).collect())
+}
+
+impl Library {
+    pub(super) fn get_offerings(&self) -> Arc<Vec<Arc<Offering>>> {
+        self.collections.offerings.read().clone()
+    }
+
+    /// Stores what `change` makes of the offerings in one transaction, and then applies it. After
+    /// an error, nothing has changed.
+    pub(super) fn update_offerings<T>(
+        &self,
+        ending: Ending,
+        change: impl FnOnce(&mut Vec<Arc<Offering>>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let writer = self.collections.offerings_writer.lock();
+        let old_offerings = self.get_offerings();
+        let mut offerings = old_offerings.to_vec();
+        let result = change(&mut offerings)?;
+        let mut changes = compute_changes(&old_offerings, &offerings);
+        if changes.is_empty() {
+            return Ok(result);
+        }
+        let effect = describe_effect(&old_offerings, &offerings, ending);
+        let listeners = self.list_listeners();
+        listeners.iter().for_each(|listener| listener.prepare(&effect, &mut changes));
+        self.directory.commit(changes)?;
+        offerings.sort_by_cached_key(|offering| offering.record.to_key());
+        *self.collections.offerings.write() = Arc::new(offerings);
+        self.collections.revision.fetch_add(1, Ordering::Release);
+        listeners.iter().for_each(|listener| listener.apply(&effect));
+        drop(writer);
+        self.events.push(Event::LibraryChanged);
+        // What was known about the link of an erased collection goes with it.
+        self.update_known_editions(|_| Ok(()))?;
+        Ok(result)
+    }
+}
+
+fn compute_changes(old_offerings: &[Arc<Offering>], offerings: &[Arc<Offering>]) -> Changeset {
+    let mut unmatched: HashMap<_, _> =
+        old_offerings.iter().map(|old| (old.record.to_key(), old)).collect();
+    let mut changes = Changeset::default();
+    for offering in offerings {
+        let key = offering.record.to_key();
+        let is_stored = (unmatched.remove(&key))
+            .is_some_and(|old| Arc::ptr_eq(old, offering) || old.record == offering.record);
+        if !is_stored {
+            changes.put(RECORDS, &key, &offering.record);
+        }
+    }
+    unmatched.keys().for_each(|key| changes.delete(RECORDS, key));
+    changes
+}
+
+fn describe_effect(
+    old_offerings: &[Arc<Offering>],
+    offerings: &[Arc<Offering>],
+    ending: Ending,
+) -> CommandEffect {
+    let list_hashes = |offerings: &[Arc<Offering>]| -> BTreeSet<ContentHash> {
+        let records = offerings.iter().map(|offering| &offering.record);
+        let editions = records.filter(|record| !record.is_removed()).flat_map(Record::iter_editions);
+        editions.map(|edition| edition.file.hash).collect()
+    };
+    let (old_hashes, hashes) = (list_hashes(old_offerings), list_hashes(offerings));
+    let accepted = hashes.difference(&old_hashes).copied().collect();
+    let dropped = old_hashes.difference(&hashes).copied().collect();
+    match ending {
+        Ending::Replaced => CommandEffect { accepted, replaced: dropped, ..Default::default() },
+        Ending::Withdrawn => CommandEffect { accepted, withdrawn: dropped, ..Default::default() },
+    }
+}
