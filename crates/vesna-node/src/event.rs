@@ -1,7 +1,5 @@
 //! What a node reports as it happens.
 
-use std::path::PathBuf;
-
 use serde::{Deserialize, Serialize};
 use vesna_proto::{BreakReason, ContentHash, Role};
 
@@ -42,23 +40,4 @@ pub struct CircuitBreak {
     pub reason: BreakReason,
     /// When the break was detected, in seconds since the Unix epoch.
     pub at_unix_s: u64,
-}
-
-/// An item of [`crate::Handle::add_share`]. The last one has `is_done`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ShareProgress {
-    /// The canonical path of the share.
-    pub path: PathBuf,
-    /// The files that are indexed.
-    pub indexed_file_count: u64,
-    /// The files that were found.
-    pub total_file_count: u64,
-    /// The bytes that are hashed.
-    pub hashed_bytes: u64,
-    /// The bytes that need hashing.
-    pub total_bytes: u64,
-    /// The files that are left out for any [`crate::OmissionReason`].
-    pub skipped_file_count: u64,
-    /// Whether the share is indexed and searchable.
-    pub is_done: bool,
 }

@@ -45,7 +45,8 @@ pub use deposits::{DepositPage, DepositStatus, OwnDeposit, StoredDeposit};
 pub use downloads::{CopyKind, DeleteOptions, DeletionPlan, OtherCopy, PlannedFile, REQUESTS};
 pub use editions::{EditionListing, FollowStatus, ListedFile, Resolved};
 pub use error::{Cause, Error, ErrorKind};
-pub use event::{CircuitBreak, Event, ShareProgress};
+pub use event::{CircuitBreak, Event};
+pub use library::ShareProgress;
 pub use friends::{
     ConnectionProblem, EntryList, Friend, FriendName, FriendSummary, Invite, find_named_friend,
 };
@@ -75,7 +76,7 @@ pub use vesna_store::{
     Announcement, CatalogChange, CatalogUpdate, EditionStatus, OwnCatalog, Resolution, StableLink,
 };
 pub use vesna_store::{
-    CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind, KnownPublisher,
+    CollectionCause, CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind, KnownPublisher,
     LocalFile as LibraryFile, Offer, Omission, OmissionPage, OmissionReason, OwnCollection,
     Page as LibraryPage, Preview, PreviewFile, PreviewItem, PublisherKey, Share, ShareOptions,
     ShareRemoval,

@@ -1,31 +1,49 @@
 //! The commands and events of shares and of the files in them.
 
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::time::Instant;
+use std::sync::{Arc, Mutex};
 
-use vesna_store::JobQueue;
+use serde::{Deserialize, Serialize};
+use vesna_store::{Acceptance, IndexProgress, JobQueue};
 
+use crate::Error;
 use crate::channel::{Responder, Subscription, create_subscription};
 use crate::context::Context;
-use crate::{Error, ShareProgress, ShareRemoval};
+
+/// An item of [`crate::Handle::add_share`]. The last one has `is_done` or `error`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShareProgress {
+    /// The path that the command names. It is canonical in the item with `is_done`.
+    pub path: PathBuf,
+    /// The files that are indexed. With `is_done`, those that are offered at and below `path`.
+    pub indexed_file_count: u64,
+    /// The files that were found.
+    pub total_file_count: u64,
+    /// The bytes that are hashed.
+    pub hashed_bytes: u64,
+    /// The bytes that need hashing.
+    pub total_bytes: u64,
+    /// The files that are left out for any [`crate::OmissionReason`].
+    pub skipped_file_count: u64,
+    /// The files that this command has accepted.
+    pub accepted_file_count: u64,
+    /// Whether the files are accepted and searchable.
+    pub is_done: bool,
+    /// Why the command has failed after it began to read the files.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<Error>,
+}
 
 pub(crate) struct Library {
     /// Runs the queries that read the disk, or all of the library.
     jobs: JobQueue,
-    /// Runs the commands that change the shares, so that no query delays a withdrawal.
+    /// Runs the commands that end an offer, so that no query or acceptance delays them.
     commands: JobQueue,
-    /// Reads withdrawn files, so that this delays neither a query nor a command.
-    sketches: JobQueue,
 }
 
 impl Default for Library {
     fn default() -> Self {
-        Self {
-            jobs: JobQueue::new("library", 1),
-            commands: JobQueue::new("shares", 1),
-            sketches: JobQueue::new("sketch", 1),
-        }
+        Self { jobs: JobQueue::new("library", 1), commands: JobQueue::new("shares", 1) }
     }
 }
 
@@ -41,22 +59,6 @@ impl Library {
         self.commands.submit((), move || responder.send(command(&library)));
     }
 
-    /// Reads the files of `removal` off the loop until `deadline`, and sends it to `responder`.
-    pub(crate) fn store_sketches(
-        &mut self,
-        context: &Context,
-        responder: Responder<ShareRemoval>,
-        mut removal: ShareRemoval,
-        deadline: Instant,
-    ) {
-        let library = context.protocol.storage().library().clone();
-        self.sketches.submit((), move || {
-            let files = std::mem::take(&mut removal.unsketched_files);
-            removal.unread_count = library.store_sketches(files, deadline);
-            responder.send(Ok(removal))
-        });
-    }
-
     /// Runs `query` off the loop, and sends its result to `responder`.
     pub(crate) fn run_query<T: Send + 'static>(
         &mut self,
@@ -69,22 +71,47 @@ impl Library {
     }
 }
 
-/// Returns the progress of the share at `path`, until it is indexed or removed.
-pub(crate) fn subscribe_to_share(
-    library: &vesna_store::Library,
+/// Runs `accept`, which may hash for hours. `responder` gets an error that precedes all progress,
+/// and otherwise the stream of the progress and the result.
+pub(crate) fn run_acceptance(
     path: PathBuf,
-) -> Subscription<ShareProgress> {
-    let (publisher, subscription) = create_subscription();
-    library.observe_share(&path.clone(), move |progress, is_done| {
-        publisher.send(ShareProgress {
-            path: path.clone(),
-            indexed_file_count: progress.indexed_file_count,
-            total_file_count: progress.total_file_count,
-            hashed_bytes: progress.hashed_bytes,
-            total_bytes: progress.total_bytes,
-            skipped_file_count: progress.skipped_file_count,
-            is_done,
-        })
-    });
-    subscription
+    responder: Responder<Subscription<ShareProgress>>,
+    accept: impl FnOnce(&(dyn Fn(IndexProgress) + Sync)) -> Result<Acceptance, vesna_store::Error>,
+) {
+    let (sender, subscription) = create_subscription();
+    let unanswered = Mutex::new(Some((responder, subscription)));
+    let take_unanswered = || unanswered.lock().ok().and_then(|mut slot| slot.take());
+    let send_item = |item: ShareProgress| {
+        if let Some((responder, subscription)) = take_unanswered() {
+            responder.send(Ok(subscription));
+        }
+        // The command goes on without a subscriber.
+        let _ = sender.send(item);
+    };
+    let path = PathBuf::from(path.to_string_lossy().into_owned());
+    match accept(&|progress| send_item(convert_progress(path.clone(), progress))) {
+        Ok(acceptance) => send_item(ShareProgress {
+            indexed_file_count: acceptance.offered.file_count,
+            skipped_file_count: acceptance.skipped.values().sum(),
+            accepted_file_count: acceptance.accepted.file_count,
+            is_done: true,
+            ..convert_progress(acceptance.path.to_string_lossy().into_owned().into(), acceptance.progress)
+        }),
+        Err(error) => match take_unanswered() {
+            Some((responder, _)) => responder.send(Err(error.into())),
+            None => send_item(ShareProgress { path, error: Some(error.into()), ..Default::default() }),
+        },
+    }
+}
+
+fn convert_progress(path: PathBuf, progress: IndexProgress) -> ShareProgress {
+    ShareProgress {
+        path,
+        indexed_file_count: progress.indexed_file_count,
+        total_file_count: progress.total_file_count,
+        hashed_bytes: progress.hashed_bytes,
+        total_bytes: progress.total_bytes,
+        skipped_file_count: progress.skipped_file_count,
+        ..ShareProgress::default()
+    }
 }

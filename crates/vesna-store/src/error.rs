@@ -78,7 +78,7 @@ pub enum Error {
     )]
     CollectionTitleChanged { title: String },
     #[error(
-        "this directory had the collection {title:?}, and is shared again with other files; give \
+        "this directory had the collection {title:?}, until its files were withdrawn; give \
          that title with --title to continue it, or remove the collection first"
     )]
     CollectionFilesChanged { title: String },

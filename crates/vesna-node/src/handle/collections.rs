@@ -8,19 +8,23 @@ use crate::error::check_absolute_path;
 use crate::{Announcement, Handle, KnownPublisher, OwnCollection, PublisherKey, Reply};
 
 impl Handle {
-    /// Makes and offers the collection of the shared directory at the absolute `path`.
+    /// Makes and offers the collection of the shared directory at the absolute `path`. With
+    /// `accepts_pending`, it first accepts the pending files there.
     pub fn create_collection(
         &self,
         path: PathBuf,
         title: Option<String>,
         is_signed: bool,
+        accepts_pending: bool,
     ) -> Reply<OwnCollection> {
-        self.call_editions(move |editions, context, responder| {
-            editions.run_job(context, move |library| {
-                responder.send(check_absolute_path(&path, "directory").and_then(|()| {
-                    Ok(library.create_collection(&path, title.as_deref(), is_signed)?)
-                }));
-            });
+        self.run_procedure(move |handle| {
+            check_absolute_path(&path, "directory")?;
+            let library = handle.get_library().wait()?;
+            if accepts_pending {
+                Ok(library.create_collection(&path, title.as_deref(), is_signed)?)
+            } else {
+                Ok(library.publish_collection(&path, title.as_deref(), is_signed)?)
+            }
         })
     }
 
@@ -29,14 +33,14 @@ impl Handle {
         self.query_library(move |library| Ok(library.get_default_title(&path)))
     }
 
-    /// Returns the collections of the shared directories, the newest last.
+    /// Returns the collections of the shared directories, ordered by path.
     pub fn list_collections(&self) -> Reply<Vec<OwnCollection>> {
         self.query_library(|library| Ok(library.list_collections()))
     }
 
     /// Stops offering the collection of the directory `path`. Its files stay shared.
     pub fn remove_collection(&self, path: PathBuf) -> Reply<()> {
-        self.query_library(move |library| Ok(library.remove_collection(&path)?))
+        self.change_library(move |library| Ok(library.remove_collection(&path)?))
     }
 
     /// Returns the known publishers, and the user's own key if the user has signed a collection.

@@ -1,36 +1,77 @@
 //! The commands on shares and on the files in them.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
 
 use vesna_proto::ContentHash;
-use vesna_store::Library;
+use vesna_store::{Acceptance, IndexProgress, Library};
 
+use crate::channel::create_reply;
 use crate::command::Command;
 use crate::error::check_absolute_path;
 use crate::error::downloads::DownloadCommandError;
-use crate::library::subscribe_to_share;
+use crate::library::run_acceptance;
 use crate::{
-    Error, Handle, LibraryFile, LibraryPage, OmissionPage, Preview, Reply, Share, ShareOptions,
+    Error, Handle, LibraryFile, LibraryPage, OmissionPage, OmissionReason, Preview, Reply, Share, ShareOptions,
     ShareProgress, ShareRemoval, Subscription,
 };
 
 /// The most rows in one page of a list.
 const MAX_PAGE_LEN: usize = 10_000;
 
+type AcceptFunction = fn(
+    &Library,
+    &Path,
+    ShareOptions,
+    &(dyn Fn(IndexProgress) + Sync),
+) -> Result<Acceptance, vesna_store::Error>;
+
 impl Handle {
-    /// Shares the absolute `path`, or scans it again.
+    /// Shares the absolute `path`, and accepts the pending files at and below it.
     ///
-    /// Indexing goes on if the stream is dropped.
+    /// The command goes on if the stream is dropped.
     pub fn add_share(
         &self,
         path: PathBuf,
         options: ShareOptions,
     ) -> Reply<Subscription<ShareProgress>> {
-        self.change_library(move |library| {
-            check_absolute_path(&path, "share")?;
-            Ok(subscribe_to_share(library, library.add_share(&path, options)?))
+        self.start_acceptance(path, options, Library::add_share_with_progress)
+    }
+
+    /// Like [`Self::add_share`], but only for a `path` that a share takes already.
+    pub fn accept_files(
+        &self,
+        path: PathBuf,
+        options: ShareOptions,
+    ) -> Reply<Subscription<ShareProgress>> {
+        self.start_acceptance(path, options, Library::accept_files)
+    }
+
+    /// Runs `accept` on a thread of its own, so that its hashing delays no other command.
+    fn start_acceptance(
+        &self,
+        path: PathBuf,
+        options: ShareOptions,
+        accept: AcceptFunction,
+    ) -> Reply<Subscription<ShareProgress>> {
+        let (library, (responder, reply)) = (self.get_library(), create_reply());
+        std::thread::spawn(move || {
+            match check_absolute_path(&path, "share").and_then(|()| library.wait()) {
+                Ok(library) => run_acceptance(path.clone(), responder, |report_progress| {
+                    accept(&library, &path, options, report_progress)
+                }),
+                Err(error) => responder.send(Err(error)),
+            }
+        });
+        reply
+    }
+
+    /// Returns the library, for a call that may block for long.
+    pub(super) fn get_library(&self) -> Reply<Arc<Library>> {
+        self.request(|responder| {
+            Command::Library(Box::new(|_, context| {
+                responder.send(Ok(context.protocol.storage().library().clone()))
+            }))
         })
     }
 
@@ -56,29 +97,11 @@ impl Handle {
         self.query_library(|library| Ok(library.get_revision()))
     }
 
-    /// Offers the changed and the unreviewed files at and below the absolute `path`.
-    pub fn accept_changes(&self, path: PathBuf) -> Reply<Subscription<ShareProgress>> {
-        self.change_library(move |library| {
-            check_absolute_path(&path, "share")?;
-            Ok(subscribe_to_share(library, library.accept_changes(&path)?))
-        })
-    }
-
     /// Stops offering everything at and below the absolute `path`. The files stay on disk.
     pub fn remove_share(&self, path: PathBuf) -> Reply<ShareRemoval> {
         self.change_library(move |library| {
             check_absolute_path(&path, "share")?;
             Ok(library.remove_displayed_path(&path)?)
-        })
-    }
-
-    /// Reads the files of `removal` so that their edits are recognized, and sets its `unread_count`.
-    /// Later commands do not wait for this.
-    pub fn store_sketches(&self, removal: ShareRemoval, deadline: Instant) -> Reply<ShareRemoval> {
-        self.request(|responder| {
-            Command::Library(Box::new(move |library, context| {
-                library.store_sketches(context, responder, removal, deadline)
-            }))
         })
     }
 
@@ -100,26 +123,25 @@ impl Handle {
     }
 
     /// Returns up to `limit` of the paths that the shares leave out, from `offset` on, among those
-    /// at and below `path`.
+    /// at and below `path` with `reason`.
     pub fn list_omissions(
         &self,
         path: Option<PathBuf>,
+        reason: Option<OmissionReason>,
         offset: usize,
         limit: usize,
     ) -> Reply<OmissionPage> {
         self.query_library(move |library| {
-            Ok(library.list_omissions(path.as_deref(), offset, limit.min(MAX_PAGE_LEN)))
+            let limit = limit.min(MAX_PAGE_LEN);
+            let Some(reason) = reason else {
+                return Ok(library.list_omissions(path.as_deref(), offset, limit));
+            };
+            let mut omissions = library.list_omissions(path.as_deref(), 0, usize::MAX).omissions;
+            omissions.retain(|omission| omission.reason == reason);
+            let total_count = omissions.len() as u64;
+            let omissions = omissions.into_iter().skip(offset).take(limit).collect();
+            Ok(OmissionPage { total_count, omissions })
         })
-    }
-
-    /// Returns whether the user has yet to be told that an upgrade narrowed what is offered.
-    pub fn has_upgrade_notice(&self) -> Reply<bool> {
-        self.query_library(|library| Ok(library.has_upgrade_notice()))
-    }
-
-    /// Records that the user has seen the notice of [`Self::has_upgrade_notice`].
-    pub fn dismiss_upgrade_notice(&self) -> Reply<()> {
-        self.query_library(|library| Ok(library.dismiss_upgrade_notice()?))
     }
 
     /// Runs `command` on the library, off the loop and after all earlier commands.

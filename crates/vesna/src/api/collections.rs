@@ -21,6 +21,9 @@ pub struct CollectionRequest {
     pub title: Option<String>,
     #[serde(default)]
     pub sign: bool,
+    /// Leaves the pending files pending.
+    #[serde(default)]
+    pub offered_only: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -123,7 +126,8 @@ async fn create_collection(
     Input(request): Input<CollectionRequest>,
 ) -> JsonResult<CollectionResponse> {
     let path = resolve_path("path", &request.path)?;
-    Ok(Json(app.node.create_collection(path, request.title, request.sign).await?.into()))
+    let CollectionRequest { title, sign, offered_only, .. } = request;
+    Ok(Json(app.node.create_collection(path, title, sign, !offered_only).await?.into()))
 }
 
 async fn remove_collection(app: App, Input(request): Input<PathRequest>) -> JsonResult<()> {

@@ -3,14 +3,13 @@
 
 use std::ops::ControlFlow;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
 
 use axum::extract::Query;
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::{LibraryPage, OmissionPage, Share, ShareOptions, ShareRemoval};
+use vesna_node::{ErrorKind, LibraryPage, OmissionPage, OmissionReason, Share, ShareOptions, ShareRemoval};
 
 use super::error::ApiError;
 use super::routes::{
@@ -45,7 +44,6 @@ pub struct ShareRequest {
 pub struct ShareList {
     pub shares: Vec<Share>,
     pub revision: u64,
-    pub has_upgrade_notice: bool,
 }
 
 #[derive(Default, Deserialize)]
@@ -53,6 +51,7 @@ pub struct ShareList {
 struct PageQuery {
     query: String,
     path: Option<PathBuf>,
+    reason: Option<OmissionReason>,
     offset: usize,
     limit: Option<usize>,
 }
@@ -86,17 +85,15 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/shares", get(list_shares))
         .route("/api/shares/preview", post(preview_share).layer(LIST_BODY_LIMIT))
         .route("/api/shares/add", post(add_share).layer(LIST_BODY_LIMIT))
-        .route("/api/shares/accept", post(accept_changes))
+        .route("/api/shares/accept", post(accept_files).layer(LIST_BODY_LIMIT))
         .route("/api/shares/remove", post(remove_share))
         .route("/api/shares/omissions", get(list_omissions))
-        .route("/api/shares/dismiss-notice", post(dismiss_notice))
         .route("/api/library", get(list_library))
 }
 
 async fn list_shares(app: App) -> JsonResult<ShareList> {
-    let has_upgrade_notice = app.node.has_upgrade_notice().await?;
     let revision = app.node.get_library_revision().await?;
-    Ok(Json(ShareList { shares: app.node.list_shares().await?, revision, has_upgrade_notice }))
+    Ok(Json(ShareList { shares: app.node.list_shares().await?, revision }))
 }
 
 async fn preview_share(
@@ -119,41 +116,26 @@ async fn add_share(app: App, Input(request): Input<ShareRequest>) -> Result<Resp
     Ok(stream_lines(app.node.add_share(path, options).await?))
 }
 
-async fn accept_changes(
-    app: App,
-    Input(request): Input<PathRequest>,
-) -> Result<Response, ApiError> {
-    Ok(stream_lines(app.node.accept_changes(resolve_path("path", &request.path)?).await?))
+async fn accept_files(app: App, Input(request): Input<ShareRequest>) -> Result<Response, ApiError> {
+    let (path, options) = request.resolve_paths()?;
+    Ok(stream_lines(app.node.accept_files(path, options).await?))
 }
 
-/// For how long a removal reads the withdrawn files before it replies. A scan reads the others.
-const SKETCH_TIMEOUT: Duration = Duration::from_secs(20);
-
 async fn remove_share(app: App, Input(request): Input<PathRequest>) -> JsonResult<ShareRemoval> {
-    let path = resolve_path("path", &request.path)?;
-    app.node.check_share_removal(path.clone()).await?;
-    let mut removal = match app.node.remove_share(path.clone()).await {
-        Err(_) if app.node.withhold_deleted_path(path).await? => {
-            ShareRemoval { is_saved: true, ..ShareRemoval::default() }
-        }
-        result => result?,
-    };
-    removal.is_saved &= app.node.save_deposit_removals().await.is_ok();
+    let mut removal = app.node.remove_share(resolve_path("path", &request.path)?).await?;
+    match app.node.save_deposit_removals().await {
+        Ok(()) => {}
+        Err(error) if error.kind == ErrorKind::Io => removal.is_saved = false,
+        Err(error) => return Err(error.into()),
+    }
     removal.mirror_hashes =
         app.node.find_mirror_copies(removal.hashes.iter().copied().collect()).await?;
-    if !removal.unsketched_files.is_empty() {
-        removal = app.node.store_sketches(removal, Instant::now() + SKETCH_TIMEOUT).await?;
-    }
     Ok(Json(removal))
 }
 
 async fn list_omissions(app: App, Query(page): Query<PageQuery>) -> JsonResult<OmissionPage> {
     let path = page.path.as_deref().map(|path| resolve_path("path", path)).transpose()?;
-    Ok(Json(app.node.list_omissions(path, page.offset, page.check_limit()?).await?))
-}
-
-async fn dismiss_notice(app: App) -> JsonResult<()> {
-    Ok(Json(app.node.dismiss_upgrade_notice().await?))
+    Ok(Json(app.node.list_omissions(path, page.reason, page.offset, page.check_limit()?).await?))
 }
 
 async fn list_library(app: App, Query(page): Query<PageQuery>) -> JsonResult<LibraryPage> {

@@ -4,22 +4,22 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
-use vesna_node::{CollectionState, EditionListing, EditionStatus, OwnCollection};
+use vesna_node::{CollectionCause, CollectionState, EditionListing, EditionStatus, OwnCollection};
 
-use super::make_absolute;
 use super::output::{Format, can_prompt, confirm_action, format_count, format_size, print_notice};
-use crate::api::types::{
+use super::{make_absolute, share};
+use crate::api::types::{ShareList, 
     CollectionLinkRequest, CollectionList, CollectionRequest, CollectionResponse, DefaultTitle,
     PathRequest,
 };
-use crate::api::{Client, ClientError};
+use crate::api::Client;
 
 const RELEASE_NOTICE: &str =
     "Others get it only once your custodian has released it; `vesna deposit status` shows when.";
 
 #[derive(Subcommand)]
 pub(super) enum CollectionCommand {
-    /// Offer a list of the shared files in a directory, and print its link
+    /// Accept the pending files in a shared directory, offer their list, and print its link
     Create {
         /// A share, or a directory in one
         path: PathBuf,
@@ -29,6 +29,9 @@ pub(super) enum CollectionCommand {
         /// The title by which it is found [default: its last title, or the directory's name]
         #[arg(long)]
         title: Option<String>,
+        /// Do not show the pending files and the title and ask first, even on a terminal
+        #[arg(long, short)]
+        yes: bool,
     },
     /// List the files of any collection, the newest first, without downloading them
     Show {
@@ -50,12 +53,17 @@ pub(super) fn run_command(
     format: Format,
 ) -> Result<()> {
     match command {
-        CollectionCommand::Create { path, sign, title } => {
+        CollectionCommand::Create { path, sign, title, yes } => {
             let path = make_absolute(&path)?;
-            if title.is_none() && can_prompt() {
+            if title.is_none() && !yes && can_prompt() {
                 confirm_default_title(client, &path)?;
             }
-            create_collection(client, &CollectionRequest { path, title, sign }, format)
+            // The node refuses any other path, with the reason.
+            if is_shared_directory(client, &path)? {
+                share::accept_files(client, &path, false, share::should_ask(yes, format))?;
+            }
+            let request = CollectionRequest { path, title, sign, offered_only: true };
+            create_collection(client, &request, format)
         }
         CollectionCommand::Show { link } => show_collection(client, link, format),
         CollectionCommand::List => {
@@ -73,6 +81,12 @@ pub(super) fn run_command(
     }
 }
 
+fn is_shared_directory(client: &Client, path: &Path) -> Result<bool> {
+    let ShareList { shares, .. } = client.get("shares")?;
+    let is_shared = |path: PathBuf| shares.iter().any(|share| path.starts_with(&share.path));
+    Ok(path.is_dir() && path.canonicalize().is_ok_and(is_shared))
+}
+
 /// Asks before a directory's name, which may be private, becomes public as a title.
 fn confirm_default_title(client: &Client, path: &Path) -> Result<()> {
     let DefaultTitle { title } =
@@ -87,14 +101,7 @@ fn confirm_default_title(client: &Client, path: &Path) -> Result<()> {
 }
 
 fn create_collection(client: &Client, request: &CollectionRequest, format: Format) -> Result<()> {
-    let response: CollectionResponse = loop {
-        match client.post("collections/create", request) {
-            Err(ClientError::Rejected(error)) if error.reason == "share_is_indexing" => {
-                print_notice("The new files are still being read.");
-            }
-            result => break result?,
-        }
-    };
+    let response: CollectionResponse = client.post("collections/create", request)?;
     let OwnCollection { claim, omissions, .. } = &response.collection;
     format.print_result(&response, &response.link)?;
     print_notice(format_args!("Offering {}.", describe_collection(&response.collection)));
@@ -143,17 +150,71 @@ fn show_collection(client: &Client, link: String, format: Format) -> Result<()> 
     Ok(())
 }
 
-fn describe_collection(OwnCollection { title, claim, state, .. }: &OwnCollection) -> String {
+/// Returns a line for each of the user's collections that is not offered.
+pub(super) fn list_warnings(client: &Client) -> Result<Vec<String>> {
+    let CollectionList { collections } = client.get("collections")?;
+    let offline = collections.iter().filter(|listed| !is_offered(&listed.collection));
+    Ok(offline.map(|listed| format!("collection {}", describe_collection(&listed.collection))).collect())
+}
+
+/// Says what a withdrawal has made of `collection`, whose hash link is now `link`.
+pub(super) fn describe_revision(link: &str, collection: &OwnCollection) -> String {
+    let description = describe_collection(collection);
+    if !is_offered(collection) {
+        format!("The collection is offline. {description}.")
+    } else if collection.claim.stable_link.is_some() {
+        format!("The stable link now opens an edition without the withdrawn files. {description}.")
+    } else {
+        format!("The collection no longer lists the withdrawn files, and has the new link {link}. {description}.")
+    }
+}
+
+fn is_offered(collection: &OwnCollection) -> bool {
+    matches!(collection.state, CollectionState::Offered | CollectionState::Incomplete)
+}
+
+fn describe_collection(collection: &OwnCollection) -> String {
+    let OwnCollection { title, claim, unlisted_count, .. } = collection;
     let (files, size) =
         (format_count(claim.file_count.into(), "file"), format_size(claim.total_size));
-    let signature = if claim.publisher_key.is_some() { ", signed" } else { "" };
-    let state = match state {
-        CollectionState::Offered => "",
-        CollectionState::Incomplete => "; it lists a file that is gone or renamed: create it again",
-        CollectionState::Suspended => "; not offered while its files are unavailable or not shared",
-        CollectionState::Outdated => {
-            "; not offered, since it named a withdrawn file or a hidden directory: create it again"
+    let mut text = format!("\"{title}\": {files}, {size}");
+    if claim.publisher_key.is_some() {
+        text += ", signed";
+    }
+    if !is_offered(collection) {
+        text += "; not offered";
+    }
+    if collection.is_fetched {
+        return text;
+    }
+    if let Some(cause) = collection.cause {
+        text += &format!("; {}", describe_cause(cause, collection.cause_path.as_deref().unwrap_or("")));
+    } else if *unlisted_count > 0 {
+        let files = format_count(*unlisted_count, "offered file");
+        text += &format!("; it lacks {files}: create it again");
+    }
+    text
+}
+
+fn describe_cause(cause: CollectionCause, path: &str) -> String {
+    match cause {
+        CollectionCause::DirectoryMissing => "its directory is renamed, deleted or on an absent \
+            disk: bring that back, or create it in the new directory with the same --title"
+            .to_owned(),
+        CollectionCause::FileMissing => {
+            format!("it lists {path:?}, which is deleted or renamed: create it again")
         }
-    };
-    format!("\"{title}\": {files}, {size}{signature}{state}")
+        CollectionCause::FileChanged => {
+            format!("it lists {path:?}, which has changed or is not read yet: create it again")
+        }
+        CollectionCause::FileWithdrawn => {
+            format!("it lists the withdrawn {path:?}, and its next edition is not stored yet")
+        }
+        CollectionCause::ListWithdrawn => {
+            "a withdrawal has ended its list: share its files, and create it again with --title".to_owned()
+        }
+        CollectionCause::HiddenNames => {
+            "it shows directory names that its share hides: allow those, or create it again".to_owned()
+        }
+    }
 }

@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
-use serde::Serialize;
 use ureq::http::Method;
 use vesna_node::{
     ContentLink, LibraryFile, LibraryPage, Offer, OmissionReason, Share, ShareOptions,
@@ -19,23 +18,21 @@ use super::output::{
     Format, ProgressDisplay, format_count, format_size, is_interactive, print_notice,
 };
 use crate::api::Client;
-use crate::api::types::{CatalogList, MAX_PAGE_LEN, PathRequest, ShareList, ShareRequest};
+use crate::api::types::{CatalogList, CollectionList, CollectionResponse, MAX_PAGE_LEN, PathRequest, ShareList, ShareRequest};
 
-const UPGRADE_NOTICE: &str = "This version offers less than the last one did: only the recordings \
-    in your shares, and none of your earlier downloads. `vesna share omitted` lists what the \
-    shares leave out, and `vesna share add PATH` offers a file or a download again. Directory \
-    names are sent only after `vesna share add PATH --directory-names`.";
-
+const AUTO_NOTICE: &str = "With --auto, each new recording in this directory is offered without a \
+    preview, unless its metadata is flagged. An edited copy or an excerpt of a private recording \
+    counts as new. `--no-auto` ends that.";
 const WITHDRAWAL_NOTICE: &str = "Your custodian serves its copies until you are both online, and \
     then deletes them. `vesna deposit status` shows what it still has.";
-const CATALOG_NOTICE: &str = "If your catalog lists a withdrawn file, run `vesna catalog remove`. If \
-    that file was never released, your custodian withholds new editions of the catalog until then.";
+const CATALOG_NOTICE: &str = "If a catalog lists a withdrawn file, mirrors keep serving it until the \
+    catalog's maintainer runs `vesna catalog remove` with its link.";
 const UNSAVED_ERROR: &str = "the withdrawal could not be stored in the data directory, so a restart \
     would undo it; make room on that disk, and the running node stores it by itself";
 
 #[derive(Subcommand)]
 pub(super) enum ShareCommand {
-    /// Share the recordings in a directory, or one file, and wait until they are indexed
+    /// Share the recordings that are in a directory now, or one file
     Add {
         #[command(flatten)]
         share: ShareArguments,
@@ -52,15 +49,21 @@ pub(super) enum ShareCommand {
     List,
     /// List the offered files, with their links
     Files,
-    /// List what the shares leave out, with the reasons
+    /// List the pending files and all else that the shares leave out, with the reasons
     Omitted {
         /// List only what is in this directory
         path: Option<PathBuf>,
     },
-    /// Offer files that were withheld because of their metadata or a suspect change
+    /// Offer the new, edited and renamed files in a share
     Accept {
-        /// A withheld file, or a directory with such files
-        path: PathBuf,
+        /// A directory or a file in a share [default: every share]
+        path: Option<PathBuf>,
+        /// Also accept the files with a location, comment, name, picture or unchecked metadata
+        #[arg(long)]
+        flagged: bool,
+        /// Do not show what others will get and ask first, even on a terminal
+        #[arg(long, short)]
+        yes: bool,
     },
     /// Stop offering a share, or any directory, file or download; nothing is deleted
     Remove {
@@ -73,6 +76,15 @@ pub(super) enum ShareCommand {
 pub(super) struct ShareArguments {
     /// The directory or file
     path: PathBuf,
+    /// From now on, accept new recordings without a preview; never edits, downloads or flagged files
+    #[arg(long)]
+    auto: bool,
+    /// Undo --auto
+    #[arg(long, conflicts_with = "auto")]
+    no_auto: bool,
+    /// Also accept the files with a location, comment, name, picture or unchecked metadata
+    #[arg(long)]
+    flagged: bool,
     /// Also share the files that are not recordings
     #[arg(long)]
     all_files: bool,
@@ -105,36 +117,18 @@ impl ShareArguments {
             exclude: self.exclude.iter().map(|path| make_absolute(path)).collect::<Result<_>>()?,
             include: self.include.iter().map(|path| make_absolute(path)).collect::<Result<_>>()?,
             downloads: self.downloads,
-            previewed: false,
+            auto: merge_flags(self.auto, self.no_auto),
+            accepts_flagged: self.flagged,
+            preview_id: None,
         };
         Ok(ShareRequest { path: make_absolute(&self.path)?, options })
     }
 }
 
 pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format) -> Result<()> {
-    print_upgrade_notice(client)?;
     match command {
         ShareCommand::Add { share, yes } => {
-            let mut request = share.build_request()?;
-            let is_asked = !yes && format == Format::Text && is_interactive();
-            if is_asked {
-                super::deposit::print_serving_notice(client)?;
-                let shown_path = preview::confirm_share(client, &request)?;
-                // The decoded form of a path in a legacy encoding may name another file.
-                if request.path.to_str().is_some() {
-                    request.path = shown_path;
-                }
-                request.options.previewed = true;
-            }
-            let progress = add_share(client, &request)?;
-            report_share(client, &progress, format, is_asked)?;
-            if !is_asked {
-                print_metadata_notice(client, &progress.path)?;
-                super::deposit::print_serving_notice(client)?;
-            }
-            check_excluded_links(&request)?;
-            let mut paths = [&request.path].into_iter().chain(&request.options.include);
-            paths.try_for_each(|path| omissions::check_named_file(client, path))
+            run_add(client, share.build_request()?, should_ask(yes, format), format)
         }
         ShareCommand::Preview { share } => {
             preview::print_preview(client, &share.build_request()?, format)
@@ -145,17 +139,71 @@ pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format
             let path = path.as_deref().map(make_absolute).transpose()?;
             omissions::list_omissions(client, path.as_deref(), format)
         }
-        ShareCommand::Accept { path } => {
-            let request = PathRequest { path: make_absolute(&path)? };
-            report_share(
-                client,
-                &wait_for_indexing(client, "shares/accept", &request)?,
-                format,
-                false,
-            )
+        ShareCommand::Accept { path, flagged, yes } => {
+            let paths = match path {
+                Some(path) => vec![make_absolute(&path)?],
+                None => list_outermost_shares(client)?,
+            };
+            let is_asked = should_ask(yes, format);
+            paths.into_iter().try_for_each(|path| {
+                let progress = accept_files(client, &path, flagged, is_asked)?;
+                report_acceptance(client, &progress, format, is_asked)?;
+                omissions::check_named_file(client, &path)
+            })
         }
         ShareCommand::Remove { path } => remove_share(client, &make_absolute(&path)?, format),
     }
+}
+
+/// Returns whether a command that accepts files shows them and asks first.
+pub(super) fn should_ask(has_yes_option: bool, format: Format) -> bool {
+    !has_yes_option && format == Format::Text && is_interactive()
+}
+
+fn run_add(client: &Client, mut request: ShareRequest, is_asked: bool, format: Format) -> Result<()> {
+    if request.options.auto == Some(true) {
+        print_notice(AUTO_NOTICE);
+    }
+    if is_asked {
+        super::deposit::print_serving_notice(client)?;
+        preview::confirm_share(client, &mut request, preview::Question::Always)?;
+    }
+    let progress = add_share(client, &request)?;
+    report_acceptance(client, &progress, format, is_asked)?;
+    if !is_asked {
+        print_metadata_notice(client, &progress.path)?;
+        super::deposit::print_serving_notice(client)?;
+    }
+    check_excluded_links(&request)?;
+    let mut paths = [&request.path].into_iter().chain(&request.options.include);
+    paths.try_for_each(|path| omissions::check_named_file(client, path))
+}
+
+/// Accepts the pending files at and below `path`. With `is_asked`, only those that the user saw.
+pub(super) fn accept_files(
+    client: &Client,
+    path: &Path,
+    accepts_flagged: bool,
+    is_asked: bool,
+) -> Result<ShareProgress> {
+    let options = ShareOptions { accepts_flagged, ..ShareOptions::default() };
+    let mut request = ShareRequest { path: path.to_owned(), options };
+    if is_asked {
+        preview::confirm_share(client, &mut request, preview::Question::IfPending)?;
+    }
+    wait_for_acceptance(client, "shares/accept", &request)
+}
+
+/// Returns the paths of the present shares that are inside no other.
+fn list_outermost_shares(client: &Client) -> Result<Vec<PathBuf>> {
+    let ShareList { shares, .. } = client.get("shares")?;
+    ensure!(!shares.is_empty(), "there is no share; add one with `vesna share add PATH`");
+    let is_inner = |share: &Share| {
+        shares.iter().any(|outer| outer.path != share.path && share.path.starts_with(&outer.path))
+    };
+    // Accepting a share that is one file would name that file, and so override its flags.
+    let directories = shares.iter().filter(|share| share.path.is_dir() && !share.is_missing);
+    Ok(directories.filter(|share| !is_inner(share)).map(|share| share.path.clone()).collect())
 }
 
 /// Fails if an exclusion has named a symbolic link in the share. The user may have meant only the
@@ -197,15 +245,6 @@ fn print_metadata_notice(client: &Client, path: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Prints the notice of an upgrade, unless the user has seen it.
-pub(super) fn print_upgrade_notice(client: &Client) -> Result<()> {
-    if client.get::<ShareList>("shares")?.has_upgrade_notice {
-        print_notice(UPGRADE_NOTICE);
-        client.post::<()>("shares/dismiss-notice", &())?;
-    }
-    Ok(())
-}
-
 /// Returns a line for each share that is missing, or has files that it should offer and cannot.
 pub(super) fn list_warnings(client: &Client) -> Result<Vec<String>> {
     let mut shares = client.get::<ShareList>("shares")?.shares;
@@ -217,18 +256,21 @@ pub(super) fn list_warnings(client: &Client) -> Result<Vec<String>> {
 
 /// Adds a share, and shows a progress bar until it is indexed.
 pub(crate) fn add_share(client: &Client, request: &ShareRequest) -> Result<ShareProgress> {
-    wait_for_indexing(client, "shares/add", request)
+    wait_for_acceptance(client, "shares/add", request)
 }
 
-fn wait_for_indexing(
+fn wait_for_acceptance(
     client: &Client,
     route: &str,
-    request: &impl Serialize,
+    request: &ShareRequest,
 ) -> Result<ShareProgress> {
     let updates = client.open_stream(Method::POST, route, request)?;
     let progress = ProgressDisplay::new()?;
     for update in updates {
         let update: ShareProgress = update?;
+        if let Some(error) = update.error {
+            return Err(error.into());
+        }
         if update.is_done {
             return Ok(update);
         }
@@ -241,20 +283,21 @@ fn wait_for_indexing(
         );
         progress.update(update.hashed_bytes, update.total_bytes, &message);
     }
-    bail!("indexing was interrupted: the share was removed, or the node has stopped")
+    bail!("the node has stopped before it accepted the files; run the command again")
 }
 
 /// After a preview, only the omissions that it could not foresee are news.
-fn report_share(
+fn report_acceptance(
     client: &Client,
-    share: &ShareProgress,
+    progress: &ShareProgress,
     format: Format,
     was_previewed: bool,
 ) -> Result<()> {
-    let files = format_count(share.indexed_file_count, "file");
-    format.print_outcome(share, format_args!("Sharing {files} in {}.", share.path.display()))?;
-    omissions::summarize_share(client, &share.path, |reason| {
-        !was_previewed || reason <= OmissionReason::BeingWritten
+    let accepted = format_count(progress.accepted_file_count, "file");
+    let (offered, path) = (format_count(progress.indexed_file_count, "file"), progress.path.display());
+    format.print_outcome(progress, format_args!("Accepted {accepted}. Sharing {offered} in {path}."))?;
+    omissions::summarize_omissions(client, &progress.path, |reason| {
+        reason != OmissionReason::Missing && (!was_previewed || reason <= OmissionReason::BeingWritten)
     })
 }
 
@@ -268,6 +311,7 @@ fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
         }
         notice => notice,
     };
+    let old_collections = client.get::<CollectionList>("collections")?.collections;
     let removal: ShareRemoval = client.post("shares/remove", &PathRequest { path: path.into() })?;
     let files = format_count(removal.file_count, "file");
     format.print_outcome(&removal, format_args!("Stopped offering {files}."))?;
@@ -289,7 +333,7 @@ fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
     if removal.unread_count > 0 {
         let files = format_count(removal.unread_count, "file");
         print_notice(format_args!(
-            "Vesna has yet to read {files} to recognize edited copies. Do not move them until indexing ends."
+            "Vesna has yet to read {files} to recognize their copies. Do not move them until indexing ends."
         ));
     }
     for hash in &removal.mirror_hashes {
@@ -298,9 +342,18 @@ fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
         ));
     }
     super::deposit::print_custodian_notice(client, WITHDRAWAL_NOTICE)?;
+    let CollectionList { collections } = client.get("collections")?;
+    let mut is_listed = false;
+    for CollectionResponse { link, collection } in collections {
+        let is_old = |old: &CollectionResponse| old.collection.path == collection.path && old.link == link && old.collection.state == collection.state;
+        if !collection.is_fetched && !old_collections.iter().any(is_old) {
+            is_listed = true;
+            print_notice(super::collection::describe_revision(&link, &collection));
+        }
+    }
     let catalogs = client.get::<CatalogList>("catalogs");
-    if catalogs.is_ok_and(|list| !list.catalogs.is_empty()) {
-        super::deposit::print_custodian_notice(client, CATALOG_NOTICE)?;
+    if is_listed || catalogs.is_ok_and(|list| !list.catalogs.is_empty()) {
+        print_notice(CATALOG_NOTICE);
     }
     ensure!(removal.is_saved, UNSAVED_ERROR);
     Ok(())
@@ -317,6 +370,7 @@ fn list_shares(client: &Client, format: Format) -> Result<()> {
 fn describe_share(share: &Share) -> String {
     let mut facts = vec![format_count(share.file_count, "file"), format_size(share.size)];
     let states = [
+        (share.auto, "automatic"),
         (share.all_files, "all files"),
         (!share.directory_names, "no directory names"),
         (share.is_missing, "missing"),

@@ -10,7 +10,7 @@ use super::entry::{PARTITION_WARNING, describe_entries};
 use super::output::{
     Format, format_age, format_count, format_rate, format_size, print_json, print_line,
 };
-use super::{deposit, share};
+use super::{collection, deposit, share};
 use crate::api::Client;
 use crate::api::types::StatusResponse;
 
@@ -22,7 +22,6 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
     if format == Format::Json {
         return print_json(&response);
     }
-    share::print_upgrade_notice(client)?;
     let StatusResponse { version, status } = response;
     let uptime = HumanDuration(Duration::from_secs(status.uptime_s));
     let files = format_count(status.shared_file_count, "file");
@@ -65,6 +64,7 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
         ));
     }
     rows.extend(share::list_warnings(client)?.into_iter().map(|text| ("Warning", text)));
+    rows.extend(collection::list_warnings(client)?.into_iter().map(|text| ("Warning", text)));
     let breaks = status.recent_breaks.iter().rev().take(MAX_BREAK_COUNT);
     rows.extend(breaks.map(|circuit_break| ("Circuit broken", describe_break(circuit_break))));
     rows.iter().try_for_each(|(label, value)| print_line(format_args!("{label:15} {value}")))

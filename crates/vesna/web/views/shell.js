@@ -14,7 +14,6 @@ import { createNewEpisodeCount } from "./follows.js";
 import { FriendsView } from "./friends.js";
 import { createBrand, createGate } from "./gate.js";
 import { LibraryView } from "./library.js";
-import { showUpgradeNotice } from "./library/shares.js";
 import { pausePlayer, playerElement } from "./player.js";
 import { SearchView } from "./search.js";
 import { SettingsView } from "./settings.js";
@@ -92,7 +91,6 @@ export function showApplication(link) {
     location.hash = "search";
     search.focusInput();
   });
-  void showUpgradeNotice();
   if (link) void search.submitText(link);
 }
 

@@ -4,10 +4,10 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use super::following::{self, KnownEditions};
-use super::offering::Record;
-use crate::library::backup::read_document;
-use crate::{Announcement, DataDirectory, Edition, Error};
+use super::following::{KNOWN_EDITIONS, KnownEditions};
+use super::record::Record;
+use super::storage::RECORDS;
+use crate::{Announcement, Changeset, DataDirectory, Edition, Error, SealedSnapshot};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(in crate::library) struct StatementBackup {
@@ -19,27 +19,33 @@ pub(in crate::library) struct StatementBackup {
 
 impl StatementBackup {
     pub(in crate::library) fn read(path: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
-        let editions: KnownEditions = read_document(path, following::FORMAT, passphrase)?;
-        let records: Vec<Record> = read_document(path, super::FORMAT, passphrase)?;
-        let is_statement = |found: &Announcement| found.kind.is_statement();
-        let fetched = records.iter().flat_map(|record| record.statements.clone());
-        let own = records.iter().filter_map(|record| Announcement::from_file(&record.file));
-        Ok(Self {
-            known: editions.announcements.into_iter().filter(is_statement).chain(fetched).collect(),
-            offered: own.filter(is_statement).collect(),
-        })
+        let table_names = [KNOWN_EDITIONS.name(), RECORDS.name()];
+        let snapshot = SealedSnapshot::read(path, &table_names)?.open(passphrase)?;
+        let mut backup = Self::default();
+        for ((), known) in snapshot.load_rows(KNOWN_EDITIONS)? {
+            backup.known.extend(known.announcements);
+        }
+        for (_, record) in snapshot.load_rows(RECORDS)? {
+            backup.known.extend(record.statements);
+            backup.offered.extend(Announcement::from_file(&record.edition.file));
+        }
+        backup.known.retain(|found| found.kind.is_statement());
+        backup.offered.retain(|found| found.kind.is_statement());
+        Ok(backup)
     }
 
     pub(in crate::library) fn restore(&self, directory: &DataDirectory) -> Result<(), Error> {
-        let editions = KnownEditions {
+        let known = KnownEditions {
             announcements: self.known.clone(),
             follows: Vec::new(),
             restored_keys: self.known.iter().map(|statement| statement.key).collect(),
         };
-        directory.save(following::FORMAT, &editions)?;
-        let offered =
-            self.offered.iter().filter_map(|own| Edition::from_statement(own.clone()).ok());
-        let records = Vec::from_iter(offered.map(|edition| Record::from_standalone(&edition)));
-        directory.save(super::FORMAT, &records)
+        let mut changes = Changeset::default();
+        changes.put(KNOWN_EDITIONS, &(), &known);
+        for edition in self.offered.iter().flat_map(|own| Edition::from_statement(own.clone())) {
+            let record = Record::from_standalone(&edition);
+            changes.put(RECORDS, &record.to_key(), &record);
+        }
+        directory.commit(changes)
     }
 }

@@ -103,10 +103,16 @@ fn describe_effect(
         editions.map(|edition| edition.file.hash).collect()
     };
     let (old_hashes, hashes) = (list_hashes(old_offerings), list_hashes(offerings));
-    let accepted = hashes.difference(&old_hashes).copied().collect();
-    let dropped = old_hashes.difference(&hashes).copied().collect();
+    let mut effect = CommandEffect::default();
+    effect.accepted.extend(hashes.difference(&old_hashes));
+    effect.named.clone_from(&effect.accepted);
+    let dropped = old_hashes.difference(&hashes);
     match ending {
-        Ending::Replaced => CommandEffect { accepted, replaced: dropped, ..Default::default() },
-        Ending::Withdrawn => CommandEffect { accepted, withdrawn: dropped, ..Default::default() },
+        Ending::Replaced => effect.replaced.extend(dropped),
+        Ending::Withdrawn => {
+            effect.withdrawn.extend(dropped);
+            effect.intact.clone_from(&effect.withdrawn);
+        }
     }
+    effect
 }

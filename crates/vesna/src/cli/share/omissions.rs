@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use vesna_node::{Omission, OmissionPage, OmissionReason};
 
 use crate::api::Client;
-use crate::api::types::{MAX_PAGE_LEN, ShareList};
+use crate::api::types::MAX_PAGE_LEN;
 use crate::cli::output::{Format, print_notice};
 
 /// The most paths that a summary names for one reason.
@@ -16,13 +16,14 @@ const MAX_EXAMPLE_COUNT: usize = 10;
 pub(super) fn describe_reason(reason: OmissionReason) -> &'static str {
     match reason {
         OmissionReason::Changed => {
-            "changed or damaged (`vesna share accept` offers the new content)"
+            "changed or damaged (`vesna share accept FILE` offers the new content)"
         }
         OmissionReason::Unreviewed => {
-            "new, with a location, comment, name, picture or unchecked metadata, or similar to or \
-             beside files that are left out (`vesna share preview` shows it, and \
-             `vesna share accept` offers it)"
+            "flagged for a location, comment, name, picture or unchecked metadata (`vesna share \
+             preview` shows it, and `vesna share accept FILE` or --flagged offers it)"
         }
+        OmissionReason::Pending => "pending: new, edited or renamed (`vesna share accept PATH` offers it)",
+        OmissionReason::Missing => "accepted, but no longer at this path",
         OmissionReason::WithdrawnCopy => {
             "a copy of a file that you left out (`vesna share add FILE` offers it)"
         }
@@ -86,29 +87,25 @@ pub(super) fn list_omissions(client: &Client, path: Option<&Path>, format: Forma
     })
 }
 
-/// Prints a summary of what the share at `root` leaves out for the selected reasons.
-pub(super) fn summarize_share(
+/// Prints a summary of what is left out at and below `root` for the selected reasons.
+pub(super) fn summarize_omissions(
     client: &Client,
     root: &Path,
     is_selected: impl Fn(OmissionReason) -> bool,
 ) -> Result<()> {
-    let ShareList { shares, .. } = client.get("shares")?;
-    if let Some(mut share) = shares.into_iter().find(|share| share.path == root) {
-        share.omitted.retain(|&reason, _| is_selected(reason));
-        let omissions = fetch_omissions(client, Some(root))?;
-        print_summary(root, &share.omitted, &omissions, "vesna share omitted");
-    }
+    let mut omissions = fetch_omissions(client, Some(root))?;
+    omissions.retain(|omission| is_selected(omission.reason));
+    print_summary(root, &omissions, "vesna share omitted");
     Ok(())
 }
 
 /// Prints the first few `omissions` for each reason. `list_command` is the one that lists all.
-pub(super) fn print_summary(
-    root: &Path,
-    counts: &BTreeMap<OmissionReason, u64>,
-    omissions: &[Omission],
-    list_command: &str,
-) {
-    for (&reason, &count) in counts {
+pub(super) fn print_summary(root: &Path, omissions: &[Omission], list_command: &str) {
+    let mut counts = BTreeMap::<OmissionReason, u64>::new();
+    for omission in omissions {
+        *counts.entry(omission.reason).or_default() += 1;
+    }
+    for (reason, count) in counts {
         print_notice(format_args!("Left out {count}: {}", describe_reason(reason)));
         let examples = omissions.iter().filter(|omission| omission.reason == reason);
         for Omission { path, .. } in examples.take(MAX_EXAMPLE_COUNT) {

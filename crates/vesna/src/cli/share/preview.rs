@@ -15,15 +15,29 @@ use crate::cli::output::{
     Format, ProgressDisplay, confirm_action, format_count, format_size, print_line, print_notice,
 };
 
+/// When [`confirm_share`] asks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Question {
+    Always,
+    /// Only if the command would accept a file.
+    IfPending,
+}
+
 #[derive(Default)]
 struct Summary {
+    preview_id: u64,
     root: PathBuf,
     file_count: u64,
     size: u64,
     flagged_count: u64,
     kind_counts: BTreeMap<DisclosureKind, u64>,
     files: Vec<PreviewFile>,
-    omission_counts: BTreeMap<OmissionReason, u64>,
+    /// Whether `files` has the files that are offered already, whose names an option may change.
+    shows_offered: bool,
+    /// The files that are offered already, and are not in `files`.
+    offered_count: u64,
+    /// The files that are left out because of their metadata.
+    flagged_omissions: Vec<PreviewFile>,
     omissions: Vec<Omission>,
 }
 
@@ -51,37 +65,57 @@ pub(super) fn print_preview(client: &Client, request: &ShareRequest, format: For
             print_line(format_args!("left out: {}  {reason}", path.display()))?;
             file.iter().flat_map(|file| describe_file(file).skip(1)).try_for_each(print_line)
         }
-        PreviewItem::Start { .. } | PreviewItem::End => Ok(()),
+        PreviewItem::Start { .. } | PreviewItem::Copies { .. } | PreviewItem::End => Ok(()),
     })
 }
 
-/// Prints a summary and asks for consent. Returns the canonical path that was shown.
-pub(super) fn confirm_share(client: &Client, request: &ShareRequest) -> Result<PathBuf> {
-    let (mut summary, progress) = (Summary::default(), ProgressDisplay::new()?);
+/// Prints the files that `request` would accept, and asks for consent. Limits `request` to them.
+pub(super) fn confirm_share(
+    client: &Client,
+    request: &mut ShareRequest,
+    question: Question,
+) -> Result<()> {
+    let shows_offered = request.options.directory_names.is_some();
+    let mut summary = Summary { shows_offered, ..Summary::default() };
+    let progress = ProgressDisplay::new()?;
     read_preview(client, request, |item| {
         summary.add_item(item);
-        progress.update(0, 0, &format!("read {}", format_count(summary.file_count, "file")));
+        let file_count = summary.file_count + summary.offered_count;
+        progress.update(0, 0, &format!("read {}", format_count(file_count, "file")));
         Ok(())
     })?;
     drop(progress);
-    summary.sort_files();
-    summary.print();
-    let question =
-        format!("Share {} with the whole network?", format_count(summary.file_count, "file"));
-    ensure!(confirm_action(&question)?, "cancelled; nothing has changed");
-    Ok(summary.root)
+    if summary.file_count > 0 || question == Question::Always {
+        summary.sort_files();
+        summary.print();
+        let files = format_count(summary.file_count, "file");
+        let is_confirmed = confirm_action(&format!("Share {files} with the whole network?"))?;
+        ensure!(is_confirmed, "cancelled; nothing has changed");
+    }
+    // The decoded form of a path in a legacy encoding may name another file.
+    if request.path.to_str().is_some() {
+        request.path = summary.root;
+    }
+    request.options.preview_id = Some(summary.preview_id);
+    Ok(())
 }
 
 impl Summary {
     fn add_item(&mut self, item: PreviewItem) {
         match item {
-            PreviewItem::Start { path, .. } => self.root = path,
+            PreviewItem::Start { preview_id, path, .. } => {
+                self.preview_id = preview_id;
+                self.root = path;
+            }
+            PreviewItem::File(file) if file.is_offered && !self.shows_offered => {
+                self.offered_count += 1;
+            }
             PreviewItem::File(file) => self.add_file(file),
-            PreviewItem::Omission { omission, .. } => {
-                *self.omission_counts.entry(omission.reason).or_default() += 1;
+            PreviewItem::Omission { omission, file } => {
+                self.flagged_omissions.extend(file.filter(|_| omission.reason == OmissionReason::Unreviewed));
                 self.omissions.push(omission);
             }
-            PreviewItem::End => {}
+            PreviewItem::Copies { .. } | PreviewItem::End => {}
         }
     }
 
@@ -113,12 +147,17 @@ impl Summary {
         for line in self.files.iter().flat_map(describe_file) {
             print_notice(format_args!("  {line}"));
         }
-        omissions::print_summary(
-            &self.root,
-            &self.omission_counts,
-            &self.omissions,
-            "vesna share preview",
-        );
+        if self.offered_count > 0 {
+            let files = format_count(self.offered_count, "file");
+            print_notice(format_args!("Offered already: {files}."));
+        }
+        omissions::print_summary(&self.root, &self.omissions, "vesna share preview");
+        if !self.flagged_omissions.is_empty() {
+            print_notice("The flagged files, which stay left out, have:");
+            for line in self.flagged_omissions.iter().flat_map(describe_file) {
+                print_notice(format_args!("  {line}"));
+            }
+        }
         if self.flagged_count > 0 {
             let kinds = self
                 .kind_counts

@@ -16,10 +16,23 @@ export const COLLECTIONS = {
   "collections.omitted":
     "“{path}” is not in the collection. The shared folder’s list of left-out files says why.",
   "collections.fetched": "downloaded",
-  "collections.incomplete": "It still lists a file that is gone, renamed or changed. Update it.",
-  "collections.suspended": "Not offered while its files are unavailable or not shared.",
-  "collections.outdated":
-    "Not offered, because it named a withdrawn file or a hidden folder. Update it, or share that again.",
+  "collections.offline": "Not offered.",
+  "collections.directory_missing":
+    "Its folder was renamed or deleted, or its disk is not connected. Bring the folder back, or update the collection and choose the new one.",
+  "collections.file_missing": "It still lists “{path}”, which was deleted or renamed. Update it.",
+  "collections.file_changed": "It lists “{path}”, which has changed or is not read yet. Update it.",
+  "collections.file_withdrawn":
+    "It lists “{path}”, which you stopped sharing, and the new edition could not be saved yet. Free some space on Vesna’s disk.",
+  "collections.list_withdrawn":
+    "It ended when you stopped sharing its files. Share them, and update it.",
+  "collections.hidden_names":
+    "It shows folder names that you have hidden. Allow them again, or update it.",
+  "collections.unlisted": {
+    one: "{count} shared file in its folder is not in it. Update it.",
+    other: "{count} shared files in its folder are not in it. Update it.",
+  },
+  "collections.chooseDirectory":
+    "The collection’s folder is no longer there. Open the folder that has its files now.",
   "collections.update": "Update the collection",
   "collections.remove": "Remove the collection",
   "collections.removeTitle": "Remove the collection “{title}”?",
@@ -84,7 +97,7 @@ export const COLLECTIONS = {
   "error.collection_title_changed":
     "Another title would end the permanent link of “{title}”. If you want that, remove the collection first.",
   "error.collection_files_changed":
-    "This folder had the collection “{title}”, and now has other files. Enter that title to continue it, or remove the collection first.",
+    "This folder had the collection “{title}” until you stopped sharing its files. Enter that title to continue it, or remove the collection first.",
   "error.collection_needs_title": "The title “{title}” has a hidden folder name. Enter a title.",
   "error.mistyped_publisher_key": "The key is incomplete or mistyped. Copy it again.",
   "error.no_publishing_key": "You have no publishing key yet. Signing a collection creates one.",

@@ -12,11 +12,34 @@ export const SHARES = {
   "shares.submit": "Share",
   "shares.warning":
     "Anyone on the network can find these files and download them whole. You cannot take those copies back.",
-  "shares.directoryWarning":
-    "Recordings that you put here later are shared too. The folder’s own name and path stay private.",
+  "shares.apply": "Apply the changes",
+  "shares.directoryWarning": "The folder’s own name and path stay private.",
+  "shares.auto": "Share new recordings automatically",
+  "shares.autoHint":
+    "Otherwise they wait for you. An edited copy or an excerpt of a private recording counts as new.",
+  "shares.withAuto": "new recordings are shared automatically",
+  "shares.acceptFlagged": "Share all files that hold more than a name and tags",
+  "shares.pending": {
+    one: "{count} new, edited or renamed file is not shared yet.",
+    other: "{count} new, edited or renamed files are not shared yet.",
+  },
+  "shares.flagged": {
+    one: "{count} file with hidden details waits for your check.",
+    other: "{count} files with hidden details wait for your check.",
+  },
+  "shares.review": "Review…",
   "shares.busy": "Reading files…",
   "shares.progress": "Reading files: {done} of {total}. You can close this window.",
   "shares.added": { one: "{count} file is now shared.", other: "{count} files are now shared." },
+  "shares.awaitRelease": {
+    one: "{count} file is accepted. Others get it once your custodian has released it.",
+    other: "{count} files are accepted. Others get them once your custodian has released them.",
+  },
+  "shares.withdrawn": {
+    one: "{count} file is no longer shared.",
+    other: "{count} files are no longer shared.",
+  },
+  "shares.saved": "Saved. No file was added.",
   "shares.missing":
     "This folder is empty or cannot be found, or a link has replaced it. Is its disk connected?",
   "shares.remove": "Stop sharing",
@@ -24,7 +47,11 @@ export const SHARES = {
   "shares.removeText":
     "The files stay on your disk. Others will no longer find them here, but the copies that they have made remain.",
   "shares.removeCollection":
-    "The collection “{title}” will not be offered until you share this again, or update it.",
+    "The collection “{title}” will not be offered until you share its files and update it.",
+  "shares.reviseSigned":
+    "The collection “{title}” gets a new edition without these files, under the same link. To list them again, share them and update it.",
+  "shares.reviseUnsigned":
+    "If the collection “{title}” lists these files, it is made again without them, and its old link stops working.",
   "shares.next": "Show what will be shared",
   "shares.options": "What others get",
   "shares.allFiles": "Also share files that are not recordings",
@@ -62,6 +89,16 @@ export const SHARES = {
     one: "Others will get {count} file, {size}",
     other: "Others will get {count} files, {size}",
   },
+  "preview.new": "Not shared yet",
+  "preview.newCount": "new: {count}",
+  "preview.unreviewed": {
+    one: "{count} file holds more than a name and tags, and is left out until you check it.",
+    other: "{count} files hold more than a name and tags, and are left out until you check them.",
+  },
+  "preview.withdrawn": {
+    one: "{count} unchecked file is still shared. It stops when you apply the changes.",
+    other: "{count} unchecked files are still shared. They stop when you apply the changes.",
+  },
   "preview.flagged": {
     one: "{count} file holds more than a name and tags. Check that it does not point to you.",
     other: "{count} files hold more than a name and tags. Check that they do not point to you.",
@@ -77,14 +114,11 @@ export const SHARES = {
   "omissions.title": "Left out",
   "omissions.count": "{count} left out",
   "omissions.share": "Share…",
-  "omissions.accept": "Accept",
-  "omissions.acceptTitle": "Share the new content of {path}?",
-  "omissions.acceptText":
-    "This file changed in a way that often means disk damage. If you did not change it, restore it from a copy instead. The new content gets a new link.",
 
   "omission.changed": "Changed or damaged",
-  "omission.unreviewed":
-    "New or edited. It may belong with files that you left out, resembles one of them or a download, or has a location, comment, name, picture or unchecked metadata in a version that you have not accepted",
+  "omission.unreviewed": "Has a location, comment, name, picture or unchecked metadata",
+  "omission.pending": "New, edited or renamed, and not accepted yet",
+  "omission.missing": "Was shared, and is no longer here",
   "omission.withdrawn_copy": "A copy of a file that you left out",
   "omission.disk_absent": "On a disk that is not connected",
   "omission.data_disk_full": "No space on Vesna’s disk to index it",
@@ -101,15 +135,6 @@ export const SHARES = {
   "omission.temporary": "A temporary file",
   "omission.not_recording": "Not a recording",
 
-  "upgrade.title": "Vesna now shares less",
-  "upgrade.recordings":
-    "Your folders now offer recordings only. Library lists the other files, and you can share them again there.",
-  "upgrade.downloads":
-    "Your earlier downloads are no longer offered, unless you add them to your library.",
-  "upgrade.directories":
-    "Names of subfolders help others to find a series. They stay private until you allow them for each folder.",
-  "upgrade.open": "Open Library",
-
   "error.share_contains_home":
     "This would share your whole home folder, with your personal files. Open the folder that holds the recordings.",
   "error.share_in_recycle_bin": "“{path}” cannot be shared: it is in a recycle bin.",
@@ -120,7 +145,8 @@ export const SHARES = {
   "error.share_is_hidden": "“{path}” cannot be shared: it is a hidden file.",
   "error.share_is_partial": "“{path}” cannot be shared: it is a temporary file.",
   "error.share_too_large": "“{path}” cannot be shared: it is larger than 64 GiB.",
-  "error.not_withheld": "“{path}” has no file that waits to be accepted.",
+  "error.preview_expired":
+    "Another window or command has shown a newer preview. Check this list again, and then confirm.",
   "error.exclusion_not_in_share": "“{path}” cannot be left out: it is no longer in this folder.",
   "error.inclusion_not_in_share": "“{path}” cannot be shared: it is no longer in this folder.",
   "error.not_shared": "“{path}” is not shared.",

@@ -19,7 +19,8 @@ import {
 } from "../../lib/widgets.js";
 import { DirectoryPicker } from "../directory-picker.js";
 import { copyLink } from "../file.js";
-import { library, refreshLibrary } from "./state.js";
+import { acceptPendingFiles } from "./preview.js";
+import { isOffered, library, refreshLibrary } from "./state.js";
 
 /** @import { Row } from "../../lib/dom.js" */
 /** @import { OwnCollection } from "./state.js" */
@@ -28,11 +29,15 @@ export function createCollectionList() {
   return new KeyedList(({ path, link }) => link + path, createCollectionRow);
 }
 
-/** @param {string} path The directory that the picker opens. */
-export async function openCollectionDialog(path) {
+/**
+ * @param {string} path The directory that the picker opens.
+ * @param {OwnCollection} [updated] The collection that the user updates. Its directory may have moved.
+ */
+export async function openCollectionDialog(path, updated) {
   const dialog = new Dialog(translate("collections.create"));
   const picker = new DirectoryPicker();
-  await picker.open(path);
+  await openNearestDirectory(picker, path);
+  const moved = picker.path === path ? undefined : updated;
   const title = createInput({ required: true });
   const sign = createInput({ type: "checkbox" });
   let [proposedPath, proposedTitle] = ["", ""];
@@ -43,9 +48,11 @@ export async function openCollectionDialog(path) {
     if (!shownPath || shownPath === proposedPath) return;
     const response = await sendRequest("POST", "/api/collections/title", { path: shownPath });
     if (shownPath !== picker.path) return;
-    if (title.value === proposedTitle) title.value = response.title;
-    [proposedPath, proposedTitle] = [shownPath, response.title];
-    const previous = library.value?.collections.find((listed) => listed.path === shownPath);
+    const previous = library.value?.collections.find((own) => own.path === shownPath) ?? moved;
+    const defaultTitle = previous?.title ?? response.title;
+    if (title.value === proposedTitle) title.value = defaultTitle;
+    proposedPath = shownPath;
+    proposedTitle = defaultTitle;
     const staysSigned = Boolean(previous?.publisher_key && !previous.is_fetched);
     if (staysSigned !== sign.disabled) sign.checked = sign.disabled = staysSigned;
   }
@@ -56,7 +63,8 @@ export async function openCollectionDialog(path) {
     const shownPath = picker.path;
     // A path that was only typed is shown first with its title, and confirmed by the next click.
     if ((await picker.confirmPath()) !== shownPath || shownPath !== proposedPath) return;
-    const request = { path: shownPath, title: title.value, sign: sign.checked };
+    if (!(await reviewPendingFiles(shownPath))) return;
+    const request = { path: shownPath, title: title.value, sign: sign.checked, offered_only: true };
     /** @type {OwnCollection} */
     const collection = await sendRequest("POST", "/api/collections/create", request);
     refreshLibrary();
@@ -90,6 +98,7 @@ export async function openCollectionDialog(path) {
   dialog.show(
     createForm({
       fields: [
+        moved && createNotice(translate("collections.chooseDirectory")),
         picker.element,
         createField("collections.title", title),
         createField("collections.sign", sign, { hint: "collections.signHint" }),
@@ -141,18 +150,45 @@ function createCollectionRow(collection) {
   const actions = [
     copyButton,
     !collection.is_fetched &&
-      createIconButton("collections.update", "retry", () => openCollectionDialog(path)),
+      createIconButton("collections.update", "retry", () => openCollectionDialog(path, collection)),
     createIconButton("collections.remove", "close", confirmRemoval),
   ];
   return {
     element: createRowElement(createIcon("collection"), lines, actions),
-    update({ state, is_fetched, edition_status }) {
+    update(current) {
+      const { state, cause, cause_path, unlisted_count: count, edition_status } = current;
       copyButton.hidden = state === "outdated";
       const warnings = [
+        !isOffered(current) && translate("collections.offline"),
         edition_status !== "current" && translate(`edition.${edition_status}`),
-        state !== "offered" && !is_fetched && translate(`collections.${state}`),
       ];
+      if (cause && !current.is_fetched) {
+        warnings.push(translate(`collections.${cause}`, { path: sanitizeText(cause_path ?? "") }));
+      } else if (count > 0 && !current.is_fetched) {
+        warnings.push(translate("collections.unlisted", { count }));
+      }
       setText(warning, warnings.filter(Boolean).join(" "));
     },
   };
+}
+
+/**
+ * Opens `path`, or else its nearest ancestor that exists.
+ * @param {DirectoryPicker} picker
+ * @param {string} path
+ */
+async function openNearestDirectory(picker, path) {
+  await picker.open(path);
+  const parent = path.replace(/[/\\][^/\\]*$/, "");
+  if (!picker.path && parent !== path) await openNearestDirectory(picker, parent);
+}
+
+/**
+ * Resolves to whether the user is content with what is offered in the directory `path`.
+ * @param {string} path
+ */
+async function reviewPendingFiles(path) {
+  const query = new URLSearchParams({ path, limit: "1", reason: "pending" });
+  const { total_count } = await sendRequest("GET", `/api/shares/omissions?${query}`);
+  return total_count === 0 || acceptPendingFiles(path);
 }

@@ -1,18 +1,19 @@
 // The dialog that lists what a share leaves out, and why.
 
-import { readStream } from "../../lib/api.js";
 import { KeyedList, createElement } from "../../lib/dom.js";
 import { sanitizeText } from "../../lib/format.js";
 import { translate } from "../../lib/i18n.js";
 import { Pager } from "../../lib/pager.js";
-import { Dialog, confirmAction, createButton, createRowElement } from "../../lib/widgets.js";
-import { library, refreshLibrary } from "./state.js";
+import { Dialog, createButton, createRowElement } from "../../lib/widgets.js";
+import { library } from "./state.js";
 
 /** @import { Omission } from "./state.js" */
 
 /** The reasons that sharing the path itself overrides. */
 const SHAREABLE_REASONS = [
+  "changed",
   "unreviewed",
+  "pending",
   "withdrawn_copy",
   "withdrawn",
   "download",
@@ -34,18 +35,19 @@ function createOmissionLines({ reason, path }, root) {
 /**
  * @param {string} root The path of the share.
  * @param {(path: string) => unknown} onShare Called when the user asks to share a path.
+ * @param {(paths: string[]) => unknown} onWithdraw Called when the user withdraws a missing file.
  */
-export async function openOmissionsDialog(root, onShare) {
+export async function openOmissionsDialog(root, onShare, onWithdraw) {
   const dialog = new Dialog(translate("omissions.title"));
   const list = new KeyedList(
     (/** @type {Omission} */ { reason, path }) => reason + path,
     (omission) => {
       const { reason, path } = omission;
       const actions = [
-        reason === "changed" &&
-          createButton("omissions.accept", () => confirmChanges(path), { icon: "check" }),
         SHAREABLE_REASONS.includes(reason) &&
           createButton("omissions.share", () => onShare(path), { icon: "plus" }),
+        reason === "missing" &&
+          createButton("shares.remove", () => onWithdraw([path]), { icon: "close" }),
       ];
       return {
         element: createRowElement(undefined, createOmissionLines(omission, root), actions),
@@ -66,18 +68,4 @@ export async function openOmissionsDialog(root, onShare) {
   dialog.show(list.element, pager.element);
   // A failure here means that the node has stopped, which the shell reports.
   library.subscribe(() => loadPage().catch(() => {}), dialog.signal);
-}
-
-/** @param {string} path */
-function confirmChanges(path) {
-  confirmAction({
-    title: translate("omissions.acceptTitle", { path: sanitizeText(path) }),
-    text: "omissions.acceptText",
-    submitLabel: "omissions.accept",
-    async onConfirm() {
-      for await (const { is_done } of readStream("/api/shares/accept", { path }))
-        if (is_done) break;
-      refreshLibrary();
-    },
-  });
 }

@@ -14,7 +14,7 @@ import { isSelectable, isWarning } from "./selection.js";
 /** @import { MessageKey } from "../../lib/i18n.js" */
 /** @import { Item, PreviewFile, Selection } from "./selection.js" */
 
-/** @typedef {Item & { fileCount?: number, isChecked: boolean, isDisabled: boolean }} RowState */
+/** @typedef {Item & { fileCount?: number, isChecked: boolean, isDisabled: boolean, isNew: boolean }} RowState */
 
 export class PreviewList {
   #selection;
@@ -101,6 +101,7 @@ export class PreviewList {
         pager.selectPage(items).map((item) => ({
           ...item,
           reason: this.#selection.isExcludedCopy(item) ? "withdrawn_copy" : item.reason,
+          isNew: this.#selection.hasOfferedFiles && !item.reason && item.file?.is_offered === false,
           isChecked: this.#selection.isChecked(item),
           isDisabled:
             this.#selection.hasExcludedAncestor(item.path) || this.#selection.isExcludedCopy(item),
@@ -150,7 +151,7 @@ export class PreviewList {
  * @param {string} relativePath
  * @returns {Child[]}
  */
-function createLines({ file, reason, fileCount }, relativePath) {
+function createLines({ file, reason, fileCount, isNew }, relativePath) {
   const name = file
     ? sanitizeText([file.directory, file.name].filter(Boolean).join("/"))
     : relativePath;
@@ -161,6 +162,7 @@ function createLines({ file, reason, fileCount }, relativePath) {
   }
   return [
     title,
+    isNew && createElement("p", { className: "muted" }, translate("preview.new")),
     reason && createElement("p", { className: "muted" }, translate(`omission.${reason}`)),
     createElement(
       "p",

@@ -4,7 +4,7 @@ import { ApiError, readStream } from "../../lib/api.js";
 import { createBox, createElement, setChildren, setText } from "../../lib/dom.js";
 import { formatSize, sanitizeText } from "../../lib/format.js";
 import { translate } from "../../lib/i18n.js";
-import { downloads } from "../../lib/resources.js";
+import { downloads, status } from "../../lib/resources.js";
 import {
   Dialog,
   createButton,
@@ -13,22 +13,25 @@ import {
   createInput,
   createNotice,
   describeError,
+  setButtonLabel,
   showToast,
 } from "../../lib/widgets.js";
 import { createServingNotice } from "../deposits/own.js";
 import { DirectoryPicker } from "../directory-picker.js";
 import { PreviewList } from "./preview-list.js";
 import { Selection, isWarning } from "./selection.js";
-import { refreshLibrary } from "./state.js";
+import { library, refreshLibrary } from "./state.js";
+import { createCollectionNotices } from "./withdrawal-notices.js";
 
 /** @import { Item } from "./selection.js" */
 /** @import { ShareOptions } from "./state.js" */
 
 /**
- * The options that the user chose for each directory, and that the node has not been told of.
+ * The options that the user chose for each directory that offers nothing yet, and that the node has
+ * not been told of.
  * @type {Map<string, ShareOptions>}
  */
-const chosenOptions = new Map();
+const unsentOptions = new Map();
 
 export async function openShareDialog() {
   const dialog = new Dialog(translate("shares.add"));
@@ -50,7 +53,26 @@ export function openPreviewDialog(path) {
   return new Preview(dialog, path, () => dialog.close()).load();
 }
 
+/**
+ * Shows the pending files in a shared directory, and resolves to whether the user accepted them.
+ * @param {string} path
+ */
+export async function acceptPendingFiles(path) {
+  const dialog = new Dialog(translate("shares.options"));
+  const closed = new Promise((resolve) => dialog.signal.addEventListener("abort", resolve));
+  const preview = new Preview(dialog, path, () => dialog.close(), { isInShare: true });
+  await preview.load();
+  await closed;
+  return preview.isApplied;
+}
+
 class Preview {
+  /** Whether the node has carried out the request. */
+  isApplied = false;
+  #isInShare;
+  /** Those that the user has changed in this dialog. @type {ShareOptions | undefined} */
+  #options;
+  #withdrawnCount = 0;
   #dialog;
   #path;
   #controller = new AbortController();
@@ -59,7 +81,7 @@ class Preview {
   #selection = new Selection();
   #title = createElement("p", { className: "row-title" });
   #summary = createElement("p", { role: "status" });
-  #warning = createBox("");
+  #warning = createBox("stack preview");
   #list = new PreviewList(this.#selection, (item, isChecked) => {
     const needsReload = this.#selection.setChecked(item, isChecked);
     this.#render();
@@ -67,23 +89,29 @@ class Preview {
   });
   #allFiles = createInput({ type: "checkbox", onchange: () => this.#changeOptions() });
   #directoryNames = createInput({ type: "checkbox", onchange: () => this.#changeOptions() });
+  #auto = createInput({ type: "checkbox", onchange: () => this.#changeOptions() });
+  #flagged = createInput({ type: "checkbox", onchange: () => this.load() });
+  #flaggedField = Object.assign(createField("shares.acceptFlagged", this.#flagged), {
+    hidden: true,
+  });
   #optionFields = createBox(
     "stack preview",
     createField("shares.allFiles", this.#allFiles),
-    createField("shares.directoryNames", this.#directoryNames),
-    createElement("p", { className: "muted" }, translate("shares.directoryWarning")),
+    createField("shares.directoryNames", this.#directoryNames, { hint: "shares.directoryWarning" }),
+    createField("shares.auto", this.#auto, { hint: "shares.autoHint" }),
   );
   #choices = createElement(
     "fieldset",
     { className: "stack preview" },
     this.#list.element,
+    this.#flaggedField,
     this.#optionFields,
   );
   #progress = createElement("progress", { hidden: true, ariaLabel: translate("shares.busy") });
   #alert = createElement("div", { className: "error", role: "alert" });
   #submit = createButton(
     "shares.submit",
-    () => this.#addShare().catch((error) => this.#showError(error)),
+    () => this.#addShare().catch((error) => this.#handleRefusal(error)),
     { variant: "primary" },
   );
   #backButton;
@@ -93,8 +121,10 @@ class Preview {
    * @param {Dialog} dialog
    * @param {string} path
    * @param {() => void} onBack
+   * @param {{ isInShare?: boolean }} options With `isInShare`, it changes no share and no option.
    */
-  constructor(dialog, path, onBack) {
+  constructor(dialog, path, onBack, { isInShare = false } = {}) {
+    this.#isInShare = isInShare;
     this.#dialog = dialog;
     this.#path = path;
     dialog.signal.addEventListener("abort", () => this.#controller.abort());
@@ -123,17 +153,32 @@ class Preview {
     this.#shownRequest = undefined;
     this.#submit.disabled = true;
     const include = [...this.#selection.includedPaths];
-    const request = { path: this.#path, ...chosenOptions.get(this.#path), include };
+    const options = this.#options ?? unsentOptions.get(this.#path);
+    const request = {
+      path: this.#path,
+      ...options,
+      include,
+      accepts_flagged: this.#flagged.checked,
+    };
     /** @type {Item[]} */
     const items = [];
+    /** @type {string[][]} */
+    const copyGroups = [];
+    let previewId = 0;
     setChildren(this.#alert);
     try {
       for await (const item of readStream("/api/shares/preview", request, signal)) {
         if (signal.aborted) return;
-        if (item.item === "start") this.#start(item);
-        else if (item.item === "file") items.push({ path: item.path, file: item });
+        if (item.item === "start") {
+          previewId = item.preview_id;
+          this.#start(item);
+        } else if (item.item === "file") items.push({ path: item.path, file: item });
         else if (item.item === "omission") items.push(item);
-        else return this.#finish({ ...request, path: this.#path }, items);
+        else if (item.item === "copies") copyGroups.push(item.paths);
+        else {
+          const shownRequest = { ...request, path: this.#path, preview_id: previewId };
+          return this.#finish(shownRequest, items, copyGroups);
+        }
         setText(this.#summary, translate("preview.reading", { count: items.length }));
       }
       throw new ApiError("stopped");
@@ -145,31 +190,36 @@ class Preview {
   }
 
   #changeOptions() {
-    chosenOptions.set(this.#path, {
+    this.#options = {
       all_files: this.#allFiles.checked,
       directory_names: this.#directoryNames.checked,
-    });
+      auto: this.#auto.checked,
+    };
+    const isShared = library.value?.shares.some(({ path }) => path === this.#path);
+    if (!isShared && !this.#selection.hasOfferedFiles) unsentOptions.set(this.#path, this.#options);
     return this.load();
   }
 
   /** @param {{ path: string, is_directory: boolean } & Required<ShareOptions>} share */
-  #start({ path, is_directory, all_files, directory_names }) {
+  #start({ path, is_directory, all_files, directory_names, auto }) {
     this.#path = this.#selection.root = path;
     this.#allFiles.checked = all_files;
     this.#directoryNames.checked = directory_names;
-    this.#optionFields.hidden = !is_directory;
+    this.#auto.checked = auto;
+    this.#optionFields.hidden = !is_directory || this.#isInShare;
     setText(this.#title, sanitizeText(path));
     if (this.#element.isConnected) return;
     this.#dialog.show(this.#element);
-    (is_directory ? this.#allFiles : this.#backButton).focus({ preventScroll: true });
+    (this.#optionFields.hidden ? this.#backButton : this.#allFiles).focus({ preventScroll: true });
   }
 
   /**
    * @param {object} request
    * @param {Item[]} items
+   * @param {string[][]} copyGroups
    */
-  #finish(request, items) {
-    this.#selection.setItems(items);
+  #finish(request, items, copyGroups) {
+    this.#selection.setItems(items, copyGroups);
     this.#render();
     this.#shownRequest = request;
     this.#submit.disabled = false;
@@ -177,33 +227,51 @@ class Preview {
 
   #render() {
     this.#list.render();
-    const { items } = this.#selection;
-    const files = items.flatMap((item) => (this.#selection.isChecked(item) && item.file) || []);
+    const selection = this.#selection;
+    const files = selection.items.flatMap((item) => (selection.isChecked(item) && item.file) || []);
+    const newFiles = files.filter(({ is_offered }) => !is_offered);
+    const withdrawnPaths = selection.items
+      .filter((item) => item.file?.is_offered && !selection.isChecked(item))
+      .map(({ path }) => path);
     const size = formatSize(files.reduce((sum, file) => sum + file.size, 0));
-    const omittedCount = items.length - files.length;
+    const omittedCount = selection.items.length - files.length;
     const parts = [
       translate("preview.summary", { count: files.length, size }),
+      selection.hasOfferedFiles && translate("preview.newCount", { count: newFiles.length }),
       omittedCount > 0 && translate("omissions.count", { count: omittedCount }),
     ];
     setText(this.#summary, parts.filter(Boolean).join(" · "));
-    const count = files.filter(({ disclosures }) => disclosures.some(isWarning)).length;
-    setChildren(this.#warning, count > 0 && createNotice(translate("preview.flagged", { count })));
-    this.#warning.hidden = count === 0;
+
+    const flaggedCount = newFiles.filter(({ disclosures }) => disclosures.some(isWarning)).length;
+    const unreviewedCount = selection.items.filter(({ reason }) => reason === "unreviewed").length;
+    const texts = [
+      unreviewedCount > 0 && translate("preview.unreviewed", { count: unreviewedCount }),
+      flaggedCount > 0 && translate("preview.flagged", { count: flaggedCount }),
+      withdrawnPaths.length > 0 && translate("preview.withdrawn", { count: withdrawnPaths.length }),
+    ];
+    const notices = [
+      ...texts.flatMap((text) => (text ? createNotice(text) : [])),
+      ...createCollectionNotices(withdrawnPaths),
+    ];
+    setChildren(this.#warning, ...notices);
+    this.#warning.hidden = notices.length === 0;
+    this.#flaggedField.hidden = !this.#flagged.checked && unreviewedCount < 2;
+    const onlyShares = withdrawnPaths.length === 0 && (newFiles.length > 0 || files.length === 0);
+    setButtonLabel(this.#submit, onlyShares ? "shares.submit" : "shares.apply");
+    this.#withdrawnCount = withdrawnPaths.length;
   }
 
   async #addShare() {
     if (!this.#shownRequest) return;
     // From here on the node acts on the request, so no control may suggest otherwise.
     this.#choices.disabled = this.#backButton.hidden = true;
-    for await (const event of readStream("/api/shares/add", {
-      ...this.#shownRequest,
-      exclude: this.#selection.listExcludedPaths(),
-      previewed: true,
-    })) {
-      if (event.is_done) {
-        showToast(translate("shares.added", { count: event.indexed_file_count }));
-        break;
+    const request = { ...this.#shownRequest, exclude: this.#selection.listExcludedPaths() };
+    const route = this.#isInShare ? "/api/shares/accept" : "/api/shares/add";
+    for await (const event of readStream(route, request)) {
+      if (event.error) {
+        throw new ApiError(event.error.reason, event.error.parameters, event.error.message);
       }
+      if (event.is_done) return this.#close(event.accepted_file_count);
       if (this.#progress.hidden) refreshLibrary();
       this.#progress.hidden = false;
       this.#progress.value = event.total_bytes ? event.hashed_bytes / event.total_bytes : 0;
@@ -213,10 +281,33 @@ class Preview {
       };
       setText(this.#summary, translate("shares.progress", amounts));
     }
+    throw new ApiError("stopped");
+  }
+
+  /** @param {number} acceptedCount */
+  #close(acceptedCount) {
+    const hasCustodian = Boolean(status.value?.deposit_state);
+    const texts = [
+      acceptedCount > 0 &&
+        translate(hasCustodian ? "shares.awaitRelease" : "shares.added", { count: acceptedCount }),
+      this.#withdrawnCount > 0 && translate("shares.withdrawn", { count: this.#withdrawnCount }),
+    ];
+    showToast(texts.filter(Boolean).join(" ") || translate("shares.saved"));
     this.#selection.clearExcludedPaths();
-    chosenOptions.delete(this.#path);
+    unsentOptions.delete(this.#path);
+    this.isApplied = true;
     this.#dialog.close();
     refreshLibrary();
+  }
+
+  /**
+   * Shows the files again, since the node has ended their preview.
+   * @param {unknown} error
+   */
+  async #handleRefusal(error) {
+    this.#progress.hidden = true;
+    await this.load();
+    this.#showError(error);
   }
 
   /** @param {unknown} error */

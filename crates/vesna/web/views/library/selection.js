@@ -8,13 +8,16 @@ import { compareNames } from "../../lib/format.js";
 /** In the order of their gravity. Nearly every file names its encoder, so that is no warning. */
 const WARNING_KINDS = ["location", "comment", "owner", "picture", "unchecked"];
 
+/** The number of ranks that the accepted files have, and as many the offered ones. */
+const GROUP_RANK_COUNT = WARNING_KINDS.length + 2;
+
 /**
  * @typedef {object} Disclosure
  * @property {"location" | "comment" | "owner" | "picture" | "unchecked" | "encoder"} kind
  * @property {string} text
  */
 
-/** @typedef {Omit<FileInfo, "hash"> & { directory: string, disclosures: Disclosure[], file_id: string | null, copy_group: number | null }} PreviewFile */
+/** @typedef {Omit<FileInfo, "hash"> & { directory: string, disclosures: Disclosure[], is_offered: boolean }} PreviewFile */
 
 /**
  * A file, or a path that the node would leave out for `reason`.
@@ -25,16 +28,10 @@ const WARNING_KINDS = ["location", "comment", "owner", "picture", "unchecked"];
 
 /**
  * The unchecked paths that the node has not been told of. They outlast their preview, so that going
- * back or closing the dialog checks nothing again.
+ * back or closing the dialog checks nothing again, unless the node offers it.
  * @type {Set<string>}
  */
 const excludedPaths = new Set();
-
-/**
- * The identifiers of the files at and below `excludedPaths`, which keep a renamed file unchecked.
- * @type {Set<string>}
- */
-const excludedFileIds = new Set();
 
 export class Selection {
   root = "";
@@ -44,17 +41,24 @@ export class Selection {
   directories = [];
   /** The checked paths that the node would leave out by itself. @type {Set<string>} */
   includedPaths = new Set();
+  /** Whether the node offers one of `items` already. */
+  hasOfferedFiles = false;
 
   /** The copy groups that have an unchecked file. The node offers none of such a group. @type {Set<number>} */
   #excludedGroups = new Set();
+  /** The index of the copy group of each path that has one. @type {Map<string, number>} */
+  #copyGroups = new Map();
 
-  /** @param {Item[]} items */
-  setItems(items) {
-    for (const { path, file } of items) {
-      if (file?.file_id && excludedFileIds.has(file.file_id) && !this.#isExcluded(path)) {
-        excludedPaths.add(path);
-      }
-    }
+  /**
+   * @param {Item[]} items
+   * @param {string[][]} copyGroups The paths of the files that have one content.
+   */
+  setItems(items, copyGroups) {
+    if (this.items.length === 0) this.#checkOfferedFiles(items);
+    this.hasOfferedFiles = items.some(({ file }) => file?.is_offered);
+    this.#copyGroups = new Map(
+      copyGroups.flatMap((paths, index) => paths.map((path) => [path, index])),
+    );
     this.items = items.sort(
       (left, right) => rankItem(left) - rankItem(right) || compareNames(left.path, right.path),
     );
@@ -70,6 +74,22 @@ export class Selection {
       (left, right) => left.depth - right.depth || compareNames(left.path, right.path),
     );
     this.#recordExclusions();
+  }
+
+  /**
+   * Forgets each withdrawal that an earlier dialog chose and did not apply, so that this one opens
+   * with the true state. The files in it that are not offered stay unchecked.
+   * @param {Item[]} items
+   */
+  #checkOfferedFiles(items) {
+    const unchecked = items.filter(({ path }) => this.#isExcluded(path));
+    const offered = unchecked.filter(({ file }) => file?.is_offered);
+    for (const { path } of offered) {
+      for (const covering of [path, ...this.#listAncestors(path)]) excludedPaths.delete(covering);
+    }
+    for (const { path, file, reason } of unchecked) {
+      if (!reason && !file?.is_offered && !this.#isExcluded(path)) excludedPaths.add(path);
+    }
   }
 
   /** @param {string} path */
@@ -89,9 +109,9 @@ export class Selection {
    * Returns whether `item` is left out only because it has the content of an unchecked file.
    * @param {Item} item
    */
-  isExcludedCopy({ path, file }) {
+  isExcludedCopy({ path }) {
     const isNamed = this.includedPaths.has(path) || this.#isExcluded(path);
-    return !isNamed && this.#excludedGroups.has(file?.copy_group ?? -1);
+    return !isNamed && this.#excludedGroups.has(this.#copyGroups.get(path) ?? -1);
   }
 
   /** @param {string} path */
@@ -100,10 +120,8 @@ export class Selection {
   }
 
   #recordExclusions() {
-    const excluded = this.items.filter(({ path }) => this.#isExcluded(path));
-    this.#excludedGroups = new Set(excluded.flatMap(({ file }) => file?.copy_group ?? []));
-    for (const { file } of this.items) excludedFileIds.delete(file?.file_id ?? "");
-    for (const { file } of excluded) if (file?.file_id) excludedFileIds.add(file.file_id);
+    const excluded = [...this.#copyGroups].filter(([path]) => this.#isExcluded(path));
+    this.#excludedGroups = new Set(excluded.map(([, index]) => index));
   }
 
   /** @param {string} path */
@@ -166,12 +184,14 @@ export function isSelectable({ file, reason }) {
 
 /**
  * Orders unreviewed files, flagged files, earlier exclusions, plain files, and then all the rest.
+ * What the node offers already comes after what it would accept.
  * @param {Item} item The node sorts the disclosures of its file by their gravity.
  */
 function rankItem(item) {
   const gravest = item.file?.disclosures[0];
   if (item.reason === "unreviewed") return -1;
-  if (gravest && isWarning(gravest)) return WARNING_KINDS.indexOf(gravest.kind);
+  const offset = item.file?.is_offered ? GROUP_RANK_COUNT : 0;
+  if (gravest && isWarning(gravest)) return offset + WARNING_KINDS.indexOf(gravest.kind);
   if (item.reason?.startsWith("withdrawn")) return WARNING_KINDS.length;
-  return WARNING_KINDS.length + (item.reason ? 2 : 1);
+  return item.reason ? 2 * GROUP_RANK_COUNT : offset + WARNING_KINDS.length + 1;
 }

@@ -1,7 +1,7 @@
 // The rows of the shares, and the dialogs that stop offering something.
 
 import { sendRequest } from "../../lib/api.js";
-import { KeyedList, createElement, setChildren, setText } from "../../lib/dom.js";
+import { KeyedList, createBox, createElement, setChildren, setText } from "../../lib/dom.js";
 import { formatSize, sanitizeText } from "../../lib/format.js";
 import { translate } from "../../lib/i18n.js";
 import { createIcon } from "../../lib/icons.js";
@@ -18,7 +18,8 @@ import {
 import { openCollectionDialog } from "./collections.js";
 import { openOmissionsDialog } from "./omissions.js";
 import { openPreviewDialog } from "./preview.js";
-import { library, refreshLibrary } from "./state.js";
+import { refreshLibrary } from "./state.js";
+import { createCollectionNotices } from "./withdrawal-notices.js";
 
 /** @import { Row } from "../../lib/dom.js" */
 /** @import { Share } from "./state.js" */
@@ -26,7 +27,6 @@ import { library, refreshLibrary } from "./state.js";
 /** The omissions that the user did not choose, and has to act on. */
 const FAULTS = /** @type {const} */ ([
   "changed",
-  "unreviewed",
   "withdrawn_copy",
   "disk_absent",
   "data_disk_full",
@@ -47,11 +47,16 @@ function createShareRow({ path }) {
   const faults = createElement("p", { className: "muted warning" });
   const omissionsButton = createButton(
     "omissions.title",
-    () => openOmissionsDialog(path, openPreviewDialog),
+    () => openOmissionsDialog(path, openPreviewDialog, confirmWithdrawal),
     { variant: "link" },
   );
   omissionsButton.ariaLabel = null;
-  const lines = [title, facts, faults, createElement("p", {}, omissionsButton)];
+  const pendingText = createElement("p", { className: "warning" });
+  const reviewButton = createButton("shares.review", () => openPreviewDialog(path), {
+    icon: "check",
+  });
+  const pending = createBox("cluster", pendingText, reviewButton);
+  const lines = [title, facts, pending, faults, createElement("p", {}, omissionsButton)];
   const actions = [
     createIconButton("collections.create", "collection", () => openCollectionDialog(path)),
     createIconButton("shares.options", "settings", () => openPreviewDialog(path)),
@@ -59,10 +64,13 @@ function createShareRow({ path }) {
   ];
   return {
     element: createRowElement(createIcon("directory"), lines, actions),
-    update({ file_count, size, omitted, all_files, directory_names, is_indexing, is_missing }) {
+    update(share) {
+      const { file_count, size, omitted, all_files, directory_names, is_indexing, is_missing } =
+        share;
       const parts = [
         translate("library.files", { count: file_count }),
         formatSize(size),
+        share.auto && translate("shares.withAuto"),
         all_files && translate("shares.withAllFiles"),
         !directory_names && translate("shares.withoutDirectoryNames"),
         is_indexing && translate("shares.busy"),
@@ -73,6 +81,12 @@ function createShareRow({ path }) {
         (reason) => `${translate(`omission.${reason}`)}: ${omitted[reason]}`,
       );
       setText(faults, texts.join(" · "));
+      const waiting = [
+        omitted.pending && translate("shares.pending", { count: omitted.pending }),
+        omitted.unreviewed && translate("shares.flagged", { count: omitted.unreviewed }),
+      ].filter(Boolean);
+      setText(pendingText, waiting.join(" "));
+      pending.hidden = waiting.length === 0;
       const count = Object.values(omitted).reduce((sum, value) => sum + value, 0);
       omissionsButton.hidden = count === 0;
       setChildren(omissionsButton, translate("omissions.count", { count }));
@@ -92,16 +106,9 @@ export function confirmWithdrawal(paths) {
 
   const collectionNotices = createElement("div", { className: "stack" });
   function showCollectionNotices() {
-    const affected = (library.value?.collections ?? []).filter(
-      ({ path, state, is_fetched }) =>
-        (state === "offered" || state === "incomplete") &&
-        (isWithin(path, select.value) || (!is_fetched && isWithin(select.value, path))),
-    );
-    const texts = affected.map(({ title }) =>
-      translate("shares.removeCollection", { title: sanitizeText(title) }),
-    );
-    setChildren(collectionNotices, ...texts.map((text) => createNotice(text)));
-    collectionNotices.hidden = texts.length === 0;
+    const notices = createCollectionNotices([select.value]);
+    setChildren(collectionNotices, ...notices);
+    collectionNotices.hidden = notices.length === 0;
   }
   select.addEventListener("change", showCollectionNotices);
   showCollectionNotices();
@@ -155,40 +162,6 @@ export function confirmWithdrawal(paths) {
       variant: "danger",
       onSubmit: withdrawPath,
       onCancel: () => dialog.close(),
-    }),
-  );
-}
-
-/**
- * @param {string} path
- * @param {string} directory
- */
-function isWithin(path, directory) {
-  return path.startsWith(directory) && /^([/\\]|$)/.test(path.slice(directory.length));
-}
-
-/** Tells the user, once, that an upgrade has narrowed what is offered. */
-export async function showUpgradeNotice() {
-  // A failure means that the node has stopped, which the shell reports.
-  const response = await sendRequest("GET", "/api/shares").catch(() => undefined);
-  if (!response?.has_upgrade_notice) return;
-  const dialog = new Dialog(translate("upgrade.title"));
-  dialog.signal.onabort = () =>
-    sendRequest("POST", "/api/shares/dismiss-notice", {}).catch(() => {});
-  const keys = /** @type {const} */ ([
-    "upgrade.recordings",
-    "upgrade.downloads",
-    "upgrade.directories",
-  ]);
-  const notes = keys.map((key) => createElement("li", {}, translate(key)));
-  dialog.show(
-    createForm({
-      fields: [createElement("ul", { className: "notes" }, ...notes)],
-      submitLabel: "upgrade.open",
-      onSubmit() {
-        dialog.close();
-        location.hash = "library";
-      },
     }),
   );
 }

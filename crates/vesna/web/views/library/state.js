@@ -4,20 +4,22 @@ import { sendRequest } from "../../lib/api.js";
 import { Resource, downloads, status } from "../../lib/resources.js";
 
 /**
- * @typedef {"changed" | "unreviewed" | "withdrawn_copy" |
+ * @typedef {"changed" | "unreviewed" | "pending" | "withdrawn_copy" |
  *   "disk_absent" | "data_disk_full" | "unreadable" | "too_large" |
- *   "being_written" | "withdrawn" | "download" | "symbolic_link" | "special_file" |
- *   "data_directory" | "hidden" | "recycle_bin" | "temporary" | "not_recording"} OmissionReason
+ *   "being_written" | "withdrawn" | "missing" | "download" | "symbolic_link" |
+ *   "special_file" | "data_directory" | "hidden" | "recycle_bin" | "temporary" |
+ *   "not_recording"} OmissionReason
  */
 
 /** @typedef {{ reason: OmissionReason, path: string }} Omission */
-/** @typedef {{ all_files?: boolean, directory_names?: boolean }} ShareOptions */
+/** @typedef {{ all_files?: boolean, directory_names?: boolean, auto?: boolean }} ShareOptions */
 
 /**
  * @typedef {object} Share
  * @property {string} path
  * @property {boolean} all_files
  * @property {boolean} directory_names
+ * @property {boolean} auto
  * @property {number} file_count
  * @property {number} size
  * @property {Partial<Record<OmissionReason, number>>} omitted
@@ -38,6 +40,10 @@ import { Resource, downloads, status } from "../../lib/resources.js";
  * @property {boolean} is_fetched
  * @property {{ path: string }[]} omissions
  * @property {"offered" | "incomplete" | "suspended" | "outdated"} state
+ * @property {"directory_missing" | "file_missing" | "file_changed" | "file_withdrawn" |
+ *   "list_withdrawn" | "hidden_names" | null} cause
+ * @property {string | null} cause_path
+ * @property {number} unlisted_count
  */
 
 const POLL_INTERVAL_MS = 2000;
@@ -56,4 +62,18 @@ export function refreshLibrary() {
   library.refresh();
   downloads.refresh();
   status.refresh();
+}
+
+/**
+ * Returns whether `path` is `directory` or lies below it.
+ * @param {string} path
+ * @param {string} directory
+ */
+export function isWithin(path, directory) {
+  return path.startsWith(directory) && /^([/\\]|$)/.test(path.slice(directory.length));
+}
+
+/** @param {OwnCollection} collection */
+export function isOffered({ state }) {
+  return state === "offered" || state === "incomplete";
 }

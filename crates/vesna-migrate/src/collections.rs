@@ -1,0 +1,61 @@
+//! Imports `collections.vesna` and `editions.vesna`.
+
+use serde::Deserialize;
+use serde_json::{Map, Value, json};
+use vesna_store::{Changeset, DataDirectory, DocumentFormat, Error, Table};
+
+pub(crate) const FILES: &[&str] = &["collections", "editions"];
+
+/// Version 1 has only collections that the user made.
+const OLD_COLLECTIONS: DocumentFormat = DocumentFormat::new("collections", &[Some]);
+const OLD_EDITIONS: DocumentFormat = DocumentFormat::new("editions", &[]);
+
+/// The key is the directory and the hash.
+const COLLECTIONS: Table<(Value, Value), Value> = Table::new("collections");
+const EDITIONS: Table<(), Map<String, Value>> = Table::new("editions");
+
+#[derive(Deserialize)]
+struct OldRecord {
+    #[serde(default)]
+    path: Value,
+    title: String,
+    /// Absent up to 0.2.0, which made titles of hidden directory names without asking.
+    #[serde(default)]
+    is_title_approved: Option<bool>,
+    file: Value,
+    /// In hexadecimal. Empty if the collection was not offered because of a withdrawal.
+    content: String,
+    #[serde(default)]
+    is_fetched: bool,
+    #[serde(default)]
+    is_in_downloads: bool,
+    #[serde(default)]
+    is_removed: bool,
+    #[serde(default)]
+    statements: Vec<Value>,
+}
+
+pub(crate) fn import(directory: &DataDirectory, changes: &mut Changeset) -> Result<(), Error> {
+    let records: Vec<OldRecord> = directory.load(OLD_COLLECTIONS)?.unwrap_or_default();
+    for old in records {
+        let origin = if old.is_fetched {
+            json!({ "kind": "fetched", "is_in_downloads": old.is_in_downloads, "is_removed": old.is_removed })
+        } else {
+            json!({ "kind": "own", "is_title_approved": old.is_title_approved == Some(true) })
+        };
+        let record = json!({
+            "path": old.path,
+            "title": old.title,
+            "origin": origin,
+            "edition": { "file": old.file, "content": old.content, "replaces": [] },
+            "earlier_editions": [],
+            "statements": old.statements,
+        });
+        changes.put(COLLECTIONS, &(old.path, old.file["hash"].clone()), &record);
+    }
+    if let Some(mut editions) = directory.load::<Map<String, Value>>(OLD_EDITIONS)? {
+        editions.entry("restored_keys").or_insert(json!([]));
+        changes.put(EDITIONS, &(), &editions);
+    }
+    Ok(())
+}
