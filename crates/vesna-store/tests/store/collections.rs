@@ -3,9 +3,10 @@
 use std::fs;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use serde_json::{Value, json};
 use vesna_proto::{ReadError, Storage, terms};
 use vesna_store::{
-    Collection, CollectionClaim, CollectionState, DataDirectory, DocumentFormat, Error,
+    Collection, CollectionClaim, CollectionState, SealedSnapshot, Table, Error,
     OwnCollection, PublisherError, ShareOptions, SigningKey,
 };
 
@@ -62,19 +63,54 @@ fn collection_lists_the_offered_files_in_order_and_survives_a_restart() {
 }
 
 #[test]
-fn collection_that_names_a_withdrawn_file_is_erased() {
+fn collection_that_names_a_withdrawn_file_is_replaced() {
     let mut fixture = share_series();
     let own = create_collection(&fixture, false).unwrap();
     fixture.library().remove_share(&own.path.join(EPISODES[0])).unwrap();
-    assert!(fetch_collection(&mut fixture, &own).is_err());
-    fixture.index_share("share");
-    assert!(fetch_collection(&mut fixture, &own).is_err());
-    assert_eq!(fixture.library().list_collections()[0].state, CollectionState::Outdated);
-    let stored = fs::read(fixture.get_path("data/collections.vesna")).unwrap();
+    assert_eq!(fixture.store.find_by_locator(&own.hash.to_locator()), None);
+    let stored = fs::read(fixture.get_path("data/state.vesna")).unwrap();
     assert!(!String::from_utf8_lossy(&stored).contains(&hex::encode("samizdat")));
 
-    let updated = create_collection(&fixture, false).unwrap();
-    assert_eq!(fetch_collection(&mut fixture, &updated).unwrap().members.len(), 2);
+    let revised = fixture.library().list_collections().remove(0);
+    assert_eq!(fetch_collection(&mut fixture, &revised).unwrap().members.len(), 2);
+    assert_eq!(create_collection(&fixture, false).unwrap(), revised);
+}
+
+/// Returns the serial, the number of files and the replaced hashes of each stored edition.
+fn read_history(fixture: &Fixture) -> Vec<(u64, usize, Value)> {
+    const COLLECTIONS: Table<Value, Value> = Table::new("collections");
+    let snapshot = SealedSnapshot::read(&fixture.get_path("data"), &[COLLECTIONS.name()]);
+    let (_, record) = snapshot.unwrap().open(None).unwrap().load_rows(COLLECTIONS).unwrap().remove(0);
+    let editions = record["earlier_editions"].as_array().unwrap().iter().chain([&record["edition"]]);
+    let describe_edition = |edition: &Value| {
+        let content = hex::decode(edition["content"].as_str().unwrap()).unwrap();
+        let Collection { serial, members, .. } = Collection::parse(&content).unwrap();
+        (serial, members.len(), edition["replaces"].clone())
+    };
+    editions.map(describe_edition).collect()
+}
+
+#[test]
+fn withdrawal_signs_the_kept_editions_again_in_their_order() {
+    let fixture = share_series();
+    fixture.library().set_clock(|| UNIX_EPOCH);
+    fixture.library().keep_edition_history(true);
+    let editions = ["a", "b", "c"].map(|name| {
+        fixture.write_recording(&format!("share/Автор/Книга/{name}.ogg"), 10);
+        create_collection(&fixture, true).unwrap()
+    });
+    fixture.library().remove_share(&editions[0].path.join("b.ogg")).unwrap();
+    let last_serial = editions[2].claim.serial;
+    let expected = [
+        (editions[0].claim.serial, 4, json!([])),
+        (last_serial + 1, 4, json!([editions[1].hash])),
+        (last_serial + 2, 5, json!([editions[2].hash])),
+    ];
+    assert_eq!(read_history(&fixture), expected);
+
+    let newest = fixture.library().list_collections().remove(0);
+    fixture.library().discard_editions_before(&newest.hash).unwrap();
+    assert_eq!(read_history(&fixture), expected[2..]);
 }
 
 #[test]
@@ -212,7 +248,7 @@ fn collection_spares_only_the_files_in_its_directory_the_quiet_period() {
 }
 
 /// Returns the serial of the last edition before a restore on the same day, and that of the next.
-fn sign_around_restore(keeps_creation_times: bool) -> (u64, u64) {
+fn sign_around_restore() -> (u64, u64) {
     let sign_edition = |fixture: &Fixture, name: &str| {
         fixture.library().set_clock(|| UNIX_EPOCH + Duration::from_secs(1_800_000_000));
         fixture.write_recording(&format!("share/Автор/Книга/{name}.ogg"), 10);
@@ -221,34 +257,19 @@ fn sign_around_restore(keeps_creation_times: bool) -> (u64, u64) {
     let fixture = share_series();
     sign_edition(&fixture, "first");
     let paths =
-        ["data/publishers.vesna", "data/collections.vesna"].map(|path| fixture.get_path(path));
+        ["data/publishers.vesna", "data/state.vesna"].map(|path| fixture.get_path(path));
     let image = paths.map(|path| (fs::read(&path).unwrap(), path));
-    let [marker_path, link_path] =
-        ["data/serial-marker.vesna", "marker"].map(|path| fixture.get_path(path));
-    if keeps_creation_times {
-        fs::hard_link(&marker_path, &link_path).unwrap();
-    }
     sign_edition(&fixture, "second");
     let lost_serial = sign_edition(&fixture, "third");
     let fixture = fixture
         .restart(|_| image.iter().for_each(|(content, path)| fs::write(path, content).unwrap()));
-    if keeps_creation_times {
-        fs::rename(link_path, marker_path).unwrap();
-    }
     (lost_serial, sign_edition(&fixture, "fourth"))
 }
 
 #[test]
 fn files_are_restored_in_place_on_the_day_of_later_editions() {
-    let (lost_serial, serial) = sign_around_restore(false);
+    let (lost_serial, serial) = sign_around_restore();
     assert!(serial > lost_serial, "an edition from restored files loses");
-}
-
-#[test]
-#[should_panic(expected = "known issue: an edition from a restored disk image loses")]
-fn known_issue_disk_image_is_restored_on_the_day_of_later_editions() {
-    let (lost_serial, serial) = sign_around_restore(true);
-    assert!(serial > lost_serial, "known issue: an edition from a restored disk image loses");
 }
 
 #[test]
@@ -302,42 +323,6 @@ fn hidden_directory_name_is_no_default_title() {
     assert_eq!(own.state, CollectionState::Offered);
 }
 
-/// Replaces a listed file by an edit under a new name, withdraws that, and returns the state.
-fn withdraw_replacement(is_indexed_before_deletion: bool) -> CollectionState {
-    let mut fixture = share_series();
-    let own = create_collection(&fixture, false).unwrap();
-    let (original_path, edit_path) = (own.path.join(EPISODES[0]), own.path.join("edit.ogg"));
-    let edit = [fs::read(&original_path).unwrap(), b"TAG".into()].concat();
-    if is_indexed_before_deletion {
-        fs::write(&edit_path, &edit).unwrap();
-        fixture.index_share("share");
-    }
-    let mut fixture = fixture.restart_and_scan(|_| {
-        if !is_indexed_before_deletion {
-            fs::write(&edit_path, &edit).unwrap();
-        }
-        fs::remove_file(&original_path).unwrap();
-    });
-    assert_eq!(fixture.library().list_collections()[0].state, CollectionState::Incomplete);
-    fixture.library().remove_share(&edit_path).unwrap();
-    fixture.index_share("share");
-    fixture.library().list_collections()[0].state
-}
-
-#[test]
-#[should_panic(expected = "known issue: the collection names the withdrawn recording")]
-fn known_issue_collection_names_a_deleted_file_whose_replacement_is_withdrawn() {
-    let is_outdated = withdraw_replacement(false) == CollectionState::Outdated;
-    assert!(is_outdated, "known issue: the collection names the withdrawn recording");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the collection names the withdrawn recording")]
-fn known_issue_collection_names_a_file_that_was_deleted_after_its_edit_was_indexed() {
-    let is_outdated = withdraw_replacement(true) == CollectionState::Outdated;
-    assert!(is_outdated, "known issue: the collection names the withdrawn recording");
-}
-
 #[test]
 fn withdrawing_an_unlisted_episode_after_a_rotation_keeps_the_collection_offered() {
     let fixture = share_series();
@@ -351,53 +336,4 @@ fn withdrawing_an_unlisted_episode_after_a_rotation_keeps_the_collection_offered
     fixture.index_share("share");
     assert_eq!(fixture.library().list_collections()[0].state, CollectionState::Incomplete);
     assert!(fetch_collection(&mut fixture, &own).is_ok());
-}
-
-/// Restarts `fixture` with its collections as release 0.2.0 stored them.
-fn restart_without_title_approvals(fixture: Fixture) -> Fixture {
-    const FORMAT: DocumentFormat = DocumentFormat::new("collections", &[Some]);
-    fixture.restart_and_scan(|root| {
-        let directory = DataDirectory::open(&root.join("data"), None).unwrap();
-        let mut records: Vec<serde_json::Map<_, _>> = directory.load(FORMAT).unwrap().unwrap();
-        records.iter_mut().for_each(|record| _ = record.remove("is_title_approved"));
-        directory.save(FORMAT, &records).unwrap();
-    })
-}
-
-#[test]
-fn upgrade_approves_a_title_only_if_its_directory_names_were_hidden_before() {
-    for was_hidden in [true, false] {
-        let mut fixture = Fixture::new();
-        fixture.write_recording("share/Автор/Книга/1.ogg", 10);
-        set_directory_names(&mut fixture, !was_hidden);
-        let path = fixture.get_path("share/Автор/Книга");
-        fixture.library().create_collection(&path, Some("Книга"), true).unwrap();
-        let mut fixture = restart_without_title_approvals(fixture);
-        assert_eq!(fixture.library().list_collections()[0].state, CollectionState::Offered);
-
-        set_directory_names(&mut fixture, false);
-        let fixture = fixture.restart_and_scan(|_| {});
-        let state = fixture.library().list_collections()[0].state;
-        assert_eq!(state == CollectionState::Offered, was_hidden);
-        assert_eq!(create_collection(&fixture, true).is_ok(), was_hidden);
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: a search finds the hidden directory name")]
-fn known_issue_default_title_keeps_names_that_were_hidden_before_the_upgrade() {
-    let mut fixture = Fixture::new();
-    fixture.write_recording("share/Автор/Книга/1.ogg", 10);
-    fixture.index_share("share");
-    let path = fixture.get_path("share/Автор/Книга");
-    let default_title = fixture.library().get_default_title(&path);
-    set_directory_names(&mut fixture, false);
-    assert_eq!(fixture.search("автор"), [""; 0]);
-    // Release 0.2.0 used this title by default, and stored the same record for a given one.
-    fixture.library().create_collection(&path, Some(&default_title), true).unwrap();
-    let mut fixture = restart_without_title_approvals(fixture);
-    assert!(
-        fixture.search("автор").is_empty(),
-        "known issue: a search finds the hidden directory name"
-    );
 }

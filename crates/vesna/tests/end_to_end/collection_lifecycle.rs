@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::editions::{KEY_OPTIONS, get_stable_link, publish_episode};
+use crate::editions::{KEY_OPTIONS, capture_offers, get_stable_link, publish_episode, show_files};
 use crate::harness::{TestNode, start_line, wait_until};
 use crate::withdrawals::{append_tag, rename_path, replace_file};
 
@@ -14,47 +14,105 @@ fn list_states(node: &TestNode) -> Vec<Value> {
 
 /// Returns whether the stored collections have `name` in their hexadecimal contents.
 fn has_stored_name(node: &TestNode, name: &str) -> bool {
-    String::from_utf8_lossy(&node.read_file("data/collections.vesna")).contains(&hex::encode(name))
+    Value::from(capture_offers(node)).to_string().contains(&hex::encode(name))
 }
 
 #[test]
-fn collection_returns_when_a_withdrawal_is_undone() {
-    let mut node = TestNode::start();
-    publish_episode(&node, "samizdat.mp3");
-    let edition = publish_episode(&node, "2.mp3");
-    for (path, state) in
-        [("radio", "suspended"), ("radio/Эфир", "suspended"), ("radio/Эфир/2.mp3", "outdated")]
-    {
-        node.expect_success(&["share", "remove", path]);
-        wait_until(|| !has_stored_name(&node, "samizdat"));
-        node.stop_process();
-        node.run(&[]);
-        assert_eq!(list_states(&node), [state], "{path}");
-        node.expect_success(&["share", "add", path]);
-        assert_eq!(node.query_json(&["collection", "list"]), std::slice::from_ref(&edition));
-    }
+fn withdrawal_keeps_the_stable_link_online_without_the_file() {
+    let [listener, mut publisher] = start_line();
+    publish_episode(&publisher, "1.mp3");
+    let link = get_stable_link(&publish_episode(&publisher, "samizdat.mp3"));
+    publisher.write_file("radio/Эфир/unlisted.mp3", b"unlisted");
+    let mut command = publisher.build_command(&["share", "remove", "radio/Эфир/samizdat.mp3"]);
+    let notices = String::from_utf8(command.output().unwrap().stderr).unwrap();
+    assert!(notices.contains("stable link now opens") && notices.contains("mirrors"), "{notices}");
+    assert!(!has_stored_name(&publisher, "samizdat"));
+    publisher.kill();
+    publisher.run(&[]);
+    publisher.wait_for_friends();
+    assert_eq!(show_files(&listener, &link), ["1.mp3"]);
+
+    publisher.expect_success(&["share", "add", "radio/Эфир/samizdat.mp3"]);
+    let collection = publisher.query_json(&["collection", "list"]).remove(0);
+    assert_eq!(collection["state"], "offered");
+    assert_eq!([&collection["file_count"], &collection["unlisted_count"]], [1, 1]);
+    assert_eq!(publish_episode(&publisher, "2.mp3")["file_count"], 4);
 }
 
 #[test]
-fn withdrawing_a_renamed_and_edited_file_makes_its_collection_outdated() {
-    for is_scanned in [true, false] {
-        let (node, path) = (TestNode::start(), "radio/Эфир/renamed.mp3");
+fn withdrawing_the_path_of_a_deleted_or_edited_file_takes_it_out_of_the_list() {
+    for is_deleted in [true, false] {
+        let (node, path) = (TestNode::start(), "radio/Эфир/samizdat.mp3");
         publish_episode(&node, "samizdat.mp3");
         publish_episode(&node, "2.mp3");
-        rename_path(&node, "radio/Эфир/samizdat.mp3", path);
-        append_tag(&node, path);
-        if is_scanned {
-            node.expect_success(&["share", "add", "radio"]);
+        if is_deleted {
+            fs::remove_file(node.resolve_path(path)).unwrap();
+        } else {
             replace_file(&node, path);
-            node.expect_success(&["share", "add", "radio"]);
         }
+        node.expect_success(&["share", "add", "radio"]);
+        let listed = node.query_json(&["collection", "list"]).remove(0);
+        assert_eq!(listed["cause"], if is_deleted { "file_missing" } else { "file_changed" });
         node.expect_success(&["share", "remove", path]);
-        assert_eq!(list_states(&node), ["outdated"], "{is_scanned}");
-        wait_until(|| !has_stored_name(&node, "samizdat"));
-        if is_scanned {
-            assert_eq!(publish_episode(&node, "samizdat.mp3")["state"], "offered");
-        }
+        assert_eq!(list_states(&node), ["offered"], "{is_deleted}");
+        assert!(!has_stored_name(&node, "samizdat"));
     }
+}
+
+#[test]
+fn collection_says_why_it_is_offline_and_continues_under_its_link() {
+    for path in ["radio", "radio/Эфир"] {
+        let node = TestNode::start();
+        let link = get_stable_link(&publish_episode(&node, "samizdat.mp3"));
+        node.expect_success(&["share", "remove", path]);
+        assert!(!has_stored_name(&node, "samizdat"));
+        node.expect_success(&["share", "add", path]);
+        assert!(node.expect_success(&["status"]).contains("a withdrawal has ended its list"));
+        let edition = node.query_json(&["collection", "create", "radio/Эфир", "--title", "Эфир"]);
+        assert_eq!((get_stable_link(&edition[0]), list_states(&node)), (link, vec!["offered".into()]));
+    }
+}
+
+#[test]
+fn collection_of_a_renamed_directory_says_so_and_continues_in_the_new_one() {
+    let node = TestNode::start();
+    let link = get_stable_link(&publish_episode(&node, "1.mp3"));
+    node.share_file("song.mp3", b"song");
+    rename_path(&node, "radio/Эфир", "radio/Вечер");
+    wait_until(|| list_states(&node) == ["suspended"]);
+    assert!(node.expect_success(&["status"]).contains("its directory is renamed"));
+    node.expect_success(&["collection", "create", "radio/Вечер", "--sign", "--title", "Эфир"]);
+    assert_eq!(list_states(&node), ["offered"]);
+    assert_eq!(get_stable_link(&node.query_json(&["collection", "list"])[0]), link);
+}
+
+#[test]
+fn withdrawal_signs_nothing_with_a_redirected_key() {
+    let [node, successor] = [TestNode::start(), TestNode::start()];
+    publish_episode(&node, "1.mp3");
+    publish_episode(&node, "samizdat.mp3");
+    let key = publish_episode(&successor, "1.mp3")["publisher_key"].take();
+    node.expect_success(&["publisher", "redirect", key.as_str().unwrap()]);
+    node.expect_success(&["share", "remove", "radio/Эфир/samizdat.mp3"]);
+    assert_eq!(node.query_json(&["collection", "list"])[0]["cause"], "list_withdrawn");
+    assert!(!has_stored_name(&node, "samizdat"));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn list_is_offline_until_a_full_disk_allows_its_next_edition() {
+    let mut node = TestNode::new();
+    node.init(&[]);
+    node.run_with_faulty_disk();
+    publish_episode(&node, "1.mp3");
+    publish_episode(&node, "samizdat.mp3");
+    node.set_writes_failing(true);
+    let _ = node.build_command(&["share", "remove", "radio/Эфир/samizdat.mp3"]).output().unwrap();
+    let collection = node.query_json(&["collection", "list"]).remove(0);
+    assert_eq!([&collection["state"], &collection["cause"]], ["outdated", "file_withdrawn"]);
+    node.set_writes_failing(false);
+    wait_until(|| list_states(&node) == ["offered"]);
+    assert!(!has_stored_name(&node, "samizdat"));
 }
 
 #[test]
@@ -83,25 +141,6 @@ fn next_edition_is_not_offered_after_each_episode_was_withdrawn() {
 }
 
 #[test]
-fn collection_does_not_return_under_a_redirected_key() {
-    for path in ["radio", "radio/Эфир/2.mp3"] {
-        let node = TestNode::start();
-        publish_episode(&node, "samizdat.mp3");
-        let link = get_stable_link(&publish_episode(&node, "2.mp3"));
-        node.write_file("passphrase", b"five random words");
-        node.expect_success(&[&["publisher", "export", "key"][..], &KEY_OPTIONS[..]].concat());
-        node.expect_success(&["share", "remove", path]);
-        wait_until(|| !has_stored_name(&node, "samizdat"));
-        node.expect_success(&["publisher", "redirect"]);
-        node.expect_success(&["share", "add", path]);
-        assert_eq!(list_states(&node), ["outdated"], "{path}");
-        let edition = node.query_json(&["collection", "create", "radio/Эфир"]).remove(0);
-        assert_eq!(get_stable_link(&edition), link);
-        assert_eq!(edition["edition_status"], "current");
-    }
-}
-
-#[test]
 fn other_files_at_a_reused_path_continue_a_collection_only_with_its_title() {
     let node = TestNode::start();
     let edition = publish_episode(&node, "samizdat.mp3");
@@ -110,7 +149,7 @@ fn other_files_at_a_reused_path_continue_a_collection_only_with_its_title() {
     fs::remove_file(node.resolve_path("radio/Эфир/samizdat.mp3")).unwrap();
     node.share_file("Эфир/unrelated.mp3", b"unrelated");
     let create = ["collection", "create", "radio/Эфир"];
-    node.expect_failure(&create, "shared again with other files");
+    node.expect_failure(&create, "until its files were withdrawn");
     let title = ["--title", edition["title"].as_str().unwrap()];
     let next_edition = node.query_json(&[&create[..], &title].concat()).remove(0);
     assert_eq!(get_stable_link(&next_edition), get_stable_link(&edition));
@@ -179,19 +218,12 @@ fn redirect_erases_no_key_whose_export_has_failed() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: a link to a held file is not fetched, which shows possession"
-)]
-fn known_issue_author_of_a_link_learns_that_the_node_holds_the_file() {
+fn link_to_a_held_file_is_copied_without_a_fetch() {
     let [listener, mut author] = start_line();
     let hash = listener.share_file("held.mp3", b"held");
     author.stop_process();
     listener.expect_success(&["get", &hash, "--output", "copy.mp3"]);
-    let is_copied = listener.resolve_path("copy.mp3").exists();
-    assert!(
-        !is_copied,
-        "known issue: a link to a held file is not fetched, which shows possession"
-    );
+    assert_eq!(listener.read_file("copy.mp3"), b"held");
 }
 
 #[test]

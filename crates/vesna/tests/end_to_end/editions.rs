@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 use vesna_node::{ContentHash, FileInfo};
 use vesna_store::{
-    CollectionMember, DataDirectory, DetachedDocument, DocumentFormat, Edition, SigningKey,
+    CollectionMember, DataDirectory, Changeset, SealedSnapshot, Table, Edition, SigningKey,
 };
 
 use crate::backup::{export_to_new_home, import_and_run};
@@ -13,7 +13,7 @@ use crate::downloads::has_trace;
 use crate::harness::{TestNode, generate_content, start_line, wait_until};
 use crate::upgrade_12702c6::Fixture;
 
-const COLLECTIONS: DocumentFormat = DocumentFormat::new("collections", &[Some]);
+const COLLECTIONS: Table<(Value, Value), Value> = Table::new("collections");
 
 pub(crate) const KEY_OPTIONS: [&str; 2] = ["--key-passphrase-file", "passphrase"];
 
@@ -44,18 +44,34 @@ pub(crate) fn show_files(node: &TestNode, link: &str) -> Vec<String> {
 
 /// Returns all that `node` offers as collections and editions, as a member could record it.
 pub(crate) fn capture_offers(node: &TestNode) -> Vec<Value> {
-    let document = DetachedDocument::read(&node.resolve_path("data"), COLLECTIONS);
-    document.unwrap().unwrap().decode(None).unwrap()
+    let snapshot = SealedSnapshot::read(&node.resolve_path("data"), &[COLLECTIONS.name()]);
+    let rows = snapshot.unwrap().open(None).unwrap().load_rows(COLLECTIONS).unwrap();
+    let convert_record = |record: Value| {
+        let edition = &record["edition"];
+        json!({ "title": record["title"], "file": edition["file"], "content": edition["content"] })
+    };
+    rows.into_iter().map(|(_, record)| convert_record(record)).collect()
 }
 
 /// Restarts `node` so that it answers with `offers`, whatever they claim.
-pub(crate) fn serve_offers(node: &mut TestNode, mut offers: Vec<Value>) {
-    offers.iter_mut().for_each(|offer| offer["path"] = Value::Null);
+pub(crate) fn serve_offers(node: &mut TestNode, offers: Vec<Value>) {
+    let mut changes = Changeset::default();
+    changes.clear(COLLECTIONS);
+    for (index, offer) in offers.iter().enumerate() {
+        let record = json!({
+            "path": null,
+            "title": offer["title"],
+            "origin": { "kind": "own", "is_title_approved": false },
+            "edition": { "file": offer["file"], "content": offer["content"], "replaces": [] },
+            "earlier_editions": [],
+            "statements": [],
+        });
+        // Several offers may claim one hash.
+        let row_hash = ContentHash::from_content(&index.to_le_bytes());
+        changes.put(COLLECTIONS, &(Value::Null, json!(row_hash)), &record);
+    }
     stop_node(node);
-    DataDirectory::open(&node.resolve_path("data"), None)
-        .unwrap()
-        .save(COLLECTIONS, &offers)
-        .unwrap();
+    DataDirectory::open(&node.resolve_path("data"), None).unwrap().commit(changes).unwrap();
     node.run(&[]);
 }
 

@@ -44,8 +44,11 @@ mod mirror_faults;
 #[cfg(target_os = "linux")]
 mod model;
 mod operator;
+#[cfg(unix)]
+mod pending;
 mod privacy;
 mod relays;
+#[cfg(unix)]
 mod renamed_shares;
 mod revocation;
 mod search;
@@ -57,8 +60,6 @@ mod settings;
 mod shared_editions;
 mod sharing;
 mod signed_directory;
-#[cfg(unix)]
-mod similar_files;
 #[cfg(target_os = "linux")]
 mod terminal;
 mod upgrade;

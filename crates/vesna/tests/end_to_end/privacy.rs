@@ -81,11 +81,13 @@ fn new_recording_with_a_location_is_reported_and_waits_for_acceptance() {
     let node = TestNode::start();
     share_without_memo(&node, &[]);
     node.write_file("radio/kitchen.mp3", TAGGED_MP3);
-    let is_reported = || node.expect_success(&["status"]).contains("with a location");
+    let is_reported = || node.expect_success(&["status"]).contains("flagged for a location");
     wait_until(|| is_reported() || list_public_names(&node).len() == 2);
     assert_eq!(list_public_names(&node), ["1991/episode.mp3"]);
     assert!(node.expect_success(&["share", "preview", "radio"]).contains("+55.7558"));
     node.expect_success(&["share", "accept", "radio"]);
+    assert_eq!(list_public_names(&node), ["1991/episode.mp3"]);
+    node.expect_success(&["share", "accept", "radio/kitchen.mp3"]);
     assert_eq!(list_public_names(&node), ["1991/episode.mp3", "/kitchen.mp3"]);
 }
 
@@ -206,7 +208,7 @@ fn new_file_whose_metadata_cannot_be_read_waits_for_acceptance() {
     node.share_file("transcript.txt", b"Good evening");
     assert_eq!(list_public_names(&node), ["/episode.mp3", "/transcript.txt"]);
     assert!(node.expect_success(&["share", "preview", "radio"]).contains("JPEG"));
-    node.expect_success(&["share", "accept", "radio"]);
+    node.expect_success(&["share", "accept", "radio", "--flagged"]);
     assert_eq!(list_public_names(&node).len(), 6);
 }
 

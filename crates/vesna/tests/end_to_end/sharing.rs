@@ -72,7 +72,7 @@ fn terminal_shows_what_others_will_get_and_asks_first() {
             .args([
                 "--quiet",
                 "--command",
-                r#""$VESNA" --data-dir data share add radio"#,
+                r#""$VESNA" --data-dir data share add radio --flagged"#,
                 "/dev/null",
             ])
             .env("VESNA", get_binary_path())
@@ -106,12 +106,10 @@ fn directory_names_reach_a_searcher_and_the_path_above_the_share_does_not() {
 }
 
 #[test]
-fn upgrade_narrows_the_offer_and_says_so_once() {
+fn upgrade_from_0_1_offers_only_recordings_until_a_command_names_more() {
     let mut fixture = Fixture::extract();
     fixture.run();
     for (node, name) in [(&fixture.plain, "plain"), (&fixture.encrypted, "encrypted")] {
-        let has_notice = || read_notices(node, &["share", "list"]).contains("offers less");
-        assert_eq!([has_notice(), has_notice()], [true, false]);
         let recordings = [format!("long {name}.wav"), format!("Интервью 1975 {name}.wav")];
         assert_eq!(list_offered_names(node), recordings);
         let get_directory = || node.query_json(&["share", "files"])[0]["directory"].clone();
@@ -137,6 +135,7 @@ fn upgrade_narrows_the_offer_and_says_so_once() {
 fn collection_is_listed_as_incomplete_after_one_of_its_files_is_renamed() {
     let node = TestNode::start();
     node.expect_failure(&["publisher", "key"], "no publishing key");
+    node.share_file("Цикл/0.mp3", b"zero");
     node.share_file("Цикл/1.mp3", b"one");
     let link = node.expect_success(&["collection", "create", "radio/Цикл", "--sign"]);
     let get_collection = || node.query_json(&["collection", "list"]).remove(0);
@@ -148,6 +147,7 @@ fn collection_is_listed_as_incomplete_after_one_of_its_files_is_renamed() {
     fs::rename(node.resolve_path("radio/Цикл/1.mp3"), node.resolve_path("radio/Цикл/2.mp3"))
         .unwrap();
     wait_until(|| get_collection()["state"] == "incomplete");
+    assert_eq!([&get_collection()["cause"], &get_collection()["cause_path"]], ["file_missing", "1.mp3"]);
     node.expect_success(&["collection", "remove", "radio/Цикл"]);
     assert_eq!(node.expect_success(&["collection", "list"]), "");
 }

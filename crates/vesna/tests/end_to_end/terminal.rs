@@ -67,7 +67,7 @@ fn share_question_shows_every_file_and_the_flagged_ones_last() {
         node.write_file(&format!("radio/plain-{index}.mp3"), &audio);
         node.write_file(&format!("radio/flagged-{index}.mp3"), &[comment, &audio[..]].concat());
     }
-    run_in_terminal(&node, "share add radio", "n\n");
+    run_in_terminal(&node, "share add radio --flagged", "n\n");
     let output = String::from_utf8(node.read_file("terminal-output")).unwrap();
     let counts = ["plain-", "flagged-", "Secret"].map(|text| output.matches(text).count());
     assert_eq!(counts, [12; 3], "{output}");
@@ -104,4 +104,19 @@ fn script_that_reads_the_output_restores_a_friend_without_a_question() {
     crate::backup::import_and_run(&mut copy);
     assert_eq!(run_in_terminal(&copy, "friend restore next >output", "n\n"), "n\n");
     assert_ne!(copy.query_json(&["friend", "list"])[0]["problem"], "held");
+}
+
+#[test]
+fn accept_and_collection_create_show_the_pending_files_and_ask() {
+    for command in ["share accept", "collection create radio --title News"] {
+        let node = TestNode::start();
+        node.share_file("old.mp3", b"old");
+        node.write_file("radio/new.mp3", b"new");
+        for (answer, expected_count) in [("n\n", 1), ("y\n", 2)] {
+            run_in_terminal(&node, command, answer);
+            let output = String::from_utf8(node.read_file("terminal-output")).unwrap();
+            assert!(output.contains("new.mp3") && output.contains("Share 1 file"), "{output}");
+            assert_eq!(node.query_json(&["share", "files"]).len(), expected_count, "{command}");
+        }
+    }
 }

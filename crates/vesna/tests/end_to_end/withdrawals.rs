@@ -1,4 +1,4 @@
-//! What is left out or withheld stays so through edits, moves, restores and a new share.
+//! What is left out or withheld stays so through moves, restores and a new share.
 
 use std::fs;
 use std::io::Write;
@@ -7,6 +7,8 @@ use crate::backup::{export_to_new_home, import_and_run};
 use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
 use crate::harness::{TestNode, generate_content, start_line, wait_until};
 use crate::privacy::{TAGGED_MP3, list_public_names};
+
+const WITNESS: &str = "radio/private/witness.mp3";
 
 /// Starts a node that offers `radio/public/song.mp3`, and has withdrawn `path`, which is or holds
 /// `radio/private/witness.mp3`.
@@ -38,43 +40,6 @@ pub(crate) fn share_and_list(node: &TestNode, options: &[&str]) -> Vec<String> {
     let previewed_count = preview.iter().filter(|item| item["item"] == "file").count();
     assert_eq!(previewed_count, names.len(), "the preview differs from {names:?}");
     names
-}
-
-#[test]
-fn withdrawn_file_stays_left_out_after_an_edit_and_a_move() {
-    for path in ["radio/private", "radio/private/witness.mp3"] {
-        for is_edited_outside in [false, true] {
-            let mut node = start_with_withdrawal(path);
-            rename_path(&node, "radio/public", "radio/other");
-            let mut source = "radio/private/witness.mp3";
-            if is_edited_outside {
-                rename_path(&node, source, "desk.mp3");
-                node.expect_success(&["share", "add", "radio"]);
-                source = "desk.mp3";
-            }
-            node.stop_process();
-            append_tag(&node, source);
-            rename_path(&node, source, "radio/other/edited.mp3");
-            node.run(&[]);
-            assert_eq!(share_and_list(&node, &[]), ["other/song.mp3"], "{path} {source}");
-            node.expect_success(&["share", "add", "radio/other/edited.mp3"]);
-            assert_eq!(share_and_list(&node, &[]), ["other/edited.mp3", "other/song.mp3"]);
-        }
-    }
-}
-
-#[test]
-fn withdrawn_file_stays_left_out_after_its_hard_link_is_added_and_it_is_renamed() {
-    let (node, path, link) = (TestNode::start(), "radio/private/witness.mp3", "radio/talk.mp3");
-    node.write_file(path, &generate_content(9000));
-    fs::hard_link(node.resolve_path(path), node.resolve_path(link)).unwrap();
-    node.expect_success(&["share", "add", "radio"]);
-    node.expect_success(&["share", "remove", path]);
-    node.expect_success(&["share", "add", link]);
-    rename_path(&node, path, "radio/private/renamed.mp3");
-    node.expect_success(&["share", "add", "radio"]);
-    let names = list_public_names(&node);
-    assert!(!names.contains(&"private/renamed.mp3".into()), "{names:?}");
 }
 
 #[test]
@@ -115,7 +80,7 @@ fn unreviewed_file_is_accepted_by_no_command_on_its_directory() {
     for commands in commands {
         let node = TestNode::start();
         node.write_file("radio/1991/accepted.mp3", TAGGED_MP3);
-        node.expect_success(&["share", "add", "radio"]);
+        node.expect_success(&["share", "add", "radio", "--flagged"]);
         node.write_file("radio/1991/kitchen.mp3", &[TAGGED_MP3, b"kitchen"].concat());
         assert_eq!(share_and_list(&node, &[]), ["1991/accepted.mp3"]);
         for command in commands {
@@ -187,10 +152,9 @@ fn preview_takes_no_edit_of_the_same_size_for_a_copy() {
     content[20_000..30_000].fill(0);
     node.write_file("radio/edit.wav", &content);
     let items = node.query_json(&["share", "preview", "radio"]);
-    let [original, copy, edit] = ["original.wav", "copy.wav", "edit.wav"]
-        .map(|name| items.iter().find(|item| item["name"] == name).unwrap()["copy_group"].as_u64());
-    assert!(original.is_some() && copy == original);
-    assert_ne!(edit, original);
+    let groups = Vec::from_iter(items.iter().filter_map(|item| item["paths"].as_array()));
+    assert_eq!((groups.len(), groups[0].len()), (1, 2));
+    assert!(groups[0].iter().all(|path| !path.as_str().unwrap().ends_with("edit.wav")));
 }
 
 #[test]
@@ -229,75 +193,23 @@ fn command_that_cannot_store_its_change_fails() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
 fn share_that_cannot_be_stored_does_not_forget_its_hidden_directory_names() {
-    let node = TestNode::start();
+    let mut node = TestNode::new();
+    node.init(&[]);
+    node.run_with_faulty_disk();
     node.write_file("radio/Anna/song.mp3", b"song");
     node.expect_success(&["share", "add", "radio", "--no-directory-names"]);
     node.expect_success(&["share", "remove", "radio"]);
-    // No file can be renamed to this path.
-    let shares_path = node.resolve_path("data/shares.vesna");
-    fs::remove_file(&shares_path).unwrap();
-    fs::create_dir(&shares_path).unwrap();
-    node.expect_failure(&["share", "add", "radio"], "shares.vesna");
-    fs::remove_dir(&shares_path).unwrap();
+    node.set_writes_failing(true);
+    node.expect_failure(&["share", "add", "radio"], "state.vesna");
+    node.set_writes_failing(false);
     assert_eq!(share_and_list(&node, &[]), ["/song.mp3"]);
 
     node.expect_success(&["share", "add", "radio", "--directory-names"]);
     assert_eq!(share_and_list(&node, &[]), ["Anna/song.mp3"]);
     node.expect_success(&["share", "remove", "radio"]);
     assert_eq!(share_and_list(&node, &[]), ["Anna/song.mp3"]);
-}
-
-#[test]
-fn withdrawn_file_that_is_saved_anew_under_another_name_needs_a_review() {
-    let mut node = start_with_withdrawal("radio/private/witness.mp3");
-    node.write_file("radio/public/memo.mp3", b"memo");
-    node.expect_success(&["share", "add", "radio", "--exclude", "radio/public/memo.mp3"]);
-    node.stop_process();
-    node.write_file("radio/public/Anna - Memo.mp3", b"tagged memo");
-    node.write_file("radio/new.mp3", b"new");
-    fs::remove_file(node.resolve_path("radio/public/memo.mp3")).unwrap();
-    node.run(&[]);
-    node.wait_for_indexing();
-    assert_eq!(share_and_list(&node, &[]), ["/new.mp3", "public/song.mp3"]);
-
-    node.write_file("radio/public/later.mp3", b"later");
-    node.expect_success(&["share", "accept", "radio/public/Anna - Memo.mp3"]);
-    assert_eq!(share_and_list(&node, &[]).len(), 4);
-}
-
-/// Moves `source` to `destination` with another inode and another content, while `node` is stopped.
-fn resave_file(node: &mut TestNode, source: &str, destination: &str) {
-    node.stop_process();
-    node.write_file("resaved", &[&node.read_file(source)[..], b"TAG"].concat());
-    fs::remove_file(node.resolve_path(source)).unwrap();
-    rename_path(node, "resaved", destination);
-    node.run(&[]);
-    node.wait_for_indexing();
-}
-
-#[test]
-fn resaved_withdrawn_file_or_copy_stays_withheld_through_later_edits() {
-    for is_copy in [false, true] {
-        let mut node = start_with_withdrawal("radio/private");
-        node.write_file("radio/public/1.mp3", &node.read_file("radio/private/witness.mp3"));
-        let options: &[&str] = if is_copy { &[] } else { &["--exclude", "radio/public/1.mp3"] };
-        assert_eq!(share_and_list(&node, options), ["public/song.mp3"]);
-        for (source, destination) in [(1, 2), (2, 2), (2, 3)] {
-            let [source, destination] =
-                [source, destination].map(|number| format!("radio/public/{number}.mp3"));
-            resave_file(&mut node, &source, &destination);
-            assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"], "{is_copy} {source}");
-        }
-        append_tag(&node, "radio/public/3.mp3");
-        rename_path(&node, "radio/public/3.mp3", "radio/4.mp3");
-        node.expect_success(&["share", "add", "radio"]);
-        assert_eq!(list_public_names(&node), ["public/song.mp3"]);
-
-        node.expect_success(&["share", "accept", "radio/4.mp3"]);
-        append_tag(&node, "radio/4.mp3");
-        assert_eq!(share_and_list(&node, &[]), ["/4.mp3", "public/song.mp3"]);
-    }
 }
 
 /// Scans all shares, and leaves the new files of `radio` in their quiet period.
@@ -310,73 +222,6 @@ fn scan_shares(node: &TestNode) {
 pub(crate) fn replace_file(node: &TestNode, path: &str) {
     node.write_file("resaved", &[&node.read_file(path)[..], b"TAG"].concat());
     rename_path(node, "resaved", path);
-}
-
-#[test]
-fn resaved_withdrawn_file_needs_a_review_in_another_directory() {
-    for path in ["radio/private", "radio/private/witness.mp3"] {
-        let mut node = start_with_withdrawal(path);
-        node.write_file("radio/public/news.mp3", b"news");
-        resave_file(&mut node, "radio/private/witness.mp3", "radio/public/witness.mp3");
-        assert_eq!(share_and_list(&node, &[]), ["public/news.mp3", "public/song.mp3"], "{path}");
-        node.write_file("radio/witness.mp3", b"another recording");
-        assert_eq!(share_and_list(&node, &[]).len(), 3, "{path}");
-    }
-}
-
-#[test]
-fn withdrawn_copy_stays_withheld_through_edits_in_its_quiet_period() {
-    let edits: [fn(&TestNode, &str); 4] = [
-        append_tag,
-        |node, path| {
-            replace_file(node, path);
-            scan_shares(node);
-            rename_path(node, path, "radio/2.mp3");
-        },
-        |node, path| {
-            replace_file(node, path);
-            rename_path(node, path, "radio/public/2.mp3");
-            scan_shares(node);
-            replace_file(node, "radio/public/2.mp3");
-            rename_path(node, "radio/public/2.mp3", "radio/public/3.mp3");
-        },
-        |node, path| {
-            rename_path(node, path, "radio/1.bak");
-            scan_shares(node);
-            node.write_file(path, &node.read_file("radio/1.bak")[1..]);
-        },
-    ];
-    for (index, edit_file) in edits.into_iter().enumerate() {
-        for is_indexed in [true, false] {
-            let node = start_with_withdrawal("radio/private");
-            node.write_file("radio/public/1.mp3", &node.read_file("radio/private/witness.mp3"));
-            scan_shares(&node);
-            if is_indexed {
-                node.expect_success(&["share", "add", "radio"]);
-            }
-            edit_file(&node, "radio/public/1.mp3");
-            scan_shares(&node);
-            node.write_file("radio/public/news.mp3", b"news");
-            let expected_names = ["public/news.mp3", "public/song.mp3"];
-            assert_eq!(share_and_list(&node, &[]), expected_names, "{index} {is_indexed}");
-        }
-    }
-}
-
-#[test]
-fn resaved_download_needs_a_review_under_its_name_or_in_its_directory() {
-    let [source, mut node] = start_line();
-    node.share_file("song.mp3", b"song");
-    let moves = [("saved/1.mp3", "radio/1.mp3"), ("radio/2.mp3", "radio/Artist - Title.mp3")];
-    for (index, (path, _)) in moves.iter().enumerate() {
-        let hash = source.share_file(&format!("{index}.mp3"), path.as_bytes());
-        fs::create_dir_all(node.resolve_path(path).parent().unwrap()).unwrap();
-        node.expect_success(&["get", &hash, "--output", path]);
-    }
-    for (path, new_path) in moves {
-        resave_file(&mut node, path, new_path);
-        assert_eq!(share_and_list(&node, &[]), ["/song.mp3"], "{path}");
-    }
 }
 
 #[test]
@@ -427,17 +272,6 @@ fn damaged_file_is_offered_after_it_was_deleted_and_restored() {
 }
 
 #[test]
-fn resaved_withdrawn_file_needs_a_review_although_another_has_its_name() {
-    let mut node = start_with_withdrawal("radio/private");
-    node.write_file("radio/private/olga/witness.mp3", b"another witness");
-    scan_shares(&node);
-    resave_file(&mut node, "radio/private/witness.mp3", "radio/public/witness.mp3");
-    assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"]);
-    node.write_file("radio/witness.mp3", b"another recording");
-    assert_eq!(share_and_list(&node, &[]).len(), 2);
-}
-
-#[test]
 fn deleted_withdrawn_file_withholds_no_later_file_although_another_has_its_name() {
     let node = start_with_withdrawal("radio/private");
     node.write_file("radio/public/witness.mp3", b"another witness");
@@ -446,53 +280,6 @@ fn deleted_withdrawn_file_withholds_no_later_file_although_another_has_its_name(
     scan_shares(&node);
     node.write_file("radio/public/news.mp3", b"news");
     assert_eq!(share_and_list(&node, &[]), ["public/news.mp3", "public/song.mp3"]);
-}
-
-#[test]
-fn withdrawn_file_stays_withheld_if_the_node_stops_between_two_saves() {
-    check_stop_between_two_saves(start_with_withdrawal("radio/private"));
-}
-
-#[test]
-fn withdrawn_file_below_4_kib_stays_withheld_if_the_node_stops_between_two_saves() {
-    let node = start_with_withdrawal("radio/private");
-    node.write_file("radio/private/witness.mp3", b"names");
-    node.expect_success(&["share", "add", "radio"]);
-    check_stop_between_two_saves(node);
-}
-
-#[test]
-fn unread_edit_below_4_kib_withholds_no_other_file_after_a_restart() {
-    for is_read in [false, true] {
-        let mut node = start_with_withdrawal("radio/private");
-        node.write_file("radio/private/witness.mp3", b"names");
-        rename_path(&node, "radio/private/witness.mp3", "radio/public/1.mp3");
-        scan_shares(&node);
-        if is_read {
-            node.expect_success(&["share", "add", "radio"]);
-        }
-        node.stop_process();
-        node.write_file("radio/public/news.mp3", b"news");
-        node.run(&[]);
-        node.wait_for_indexing();
-        assert_eq!(share_and_list(&node, &[]), ["public/news.mp3", "public/song.mp3"]);
-    }
-}
-
-#[test]
-fn shared_hard_link_does_not_end_the_withdrawal_of_the_other() {
-    let (path, link) = ("radio/private/witness.mp3", "radio/public/talk.mp3");
-    let node = start_with_withdrawal(path);
-    fs::hard_link(node.resolve_path(path), node.resolve_path(link)).unwrap();
-    node.expect_success(&["share", "add", "radio", "--include", link]);
-    assert_eq!(list_public_names(&node), ["public/song.mp3", "public/talk.mp3"]);
-    rename_path(&node, path, "radio/renamed.mp3");
-    node.expect_success(&["share", "add", link]);
-    assert_eq!(share_and_list(&node, &[]), ["public/song.mp3", "public/talk.mp3"]);
-    node.expect_success(&["share", "add", "radio/renamed.mp3"]);
-    assert_eq!(share_and_list(&node, &[]).len(), 3);
-    node.expect_success(&["share", "remove", "radio/renamed.mp3"]);
-    assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"]);
 }
 
 #[test]
@@ -509,47 +296,6 @@ fn share_add_fails_for_a_named_file_that_is_not_offered() {
     node.expect_success(&["share", "add", "radio"]);
     drop(file);
     node.expect_success(&["share", "add", path]);
-}
-
-fn check_stop_between_two_saves(mut node: TestNode) {
-    node.write_file("radio/public/1.mp3", &node.read_file("radio/private/witness.mp3"));
-    node.expect_success(&["share", "add", "radio"]);
-    replace_file(&node, "radio/public/1.mp3");
-    rename_path(&node, "radio/public/1.mp3", "radio/public/2.mp3");
-    scan_shares(&node);
-    resave_file(&mut node, "radio/public/2.mp3", "radio/public/3.mp3");
-    assert_eq!(
-        share_and_list(&node, &[]),
-        ["public/song.mp3"],
-        "the second save of an unread edit is offered"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: an edit that overwrites an offered file is offered")]
-fn known_issue_edit_of_a_withdrawn_file_below_1_kib_overwrites_an_offered_file() {
-    let mut node = TestNode::start();
-    node.share_file("song.mp3", b"song");
-    node.share_file("memo.mp3", b"memo");
-    share_and_list(&node, &["--exclude", "radio/memo.mp3"]);
-    node.stop_process();
-    fs::write(node.resolve_path("radio/song.mp3"), b"memoTAG").unwrap();
-    fs::remove_file(node.resolve_path("radio/memo.mp3")).unwrap();
-    node.run(&[]);
-    node.wait_for_indexing();
-    let names = share_and_list(&node, &[]);
-    assert!(names.is_empty(), "known issue: an edit that overwrites an offered file is offered");
-}
-
-#[test]
-fn resaved_withdrawn_file_needs_a_review_under_another_name_in_another_directory() {
-    let mut node = start_with_withdrawal("radio/private/witness.mp3");
-    resave_file(&mut node, "radio/private/witness.mp3", "radio/public/edited.mp3");
-    assert_eq!(
-        share_and_list(&node, &[]),
-        ["public/song.mp3"],
-        "an edit with a new inode, name and directory is offered"
-    );
 }
 
 #[test]
@@ -573,70 +319,6 @@ fn restore_keeps_directory_names_hidden_and_offers_only_recordings() {
 }
 
 #[test]
-fn copy_of_a_withdrawn_file_needs_a_review_after_an_edit_outside_the_shares() {
-    let node = start_with_withdrawal("radio/private");
-    node.write_file("desk.mp3", &node.read_file("radio/private/witness.mp3"));
-    append_tag(&node, "desk.mp3");
-    rename_path(&node, "desk.mp3", "radio/public/copy.mp3");
-    let is_offered = share_and_list(&node, &[]).len() > 1;
-    assert!(!is_offered, "a copy that was edited outside the shares is offered");
-}
-
-#[test]
-fn new_file_needs_a_review_if_it_is_copied_with_a_withdrawn_directory_into_a_public_one() {
-    let node = start_with_withdrawal("radio/private");
-    node.write_file("radio/public/second witness.mp3", b"never seen in the withdrawn directory");
-    node.write_file("radio/public/witness.mp3", &node.read_file("radio/private/witness.mp3"));
-    let is_offered = share_and_list(&node, &[]).len() > 1;
-    assert!(!is_offered, "a new file beside a withdrawn copy is offered");
-    node.write_file("radio/public/news.mp3", b"news");
-    assert_eq!(share_and_list(&node, &[]), ["public/news.mp3", "public/song.mp3"]);
-}
-
-#[test]
-fn copy_of_a_withdrawn_directory_withholds_no_edit_and_no_file_elsewhere() {
-    let node = start_with_withdrawal("radio/private");
-    node.write_file("radio/public/second witness.mp3", b"never seen in the withdrawn directory");
-    node.write_file("radio/news.mp3", b"news");
-    append_tag(&node, "radio/public/song.mp3");
-    node.write_file("radio/public/witness.mp3", &node.read_file("radio/private/witness.mp3"));
-    scan_shares(&node);
-    assert_eq!(share_and_list(&node, &[]), ["/news.mp3", "public/song.mp3"]);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a later file of the copy is offered")]
-fn known_issue_withdrawn_directory_is_copied_slowly_into_one_that_offers_files() {
-    let node = start_with_withdrawal("radio/private");
-    node.write_file("radio/public/witness.mp3", &node.read_file("radio/private/witness.mp3"));
-    scan_shares(&node);
-    node.write_file("radio/public/second witness.mp3", b"never seen in the withdrawn directory");
-    let is_offered = share_and_list(&node, &[]).len() > 1;
-    assert!(!is_offered, "known issue: a later file of the copy is offered");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a new file of an unknown format is offered unreviewed")]
-fn known_issue_new_file_has_metadata_in_an_unknown_format() {
-    let node = start_with_withdrawal("radio/private");
-    node.write_file("radio/public/new.amr", b"recorded at +55.7558+037.6173");
-    let is_offered = share_and_list(&node, &[]).len() > 1;
-    assert!(!is_offered, "known issue: a new file of an unknown format is offered unreviewed");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a partly copied file is offered")]
-fn known_issue_share_is_added_during_a_copy_from_another_machine() {
-    let node = TestNode::start();
-    // The node cannot see that a remote writer has the file open. Its time shows recent writing.
-    node.write_file("radio/episode.mp3", b"first half");
-    let file = fs::File::options().write(true).open(node.resolve_path("radio/episode.mp3"));
-    let future = std::time::SystemTime::now() + crate::harness::WAIT_TIMEOUT;
-    file.unwrap().set_modified(future).unwrap();
-    assert!(share_and_list(&node, &[]).is_empty(), "known issue: a partly copied file is offered");
-}
-
-#[test]
 fn collection_create_reports_a_withheld_file_beyond_the_list_of_omissions() {
     let (node, directories) = (TestNode::start(), ["radio/1", "radio/2"]);
     for directory in directories {
@@ -654,4 +336,82 @@ fn collection_create_reports_a_withheld_file_beyond_the_list_of_omissions() {
         assert_eq!(output.status.code(), Some(1), "{output:?}");
         assert!(String::from_utf8(output.stderr).unwrap().contains("is not in the collection"));
     }
+}
+
+#[test]
+fn repeated_withdrawal_stops_an_approved_copy_or_hard_link() {
+    for (path, is_link) in [(WITNESS, true), (WITNESS, false), ("radio/private", false)] {
+        let (node, copy_path) = (start_with_withdrawal(path), "radio/copy.mp3");
+        if is_link {
+            fs::hard_link(node.resolve_path(WITNESS), node.resolve_path(copy_path)).unwrap();
+        } else {
+            node.write_file(copy_path, &node.read_file(WITNESS));
+        }
+        node.expect_success(&["share", "add", copy_path]);
+        assert_eq!(node.query_json(&["share", "remove", path])[0]["withdrawn_copy_count"], 1);
+        assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"], "{path} {is_link}");
+        node.expect_success(&["share", "add", copy_path]);
+        assert_eq!(share_and_list(&node, &[]).len(), 2, "{path} {is_link}");
+    }
+}
+
+#[test]
+fn copy_is_reported_as_left_out_only_while_it_is_not_offered() {
+    let node = start_with_withdrawal(WITNESS);
+    node.write_file("radio/copy.mp3", &node.read_file(WITNESS));
+    assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"]);
+    assert_eq!(node.query_json(&["share", "omitted"]).len(), 2);
+    node.expect_success(&["share", "add", WITNESS]);
+    assert_eq!(share_and_list(&node, &[]).len(), 3);
+    assert_eq!(node.query_json(&["share", "omitted"]).len(), 0);
+}
+
+#[test]
+fn withdrawn_file_stays_left_out_after_a_move() {
+    for path in ["radio/private", WITNESS] {
+        let mut node = start_with_withdrawal(path);
+        node.stop_process();
+        rename_path(&node, WITNESS, "radio/public/moved.mp3");
+        node.run(&[]);
+        assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"], "{path}");
+        node.expect_success(&["share", "add", "radio/public/moved.mp3"]);
+        assert_eq!(share_and_list(&node, &[]), ["public/moved.mp3", "public/song.mp3"]);
+    }
+}
+
+#[test]
+fn nested_withdrawals_are_undone_by_naming_each() {
+    let node = start_with_withdrawal("radio/private");
+    node.expect_success(&["share", "remove", "radio"]);
+    assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"]);
+    node.expect_success(&["share", "add", "radio/private"]);
+    assert_eq!(list_public_names(&node), ["private/witness.mp3", "public/song.mp3"]);
+}
+
+#[test]
+fn file_that_was_shared_by_name_returns_with_its_directory() {
+    let node = start_with_withdrawal("radio/private");
+    node.write_file("radio/public/notes.txt", b"notes");
+    node.expect_success(&["share", "add", "radio/public/notes.txt"]);
+    node.expect_success(&["share", "remove", "radio/public"]);
+    node.expect_success(&["share", "add", "radio/public"]);
+    assert_eq!(list_public_names(&node), ["public/notes.txt", "public/song.mp3"]);
+}
+
+#[test]
+fn removing_the_old_path_of_a_renamed_share_withdraws_nothing() {
+    let node = TestNode::start();
+    node.share_file("1.mp3", b"talk");
+    rename_path(&node, "radio", "archive");
+    node.expect_success(&["share", "add", "archive"]);
+    node.expect_success(&["share", "remove", "radio"]);
+    assert_eq!(list_public_names(&node), ["/1.mp3"]);
+}
+
+#[test]
+fn file_that_was_accepted_during_a_copy_is_offered_only_until_it_grows() {
+    let node = TestNode::start();
+    node.share_file("episode.mp3", b"first half");
+    append_tag(&node, "radio/episode.mp3");
+    wait_until(|| list_public_names(&node).is_empty());
 }

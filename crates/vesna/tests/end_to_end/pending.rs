@@ -1,0 +1,154 @@
+//! Only what a command has accepted is offered. Every other file is pending, and the user is told.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use ureq::http::Method;
+
+use crate::downloads::connect_client;
+use crate::harness::{TestNode, generate_content, start_line, wait_until};
+use crate::privacy::{TAGGED_MP3, list_public_names};
+use crate::withdrawals::{append_tag, rename_path, replace_file, start_with_withdrawal};
+
+const WITNESS: &str = "radio/private/witness.mp3";
+
+/// Waits until `share omitted` lists `path` with `reason`.
+#[track_caller]
+pub(crate) fn wait_for_omission(node: &TestNode, path: &str, reason: &str) {
+    let expected = json!({ "path": node.resolve_path(path), "reason": reason });
+    wait_until(|| node.query_json(&["share", "omitted"]).contains(&expected));
+}
+
+#[test]
+fn new_edited_and_renamed_files_wait_for_one_command() {
+    let node = TestNode::start();
+    for name in ["edited", "kept", "old"] {
+        node.share_file(&format!("{name}.mp3"), name.as_bytes());
+    }
+    node.write_file("radio/new.mp3", b"new");
+    append_tag(&node, "radio/edited.mp3");
+    rename_path(&node, "radio/old.mp3", "radio/renamed.mp3");
+    for name in ["new", "edited", "renamed"] {
+        wait_for_omission(&node, &format!("radio/{name}.mp3"), "pending");
+    }
+    assert_eq!(list_public_names(&node), ["/kept.mp3"]);
+    assert!(node.expect_success(&["status"]).contains("3 pending"));
+
+    let result = node.query_json(&["share", "accept"]).remove(0);
+    assert_eq!([&result["accepted_file_count"], &result["indexed_file_count"]], [3, 4]);
+    assert_eq!(list_public_names(&node), ["/edited.mp3", "/kept.mp3", "/new.mp3", "/renamed.mp3"]);
+    assert!(!node.expect_success(&["status"]).contains("pending"));
+    assert_eq!(node.query_json(&["share", "omitted"]), [] as [Value; 0]);
+}
+
+#[test]
+fn edit_or_excerpt_of_a_withdrawn_file_is_pending_wherever_it_is_saved() {
+    let mut node = start_with_withdrawal("radio/private");
+    let content = node.read_file(WITNESS);
+    node.stop_process();
+    node.write_file("radio/excerpt.mp3", &content[..20_000]);
+    node.write_file("radio/public/song.mp3", &content[1..]);
+    node.write_file("radio/public/memo.amr", b"recorded at +55.7558+037.6173");
+    node.write_file("radio/private/second.mp3", b"second witness");
+    replace_file(&node, WITNESS);
+    rename_path(&node, "radio/private", "radio/renamed");
+    node.run(&[]);
+    for path in ["excerpt.mp3", "public/song.mp3", "public/memo.amr", "renamed/witness.mp3"] {
+        wait_for_omission(&node, &format!("radio/{path}"), "pending");
+    }
+    assert_eq!(list_public_names(&node), [""; 0]);
+}
+
+#[test]
+fn accepted_edit_of_a_withdrawn_file_stays_offered() {
+    let node = start_with_withdrawal(WITNESS);
+    node.write_file("radio/cut.mp3", &node.read_file(WITNESS)[9000..]);
+    node.expect_success(&["share", "accept", "radio/cut.mp3"]);
+    node.expect_success(&["share", "remove", "radio/private"]);
+    assert_eq!(list_public_names(&node), ["/cut.mp3", "public/song.mp3"]);
+}
+
+#[test]
+fn automatic_share_accepts_only_new_plain_recordings() {
+    let [source, mut node] = start_line();
+    node.write_file("radio/edited.mp3", b"edited");
+    node.write_file(WITNESS, &generate_content(9000));
+    let arguments = ["share", "add", "radio", "--auto", "--all-files", "--exclude", "radio/private"];
+    let output = node.build_command(&arguments).output().unwrap();
+    assert!(String::from_utf8(output.stderr).unwrap().contains("counts as new"));
+    node.expect_success(&["get", &source.share_file("talk.mp3", b"talk"), "--output", "radio"]);
+    node.kill();
+    node.run(&[]);
+
+    append_tag(&node, "radio/edited.mp3");
+    node.write_file("radio/copy.mp3", &node.read_file(WITNESS));
+    node.write_file("radio/private/second.mp3", b"second witness");
+    node.write_file("radio/kitchen.mp3", TAGGED_MP3);
+    node.write_file("radio/notes.txt", b"names");
+    node.write_file("radio/new.mp3", b"new");
+    wait_until(|| list_public_names(&node).contains(&"/new.mp3".to_owned()));
+    for (name, reason) in [
+        ("edited.mp3", "pending"),
+        ("copy.mp3", "withdrawn_copy"),
+        ("kitchen.mp3", "unreviewed"),
+        ("notes.txt", "pending"),
+        ("talk.mp3", "download"),
+    ] {
+        wait_for_omission(&node, &format!("radio/{name}"), reason);
+    }
+    assert_eq!(list_public_names(&node), ["/new.mp3"]);
+
+    node.expect_success(&["share", "add", "radio", "--no-auto"]);
+    node.write_file("radio/later.mp3", b"later");
+    wait_for_omission(&node, "radio/later.mp3", "pending");
+    assert_eq!(node.query_json(&["share", "list"])[0]["auto"], false);
+}
+
+#[test]
+fn command_accepts_only_what_its_own_preview_showed() {
+    let node = TestNode::start();
+    node.share_file("first.mp3", b"first");
+    let (client, path) = (connect_client(&node), node.resolve_path("radio"));
+    let read_stream = |route: &str, request: Value| -> Result<Vec<Value>, String> {
+        let items = client.open_stream(Method::POST, route, &request);
+        Ok(items.map_err(|error| error.to_string())?.map(Result::unwrap).collect())
+    };
+    let read_preview_id =
+        || read_stream("shares/preview", json!({ "path": path })).unwrap()[0]["preview_id"].take();
+    let accept_files = |id| read_stream("shares/accept", json!({ "path": path, "preview_id": id }));
+
+    node.write_file("radio/shown.mp3", b"shown");
+    node.write_file("radio/swapped.mp3", b"harmless");
+    let preview_id = read_preview_id();
+    node.write_file("radio/swapped.mp3", b"private memo");
+    node.write_file("radio/late.mp3", b"late");
+    accept_files(preview_id).unwrap();
+    assert_eq!(list_public_names(&node), ["/first.mp3", "/shown.mp3"]);
+
+    let preview_id = read_preview_id();
+    node.write_file("radio/unseen.mp3", b"only another client has seen this");
+    read_preview_id();
+    let _ = accept_files(preview_id);
+    assert!(!list_public_names(&node).contains(&"/unseen.mp3".to_owned()));
+}
+
+#[test]
+fn accept_creates_no_share_and_lifts_no_withdrawal_of_a_directory() {
+    let node = start_with_withdrawal("radio/private");
+    node.write_file("other/1.mp3", b"other");
+    node.expect_failure(&["share", "accept", "other"], "is not shared");
+    let _ = node.build_command(&["share", "accept", "radio/private"]).output().unwrap();
+    node.expect_success(&["share", "accept", "radio", "--flagged"]);
+    assert_eq!(list_public_names(&node), ["public/song.mp3"]);
+}
+
+#[test]
+fn file_is_offered_again_when_its_accepted_content_returns() {
+    let node = TestNode::start();
+    node.share_file("1.mp3", b"talk");
+    node.share_file("song.mp3", b"song");
+    fs::remove_file(node.resolve_path("radio/1.mp3")).unwrap();
+    wait_for_omission(&node, "radio/1.mp3", "missing");
+    node.write_file("radio/1.mp3", b"talk");
+    wait_until(|| list_public_names(&node) == ["/1.mp3", "/song.mp3"]);
+}
