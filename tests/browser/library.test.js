@@ -85,8 +85,9 @@ test("the picker only navigates, and refuses the home directory in any spelling"
 test("the preview shows names, directories and hidden metadata before anything is offered", async () => {
   await dialog.getByLabel("Folder", { exact: true }).fill("~/Radio");
   await clickButton(dialog, "Show what will be shared");
-  await dialog.getByText("Others will get 4 files").waitFor();
-  await dialog.getByLabel("Share Кухня.mp3").uncheck();
+  await dialog.getByText("Others will get 2 files").waitFor();
+  await dialog.getByText("2 files hold more than a name and tags, and are left out").waitFor();
+  await dialog.getByLabel("Share Интервью.m4a").check();
   await dialog.getByText("Others will get 3 files").waitFor();
   for (const text of [
     "Location: +55.7558+037.6173",
@@ -99,7 +100,7 @@ test("the preview shows names, directories and hidden metadata before anything i
   }
   await checkLayout(page, "share-preview");
   await dialog.getByLabel("Also share files that are not recordings").check();
-  await dialog.getByText("Others will get 4 files").waitFor();
+  await dialog.getByText("Not a recording").waitFor({ state: "detached" });
   await dialog.getByLabel("Also share files that are not recordings").uncheck();
   await dialog.getByText("Others will get 3 files").waitFor();
   assert.deepEqual(await listShares(), []);
@@ -109,12 +110,20 @@ test("the preview shows names, directories and hidden metadata before anything i
   assert.deepEqual(await listOfferedNames(), ["01.wav", "02.wav", "Интервью.m4a"]);
 });
 
-test("the list follows a rename, and the filter matches a part of a word", async () => {
+test("a renamed file waits for one click, and the filter matches a part of a word", async () => {
   await findRow(page, "01.wav").waitFor();
   await rename(
     resolvePath("Radio/Автор/Книга/01.wav"),
     resolvePath("Radio/Автор/Книга/01 Начало.wav"),
   );
+  await page.getByText("1 new, edited or renamed file is not shared yet").waitFor();
+  assert.deepEqual(await listOfferedNames(), ["02.wav", "Интервью.m4a"]);
+  await checkLayout(page, "library-pending");
+  await clickButton(page, "Review…");
+  await dialog.getByText("Not shared yet").waitFor();
+  await checkLayout(page, "review");
+  await clickButton(dialog, "Share");
+  await page.getByText("1 file is now shared").waitFor();
   await findRow(page, "01 Начало.wav").waitFor();
   assert.equal(await findRow(page, "01.wav").count(), 0);
   await page.getByRole("searchbox").fill("ачал");
@@ -128,7 +137,7 @@ test("an edit of a file with a location is listed once it is accepted", async ()
   const content = await readFile(path);
   content.write("Утро", content.indexOf("Эфир"));
   await writeFile(path, content);
-  await page.getByText("that you have not accepted: 1").waitFor();
+  await page.getByText("2 files with hidden details wait").waitFor();
   await clickButton(page, "4 left out");
   await clickButton(findRow(dialog, "Интервью.m4a"), "Share…");
   await dialog.getByText("Location: +55.7558+037.6173").waitFor();
@@ -169,18 +178,19 @@ test("a damaged file is reported, and offered only after it is accepted", async 
   await writeHomeFile("Radio/Автор/Книга/02.wav", createWave(1, 700));
   await utimes(resolvePath("Radio/Автор/Книга/02.wav"), 1e9, 1e9);
   await page.getByText("Changed or damaged: 1").waitFor();
-  await page.getByText("It still lists a file that is gone").waitFor();
+  await page.getByText("It lists “02.wav”, which has changed").waitFor();
   await findRow(page, "02.wav").waitFor({ state: "detached" });
   await checkLayout(page, "library-faults");
   await clickButton(page, "4 left out");
   await findRow(dialog, "02.wav").waitFor();
   await checkLayout(page, "omissions");
-  await clickButton(findRow(dialog, "02.wav"), "Accept");
-  await clickButton(dialog.last(), "Accept");
+  await clickButton(findRow(dialog, "02.wav"), "Share…");
+  await dialog.getByText("Others will get 1 file").waitFor();
+  await clickButton(dialog.last(), "Share");
   await findRow(dialog, "02.wav").waitFor({ state: "detached" });
   await clickButton(dialog.first(), "Close");
   await findRow(page, "02.wav").waitFor();
-  await page.getByText("It still lists a file that is gone").waitFor();
+  await page.getByText("It lists “02.wav”, which has changed").waitFor();
 });
 
 test("a directory is withdrawn from one of its rows, and shared again from the omissions", async () => {
@@ -207,22 +217,6 @@ test("the library and the preview fit a phone, in Russian", async () => {
   await clickButton(phone, "Что получат другие");
   await phone.getByText("Место записи").first().waitFor();
   await checkLayout(phone, "share-preview-phone");
-});
-
-test("the notice of an upgrade is shown at once, and dismissed in the node", async () => {
-  const prepare = (upgraded) =>
-    upgraded.route(
-      "**/api/shares",
-      (route) => route.fulfill({ json: { shares: [], has_upgrade_notice: true } }),
-      { times: 1 },
-    );
-  const upgraded = await openPage(node, { prepare });
-  await upgraded.getByText("Your earlier downloads are no longer offered").waitFor();
-  await checkLayout(upgraded, "upgrade-notice");
-  const dismissal = upgraded.waitForResponse("**/api/shares/dismiss-notice");
-  await clickButton(upgraded, "Open Library");
-  assert.equal((await dismissal).status(), 200);
-  await findRow(upgraded, "02.wav").waitFor();
 });
 
 test("all other copies of a removed share can be withdrawn with it", async (context) => {

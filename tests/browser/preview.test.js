@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { afterEach, beforeEach, test } from "node:test";
-import { checkLayout, clickButton, openView, useBrowser } from "./support/browser.js";
+import { checkLayout, clickButton, findRow, openView, useBrowser } from "./support/browser.js";
 import { TestNode, createWave, waitUntil } from "./support/network.js";
 
 const SAMPLES = new URL("../../crates/vesna-store/tests/samples/disclosures/", import.meta.url);
@@ -97,12 +97,14 @@ test("nothing can be unchecked while the node reads the share", async () => {
   assert.deepEqual(await listOfferedNames(), ["episode.wav", "memo.wav"]);
 });
 
-test("a location that the preview did not show is withheld", async () => {
+test("files that the preview did not show are withheld", async () => {
   await openPreview();
+  writeRecording("late.wav", createWave(1, 500));
   writeRecording("late.mp3", TAGGED_MP3);
   await clickButton(dialog, "Share");
   assert.deepEqual(await listOfferedNames(), ["episode.wav", "memo.wav"]);
-  await page.getByText("that you have not accepted: 1").waitFor();
+  await page.getByText("1 new, edited or renamed file is not shared yet").waitFor();
+  await page.getByText("1 file with hidden details waits").waitFor();
 });
 
 test("one memo among 30,000 files is found, played and left out, and so is a directory", async (context) => {
@@ -117,6 +119,7 @@ test("one memo among 30,000 files is found, played and left out, and so is a dir
   assert.match(await dialog.getByText("more than a name and tags").innerText(), /^1 file/);
   assert.match(await rows.first().innerText(), /Кухня/);
   await checkLayout(page, "large-preview");
+  await rows.first().getByRole("checkbox").check();
   await dialog.getByLabel("Share Voice", { exact: true }).uncheck();
   assert.equal(await rows.first().getByRole("checkbox").isChecked(), false);
 
@@ -138,18 +141,12 @@ test("one memo among 30,000 files is found, played and left out, and so is a dir
   );
 });
 
-test("an unchecked file unchecks its copy, and stays unchecked under a new name", async () => {
+test("an unchecked file unchecks its copy", async () => {
   writeRecording("copy.wav", createWave(30, 400));
   await openPreview();
   await dialog.getByLabel("Share memo.wav").uncheck();
   assert.match(await dialog.getByText("Others will get").innerText(), /get 1 file/);
   assert.equal(await dialog.getByLabel("Share copy.wav").isChecked(), false);
-
-  const directory = join(node.homeDirectory, "Radio");
-  renameSync(join(directory, "memo.wav"), join(directory, "diary.wav"));
-  await clickButton(dialog, "Go back");
-  await showPreview();
-  assert.equal(await dialog.getByLabel("Share diary.wav").isChecked(), false);
   await clickButton(dialog, "Share");
   assert.deepEqual(await listOfferedNames(), ["episode.wav"]);
 });
@@ -172,4 +169,67 @@ test("stopping a share names the collections that it suspends", async () => {
   await page.getByText("Evening").waitFor();
   await clickButton(page, "Stop sharing");
   assert.match(await dialog.innerText(), /“Evening” will not be offered/);
+});
+
+async function shareProgramme() {
+  writeRecording("Evening/1.wav", createWave(1, 500));
+  writeRecording("Evening/2.wav", createWave(1, 600));
+  await openPreview();
+  await clickButton(dialog, "Share");
+  await listOfferedNames();
+  await node.runCommand("collection", "create", "~/Radio/Evening", "--sign", "--title", "News");
+  await findRow(page, "News").waitFor();
+}
+
+const readCollection = async () => (await node.sendRequest("GET", "collections")).collections[0];
+
+test("an unchecked file is shown as shared until that is applied, and its collection stays online", async () => {
+  await shareProgramme();
+  const checkbox = dialog.getByLabel("Share Evening/2.wav");
+  await clickButton(page, "What others get");
+  await checkbox.uncheck();
+  await page.keyboard.press("Escape");
+  await dialog.waitFor({ state: "detached" });
+  await clickButton(page, "What others get");
+  assert.equal(await checkbox.isChecked(), true);
+
+  await checkbox.uncheck();
+  await dialog.getByText("1 unchecked file is still shared").waitFor();
+  await dialog.getByText("“News” gets a new edition").waitFor();
+  await checkLayout(page, "unchecked-offered-file");
+  await clickButton(dialog, "Apply the changes");
+  await page.getByText("1 file is no longer shared").waitFor();
+  assert.deepEqual(await listOfferedNames(), ["1.wav", "episode.wav", "memo.wav"]);
+  const { state, file_count } = await readCollection();
+  assert.deepEqual([state, file_count], ["offered", 1]);
+});
+
+test("a collection whose directory is renamed says so, and is updated after a preview", async () => {
+  await shareProgramme();
+  const { stable_link } = await readCollection();
+  const directory = join(node.homeDirectory, "Radio");
+  renameSync(join(directory, "Evening"), join(directory, "Night"));
+  await page.getByText("Not offered. Its folder was renamed").waitFor();
+  await page.getByText("2 new, edited or renamed files").waitFor();
+  await checkLayout(page, "renamed-collection");
+  await clickButton(page, "Update the collection");
+  await clickButton(dialog, "Night");
+  await dialog.getByText("2.wav").waitFor();
+  await checkLayout(page, "moved-collection-dialog");
+  await clickButton(dialog, "Make the collection");
+  await dialog.getByText("Others will get 2 files").waitFor();
+  await clickButton(dialog.last(), "Share");
+  await dialog.getByText("This link always opens").waitFor();
+  const updated = await readCollection();
+  assert.deepEqual([updated.state, updated.stable_link], ["offered", stable_link]);
+});
+
+test("a share accepts new recordings by itself only after that is chosen", async () => {
+  await openPreview();
+  await dialog.getByText("An edited copy or an excerpt").waitFor();
+  await dialog.getByLabel("Share new recordings automatically").check();
+  await clickButton(dialog, "Share");
+  await page.getByText("new recordings are shared automatically").waitFor();
+  writeRecording("later.wav", createWave(1, 500));
+  await findRow(page, "later.wav").waitFor();
 });

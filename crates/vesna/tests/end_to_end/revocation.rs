@@ -129,14 +129,19 @@ fn follower_applies_a_revocation_that_it_cannot_store_and_stores_it_later() {
     listener.stop_process();
     listener.run_with_faulty_disk();
     listener.wait_for_friends();
-    let stored = listener.read_file("data/editions.vesna");
+    let read_editions = |node: &TestNode| {
+        const EDITIONS: Table<(), Value> = Table::new("editions");
+        let snapshot = SealedSnapshot::read(&node.resolve_path("data"), &[EDITIONS.name()]);
+        snapshot.unwrap().open(None).unwrap().load_rows(EDITIONS).unwrap()
+    };
+    let stored = read_editions(&listener);
 
     listener.set_writes_failing(true);
-    listener.expect_failure(&["follow", "refresh"], "editions.vesna");
+    listener.expect_failure(&["follow", "refresh"], "state.vesna");
     assert_eq!(listener.query_json(&["follow", "list"])[0]["is_revoked"], true);
     drop(publisher);
     listener.set_writes_failing(false);
-    wait_until(|| listener.read_file("data/editions.vesna") != stored);
+    wait_until(|| read_editions(&listener) != stored);
     listener.kill();
     listener.run(&[]);
     assert_eq!(listener.query_json(&["follow", "list"])[0]["is_revoked"], true);
