@@ -46,11 +46,11 @@ pub use downloads::{CopyKind, DeleteOptions, DeletionPlan, OtherCopy, PlannedFil
 pub use editions::{EditionListing, FollowStatus, ListedFile, Resolved};
 pub use error::{Cause, Error, ErrorKind};
 pub use event::{CircuitBreak, Event};
-pub use library::ShareProgress;
 pub use friends::{
     ConnectionProblem, EntryList, Friend, FriendName, FriendSummary, Invite, find_named_friend,
 };
 pub use handle::{FetchedCollection, Handle};
+pub use library::ShareProgress;
 pub use mirror::{FollowedCatalog, MirrorStatus};
 pub use node::{Node, check_listen_address, create_identity, init, wipe};
 pub use quota::QuotaState;
@@ -76,8 +76,8 @@ pub use vesna_store::{
     Announcement, CatalogChange, CatalogUpdate, EditionStatus, OwnCatalog, Resolution, StableLink,
 };
 pub use vesna_store::{
-    CollectionCause, CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind, KnownPublisher,
-    LocalFile as LibraryFile, Offer, Omission, OmissionPage, OmissionReason, OwnCollection,
-    Page as LibraryPage, Preview, PreviewFile, PreviewItem, PublisherKey, Share, ShareOptions,
-    ShareRemoval,
+    CollectionCause, CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind,
+    KnownPublisher, LocalFile as LibraryFile, Offer, Omission, OmissionPage, OmissionReason,
+    OwnCollection, Page as LibraryPage, Preview, PreviewFile, PreviewItem, PublisherKey, Share,
+    ShareOptions, ShareRemoval,
 };

@@ -95,11 +95,16 @@ pub(crate) fn run_acceptance(
             skipped_file_count: acceptance.skipped.values().sum(),
             accepted_file_count: acceptance.accepted.file_count,
             is_done: true,
-            ..convert_progress(acceptance.path.to_string_lossy().into_owned().into(), acceptance.progress)
+            ..convert_progress(
+                acceptance.path.to_string_lossy().into_owned().into(),
+                acceptance.progress,
+            )
         }),
         Err(error) => match take_unanswered() {
             Some((responder, _)) => responder.send(Err(error.into())),
-            None => send_item(ShareProgress { path, error: Some(error.into()), ..Default::default() }),
+            None => {
+                send_item(ShareProgress { path, error: Some(error.into()), ..Default::default() })
+            }
         },
     }
 }

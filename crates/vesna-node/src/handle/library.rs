@@ -12,8 +12,8 @@ use crate::error::check_absolute_path;
 use crate::error::downloads::DownloadCommandError;
 use crate::library::run_acceptance;
 use crate::{
-    Error, Handle, LibraryFile, LibraryPage, OmissionPage, OmissionReason, Preview, Reply, Share, ShareOptions,
-    ShareProgress, ShareRemoval, Subscription,
+    Error, Handle, LibraryFile, LibraryPage, OmissionPage, OmissionReason, Preview, Reply, Share,
+    ShareOptions, ShareProgress, ShareRemoval, Subscription,
 };
 
 /// The most rows in one page of a list.

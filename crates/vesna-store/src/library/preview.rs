@@ -108,7 +108,8 @@ impl Preview {
         let mut files = Vec::new();
         self.library.visit_plan(&self.plan, |planned| {
             let item = convert_file(planned);
-            if let PreviewItem::File(file) | PreviewItem::Omission { file: Some(file), .. } = &item {
+            if let PreviewItem::File(file) | PreviewItem::Omission { file: Some(file), .. } = &item
+            {
                 files.push((file.size, file.path.clone()));
             }
             visit(item)

@@ -6,8 +6,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use serde_json::{Value, json};
 use vesna_proto::{ReadError, Storage, terms};
 use vesna_store::{
-    Collection, CollectionClaim, CollectionState, SealedSnapshot, Table, Error,
-    OwnCollection, PublisherError, ShareOptions, SigningKey,
+    Collection, CollectionClaim, CollectionState, Error, OwnCollection, PublisherError,
+    SealedSnapshot, ShareOptions, SigningKey, Table,
 };
 
 use crate::fixture::{Fixture, list_files};
@@ -80,8 +80,10 @@ fn collection_that_names_a_withdrawn_file_is_replaced() {
 fn read_history(fixture: &Fixture) -> Vec<(u64, usize, Value)> {
     const COLLECTIONS: Table<Value, Value> = Table::new("collections");
     let snapshot = SealedSnapshot::read(&fixture.get_path("data"), &[COLLECTIONS.name()]);
-    let (_, record) = snapshot.unwrap().open(None).unwrap().load_rows(COLLECTIONS).unwrap().remove(0);
-    let editions = record["earlier_editions"].as_array().unwrap().iter().chain([&record["edition"]]);
+    let (_, record) =
+        snapshot.unwrap().open(None).unwrap().load_rows(COLLECTIONS).unwrap().remove(0);
+    let editions =
+        record["earlier_editions"].as_array().unwrap().iter().chain([&record["edition"]]);
     let describe_edition = |edition: &Value| {
         let content = hex::decode(edition["content"].as_str().unwrap()).unwrap();
         let Collection { serial, members, .. } = Collection::parse(&content).unwrap();
@@ -256,8 +258,7 @@ fn sign_around_restore() -> (u64, u64) {
     };
     let fixture = share_series();
     sign_edition(&fixture, "first");
-    let paths =
-        ["data/publishers.vesna", "data/state.vesna"].map(|path| fixture.get_path(path));
+    let paths = ["data/publishers.vesna", "data/state.vesna"].map(|path| fixture.get_path(path));
     let image = paths.map(|path| (fs::read(&path).unwrap(), path));
     sign_edition(&fixture, "second");
     let lost_serial = sign_edition(&fixture, "third");

@@ -9,7 +9,9 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::{ErrorKind, LibraryPage, OmissionPage, OmissionReason, Share, ShareOptions, ShareRemoval};
+use vesna_node::{
+    ErrorKind, LibraryPage, OmissionPage, OmissionReason, Share, ShareOptions, ShareRemoval,
+};
 
 use super::error::ApiError;
 use super::routes::{

@@ -8,11 +8,11 @@ use vesna_node::{CollectionCause, CollectionState, EditionListing, EditionStatus
 
 use super::output::{Format, can_prompt, confirm_action, format_count, format_size, print_notice};
 use super::{make_absolute, share};
-use crate::api::types::{ShareList, 
-    CollectionLinkRequest, CollectionList, CollectionRequest, CollectionResponse, DefaultTitle,
-    PathRequest,
-};
 use crate::api::Client;
+use crate::api::types::{
+    CollectionLinkRequest, CollectionList, CollectionRequest, CollectionResponse, DefaultTitle,
+    PathRequest, ShareList,
+};
 
 const RELEASE_NOTICE: &str =
     "Others get it only once your custodian has released it; `vesna deposit status` shows when.";
@@ -154,7 +154,9 @@ fn show_collection(client: &Client, link: String, format: Format) -> Result<()> 
 pub(super) fn list_warnings(client: &Client) -> Result<Vec<String>> {
     let CollectionList { collections } = client.get("collections")?;
     let offline = collections.iter().filter(|listed| !is_offered(&listed.collection));
-    Ok(offline.map(|listed| format!("collection {}", describe_collection(&listed.collection))).collect())
+    Ok(offline
+        .map(|listed| format!("collection {}", describe_collection(&listed.collection)))
+        .collect())
 }
 
 /// Says what a withdrawal has made of `collection`, whose hash link is now `link`.
@@ -165,7 +167,9 @@ pub(super) fn describe_revision(link: &str, collection: &OwnCollection) -> Strin
     } else if collection.claim.stable_link.is_some() {
         format!("The stable link now opens an edition without the withdrawn files. {description}.")
     } else {
-        format!("The collection no longer lists the withdrawn files, and has the new link {link}. {description}.")
+        format!(
+            "The collection no longer lists the withdrawn files, and has the new link {link}. {description}."
+        )
     }
 }
 
@@ -188,7 +192,8 @@ fn describe_collection(collection: &OwnCollection) -> String {
         return text;
     }
     if let Some(cause) = collection.cause {
-        text += &format!("; {}", describe_cause(cause, collection.cause_path.as_deref().unwrap_or("")));
+        text +=
+            &format!("; {}", describe_cause(cause, collection.cause_path.as_deref().unwrap_or("")));
     } else if *unlisted_count > 0 {
         let files = format_count(*unlisted_count, "offered file");
         text += &format!("; it lacks {files}: create it again");
@@ -211,10 +216,12 @@ fn describe_cause(cause: CollectionCause, path: &str) -> String {
             format!("it lists the withdrawn {path:?}, and its next edition is not stored yet")
         }
         CollectionCause::ListWithdrawn => {
-            "a withdrawal has ended its list: share its files, and create it again with --title".to_owned()
+            "a withdrawal has ended its list: share its files, and create it again with --title"
+                .to_owned()
         }
         CollectionCause::HiddenNames => {
-            "it shows directory names that its share hides: allow those, or create it again".to_owned()
+            "it shows directory names that its share hides: allow those, or create it again"
+                .to_owned()
         }
     }
 }

@@ -18,7 +18,10 @@ use super::output::{
     Format, ProgressDisplay, format_count, format_size, is_interactive, print_notice,
 };
 use crate::api::Client;
-use crate::api::types::{CatalogList, CollectionList, CollectionResponse, MAX_PAGE_LEN, PathRequest, ShareList, ShareRequest};
+use crate::api::types::{
+    CatalogList, CollectionList, CollectionResponse, MAX_PAGE_LEN, PathRequest, ShareList,
+    ShareRequest,
+};
 
 const AUTO_NOTICE: &str = "With --auto, each new recording in this directory is offered without a \
     preview, unless its metadata is flagged. An edited copy or an excerpt of a private recording \
@@ -160,7 +163,12 @@ pub(super) fn should_ask(has_yes_option: bool, format: Format) -> bool {
     !has_yes_option && format == Format::Text && is_interactive()
 }
 
-fn run_add(client: &Client, mut request: ShareRequest, is_asked: bool, format: Format) -> Result<()> {
+fn run_add(
+    client: &Client,
+    mut request: ShareRequest,
+    is_asked: bool,
+    format: Format,
+) -> Result<()> {
     if request.options.auto == Some(true) {
         print_notice(AUTO_NOTICE);
     }
@@ -294,10 +302,15 @@ fn report_acceptance(
     was_previewed: bool,
 ) -> Result<()> {
     let accepted = format_count(progress.accepted_file_count, "file");
-    let (offered, path) = (format_count(progress.indexed_file_count, "file"), progress.path.display());
-    format.print_outcome(progress, format_args!("Accepted {accepted}. Sharing {offered} in {path}."))?;
+    let (offered, path) =
+        (format_count(progress.indexed_file_count, "file"), progress.path.display());
+    format.print_outcome(
+        progress,
+        format_args!("Accepted {accepted}. Sharing {offered} in {path}."),
+    )?;
     omissions::summarize_omissions(client, &progress.path, |reason| {
-        reason != OmissionReason::Missing && (!was_previewed || reason <= OmissionReason::BeingWritten)
+        reason != OmissionReason::Missing
+            && (!was_previewed || reason <= OmissionReason::BeingWritten)
     })
 }
 
@@ -345,7 +358,11 @@ fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
     let CollectionList { collections } = client.get("collections")?;
     let mut is_listed = false;
     for CollectionResponse { link, collection } in collections {
-        let is_old = |old: &CollectionResponse| old.collection.path == collection.path && old.link == link && old.collection.state == collection.state;
+        let is_old = |old: &CollectionResponse| {
+            old.collection.path == collection.path
+                && old.link == link
+                && old.collection.state == collection.state
+        };
         if !collection.is_fetched && !old_collections.iter().any(is_old) {
             is_listed = true;
             print_notice(super::collection::describe_revision(&link, &collection));

@@ -69,7 +69,10 @@ fn collection_says_why_it_is_offline_and_continues_under_its_link() {
         node.expect_success(&["share", "add", path]);
         assert!(node.expect_success(&["status"]).contains("a withdrawal has ended its list"));
         let edition = node.query_json(&["collection", "create", "radio/Эфир", "--title", "Эфир"]);
-        assert_eq!((get_stable_link(&edition[0]), list_states(&node)), (link, vec!["offered".into()]));
+        assert_eq!(
+            (get_stable_link(&edition[0]), list_states(&node)),
+            (link, vec!["offered".into()])
+        );
     }
 }
 

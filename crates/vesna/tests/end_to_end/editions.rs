@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 use vesna_node::{ContentHash, FileInfo};
 use vesna_store::{
-    CollectionMember, DataDirectory, Changeset, SealedSnapshot, Table, Edition, SigningKey,
+    Changeset, CollectionMember, DataDirectory, Edition, SealedSnapshot, SigningKey, Table,
 };
 
 use crate::backup::{export_to_new_home, import_and_run};

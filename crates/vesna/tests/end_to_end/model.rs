@@ -1,7 +1,7 @@
 //! Random sequences of commands, file operations and faults, checked against a model.
 //!
-//! After each step, nothing is offered that the user did not offer, and all else is. Delete and
-//! the final wipe leave no download that they do not report.
+//! [`steps`] checks the rule of sharing: nothing is ever offered that the user did not accept, and
+//! after each step all else is, or is listed with a reason.
 //!
 //! | Variable | Default | Meaning |
 //! | --- | --- | --- |
@@ -99,7 +99,7 @@ fn replace_by_backup(node: &mut TestNode, options: &mut &[&str]) {
 }
 
 #[test]
-fn library_and_downloads_agree_with_the_model() {
+fn library_agrees_with_the_model() {
     let step_count = env::var("MODEL_STEPS").map_or(60, |count| count.parse().unwrap());
     let run = |sequence: &mut Sequence| sequence.run_steps(step_count);
     run_sequences(0..4, Sequence::new, run, |sequence| &sequence.history);

@@ -73,7 +73,8 @@ fn automatic_share_accepts_only_new_plain_recordings() {
     let [source, mut node] = start_line();
     node.write_file("radio/edited.mp3", b"edited");
     node.write_file(WITNESS, &generate_content(9000));
-    let arguments = ["share", "add", "radio", "--auto", "--all-files", "--exclude", "radio/private"];
+    let arguments =
+        ["share", "add", "radio", "--auto", "--all-files", "--exclude", "radio/private"];
     let output = node.build_command(&arguments).output().unwrap();
     assert!(String::from_utf8(output.stderr).unwrap().contains("counts as new"));
     node.expect_success(&["get", &source.share_file("talk.mp3", b"talk"), "--output", "radio"]);

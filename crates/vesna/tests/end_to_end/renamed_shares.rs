@@ -16,7 +16,13 @@ fn renamed_inner_share_is_pending_and_publishes_no_hidden_name() {
     rename_path(&node, "radio/guests", "radio/former");
     wait_for_omission(&node, "radio/former/Ivan/talk.mp3", "pending");
     assert_eq!(list_public_names(&node), ["/song.mp3"]);
-    node.expect_success(&["share", "add", "radio/former", "--no-directory-names", "--recordings-only"]);
+    node.expect_success(&[
+        "share",
+        "add",
+        "radio/former",
+        "--no-directory-names",
+        "--recordings-only",
+    ]);
     assert_eq!(list_public_names(&node), ["/talk.mp3", "/song.mp3"]);
 }
 

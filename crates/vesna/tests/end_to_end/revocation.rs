@@ -3,6 +3,7 @@
 use std::fs;
 
 use serde_json::{Value, json};
+use vesna_store::{SealedSnapshot, Table};
 
 use crate::backup::{PASSPHRASE, export_to_new_home, import_and_run};
 use crate::editions::{export_key, get_stable_link, import_key, publish_episode, show_files};

@@ -147,7 +147,10 @@ fn collection_is_listed_as_incomplete_after_one_of_its_files_is_renamed() {
     fs::rename(node.resolve_path("radio/Цикл/1.mp3"), node.resolve_path("radio/Цикл/2.mp3"))
         .unwrap();
     wait_until(|| get_collection()["state"] == "incomplete");
-    assert_eq!([&get_collection()["cause"], &get_collection()["cause_path"]], ["file_missing", "1.mp3"]);
+    assert_eq!(
+        [&get_collection()["cause"], &get_collection()["cause_path"]],
+        ["file_missing", "1.mp3"]
+    );
     node.expect_success(&["collection", "remove", "radio/Цикл"]);
     assert_eq!(node.expect_success(&["collection", "list"]), "");
 }

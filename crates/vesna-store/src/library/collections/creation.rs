@@ -85,8 +85,8 @@ impl Library {
         if !is_given && previous.is_some_and(|old| old.collection.is_none()) {
             return Err(Error::CollectionFilesChanged { title: title.to_owned() });
         }
-        let was_approved =
-            previous.is_some_and(|old| old.record.origin == Origin::Own { is_title_approved: true });
+        let was_approved = previous
+            .is_some_and(|old| old.record.origin == Origin::Own { is_title_approved: true });
         if has_hidden_names && !is_given && !was_approved {
             return Err(Error::CollectionNeedsTitle { title: title.to_owned() });
         }

@@ -47,13 +47,15 @@ impl Library {
             if offering.is_own() {
                 self.append_own_editions(offering, &mut lists);
             } else if self.is_offered(offering) {
-                lists.extend(offering.files.iter().enumerate().map(|(index, served)| DepositList {
-                    file: served.file.clone(),
-                    content: served.content.clone(),
-                    directory: offering.record.path.clone().filter(|_| index == 0),
-                    members: Vec::new(),
-                    replaces: Vec::new(),
-                    state: ListState::Complete,
+                lists.extend(offering.files.iter().enumerate().map(|(index, served)| {
+                    DepositList {
+                        file: served.file.clone(),
+                        content: served.content.clone(),
+                        directory: offering.record.path.clone().filter(|_| index == 0),
+                        members: Vec::new(),
+                        replaces: Vec::new(),
+                        state: ListState::Complete,
+                    }
                 }));
             }
         }
@@ -100,15 +102,25 @@ impl Library {
 
     /// Durably adds an edition that only the deposit has to the history of the user's collection of
     /// `directory`, if that has a newer one. A withdrawal then signs it again too.
-    pub fn adopt_edition(&self, directory: &Path, file: FileInfo, content: &[u8]) -> Result<(), Error> {
+    pub fn adopt_edition(
+        &self,
+        directory: &Path,
+        file: FileInfo,
+        content: &[u8],
+    ) -> Result<(), Error> {
         let serial = Collection::parse(content)?.serial;
         self.update_offerings(Ending::Replaced, |offerings| {
-            let is_target = |own: &&mut Arc<Offering>| own.is_own() && own.path() == Some(directory);
+            let is_target =
+                |own: &&mut Arc<Offering>| own.is_own() && own.path() == Some(directory);
             let Some(offering) = offerings.iter_mut().find(is_target) else { return Ok(()) };
-            let is_not_older = |listed: Option<&Collection>| listed.is_some_and(|listed| listed.serial >= serial);
+            let is_not_older =
+                |listed: Option<&Collection>| listed.is_some_and(|listed| listed.serial >= serial);
             let index = offering.iter_collections().position(is_not_older);
             if let Some(index) = index
-                && offering.record.iter_editions().all(|kept| kept.file.hash != file.hash && !kept.replaces.contains(&file.hash))
+                && offering
+                    .record
+                    .iter_editions()
+                    .all(|kept| kept.file.hash != file.hash && !kept.replaces.contains(&file.hash))
             {
                 let mut record = offering.record.clone();
                 record.earlier_editions.insert(index, StoredEdition::new(file, content));

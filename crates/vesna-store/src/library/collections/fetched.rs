@@ -55,11 +55,16 @@ impl Library {
     }
 
     /// Durably moves the fetched collections whose directories have moved with the data directory.
-    pub(crate) fn relocate_fetched_collections(&self, relocation: &Relocation) -> Result<(), Error> {
+    pub(crate) fn relocate_fetched_collections(
+        &self,
+        relocation: &Relocation,
+    ) -> Result<(), Error> {
         self.update_offerings(Ending::Replaced, |offerings| {
             for offering in offerings.iter_mut().filter(|offering| !offering.is_own()) {
-                if let Some(path) = offering.path().and_then(|path| relocation.find_new_path(path)) {
-                    *offering = Offering::new(Record { path: Some(path), ..offering.record.clone() });
+                if let Some(path) = offering.path().and_then(|path| relocation.find_new_path(path))
+                {
+                    *offering =
+                        Offering::new(Record { path: Some(path), ..offering.record.clone() });
                 }
             }
             Ok(())
@@ -86,11 +91,13 @@ impl Library {
         let roots: HashSet<_> =
             directories.iter().map(|path| self.resolve_known_path(path)).collect();
         self.update_offerings(Ending::Withdrawn, |offerings| {
-            for offering in offerings.iter_mut().filter(|offering| offering.record.is_in_downloads()) {
+            for offering in
+                offerings.iter_mut().filter(|offering| offering.record.is_in_downloads())
+            {
                 if offering.path().is_none_or(|path| !roots.contains(path)) {
                     let is_removed = offering.record.is_removed();
-                    *offering =
-                        offering.with_origin(Origin::Fetched { is_in_downloads: false, is_removed });
+                    *offering = offering
+                        .with_origin(Origin::Fetched { is_in_downloads: false, is_removed });
                 }
             }
             self.prune_fetched_collections(offerings);
@@ -113,7 +120,8 @@ impl Library {
                 return is_shared && !is_removed && paths.any(|path| path.starts_with(root));
             }
             if is_removed && !is_shared {
-                *offering = offering.with_origin(Origin::Fetched { is_in_downloads, is_removed: false });
+                *offering =
+                    offering.with_origin(Origin::Fetched { is_in_downloads, is_removed: false });
             }
             true
         });

@@ -15,8 +15,8 @@ use super::record::Record;
 use super::storage::Ending;
 use crate::library::Library;
 use crate::{
-    Announcement, Changeset, Collection, CollectionClaim, CollectionMember, EditionStatus, Table,
-    Error, PublisherError, PublisherKey, Resolution, StableLink,
+    Announcement, Changeset, Collection, CollectionClaim, CollectionMember, EditionStatus, Error,
+    PublisherError, PublisherKey, Resolution, StableLink, Table,
 };
 
 pub(super) const KNOWN_EDITIONS: Table<(), KnownEditions> = Table::new("editions");
@@ -61,8 +61,7 @@ impl Library {
     pub fn get_resolution(&self, link: StableLink) -> Resolution {
         // A resolution leaves this list after it was saved, so the list is read first.
         let unsaved = self.collections.unsaved_resolutions.lock().clone();
-        let (known, offerings) =
-            (self.get_known_editions(), self.get_offerings());
+        let (known, offerings) = (self.get_known_editions(), self.get_offerings());
         let mut resolution = Resolution::new(link);
         let held = offerings
             .iter()
@@ -148,8 +147,7 @@ impl Library {
             for offering in offerings.iter_mut().filter(|offering| !offering.is_own()) {
                 let key = offering.collection.as_ref().and_then(|listed| listed.publisher_key);
                 if key.is_some_and(|key| keys.contains(&key)) {
-                    *offering =
-                        Offering::new(add_announcements(&offering.record, key, resolution));
+                    *offering = Offering::new(add_announcements(&offering.record, key, resolution));
                 }
             }
             Ok(())
@@ -271,26 +269,23 @@ impl Library {
         let old = self.get_known_editions();
         let mut known = KnownEditions::clone(&old);
         let result = change(&mut known)?;
-            let (offerings, own_key) =
-                (self.get_offerings(), self.publishers().get_own_key());
-            let own = known.announcements.iter().filter(|found| Some(found.key) == own_key);
-            let publishers = self.publishers().list_known();
-            let links = (known.follows.iter().map(|follow| follow.link.clone()))
-                .chain(
-                    offerings.iter().filter_map(|held| held.collection.as_ref()?.to_stable_link()),
-                )
-                .chain(publishers.iter().map(|publisher| to_statement_link(publisher.key)))
-                .chain(own.map(Announcement::to_stable_link));
-            let list_winners = |link| -> Vec<_> {
-                let mut resolution = Resolution::new(link);
-                resolution.merge(&known.announcements);
-                resolution.iter_announcements().map(|kept| (kept.key, kept.hash)).collect()
-            };
-            let mut kept_hashes: HashSet<_> = links.flat_map(list_winners).collect();
-            known.restored_keys.retain(|key| kept_hashes.iter().all(|(kept, _)| kept != key));
-            let restored_links = known.restored_keys.iter().copied().map(to_statement_link);
-            kept_hashes.extend(restored_links.flat_map(list_winners));
-            known.announcements.retain(|found| kept_hashes.remove(&(found.key, found.hash)));
+        let (offerings, own_key) = (self.get_offerings(), self.publishers().get_own_key());
+        let own = known.announcements.iter().filter(|found| Some(found.key) == own_key);
+        let publishers = self.publishers().list_known();
+        let links = (known.follows.iter().map(|follow| follow.link.clone()))
+            .chain(offerings.iter().filter_map(|held| held.collection.as_ref()?.to_stable_link()))
+            .chain(publishers.iter().map(|publisher| to_statement_link(publisher.key)))
+            .chain(own.map(Announcement::to_stable_link));
+        let list_winners = |link| -> Vec<_> {
+            let mut resolution = Resolution::new(link);
+            resolution.merge(&known.announcements);
+            resolution.iter_announcements().map(|kept| (kept.key, kept.hash)).collect()
+        };
+        let mut kept_hashes: HashSet<_> = links.flat_map(list_winners).collect();
+        known.restored_keys.retain(|key| kept_hashes.iter().all(|(kept, _)| kept != key));
+        let restored_links = known.restored_keys.iter().copied().map(to_statement_link);
+        kept_hashes.extend(restored_links.flat_map(list_winners));
+        known.announcements.retain(|found| kept_hashes.remove(&(found.key, found.hash)));
         if known != *old {
             let mut changes = Changeset::default();
             changes.put(KNOWN_EDITIONS, &(), &known);

@@ -29,7 +29,9 @@ impl Library {
         let mut record = offering.record.clone();
         let mut editions = Vec::from_iter(record.iter_editions().take(first_index).cloned());
         let mut newest = None;
-        for (old, listed) in record.iter_editions().zip(offering.iter_collections()).skip(first_index) {
+        for (old, listed) in
+            record.iter_editions().zip(offering.iter_collections()).skip(first_index)
+        {
             editions.extend(newest.take());
             if let Some(listed) = listed.filter(|listed| self.can_sign_again(offering, listed)) {
                 newest = self.revise_edition(root, old, listed)?;
@@ -38,7 +40,8 @@ impl Library {
         match newest {
             Some(mut newest) => {
                 // Unsigned editions with the same files are one and the same.
-                for same in editions.extract_if(.., |earlier| earlier.file.hash == newest.file.hash) {
+                for same in editions.extract_if(.., |earlier| earlier.file.hash == newest.file.hash)
+                {
                     newest.replaces.extend(same.replaces);
                 }
                 record.edition = newest;

@@ -24,7 +24,9 @@ impl Library {
     ) -> Result<Edition, Error> {
         self.update_offerings(Ending::Replaced, |offerings| {
             let previous = offerings
-                .extract_if(.., |offering| offering.path().is_none() && offering.is_edition_of(title))
+                .extract_if(.., |offering| {
+                    offering.path().is_none() && offering.is_edition_of(title)
+                })
                 .last();
             self.release_title(offerings, title)?;
             self.restore_redirects(offerings);
@@ -88,7 +90,8 @@ impl Library {
                     && let Some(edition) = offering.sign_again(&signer)
                 {
                     let earlier_editions = Vec::new();
-                    let mut record = Record { edition, earlier_editions, ..offering.record.clone() };
+                    let mut record =
+                        Record { edition, earlier_editions, ..offering.record.clone() };
                     self.inherit_editions(&mut record, Some(offering));
                     *offering = Offering::new(record);
                 }

@@ -17,7 +17,10 @@ pub(super) const RECORDS: Table<RecordKey, Record> = Table::new("collections");
 
 /// The directory, if there is one, and the hash of the newest edition.
 #[derive(PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(super) struct RecordKey(#[serde(with = "crate::path_format::optional")] Option<PathBuf>, ContentHash);
+pub(super) struct RecordKey(
+    #[serde(with = "crate::path_format::optional")] Option<PathBuf>,
+    ContentHash,
+);
 
 /// What a change means for the lists that it drops.
 #[derive(Clone, Copy)]
@@ -99,7 +102,8 @@ fn describe_effect(
 ) -> CommandEffect {
     let list_hashes = |offerings: &[Arc<Offering>]| -> BTreeSet<ContentHash> {
         let records = offerings.iter().map(|offering| &offering.record);
-        let editions = records.filter(|record| !record.is_removed()).flat_map(Record::iter_editions);
+        let editions =
+            records.filter(|record| !record.is_removed()).flat_map(Record::iter_editions);
         editions.map(|edition| edition.file.hash).collect()
     };
     let (old_hashes, hashes) = (list_hashes(old_offerings), list_hashes(offerings));

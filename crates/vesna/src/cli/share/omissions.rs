@@ -22,7 +22,9 @@ pub(super) fn describe_reason(reason: OmissionReason) -> &'static str {
             "flagged for a location, comment, name, picture or unchecked metadata (`vesna share \
              preview` shows it, and `vesna share accept FILE` or --flagged offers it)"
         }
-        OmissionReason::Pending => "pending: new, edited or renamed (`vesna share accept PATH` offers it)",
+        OmissionReason::Pending => {
+            "pending: new, edited or renamed (`vesna share accept PATH` offers it)"
+        }
         OmissionReason::Missing => "accepted, but no longer at this path",
         OmissionReason::WithdrawnCopy => {
             "a copy of a file that you left out (`vesna share add FILE` offers it)"

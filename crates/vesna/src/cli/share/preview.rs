@@ -112,7 +112,8 @@ impl Summary {
             }
             PreviewItem::File(file) => self.add_file(file),
             PreviewItem::Omission { omission, file } => {
-                self.flagged_omissions.extend(file.filter(|_| omission.reason == OmissionReason::Unreviewed));
+                self.flagged_omissions
+                    .extend(file.filter(|_| omission.reason == OmissionReason::Unreviewed));
                 self.omissions.push(omission);
             }
             PreviewItem::Copies { .. } | PreviewItem::End => {}

@@ -1,74 +1,53 @@
-//! The steps of a sequence. Each acts on the node or on its files, and updates the model.
+//! One random sequence of commands, file operations and faults on a real node.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
-use std::time::Instant;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use rand::rngs::StdRng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
-use serde_json::Value;
 
 use super::disks::Disks;
-use super::expectation::{Model, ModelFile, Privacy};
-use crate::harness::{TestNode, WAIT_TIMEOUT, generate_content};
+use super::expectation::{Content, Decisions, Files};
+use super::{replace_by_backup, search_recordings, wait_for_agreement};
+use crate::catalogs::get_text;
+use crate::harness::{TestNode, generate_content, wait_until};
+use crate::privacy::TAGGED_MP3;
 
-const TAGGED_MP3: &[u8] =
-    include_bytes!("../../../../vesna-store/tests/samples/disclosures/full.mp3");
+/// The first share is a removable disk, and the second may have `--auto`.
+const SHARES: [&str; 2] = ["radio", "inbox"];
+const SUBDIRECTORIES: [&str; 3] = ["radio/news", "radio/news/1991", "radio/voices"];
+const COLLECTION: &str = "radio/news";
+const NAME_COUNT: usize = 3;
 
-const SHARE_ROOTS: [&str; 2] = ["radio", "archive/talks"];
-const DOWNLOAD_DIRECTORY: &str = "disk/saved";
-const REMOVABLE_DISKS: [&str; 2] = ["archive", "disk"];
-
-/// A share that no step touches. Adding it again scans all shares, and asks nothing of the others.
-const SCAN_TRIGGER: &str = "constant";
+/// Stays in each share, so that the share is never taken for an absent disk.
+const CONSTANT_NAME: &str = "эфир jingle.mp3";
 
 pub(super) struct Sequence {
     pub(super) history: Vec<String>,
-    rng: StdRng,
-    model: Model,
-    disks: Disks,
+    random: StdRng,
     node: TestNode,
-    source: TestNode,
-    /// Makes each name and each content unique.
-    serial: usize,
-    /// The path that a step has last written or renamed to.
-    changed_path: PathBuf,
-    /// The result of the next [`Self::choose_path`], if it is eligible.
-    next_path: Option<PathBuf>,
+    /// The node's friend, which searches.
+    listener: TestNode,
+    disks: Disks,
+    run_options: &'static [&'static str],
+    files: Files,
+    decisions: Decisions,
+    /// The content of each hash that was ever written.
+    contents: BTreeMap<String, Content>,
+    /// The decisions in the copy `old-data` of the data directory, if there is one.
+    old_decisions: Option<Decisions>,
+    /// An earlier state of the shared disks.
+    old_files: Files,
 }
 
-/// A step, which returns `None` if it has nothing to act on.
-type Step = fn(&mut Sequence) -> Option<()>;
-
-const FILE_STEPS: [Step; 7] = [
-    Sequence::create_file,
-    Sequence::copy_path,
-    Sequence::rename_path,
-    Sequence::rename_path,
-    Sequence::edit_file,
-    Sequence::resave_file,
-    Sequence::remove_path,
-];
-
-const COMMAND_STEPS: [Step; 14] = [
-    Sequence::add_share,
-    Sequence::add_share,
-    Sequence::stop_share,
-    Sequence::withdraw_path,
-    Sequence::name_file,
-    Sequence::download_file,
-    Sequence::download_file,
-    Sequence::clear_download,
-    Sequence::delete_download,
-    Sequence::fill_disk,
-    Sequence::unmount_disk,
-    Sequence::restart_node,
-    Sequence::make_two_changes,
-    Sequence::make_two_changes,
-];
+fn build_bytes(content: Content) -> Vec<u8> {
+    let header = if content.is_flagged { TAGGED_MP3 } else { b"plain" };
+    [header, &generate_content(100 + content.number)].concat()
+}
 
 fn convert_path(path: &Path) -> &str {
     path.to_str().unwrap()
@@ -76,466 +55,372 @@ fn convert_path(path: &Path) -> &str {
 
 impl Sequence {
     pub(super) fn new(seed: u64) -> Self {
-        let (mut node, source) = (TestNode::new(), TestNode::start());
-        let disks = Disks::new(&node, &[&["data"][..], &REMOVABLE_DISKS].concat());
-        for path in SHARE_ROOTS.iter().chain(&[DOWNLOAD_DIRECTORY]) {
-            fs::create_dir(node.resolve_path(path)).unwrap();
-        }
+        let mut node = TestNode::new();
+        let disks = Disks::new(&node, &["data", SHARES[0]]);
         node.init(&[]);
         node.run_with_faulty_disk();
-        let code = source.expect_success(&["friend", "invite", "node"]);
-        node.expect_success(&["friend", "accept", "source", code.trim()]);
-        node.write_file(&format!("{SCAN_TRIGGER}/notes.txt"), b"not a recording");
-        let (rng, model) = (StdRng::seed_from_u64(seed), Model::default());
+        let listener = TestNode::start();
+        let code = listener.expect_success(&["friend", "invite", "holder"]);
+        node.expect_success(&["friend", "accept", "listener", code.trim()]);
+        node.wait_for_friends();
         Self {
             history: Vec::new(),
-            rng,
-            model,
-            disks,
+            random: StdRng::seed_from_u64(seed),
             node,
-            source,
-            serial: 0,
-            changed_path: PathBuf::new(),
-            next_path: None,
+            listener,
+            disks,
+            run_options: &[],
+            files: Files::new(),
+            decisions: Decisions::default(),
+            contents: BTreeMap::new(),
+            old_decisions: None,
+            old_files: Files::new(),
         }
     }
 
     pub(super) fn run_steps(&mut self, step_count: usize) {
-        // Each seed omits some kinds of steps, so that a frequent fault does not mask a rare one.
-        let mut steps = Vec::from_iter(FILE_STEPS.into_iter().chain(COMMAND_STEPS));
-        steps.retain(|_| self.rng.random_bool(0.7));
-        (0..6).for_each(|_| _ = self.create_file());
+        for share in SHARES {
+            let content = self.create_content(false);
+            self.write_file(Path::new(share).join(CONSTANT_NAME), content);
+        }
+        (0..8).for_each(|_| self.create_file());
+        self.add_shares();
         for _ in 0..step_count {
-            if self.choose_item(&steps).and_then(|step| step(self)).is_some() {
-                self.scan_and_check();
+            match self.random.random_range(0..20) {
+                0..7 => self.change_file(),
+                7..16 => self.run_command(),
+                _ => self.inject_fault(),
             }
+            self.decisions.accept_automatically(&self.files);
+            self.check_node(&self.files);
         }
-        self.wipe_node();
+        self.check_network();
     }
 
-    fn scan_and_check(&mut self) {
-        self.node.expect_success(&["share", "add", SCAN_TRIGGER]);
-        // Only a command on its own share spares a new file the quiet period.
-        for share in self.node.query_json(&["share", "list"]) {
-            if !share["omitted"]["being_written"].is_null() {
-                self.node.expect_success(&["share", "add", share["path"].as_str().unwrap()]);
-            }
+    fn add_shares(&mut self) {
+        for share in SHARES {
+            self.expect_success(&["share", "add", share, "--no-auto"]);
+            self.decisions.shares.insert(share.into(), false);
+            self.decisions.add_directory(share.as_ref(), &self.files);
         }
-        self.model.handle_scan();
-        let offered_paths = self.list_offered_paths();
-        self.model.check_safety(&offered_paths);
-        self.model.check_liveness(&offered_paths);
-        self.model.resolve_privacies(offered_paths);
-    }
-
-    fn list_offered_paths(&self) -> BTreeSet<PathBuf> {
-        let (files, home) = (self.node.query_json(&["share", "files"]), self.node.resolve_path(""));
-        (files.iter().filter(|file| file["offer"]["kind"] == "by_name"))
-            .map(|file| {
-                Path::new(file["path"].as_str().unwrap()).strip_prefix(&home).unwrap().into()
-            })
-            .collect()
-    }
-
-    /// Runs a command, and returns whether it succeeded and all that it printed.
-    fn run_command(&mut self, arguments: &[&str]) -> (bool, String) {
-        self.history.push(arguments.join(" "));
-        let output = self.node.build_command(arguments).output().unwrap();
-        (
-            output.status.success(),
-            String::from_utf8([output.stdout, output.stderr].concat()).unwrap(),
-        )
     }
 
     fn expect_success(&mut self, arguments: &[&str]) {
-        let (is_success, output) = self.run_command(arguments);
-        assert!(is_success, "a command failed: {output}");
+        self.history.push(arguments.join(" "));
+        self.node.expect_success(arguments);
     }
 
-    fn choose_item<T>(&mut self, items: impl IntoIterator<Item = T>) -> Option<T> {
-        items.into_iter().choose(&mut self.rng)
-    }
-
-    /// Chooses a file, or a directory that a step has created, for which `is_eligible` holds.
-    fn choose_path(&mut self, is_eligible: impl Fn(&Model, &Path) -> bool) -> Option<PathBuf> {
-        let paths = self.model.files.keys().flat_map(|path| path.ancestors().take(2));
-        let paths = paths.filter(|path| convert_path(path).contains(char::is_numeric));
-        let paths: BTreeSet<&Path> = paths.filter(|path| is_eligible(&self.model, path)).collect();
-        let next_path = self.next_path.take().filter(|path| paths.contains(path.as_path()));
-        next_path.or_else(|| paths.into_iter().choose(&mut self.rng).map(Path::to_owned))
-    }
-
-    /// Chooses an unused path for a file or, unless `is_file`, for a directory.
-    fn choose_destination(&mut self, is_file: bool) -> PathBuf {
-        self.serial += 1;
-        let roots = SHARE_ROOTS.repeat(3).into_iter().chain(["trash"]);
-        let directory =
-            Path::new(self.choose_item(roots).unwrap()).join(format!("d{}", self.serial));
-        if !is_file {
-            return directory;
-        }
-        let existing = self.choose_path(|_, path| path.extension().is_none());
-        let parent = existing.filter(|_| self.rng.random_bool(0.7)).unwrap_or(directory);
-        parent.join(format!("{}.mp3", self.serial))
-    }
-
-    /// Returns new content, which sometimes is large enough for a stored tree.
-    fn generate_content(&mut self) -> Vec<u8> {
-        self.serial += 1;
-        generate_content(self.serial + if self.rng.random_bool(0.2) { 270_000 } else { 1000 })
-    }
-
-    fn write_file(&mut self, path: &Path, content: &[u8], privacy: Privacy) {
-        self.node.write_file(convert_path(path), content);
-        let hash = blake3::hash(content).to_string();
-        let file = self.model.files.entry(path.into()).or_default();
-        (file.hash, file.has_location) = (hash, content.starts_with(TAGGED_MP3));
-        self.changed_path = path.into();
-        self.model.set_privacy(path, privacy);
-    }
-
-    fn create_file(&mut self) -> Option<()> {
-        let (path, content) = (self.choose_destination(true), self.generate_content());
-        match self.rng.random_bool(0.2) {
-            true => self.write_file(&path, &[TAGGED_MP3, &content].concat(), Privacy::Unreviewed),
-            false => self.write_file(&path, &content, Privacy::Public),
-        }
-        self.history.push(format!("create {:?} {path:?}", self.model.get_privacy(&path)));
-        Some(())
-    }
-
-    fn edit_file(&mut self) -> Option<()> {
-        let path = self.choose_path(|model, path| model.files.contains_key(path))?;
-        self.history.push(format!("edit {path:?}"));
-        self.append_content(&path)?;
-        // Both changes come within one scan.
-        if self.model.files[&path].is_withdrawn && self.rng.random() {
-            self.rename_source(path)?;
-        }
-        Some(())
-    }
-
-    fn append_content(&mut self, path: &Path) -> Option<()> {
-        let content = [self.node.read_file(convert_path(path)), self.generate_content()].concat();
-        let privacy = match self.model.get_privacy(path) {
-            Privacy::Public if self.model.files[path].has_location => Privacy::Unreviewed,
-            privacy => privacy,
-        };
-        self.write_file(path, &content, privacy);
-        let file = self.model.files.get_mut(path)?;
-        file.is_edited = true;
-        self.model.edited_hashes.insert(file.hash.clone());
-        Some(())
-    }
-
-    /// Edits a file through a temporary one, and may change its name or its directory.
-    fn resave_file(&mut self) -> Option<()> {
-        let path = self.choose_path(|model, path| model.files.contains_key(path))?;
-        self.history.push(format!("resave {path:?}"));
-        let absolute_path = self.node.resolve_path(&path);
-        fs::copy(&absolute_path, absolute_path.with_extension("tmp")).unwrap();
-        fs::rename(absolute_path.with_extension("tmp"), &absolute_path).unwrap();
-        self.append_content(&path)?;
-        let file = self.model.files.get_mut(&path)?;
-        (file.is_withdrawn, file.is_replaced) = (false, true);
-        let destination = self.choose_destination(true);
-        match self.rng.random_range(0..3) {
-            0 => self.move_source(path.clone(), path.with_file_name(destination.file_name()?)),
-            1 => self.move_source(path.clone(), destination.with_file_name(path.file_name()?)),
-            _ => Some(()),
-        }
-    }
-
-    fn copy_path(&mut self) -> Option<()> {
-        let source = self.choose_path(|_, _| true)?;
-        let destination = self.choose_destination(source.extension().is_some());
-        self.history.push(format!("copy {source:?} {destination:?}"));
-        for path in self.model.list_files(&source) {
-            let copy =
-                destination.iter().chain(path.strip_prefix(&source).unwrap()).collect::<PathBuf>();
-            let content = self.node.read_file(convert_path(&path));
-            self.write_file(&copy, &content, self.model.get_privacy(&path));
-            self.model.files.get_mut(&copy)?.origin = self.model.files[&path].origin.clone();
-        }
-        if self.rng.random_bool(0.3) {
-            self.remove_files(&source);
-        }
-        Some(())
-    }
-
-    fn rename_path(&mut self) -> Option<()> {
-        self.choose_path(|_, _| true).and_then(|source| self.rename_source(source))
-    }
-
-    fn rename_source(&mut self, source: PathBuf) -> Option<()> {
-        let destination = self.choose_destination(source.extension().is_some());
-        self.move_source(source, destination)
-    }
-
-    fn move_source(&mut self, source: PathBuf, mut destination: PathBuf) -> Option<()> {
-        let find_disk =
-            |path: &Path| REMOVABLE_DISKS.iter().position(|disk| path.starts_with(disk));
-        if find_disk(&source) != find_disk(&destination) {
-            destination = source.with_file_name(destination.file_name()?);
-        }
-        if self.model.files.contains_key(&destination) {
-            return Some(());
-        }
-        self.changed_path.clone_from(&destination);
-        self.history.push(format!("rename {source:?} {destination:?}"));
-        fs::create_dir_all(self.node.resolve_path(destination.parent()?)).unwrap();
-        fs::rename(self.node.resolve_path(&source), self.node.resolve_path(&destination)).unwrap();
-
-        let model = &mut self.model;
-        let move_path = |path: &PathBuf| {
-            Some(destination.iter().chain(path.strip_prefix(&source).ok()?).collect())
-        };
-        let moved_paths: Vec<PathBuf> =
-            model.uncertain_paths.iter().filter_map(move_path).collect();
-        model.uncertain_paths.extend(moved_paths);
-        for old_path in model.list_files(&source) {
-            let (mut file, path): (_, PathBuf) =
-                (model.files.remove(&old_path)?, move_path(&old_path)?);
-            file.download
-                .take_if(|_| !model.is_in_share(&path) && path.parent() != old_path.parent());
-            model.files.insert(path, file);
-        }
-        Some(())
-    }
-
-    fn remove_path(&mut self) -> Option<()> {
-        self.choose_path(|_, _| true).map(|path| self.remove_files(&path))
-    }
-
-    fn remove_files(&mut self, path: &Path) {
-        self.history.push(format!("remove {path:?}"));
-        let absolute_path = self.node.resolve_path(path);
-        fs::remove_file(&absolute_path).or_else(|_| fs::remove_dir_all(&absolute_path)).unwrap();
-        self.model.files.retain(|file_path, _| !file_path.starts_with(path));
-    }
-
-    fn add_share(&mut self) -> Option<()> {
-        let root = self.choose_item(SHARE_ROOTS)?;
-        let excluded =
-            self.choose_path(|_, path| path.starts_with(root)).filter(|_| self.rng.random());
-        let options = excluded.iter().flat_map(|path| ["--exclude", convert_path(path)]);
-        self.expect_success(&Vec::from_iter(["share", "add", root].into_iter().chain(options)));
-        if self.model.shares.insert(root.into()) {
-            for path in self.model.list_files(Path::new(root)) {
-                if self.model.get_privacy(&path) == Privacy::Unreviewed
-                    && !self.model.withheld_hashes.contains(&self.model.files[&path].hash)
-                {
-                    self.model.set_privacy(&path, Privacy::Unspecified);
-                }
-            }
-        }
-        excluded.inspect(|path| self.model.withdraw_path(path));
-        Some(())
-    }
-
-    fn stop_share(&mut self) -> Option<()> {
-        let root = self.choose_item(self.model.shares.clone())?;
-        self.run_command(&["share", "remove", convert_path(&root)]);
-        self.model.shares.remove(&root);
-        Some(())
-    }
-
-    fn withdraw_path(&mut self) -> Option<()> {
-        let path = self.choose_path(Model::is_in_share)?;
-        self.run_command(&["share", "remove", convert_path(&path)]);
-        self.model.withdraw_path(&path);
-        Some(())
-    }
-
-    fn name_file(&mut self) -> Option<()> {
-        let path = self.choose_path(|model, path| {
-            model.files.contains_key(path) && model.is_in_share(path.parent().unwrap())
-        })?;
-        self.expect_success(&["share", "add", convert_path(&path)]);
-        assert!(self.list_offered_paths().contains(&path), "a named file is withheld: {path:?}");
-        self.model.withdrawn_paths.remove(&path);
-        self.model.files.get_mut(&path)?.is_withdrawn = false;
-        self.model.uncertain_paths.remove(&path);
-        self.model.set_privacy(&path, Privacy::Unspecified);
-        Some(())
-    }
-
-    fn download_file(&mut self) -> Option<()> {
-        let content = self.generate_content();
-        let name = format!("{}.mp3", self.serial);
-        let hash = self.source.share_file(&name, &content);
-        let directory = self.choose_item(SHARE_ROOTS.into_iter().chain([DOWNLOAD_DIRECTORY; 2]))?;
-        let path = Path::new(directory).join(name);
-        let arguments = ["get", &hash, "--output", directory];
-        if self.rng.random_bool(0.3) {
-            self.history.push("kill as the next download appears".into());
-            let mut command = self.node.build_command(&arguments);
-            let mut process = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-            let (absolute_path, started_at) = (self.node.resolve_path(&path), Instant::now());
-            while !absolute_path.exists() && started_at.elapsed() < WAIT_TIMEOUT {
-                std::thread::sleep(std::time::Duration::from_micros(50));
-            }
-            self.node.kill();
-            process.wait().unwrap();
-            self.start_node();
-            self.node.wait_for_indexing();
-            assert!(
-                !self.list_offered_paths().contains(&path),
-                "a kill published a download: {path:?}"
-            );
-        }
-        self.expect_success(&arguments);
-        assert!(self.node.read_file(convert_path(&path)) == content);
-        self.model.files.insert(
-            path.clone(),
-            ModelFile {
-                download: Some(hash.clone()),
-                origin: Some(hash.clone()),
-                hash,
-                ..ModelFile::default()
-            },
-        );
-        self.model.set_privacy(&path, Privacy::Downloaded);
-        Some(())
-    }
-
-    fn choose_download(&mut self) -> Option<Value> {
-        self.choose_item(self.node.query_json(&["download", "list"]))
-    }
-
-    fn clear_download(&mut self) -> Option<()> {
-        let id = self.choose_download()?["id"].to_string();
-        self.expect_success(&["download", "cancel", &id]);
-        Some(())
-    }
-
-    fn delete_download(&mut self) -> Option<()> {
-        let row = self.choose_download()?;
-        let (id, hash) = (row["id"].to_string(), row["hash"].as_str()?.to_owned());
-        let (_, mut output) = self.run_command(&["download", "delete", &id]);
-        if output.contains("--force") && self.rng.random() {
-            (_, output) = self.run_command(&["download", "delete", &id, "--force"]);
-        }
-        let offered_paths = self.list_offered_paths();
-        self.check_deletion("Delete", &output, |path, file| {
-            file.download.as_ref() == Some(&hash)
-                || (file.hash == hash && offered_paths.contains(path))
-        });
-        self.model.erase_download(&hash);
-        Some(())
-    }
-
-    fn wipe_node(&mut self) {
-        if self.rng.random() {
-            self.stop_node();
-        }
-        let (_, output) = self.run_command(&["wipe", "--yes", "--downloads"]);
-        self.check_deletion("the wipe", &output, |_, file| file.download.is_some());
-        assert!(!self.node.resolve_path("data/restrictions.vesna").exists());
-    }
-
-    /// Asserts that each file for which `is_target` holds is gone or is named in `output`, and that
-    /// no file of the user's own is gone.
-    fn check_deletion(
-        &mut self,
-        command: &str,
-        output: &str,
-        is_target: impl Fn(&Path, &ModelFile) -> bool,
-    ) {
-        for (path, file) in self.model.files.clone() {
-            if self.node.resolve_path(&path).exists() {
-                let is_reported = output.contains(convert_path(&path));
-                assert!(
-                    is_reported || !is_target(&path, &file),
-                    "{command} left an unreported file: {path:?}: {output:?}"
-                );
-            } else {
-                assert!(
-                    self.model.files.remove(&path).unwrap().origin.is_some(),
-                    "{command} deleted an own file: {path:?}"
-                );
-            }
-        }
-    }
-
-    fn fill_disk(&mut self) -> Option<()> {
-        self.history.push("fill the data disk".into());
-        self.disks.set_data_disk_full(&self.node, true);
-        let step: Step =
-            if self.rng.random_bool(0.7) { Self::withdraw_path } else { Self::stop_share };
-        step(self);
-        self.model.check_safety(&self.list_offered_paths());
-        // Only on a real disk does the node's reserve make room.
-        let is_killed = self.disks.has_mounts() && self.rng.random();
-        if is_killed {
-            self.history.push("kill".into());
-            self.node.kill();
-        }
-        self.disks.set_data_disk_full(&self.node, false);
-        if is_killed {
-            self.start_node();
-        }
-        Some(())
-    }
-
-    fn unmount_disk(&mut self) -> Option<()> {
-        let disk = self.choose_item(REMOVABLE_DISKS)?;
-        self.history.push(format!("unmount {disk}"));
-        let [path, absent_path] = [disk, "unmounted"].map(|path| self.node.resolve_path(path));
-        self.disks.move_disk(&path, &absent_path);
-        if self.rng.random() {
-            self.stop_node();
-            self.start_node();
-        }
-        self.node.expect_success(&["share", "add", SCAN_TRIGGER]);
-        self.node.expect_success(&["download", "list"]);
-        let is_restarted = self.rng.random();
-        if is_restarted {
-            self.stop_node();
-        }
-        self.history.push(format!("mount {disk}"));
-        self.disks.move_disk(&absent_path, &path);
-        if is_restarted {
-            self.start_node();
-        }
-        Some(())
+    /// Runs a command whose status depends on what it leaves out, and returns whether it was 0.
+    fn try_command(&mut self, arguments: &[&str]) -> bool {
+        self.history.push(arguments.join(" "));
+        self.node.build_command(arguments).output().unwrap().status.success()
     }
 
     fn start_node(&mut self) {
-        self.history.push("start".into());
-        self.node.run_with_faulty_disk();
+        self.node.run_with_faulty_disk_and_options(self.run_options);
     }
 
-    fn stop_node(&mut self) {
-        if self.rng.random() {
-            self.history.push("kill".into());
-            self.node.kill();
-        } else {
-            self.expect_success(&["stop"]);
-            self.node.wait_for_exit();
+    fn create_content(&mut self, is_flagged: bool) -> Content {
+        let content = Content { number: self.contents.len(), is_flagged };
+        self.contents.insert(blake3::hash(&build_bytes(content)).to_string(), content);
+        content
+    }
+
+    fn choose_path(&mut self) -> PathBuf {
+        let directory = SHARES.iter().chain(&SUBDIRECTORIES).choose(&mut self.random).unwrap();
+        let number = self.random.random_range(0..NAME_COUNT);
+        Path::new(directory).join(format!("эфир {number}.mp3"))
+    }
+
+    fn choose_file(&mut self) -> Option<PathBuf> {
+        let paths = self.files.keys().filter(|path| !path.ends_with(CONSTANT_NAME));
+        paths.choose(&mut self.random).cloned()
+    }
+
+    fn write_file(&mut self, path: PathBuf, content: Content) {
+        self.history.push(format!("write {path:?} {content:?}"));
+        self.node.write_file(convert_path(&path), &build_bytes(content));
+        self.files.insert(path, content);
+    }
+
+    fn delete_file(&mut self, path: &Path) {
+        self.history.push(format!("delete {path:?}"));
+        fs::remove_file(self.node.resolve_path(path)).unwrap();
+        self.files.remove(path);
+    }
+
+    /// Creates a file, or edits the one that has the chosen path.
+    fn create_file(&mut self) {
+        let is_flagged = self.random.random_bool(0.25);
+        let (path, content) = (self.choose_path(), self.create_content(is_flagged));
+        self.write_file(path, content);
+    }
+
+    fn change_file(&mut self) {
+        let Some(source) = self.choose_file() else { return self.create_file() };
+        let (destination, content) = (self.choose_path(), self.files[&source]);
+        match self.random.random_range(0..6) {
+            0 => self.delete_file(&source),
+            1 if destination != source => self.write_file(destination, content),
+            2 if destination != source => {
+                self.history.push(format!("rename {source:?} {destination:?}"));
+                let [from, to] = [&source, &destination].map(|path| self.node.resolve_path(path));
+                fs::create_dir_all(to.parent().unwrap()).unwrap();
+                // A rename fails between two disks.
+                if fs::rename(&from, &to).is_err() {
+                    fs::copy(&from, &to).unwrap();
+                    fs::remove_file(&from).unwrap();
+                }
+                self.files.remove(&source);
+                self.files.insert(destination, content);
+            }
+            _ => self.create_file(),
         }
     }
 
-    /// Makes two changes that one scan sees, mostly to the same file.
-    fn make_two_changes(&mut self) -> Option<()> {
-        self.stop_node();
-        self.choose_item(FILE_STEPS)?(self);
-        self.next_path = self.rng.random_bool(0.7).then(|| self.changed_path.clone());
-        self.choose_item(FILE_STEPS)?(self);
-        self.start_node();
-        Some(())
+    /// Returns a subdirectory that has a file, and that no withdrawn directory contains.
+    fn choose_subdirectory(&mut self) -> Option<&'static str> {
+        let is_usable = |directory: &&&str| {
+            let directory = Path::new(directory);
+            self.files.keys().any(|path| path.starts_with(directory))
+                && !self.decisions.is_path_withdrawn(directory.parent().unwrap())
+        };
+        SUBDIRECTORIES.iter().filter(is_usable).choose(&mut self.random).copied()
     }
 
-    fn restart_node(&mut self) -> Option<()> {
-        self.stop_node();
-        if self.rng.random_bool(0.3) {
-            self.history.push("lose the index".into());
-            self.model.offered_paths.clear();
-            let _ = fs::remove_file(self.node.resolve_path("data/index.vesna"));
-        } else {
-            self.choose_item(FILE_STEPS)?(self);
+    fn run_command(&mut self) {
+        let share = *SHARES.choose(&mut self.random).unwrap();
+        let (file, directory) = (self.choose_file(), self.choose_subdirectory());
+        match (self.random.random_range(0..10), file, directory) {
+            (0, Some(path), _) => {
+                self.expect_success(&["share", "add", convert_path(&path)]);
+                self.decisions.add_file(&path, &self.files);
+            }
+            (1, Some(path), _) => {
+                self.expect_success(&["share", "remove", convert_path(&path)]);
+                self.decisions.withdraw_path(&path, &self.files);
+            }
+            (2, _, Some(directory)) => {
+                self.expect_success(&["share", "remove", directory]);
+                self.decisions.withdraw_path(directory.as_ref(), &self.files);
+            }
+            (3 | 4, _, Some(directory)) => {
+                self.expect_success(&["share", "add", directory]);
+                self.decisions.add_directory(directory.as_ref(), &self.files);
+            }
+            (5, ..) => {
+                let is_auto = self.random.random_bool(0.6);
+                let option = if is_auto { "--auto" } else { "--no-auto" };
+                self.expect_success(&["share", "add", SHARES[1], option]);
+                self.decisions.shares.insert(SHARES[1].into(), is_auto);
+                self.decisions.add_directory(SHARES[1].as_ref(), &self.files);
+            }
+            (6 | 7, ..) => self.create_collection(),
+            (8, ..) => {
+                self.expect_success(&["share", "accept", share, "--flagged"]);
+                self.decisions.accept_directory(share.as_ref(), &self.files, true);
+            }
+            _ => {
+                self.expect_success(&["share", "accept", share]);
+                self.decisions.accept_directory(share.as_ref(), &self.files, false);
+            }
         }
+    }
+
+    fn create_collection(&mut self) {
+        if self.decisions.is_path_withdrawn(COLLECTION.as_ref()) {
+            return;
+        }
+        self.try_command(&["collection", "create", COLLECTION, "--sign", "--title", "News"]);
+        self.decisions.accept_directory(COLLECTION.as_ref(), &self.files, false);
+        let mut listed = self.decisions.list_offered(&self.files);
+        listed.retain(|path, _| path.starts_with(COLLECTION));
+        if !listed.is_empty() {
+            self.decisions.listed = listed;
+        }
+    }
+
+    fn inject_fault(&mut self) {
+        match self.random.random_range(0..8) {
+            0 => {
+                self.history.push("kill".into());
+                self.node.kill();
+                (0..self.random.random_range(0..4)).for_each(|_| self.change_file());
+                self.start_node();
+            }
+            1 => self.kill_during_acceptance(),
+            2 => self.unplug_disk(),
+            3 => self.fill_data_disk(),
+            4 => self.swap_shared_disks(),
+            5 | 6 => self.swap_data_directory(),
+            _ => self.lose_data_directory(),
+        }
+    }
+
+    /// The command has either accepted all its files or none, and no withdrawal is lost.
+    fn kill_during_acceptance(&mut self) {
+        self.history.push("kill during share accept radio".into());
+        let mut command = self.node.build_command(&["share", "accept", SHARES[0]]);
+        let mut process = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        std::thread::sleep(Duration::from_millis(self.random.random_range(0..60)));
+        self.node.kill();
+        let is_confirmed = process.wait().unwrap().success();
         self.start_node();
-        Some(())
+        self.node.wait_for_indexing();
+        let mut accepted = self.decisions.clone();
+        accepted.accept_directory(SHARES[0].as_ref(), &self.files, false);
+        if is_confirmed || self.read_offered() == accepted.list_offered(&self.files) {
+            self.decisions = accepted;
+        }
+    }
+
+    /// An absent disk offers nothing and changes no decision.
+    fn unplug_disk(&mut self) {
+        self.history.push("unplug, restart, plug in".into());
+        let [mount_point, elsewhere] =
+            [SHARES[0], "unplugged"].map(|path| self.node.resolve_path(path));
+        self.disks.move_disk(&mount_point, &elsewhere);
+        fs::create_dir_all(&mount_point).unwrap();
+        self.node.kill();
+        self.start_node();
+        let mut files = self.files.clone();
+        files.retain(|path, _| !path.starts_with(SHARES[0]));
+        self.check_node(&files);
+        self.node.kill();
+        self.disks.move_disk(&elsewhere, &mount_point);
+        self.start_node();
+    }
+
+    /// An acceptance that cannot be stored offers nothing, and a withdrawal applies anyway.
+    fn fill_data_disk(&mut self) {
+        self.history.push("fill the data disk".into());
+        self.disks.set_data_disk_full(&self.node, true);
+        // On a real disk, the reserve lets a command succeed.
+        if !self.disks.has_mounts() {
+            self.try_command(&["share", "accept", SHARES[0]]);
+        }
+        if let Some(path) = self.choose_file() {
+            self.try_command(&["share", "remove", convert_path(&path)]);
+            self.decisions.withdraw_path(&path, &self.files);
+        }
+        self.check_safety();
+        self.disks.set_data_disk_full(&self.node, false);
+        self.node.stop_process();
+        self.start_node();
+    }
+
+    /// Replaces the shared files with those of an earlier time.
+    fn swap_shared_disks(&mut self) {
+        let old_files = std::mem::replace(&mut self.old_files, self.files.clone());
+        if old_files.is_empty() {
+            return;
+        }
+        self.history.push("restore the shared disks".into());
+        self.node.stop_process();
+        Vec::from_iter(self.files.keys().cloned()).iter().for_each(|path| self.delete_file(path));
+        old_files.into_iter().for_each(|(path, content)| self.write_file(path, content));
+        self.start_node();
+    }
+
+    /// Copies the data directory, or goes back to that copy. It then offers what it had accepted.
+    fn swap_data_directory(&mut self) {
+        self.node.stop_process();
+        let script = match self.old_decisions.take() {
+            Some(decisions) => {
+                self.decisions = decisions;
+                "find data -mindepth 1 -delete && cp -a old-data/. data"
+            }
+            None => {
+                self.old_decisions = Some(self.decisions.clone());
+                "rm -rf old-data && cp -a data old-data"
+            }
+        };
+        self.history.push(script.into());
+        let mut command = Command::new("sh");
+        command.args(["-c", script]).current_dir(self.node.resolve_path(""));
+        assert!(command.status().unwrap().success());
+        self.start_node();
+    }
+
+    /// A node that is restored from a backup offers nothing, and keeps the withdrawals.
+    fn lose_data_directory(&mut self) {
+        if self.disks.has_mounts() {
+            return;
+        }
+        self.history.push("restore from a backup".into());
+        replace_by_backup(&mut self.node, &mut self.run_options);
+        self.node.stop_process();
+        self.start_node();
+        self.old_decisions = None;
+        self.decisions = self.decisions.to_backup();
+        self.node.wait_for_indexing();
+        assert_eq!(self.read_offered(), Files::new());
+        self.add_shares();
+    }
+
+    fn read_offered(&self) -> Files {
+        let home = self.node.resolve_path("");
+        let convert_row = |row| {
+            let path = PathBuf::from(get_text(&row, "path"));
+            (path.strip_prefix(&home).unwrap().to_owned(), self.contents[&get_text(&row, "hash")])
+        };
+        self.node.query_json(&["share", "files"]).into_iter().map(convert_row).collect()
+    }
+
+    /// Asserts that only accepted files are offered at this moment, and returns those.
+    fn check_safety(&self) -> Files {
+        let (offered, accepted) = (self.read_offered(), self.decisions.list_accepted());
+        for (path, content) in &offered {
+            assert!(accepted.get(path) == Some(content), "{path:?} is offered with {content:?}");
+        }
+        offered
+    }
+
+    /// Waits until the node offers each accepted one of `files`, and gives a reason for the others.
+    fn check_node(&self, files: &Files) {
+        let expected = self.decisions.list_offered(files);
+        wait_for_agreement(|| {
+            let offered = self.check_safety();
+            if offered != expected {
+                let omitted = self.node.expect_success(&["share", "omitted"]);
+                return Some(format!(
+                    "expected {expected:?}, got {offered:?}; omitted:\n{omitted}"
+                ));
+            }
+            let omissions = self.node.query_json(&["share", "omitted"]);
+            let is_explained = |path: &Path| {
+                let path = self.node.resolve_path(path);
+                omissions.iter().any(|row| path.starts_with(get_text(row, "path")))
+            };
+            let path =
+                files.keys().find(|path| !offered.contains_key(*path) && !is_explained(path));
+            path.map(|path| format!("{path:?} is neither offered nor omitted"))
+                .or_else(|| self.check_collection())
+        });
+    }
+
+    /// Each content has its own size, so the totals identify the list.
+    fn check_collection(&self) -> Option<String> {
+        let collections = self.node.query_json(&["collection", "list"]);
+        let totals =
+            collections.iter().find(|row| row["state"] != "outdated").map_or([0, 0], |row| {
+                ["file_count", "total_size"].map(|field| row[field].as_u64().unwrap() as usize)
+            });
+        let listed = &self.decisions.listed;
+        let size = listed.values().map(|&content| build_bytes(content).len()).sum();
+        (totals != [listed.len(), size])
+            .then(|| format!("expected {listed:?}, got {collections:?}"))
+    }
+
+    /// Checks that another node finds exactly the offered contents.
+    fn check_network(&self) {
+        wait_until(|| self.listener.query_json(&["status"])[0]["online_friend_count"] == 1);
+        let expected = BTreeSet::from_iter(self.decisions.list_offered(&self.files).into_values());
+        wait_for_agreement(|| {
+            let hashes = search_recordings(&self.listener).unwrap_or_default().into_keys();
+            let found = BTreeSet::from_iter(hashes.map(|hash| self.contents[&hash]));
+            assert!(found.is_subset(&expected), "a search finds {found:?}, not {expected:?}");
+            (found != expected).then(|| format!("a search finds {found:?}, not {expected:?}"))
+        });
     }
 }
