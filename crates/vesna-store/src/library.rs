@@ -1,170 +1,223 @@
-//! The complete files that a node holds: its shares and its finished downloads.
+//! The complete files that a node offers: an allow-list, which only commands write.
 //!
-//! [`policy`] alone decides how a file is offered. The file table caches that decision for each file,
-//! and the lists, the totals and the answers to queries all read it there.
+//! | Part | Modules |
+//! | --- | --- |
+//! | What the user has decided, in the state database | [`state`], [`rules`] |
+//! | The commands that change it | [`request`], [`acceptance`], [`auto`], [`withdrawal`], [`transaction`] |
+//! | What is on disk, as a cache | [`scanner`], [`scan`], [`hasher`], [`hashing`], [`cache`] |
+//! | The function of both that says what is offered | [`status`], kept for each path in [`file_table`] |
+//! | Its readers | [`serving`], [`listing`], [`shares`], [`entries`] |
 //!
-//! [`restrictions`] is the one record of downloads and of what the user left out.
-//! The index is only a cache. A file's stamp is checked before it is offered, and every chunk is
-//! verified before it is served, so a change that no scan has seen yet gives no wrong answer.
+//! A file's stamp is checked before it is offered, and every chunk is verified before it is served,
+//! so a change that no scan has seen yet gives no wrong answer.
 //!
-//! Locks are taken in this order: the collections' writer, a transaction, `open_files`, the schedule,
-//! the index's writer, the restrictions, the file table.
+//! The event loop takes only the locks of the file table, the schedule and the open files. The file
+//! table is locked last, for one batch of paths, and never during I/O.
 
-mod backup;
+mod acceptance;
+mod auto;
+mod cache;
 mod collections;
 mod content;
-mod deposit;
-mod downloads;
-mod draft;
-mod entry;
-mod expected_content;
+mod entries;
 mod file_table;
 mod fingerprint;
+mod hasher;
 mod hashing;
-mod index;
-mod indexer;
-mod job;
+mod held_files;
 mod listing;
 mod log;
-mod migration;
-mod moved_shares;
+mod names;
 mod omission;
 mod open;
 mod path_key;
 mod paths;
-mod persistence;
-mod policy;
-mod presence;
+mod plan;
 mod preview;
-mod private_directories;
+mod provision;
 mod reader;
-mod recorded_files;
-mod report;
-mod restrictions;
+mod request;
 mod rules;
-mod saved_version;
 mod scan;
+mod scanner;
 mod schedule;
 mod serving;
 mod shares;
-mod similarity;
-mod sketch;
+pub(crate) mod stamp;
 mod stamp_checker;
-mod suspected_directories;
+pub mod state;
+mod status;
 mod tags;
 pub(crate) mod term_index;
+mod transaction;
 mod unindexed_copies;
 mod walk;
 mod watcher;
-mod withdrawals;
+mod withdrawal;
 mod writers;
 
-use std::collections::HashSet;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::ffi::{OsStr, OsString};
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::SystemTime;
 
-use parking_lot::{Mutex, RwLock};
-use vesna_proto::ContentHash;
-use vesna_proto::deposit::Removal;
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
-pub use self::backup::LibraryBackup;
+pub use self::acceptance::Acceptance;
+use self::cache::{Record, ScanCache};
 use self::collections::Collections;
 pub(crate) use self::collections::is_successor;
 pub use self::collections::{CollectionState, Follow, OwnCollection};
 pub use self::content::ContentReader;
-pub(crate) use self::downloads::Completion;
-pub use self::downloads::SavedDownload;
-pub use self::expected_content::ExpectedContent;
-pub(crate) use self::expected_content::compute_file_hash;
+pub use self::entries::LibraryEntry;
 pub use self::file_table::Totals;
-use self::index::Index;
+use self::file_table::{FileTable, Slot};
+use self::hasher::HashQueue;
+pub(crate) use self::hashing::compute_file_hash;
+pub use self::held_files::DownloadLookup;
 pub use self::listing::{LocalFile, Page};
+use self::log::MAX_BATCH_LEN;
+pub use self::names::RECORDING_EXTENSIONS;
 pub use self::omission::{Omission, OmissionPage, OmissionReason};
-use self::policy::Rules;
-pub use self::policy::{Offer, ShareOptions, provision_shares};
-pub use self::presence::{DownloadChange, Presence};
-use self::preview::PreviewedFiles;
+use self::plan::PreviewedFiles;
 pub use self::preview::{Preview, PreviewFile, PreviewItem};
+pub use self::provision::provision_shares;
 use self::reader::OpenFile;
-pub use self::recorded_files::DetachedDownloads;
-pub(crate) use self::recorded_files::predates_all_downloads;
-pub use self::rules::RECORDING_EXTENSIONS;
+pub use self::request::ShareOptions;
+use self::rules::Rules;
+use self::scan::ScanHistory;
 use self::schedule::Schedule;
-pub use self::shares::{Share, ShareRemoval};
-pub use self::similarity::UnsketchedFile;
+pub use self::shares::Share;
 use self::stamp_checker::StampChecker;
+pub use self::state::ShareRule;
+pub use self::status::{EntryState, Offer};
 pub use self::tags::{Disclosure, DisclosureKind};
+use self::transaction::Journal;
+pub use self::transaction::{CommandEffect, CommandListener};
+pub use self::withdrawal::ShareRemoval;
 use crate::error::IoResultExt;
 use crate::event::EventQueue;
 use crate::lru::Lru;
 use crate::{DataDirectory, Error, Event};
 
-/// A node's shares and completed downloads. Any thread may call any method.
+/// A node's shares. Any thread may call any method, but a command waits for the disk.
 pub struct Library {
-    index: Index,
+    directory: DataDirectory,
     events: Arc<EventQueue>,
-    /// Locked for a [`persistence::Transaction`].
-    has_unsaved_rules: Mutex<bool>,
+    table: RwLock<FileTable>,
+    /// The file table's revision at the last [`Event::LibraryChanged`].
+    announced_revision: AtomicU64,
+    /// Locked for a [`transaction::Transaction`].
+    journal: Mutex<Journal>,
+    cache: ScanCache,
+    /// Whether the cache's log has a name that must not stay in it.
+    is_purge_requested: AtomicBool,
+    schedule: Arc<Schedule>,
+    scan_history: Mutex<ScanHistory>,
+    jobs: HashQueue,
+    threads: Mutex<Vec<JoinHandle<()>>>,
     /// The files that are being served, and the file table's revision when they were opened.
     open_files: Mutex<(Lru<OpenFile>, u64)>,
+    stamp_checker: StampChecker,
     collections: Collections,
     /// The files that the last preview showed.
     previewed_files: Mutex<Arc<PreviewedFiles>>,
-    /// The commands that the deposit has not seen.
-    removals: Mutex<Vec<Removal>>,
-    /// The files that are being written, as of the last scan.
-    unread_edits: Mutex<deposit::UnreadEdits>,
-    /// The content whose old entries the running scan has removed, until it commits the new ones.
-    moving_hashes: Mutex<HashSet<ContentHash>>,
-    schedule: Arc<Schedule>,
-    stamp_checker: StampChecker,
+    download_lookup: RwLock<Option<Weak<dyn DownloadLookup>>>,
+    /// The cached files outside the shares, until [`Self::start_indexer`].
+    unclaimed_files: Mutex<std::collections::HashMap<Arc<OsStr>, cache::ScannedFile>>,
     share_downloads: AtomicBool,
     clock: RwLock<fn() -> SystemTime>,
 }
 
 impl Library {
-    /// Loads the index, and starts the thread that scans until [`Self::stop_indexer`].
+    /// Loads the library. It is not scanned before [`Self::start_indexer`].
     pub(crate) fn open(
         directory: DataDirectory,
         share_downloads: bool,
         events: Arc<EventQueue>,
-    ) -> Result<(Arc<Self>, JoinHandle<()>), Error> {
-        let rules = Rules::load(&directory)?;
-        let has_unsaved_rules = Mutex::new(rules.withdrawals.is_some());
-        let (index, policy) = Index::load(directory.clone(), rules)?;
-        index.remember_unreviewed();
-        let library = Arc::new(Self {
-            index,
-            events,
-            has_unsaved_rules,
-            open_files: Mutex::new((Lru::new(), 0)),
+    ) -> Result<Arc<Self>, Error> {
+        let mut table = FileTable::new(Rules::load(&directory)?);
+        directory.visit_rows(state::EXCLUSIONS, |key, value| table.load_exclusion(key, value))?;
+        table.known_paths.extend(directory.load_rows(state::KNOWN_PATHS)?);
+        let mut unclaimed_files = std::collections::HashMap::new();
+        let cache = ScanCache::load(&directory, |record| {
+            match record {
+                Record::Insert(file, _) if table.rules().find_share(file.path()).is_none() => {
+                    unclaimed_files.insert(file.path.clone(), file);
+                }
+                Record::Insert(file, terms) => table.insert_scanned_file(file, terms, |_| {}),
+                Record::Remove(path) => {
+                    unclaimed_files.remove(&path);
+                    table.update_slot(&path, |facts| facts.scanned = None);
+                }
+            }
+            table.take_unsaved_records();
+        });
+        directory.visit_rows(state::ENTRIES, |path, entry| {
+            table.update_slot(&path.0.as_os_str().into(), |facts| facts.entry = Some(entry));
+        })?;
+        Ok(Arc::new(Self {
             collections: Collections::load(&directory)?,
-            previewed_files: Mutex::default(),
-            removals: Mutex::default(),
-            unread_edits: Mutex::default(),
-            moving_hashes: Mutex::default(),
+            directory,
+            events,
+            announced_revision: AtomicU64::new(table.revision()),
+            table: RwLock::new(table),
+            journal: Mutex::default(),
+            cache,
+            is_purge_requested: AtomicBool::new(false),
+            schedule: Arc::default(),
+            scan_history: Mutex::default(),
+            jobs: HashQueue::default(),
+            threads: Mutex::default(),
+            open_files: Mutex::new((Lru::new(), 0)),
             stamp_checker: StampChecker::new(),
-            schedule: Arc::new(Schedule::new(policy)),
+            previewed_files: Mutex::default(),
+            download_lookup: RwLock::default(),
+            unclaimed_files: Mutex::new(unclaimed_files),
             share_downloads: AtomicBool::new(share_downloads),
             clock: RwLock::new(SystemTime::now),
-        });
-        // After a failure, `add_share` repeats this before it hides directory names.
-        let _ = library.migrate_title_approvals();
-        let indexer = library.clone();
-        let thread = thread::Builder::new().name("index".into()).spawn(|| indexer.run_indexer());
-        Ok((library, thread.add_context("start indexing in", directory.path())?))
+        }))
     }
 
+    /// Starts the threads that scan and hash until [`Self::stop_indexer`]. The cache forgets each
+    /// file outside the shares that is not held by now.
+    pub(crate) fn start_indexer(self: &Arc<Self>) -> Result<(), Error> {
+        let unclaimed_files = std::mem::take(&mut *self.unclaimed_files.lock());
+        self.update_table(unclaimed_files, |table, (path, file)| {
+            if table.find_by_path(&path).is_some_and(|slot| slot.facts.scanned.is_none()) {
+                table.insert_scanned_file(file, Vec::new(), |_| {});
+            }
+        });
+        // The log has those files already.
+        self.table.write().take_unsaved_records();
+        let bodies: [(&str, fn(&Self)); 2] = [("scan", Self::run_scanner), ("index", Self::run_hasher)];
+        for (name, run) in bodies {
+            let library = self.clone();
+            match thread::Builder::new().name(name.into()).spawn(move || run(&library)) {
+                Ok(thread) => self.threads.lock().push(thread),
+                Err(error) => {
+                    self.stop_indexer();
+                    return Err(error).add_context("start indexing in", self.directory.path());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the running commands, and waits for the threads.
     pub(crate) fn stop_indexer(&self) {
-        self.schedule.restart_scan(|control| {
-            control.is_stopping = true;
-            control.shares.iter_mut().for_each(|share| share.remove_observers());
-        });
+        self.schedule.stop();
+        self.jobs.add_jobs(Vec::new());
+        let threads = std::mem::take(&mut *self.threads.lock());
+        for thread in threads {
+            let _ = thread.join();
+        }
     }
 
-    pub(crate) fn shares_downloads(&self) -> bool {
+    /// Returns whether held files are offered by hash.
+    pub fn shares_downloads(&self) -> bool {
         self.share_downloads.load(Ordering::Relaxed)
     }
 
@@ -179,7 +232,7 @@ impl Library {
         *self.clock.write() = clock;
     }
 
-    fn get_unix_time(&self) -> u64 {
+    pub(crate) fn get_unix_time(&self) -> u64 {
         self.clock.read()().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
     }
 
@@ -190,5 +243,72 @@ impl Library {
             Offer::ByHash { .. } => offer.expire(self.get_unix_time()),
             Offer::None | Offer::ByName => offer,
         }
+    }
+
+    fn get_rules(&self) -> Arc<Rules> {
+        self.table.read().rules().clone()
+    }
+
+    /// Lets the collections store what has changed. After a failure, the next call tries again.
+    fn maintain_collections(&self) {
+        let _ = self.prune_collections();
+        let _ = self.save_resolutions();
+    }
+
+    fn announce_changes(&self) {
+        let revision = self.table.read().revision();
+        if self.announced_revision.fetch_max(revision, Ordering::Relaxed) < revision {
+            self.events.push(Event::LibraryChanged);
+        }
+    }
+
+    /// Applies `update` to the file table for each of `items`, and lets readers in between batches.
+    fn update_table<T>(
+        &self,
+        items: impl IntoIterator<Item = T>,
+        mut update: impl FnMut(&mut FileTable, T),
+    ) {
+        let mut items = items.into_iter();
+        loop {
+            let batch: Vec<T> = items.by_ref().take(MAX_BATCH_LEN).collect();
+            if batch.is_empty() {
+                return;
+            }
+            let mut table = self.table.write();
+            batch.into_iter().for_each(|item| update(&mut table, item));
+            RwLockWriteGuard::unlock_fair(table);
+        }
+    }
+
+    /// Returns the results of `convert` for the slots at and below `root`, in the order of their
+    /// paths. The file table is locked only while `convert` runs for a batch.
+    fn iter_slots<T>(
+        &self,
+        root: Option<&Path>,
+        mut convert: impl FnMut(&Slot) -> Option<T>,
+    ) -> impl Iterator<Item = T> {
+        self.iter_table(root, move |_, slot| convert(slot))
+    }
+
+    /// Like [`Self::iter_slots`], but `convert` gets the file table too.
+    fn iter_table<T>(
+        &self,
+        root: Option<&Path>,
+        mut convert: impl FnMut(&FileTable, &Slot) -> Option<T>,
+    ) -> impl Iterator<Item = T> {
+        let table = self.table.read();
+        let root_slot = root.and_then(|root| table.find_by_path(root.as_os_str()));
+        let first = root_slot.and_then(|slot| convert(&table, slot));
+        drop(table);
+        let prefix: OsString = root.map(|root| root.join("").into()).unwrap_or_default();
+        let mut last_path: Arc<OsStr> = prefix.as_os_str().into();
+        let batches = std::iter::from_fn(move || {
+            let table = self.table.read();
+            let is_below = |slot: &&Slot| slot.path.as_encoded_bytes().starts_with(prefix.as_encoded_bytes());
+            let slots: Vec<&Slot> = table.iter_after(&last_path).take_while(is_below).take(MAX_BATCH_LEN).collect();
+            last_path = slots.last()?.path.clone();
+            Some(Vec::from_iter(slots.into_iter().filter_map(|slot| convert(&table, slot))))
+        });
+        first.into_iter().chain(batches.flatten())
     }
 }

@@ -23,9 +23,9 @@ pub struct ContentReader {
 impl Library {
     /// Opens the shared file or the completed download with `hash`, whether or not it is offered.
     pub fn open_content(self: &Arc<Self>, hash: &ContentHash) -> Result<ContentReader, ReadError> {
-        let (entry, offer) = self.find_held_copy(hash).ok_or(ReadError::Unavailable)?;
-        let local_file = LocalFile::new(&entry, offer);
-        let file = OpenFile::open(entry, &self.index)
+        let (scanned, offer) = self.find_held_copy(hash).ok_or(ReadError::Unavailable)?;
+        let local_file = LocalFile::new(&scanned, offer);
+        let file = OpenFile::open(scanned, &self.cache)
             .inspect_err(|_| self.report_corruption(&local_file.path))?;
         Ok(ContentReader {
             file,

@@ -1,9 +1,12 @@
-//! Reads new and changed files in parallel, and adds them to the index.
+//! Reads files in parallel, and adds their hashes and tags to the scan's cache.
 
+use std::collections::HashSet;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, Read};
+use std::num::NonZeroU32;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,17 +14,18 @@ use parking_lot::Mutex;
 use vesna_proto::tree::TreeBuilder;
 use vesna_proto::{CHUNK_LEN, ContentHash};
 
-use super::entry::{Entry, Record};
-use super::fingerprint::Subject;
-use super::index::Index;
-use super::job::{Job, Work};
+use super::cache::{DESCRIPTION_VERSION, ScannedFile};
 use super::log::MAX_BATCH_LEN;
+use super::omission::is_transient;
 use super::open::open_regular_file;
 use super::reader::OpenFile;
-use super::report::Reporter;
-use super::restrictions::Verdict;
-use super::sketch::MIN_SKETCHED_LEN;
+use super::stamp::Stamp;
+use super::state::Entry;
+use super::status::Observation;
 use super::tags::{self, Disclosure};
+use super::writers::list_paths_open_for_writing;
+use super::{Library, OmissionReason};
+use crate::IndexProgress;
 use crate::directory::generate_bytes;
 use crate::tree_file::TreeFile;
 
@@ -37,103 +41,135 @@ const BYTES_PER_FILE: u64 = 64 << 10;
 /// Small enough to stay in the CPU's cache between reading and hashing.
 const BUFFER_LEN: usize = 16 * CHUNK_LEN;
 
-/// The longest time for which a hashed file is neither searchable nor in the log, unless the next
-/// file takes longer.
+/// The bytes that [`compute_file_hash`] reads between two checks for a cancellation.
+const BLOCK_LEN: u64 = 4 << 20;
+
+/// The longest time for which a hashed file is not in the cache, unless the next file takes longer.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Runs a job with a thread's buffer. Returns its entry, and the job if that is its final result.
-type RunJob<'a> = dyn Fn(Job, &mut Vec<u8>) -> Option<(Entry, Option<Job>)> + Sync + 'a;
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
-pub(super) struct Hashing<'a> {
-    pub(super) index: &'a Index,
-    pub(super) is_cancelled: &'a AtomicBool,
-    pub(super) reporter: &'a Reporter<'a>,
+/// Sums the progress of several threads, and reports it at most every [`PROGRESS_INTERVAL`].
+pub(super) struct Progress<'a> {
+    report: &'a (dyn Fn(IndexProgress) + Sync),
+    /// The sums, and when they were last reported.
+    state: Mutex<(IndexProgress, Option<Instant>)>,
 }
 
-impl Hashing<'_> {
-    /// Returns when all `jobs` are done or `is_cancelled` is set.
-    pub(super) fn run_jobs(&self, mut jobs: Vec<Job>) {
-        // No new file is offered before all withdrawn content is known.
-        let withdrawn = jobs.extract_if(.., |job| matches!(job.work, Work::Withdraw(_))).collect();
-        self.run_in_parallel(withdrawn, &|job, buffer| {
-            if let Err(error) = self.withdraw_file(&job, buffer) {
-                self.reporter.classify_error(&error);
-            }
-            None
-        });
-        // After a failure, the changes stay queued, and the end of the scan reports it.
-        let _ = self.index.flush();
-        // Known files are next, because each takes far less time to be offered again.
-        let sampled = jobs.extract_if(.., |job| job.work != Work::Hash).collect();
-        jobs.shrink_to_fit();
-        let (hashed, verified) = (Mutex::new(jobs), Mutex::new(Vec::new()));
-        self.run_in_parallel(sampled, &|mut job, _| match self.sample_file(&job) {
-            Some(entry) if job.work == Work::Sample => Some((entry, Some(job))),
-            Some(entry) => {
-                verified.lock().push(job);
-                Some((entry, None))
-            }
-            None => {
-                let extra_len = job.stamp.size - job.count_bytes_to_hash();
-                self.reporter.report_progress(&job, &|progress| progress.total_bytes += extra_len);
-                job.work = Work::Hash;
-                hashed.lock().push(job);
-                None
-            }
-        });
-        let mut jobs = hashed.into_inner();
-        if jobs.iter().any(|job| job.is_new_content && job.share_index.is_some()) {
-            // The entry of a download that was moved or touched is outdated until its job has run.
-            self.index_files(jobs.extract_if(.., |job| job.share_index.is_none()).collect());
-            self.store_missing_sketches();
-        }
-        jobs.extend(verified.into_inner());
-        self.index_files(jobs);
+impl<'a> Progress<'a> {
+    pub(super) fn new(report: &'a (dyn Fn(IndexProgress) + Sync)) -> Self {
+        Self { report, state: Mutex::default() }
     }
 
-    fn index_files(&self, jobs: Vec<Job>) {
-        self.run_in_parallel(jobs, &|job, buffer| match self.index_file(&job, buffer) {
-            Ok(entry) => Some((entry, Some(job))),
-            Err(error) => {
-                self.reporter.report_result(&job, Some(self.reporter.classify_error(&error)));
-                None
-            }
-        });
-    }
-
-    /// A new file is compared only once, so each restriction needs its sketch before that.
-    fn store_missing_sketches(&self) {
-        let is_cancelled = || self.is_cancelled.load(Ordering::Relaxed);
-        let paths = self.index.list_unsketched_paths().into_iter().take_while(|_| !is_cancelled());
-        for entry in paths.filter_map(|path| self.index.get_entry(&path)) {
-            // An unreadable file must not block the others. The indexer tries it again.
-            let _ = self.index.store_sketch(&entry, is_cancelled);
+    pub(super) fn update(&self, change: impl FnOnce(&mut IndexProgress)) {
+        let (progress, reported_at) = &mut *self.state.lock();
+        change(progress);
+        if reported_at.is_none_or(|time| time.elapsed() >= PROGRESS_INTERVAL) {
+            *reported_at = Some(Instant::now());
+            (self.report)(*progress);
         }
     }
 
-    fn run_in_parallel(&self, jobs: Vec<Job>, run_job: &RunJob<'_>) {
-        let work: u64 = jobs.iter().map(|job| job.count_bytes_to_hash() + BYTES_PER_FILE).sum();
+    pub(super) fn get_sums(&self) -> IndexProgress {
+        self.state.lock().0
+    }
+}
+
+/// An unread file, and what was known about its path when its turn came.
+struct Job {
+    path: Arc<OsStr>,
+    stamp: Stamp,
+    entry: Option<Entry>,
+    is_shared: bool,
+    directory_depth: u16,
+    /// The cached file, if the size and the times say that its content is the same.
+    previous: Option<ScannedFile>,
+}
+
+struct JobResult {
+    file: ScannedFile,
+    terms: Vec<NonZeroU32>,
+    is_download: bool,
+}
+
+impl Job {
+    fn path(&self) -> &Path {
+        Path::new(&*self.path)
+    }
+
+    /// Fails if `file` is not in the state in which the scan found it.
+    fn check_stamp(&self, file: &File) -> io::Result<()> {
+        if Stamp::new(&file.metadata()?).state() != self.stamp.state() {
+            return Err(io::ErrorKind::ResourceBusy.into());
+        }
+        Ok(())
+    }
+}
+
+impl Library {
+    /// Reads those of `paths` that are unread, and returns when that is done or the library stops.
+    pub(super) fn read_files(&self, paths: Vec<Arc<OsStr>>, progress: &Progress<'_>) {
+        let jobs = paths.iter().filter_map(|path| self.create_job(path));
+        let total_bytes: u64 = jobs.filter(|job| job.previous.is_none()).map(|job| job.stamp.size).sum();
+        if paths.is_empty() {
+            return;
+        }
+        progress.update(|progress| progress.total_bytes += total_bytes);
+        let work = total_bytes + paths.len() as u64 * BYTES_PER_FILE;
         let thread_count = (thread::available_parallelism().map_or(1, usize::from))
             .min(MAX_THREAD_COUNT)
-            .min(jobs.len())
+            .min(paths.len())
             .min(work.div_ceil(BYTES_PER_THREAD) as usize);
-        let jobs = Mutex::new(jobs.into_iter());
-        let run_worker = || self.run_worker(std::iter::from_fn(|| jobs.lock().next()), run_job);
+        let open_paths = list_paths_open_for_writing();
+        let _trees = self.cache.retain_trees();
+        let paths = Mutex::new(paths.into_iter());
+        let run_worker =
+            || self.run_worker(std::iter::from_fn(|| paths.lock().next()), &open_paths, progress);
         thread::scope(|scope| {
             for _ in 1..thread_count {
-                // If a thread cannot start, the others do its share.
+                // If a thread cannot start, the others do its part.
                 let _ = thread::Builder::new().name("hash".into()).spawn_scoped(scope, run_worker);
             }
             run_worker();
         });
     }
 
-    fn run_worker(&self, jobs: impl Iterator<Item = Job>, run_job: &RunJob<'_>) {
+    fn create_job(&self, path: &Arc<OsStr>) -> Option<Job> {
+        let table = self.table.read();
+        let slot = table.find_by_path(path)?;
+        let Observation::Unread(unread) = &slot.facts.observation else { return None };
+        let (stamp, entry) = (unread.stamp, slot.facts.entry);
+        let previous = (slot.facts.scanned.as_ref())
+            .filter(|old| old.stamp.version() == stamp.version() && !old.stamp.was_touched(&stamp));
+        Some(Job {
+            path: slot.path.clone(),
+            stamp,
+            entry,
+            is_shared: table.rules().find_share(slot.path()).is_some(),
+            directory_depth: table.rules().get_directory_depth(slot.path()),
+            previous: previous.cloned(),
+        })
+    }
+
+    fn run_worker(
+        &self,
+        paths: impl Iterator<Item = Arc<OsStr>>,
+        open_paths: &HashSet<OsString>,
+        progress: &Progress<'_>,
+    ) {
         let mut buffer = Vec::new();
         let mut batch = Vec::new();
         let mut committed_at = Instant::now();
-        for job in jobs.take_while(|_| !self.is_cancelled.load(Ordering::Relaxed)) {
-            batch.extend(run_job(job, &mut buffer));
+        for path in paths.take_while(|_| !self.schedule.is_stopping()) {
+            let Some(job) = self.create_job(&path) else { continue };
+            let result = if job.previous.is_none() && open_paths.contains(&*path) {
+                Err(io::ErrorKind::ResourceBusy.into())
+            } else {
+                self.run_job(&job, &mut buffer, progress)
+            };
+            progress.update(|progress| progress.indexed_file_count += u64::from(result.is_ok()));
+            let result = result.map_err(|error| self.classify_error(job.path(), &error));
+            batch.push((job, result));
             if batch.len() == MAX_BATCH_LEN || committed_at.elapsed() >= COMMIT_INTERVAL {
                 self.commit_results(std::mem::take(&mut batch));
                 committed_at = Instant::now();
@@ -142,113 +178,122 @@ impl Hashing<'_> {
         self.commit_results(batch);
     }
 
-    fn commit_results(&self, results: Vec<(Entry, Option<Job>)>) {
-        let (records, jobs): (Vec<_>, Vec<_>) =
-            results.into_iter().map(|(entry, job)| (Record::from_entry(entry), job)).unzip();
-        self.index.commit_results(records);
-        for job in jobs.iter().flatten() {
-            let reason =
-                self.index.table.read().find_by_path(&job.path).and_then(|(_, slot)| slot.reason);
-            self.reporter.report_result(job, reason);
+    /// Returns why the file at `path` is left out after `error`, and schedules any retry.
+    fn classify_error(&self, path: &Path, error: &io::Error) -> OmissionReason {
+        tracing::debug!(cause = %error.kind(), "cannot index a file");
+        let has_changed = matches!(error.kind(), io::ErrorKind::ResourceBusy | io::ErrorKind::NotFound);
+        if has_changed || is_transient(error) {
+            self.schedule.request_retry(path);
+        }
+        if crate::error::is_disk_full(error) {
+            OmissionReason::DataDiskFull
+        } else if has_changed {
+            OmissionReason::BeingWritten
+        } else {
+            OmissionReason::Unreadable
         }
     }
 
-    fn withdraw_file(&self, job: &Job, buffer: &mut Vec<u8>) -> io::Result<()> {
-        let Work::Withdraw(id) = job.work else { return Ok(()) };
-        let file = open_regular_file(job.path())?;
-        let hash = self.hash_file(&file, job, None, buffer)?;
-        // The user may have approved a copy of a file that lacks only its sketch.
-        let is_marked = self.index.restrictions.read().has_mark(id, Subject::State(job.stamp));
-        if !is_marked
-            && self.index.table.read().find_by_hash(&hash).any(|slot| slot.reason.is_none())
-        {
-            self.reporter.request_retry();
-        }
-        let is_cancelled = || self.is_cancelled.load(Ordering::Relaxed);
-        // The tag parser does not read a download that the user has not shared.
-        let is_unreviewed_edit = {
-            let restrictions = self.index.restrictions.read();
-            restrictions.is_unreviewed_edit(job.stamp)
-                && restrictions.find_ids(Verdict::Downloaded, [Subject::Content(hash)]).is_empty()
-        };
-        let needs_review = is_unreviewed_edit
-            && tags::read_metadata(&file, job.path(), true).1.iter().any(Disclosure::needs_review);
-        self.index.update_restrictions(&job.path, Some(hash), |restrictions| {
-            if needs_review {
-                restrictions.require_metadata_review(hash, job.stamp.size);
+    /// Drops each result whose file a scan has seen in another state since.
+    fn commit_results(&self, results: Vec<(Job, Result<JobResult, OmissionReason>)>) {
+        self.update_table(results, |table, (job, result)| {
+            let observation = table.find_by_path(&job.path).map(|slot| &slot.facts.observation);
+            let Some(Observation::Unread(unread)) = observation else { return };
+            if unread.stamp.state() != job.stamp.state() {
+                return;
             }
-            // The user may have named the file again while it was hashed.
-            if !is_marked && !is_cancelled() {
-                restrictions.withdraw_content(id, hash, job.stamp);
+            match result {
+                Ok(result) => table.insert_scanned_file(result.file, result.terms, |facts| {
+                    facts.observation = Observation::Current;
+                    facts.is_download = result.is_download;
+                }),
+                Err(reason) => table.update_slot(&job.path, |facts| {
+                    if let Observation::Unread(unread) = &mut facts.observation {
+                        unread.reason = Some(reason);
+                    }
+                }),
             }
         });
-        job.check_stamp(&file)?;
-        if job.stamp.size >= MIN_SKETCHED_LEN && !is_cancelled() {
-            self.index
-                .store_sketch(&Entry::new(job.path.clone(), hash, job.stamp), is_cancelled)?;
-            self.index.update_restrictions(&job.path, None, |restrictions| {
-                restrictions.add_mark(id, Subject::SketchedState(job.stamp));
-            });
-        }
-        Ok(())
+        self.append_cache_records();
+        self.announce_changes();
     }
 
-    /// Returns the new entry for a file whose sample and tags agree with its old entry.
-    fn sample_file(&self, job: &Job) -> Option<Entry> {
-        let previous = self.index.get_entry(&job.path)?;
-        let file = open_regular_file(job.path()).ok()?;
-        let is_intact = OpenFile::open(previous.clone(), self.index).ok()?.verify_sample();
-        let entry = job.describe_file(&file, previous.hash(), self.index);
-        let has_same_tags = !previous.has_current_tags()
-            || !entry.has_current_tags()
-            || previous.tags == entry.tags;
-        (is_intact && has_same_tags && job.check_stamp(&file).is_ok()).then_some(entry)
-    }
-
-    /// Hashes the file of `job`, and returns its entry.
-    fn index_file(&self, job: &Job, buffer: &mut Vec<u8>) -> io::Result<Entry> {
-        let file = open_regular_file(job.path())?;
-        job.check_stamp(&file)?;
-        let temporary_path = match job.stamp.has_stored_tree() {
-            true => Some(self.index.get_tree_path(&ContentHash(generate_bytes()?))),
-            false => None,
+    fn run_job(&self, job: &Job, buffer: &mut Vec<u8>, progress: &Progress<'_>) -> io::Result<JobResult> {
+        let content = open_regular_file(job.path())?;
+        job.check_stamp(&content)?;
+        let is_intact = |previous: &ScannedFile| {
+            (previous.stamp.state() == job.stamp.state() && previous.has_current_tags())
+                || OpenFile::open(previous.clone(), &self.cache).is_ok_and(|mut open| open.verify_sample())
         };
-        let temporary_path = temporary_path.map(tempfile::TempPath::try_from_path).transpose()?;
-        let hash = self.hash_file(&file, job, temporary_path.as_deref(), buffer);
-        job.check_stamp(&file)?;
+        let mut file = match job.previous.clone().filter(is_intact) {
+            Some(previous) => ScannedFile { stamp: job.stamp, ..previous },
+            None => {
+                if job.previous.is_some() {
+                    progress.update(|progress| progress.total_bytes += job.stamp.size);
+                }
+                let hash = self.hash_and_store_tree(job, &content, buffer, progress)?;
+                ScannedFile::new(job.path.clone(), hash, job.stamp)
+            }
+        };
+        let entry = job.entry.filter(|entry| entry.hash == file.hash());
+        let is_download =
+            entry.is_none() && (!job.is_shared || self.is_download(job.path(), Some(&file.hash())));
+        // The tag parser reads a stranger's file only once the user has accepted it.
+        if !is_download && !file.has_current_tags() {
+            let (tags, disclosures) = tags::read_metadata(&content, job.path(), entry.is_none());
+            file.tags = tags;
+            file.needs_review = disclosures.iter().any(Disclosure::needs_review);
+            file.description_version = DESCRIPTION_VERSION;
+        }
+        file.directory_depth = entry.map_or(job.directory_depth, |entry| entry.directory_depth);
+        job.check_stamp(&content)?;
+        Ok(JobResult { terms: file.extract_terms(), file, is_download })
+    }
+
+    fn hash_and_store_tree(
+        &self,
+        job: &Job,
+        content: &File,
+        buffer: &mut Vec<u8>,
+        progress: &Progress<'_>,
+    ) -> io::Result<ContentHash> {
+        let mut temporary_path = None;
+        let mut tree = None;
+        if job.stamp.has_stored_tree() {
+            let path = self.cache.get_tree_path(&ContentHash(generate_bytes()?));
+            let path = temporary_path.insert(tempfile::TempPath::try_from_path(path)?);
+            tree = Some(TreeFile::create(path, job.stamp.size, self.directory.cipher())?);
+        }
+        let hash = self.hash_content(content, job.stamp.size, tree, buffer, progress);
+        job.check_stamp(content)?;
         let hash = hash?;
         if let Some(temporary_path) = temporary_path {
-            self.index.install_tree(&temporary_path, &hash)?;
+            self.cache.install_tree(&temporary_path, &hash)?;
         }
-        let is_cancelled = || self.is_cancelled.load(Ordering::Relaxed);
-        let similar_id = self.index.check_similarity(job, &file, hash, is_cancelled)?;
-        let related_withdrawal = job.related_withdrawal.or(similar_id);
-        let job = Job { path: job.path.clone(), related_withdrawal, ..*job };
-        Ok(job.describe_file(&file, hash, self.index))
+        Ok(hash)
     }
 
-    /// Returns the hash of `file`, and writes its tree to `tree_path`.
-    fn hash_file(
+    /// Returns the hash of the `size` bytes of `content`, and writes their nodes to `tree`.
+    fn hash_content(
         &self,
-        mut file: &File,
-        job: &Job,
-        tree_path: Option<&Path>,
+        mut content: &File,
+        size: u64,
+        mut tree: Option<TreeFile>,
         buffer: &mut Vec<u8>,
+        progress: &Progress<'_>,
     ) -> io::Result<ContentHash> {
-        let size = job.stamp.size;
-        let cipher = self.index.directory.cipher();
-        let mut tree = tree_path.map(|path| TreeFile::create(path, size, cipher)).transpose()?;
         let mut builder = TreeBuilder::new(size);
         let mut nodes = Vec::new();
-        let (mut remaining_len, mut written_node_count) = (size, 0);
-        while !self.is_cancelled.load(Ordering::Relaxed) {
+        let mut remaining_len = size;
+        let mut written_node_count = 0;
+        while !self.schedule.is_stopping() {
             let block_len = remaining_len.min(BUFFER_LEN as u64);
             buffer.resize(block_len as usize, 0);
-            file.read_exact(buffer)?;
+            content.read_exact(buffer)?;
             remaining_len -= block_len;
             let chunks = buffer.chunks(CHUNK_LEN).chain((size == 0).then_some(&[][..]));
             let hash = chunks.filter_map(|chunk| builder.push_chunk(chunk, &mut nodes)).last();
-            self.reporter.report_progress(job, &|progress| progress.hashed_bytes += block_len);
+            progress.update(|progress| progress.hashed_bytes += block_len);
             if hash.is_some() || size_of_val(nodes.as_slice()) >= BUFFER_LEN / 4 {
                 if let Some(tree) = &mut tree {
                     tree.write_nodes(written_node_count, &mut nodes)?;
@@ -262,4 +307,19 @@ impl Hashing<'_> {
         }
         Err(io::ErrorKind::Interrupted.into())
     }
+}
+
+/// Returns the hash of the file at `path`. It fails once `is_cancelled` returns true.
+pub(crate) fn compute_file_hash(
+    path: &Path,
+    is_cancelled: impl Fn() -> bool,
+) -> io::Result<ContentHash> {
+    let (file, mut hasher) = (File::open(path)?, blake3::Hasher::new());
+    for _ in 0..file.metadata()?.len().div_ceil(BLOCK_LEN) {
+        if is_cancelled() {
+            return Err(io::ErrorKind::Interrupted.into());
+        }
+        hasher.update_reader((&file).take(BLOCK_LEN))?;
+    }
+    Ok(ContentHash(hasher.finalize().into()))
 }

@@ -1,4 +1,4 @@
-//! An append-only file of sealed batches of records. The index and the restrictions are one each.
+//! An append-only file of sealed batches of records.
 
 use std::fs::File;
 use std::io::{self, Read, Write};
@@ -32,14 +32,12 @@ pub(super) struct Log {
 pub(super) struct Extent {
     /// In bytes, without the header.
     len: u64,
-    pub(super) batch_count: u32,
     record_count: usize,
 }
 
 impl Extent {
     fn add_batch(&mut self, len: usize, record_count: usize) {
         self.len += len as u64;
-        self.batch_count += 1;
         self.record_count += record_count;
     }
 }
@@ -83,22 +81,9 @@ impl Log {
         Self { directory, name, header, extent, rewritten_at: Instant::now() }
     }
 
-    pub(super) fn extent(&self) -> Option<Extent> {
-        self.extent
-    }
-
     /// Makes a rewrite due, because the file lacks a record.
     pub(super) fn invalidate(&mut self) {
         self.extent = None;
-    }
-
-    /// Discards the batches after an earlier `extent`.
-    pub(super) fn truncate(&mut self, extent: Option<Extent>) {
-        self.extent = extent;
-        if let (Some(extent), Ok(Some(file))) = (extent, self.open_file()) {
-            // After a failure, the next append truncates the file.
-            let _ = file.set_len(self.header.len() as u64 + extent.len);
-        }
     }
 
     fn encode_batch<R: Serialize>(&self, records: &[R]) -> io::Result<Vec<u8>> {
@@ -127,7 +112,7 @@ impl Log {
     }
 
     /// Opens the file for writing, unless a wipe has begun.
-    pub(super) fn open_file(&self) -> io::Result<Option<File>> {
+    fn open_file(&self) -> io::Result<Option<File>> {
         let path = self.directory.get_file_path(self.name);
         let open = || crate::platform::build_private_options().open(path);
         (!self.directory.has_wipe_mark()).then(open).transpose()

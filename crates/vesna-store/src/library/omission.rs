@@ -1,18 +1,13 @@
 //! What lies in a share and is not offered, and why.
 
-use std::collections::BTreeMap;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 #[cfg(unix)]
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::paths::serialize_path_lossily;
-use super::rules;
-
-/// The most paths that are listed for one reason in one share.
-const MAX_LISTED_COUNT: u64 = 2000;
 
 /// Why a file, or a directory with all that is in it, is not offered.
 ///
@@ -22,10 +17,12 @@ const MAX_LISTED_COUNT: u64 = 2000;
 pub enum OmissionReason {
     /// Its content changed in a way that suggests damage. The user has to accept the new content.
     Changed,
-    /// It appeared in the share with a location, a comment, an owner's name or a picture in it,
-    /// with metadata that the library cannot read, or in a directory whose known files are withdrawn.
+    /// It is pending, and has a location, a comment, an owner's name or a picture in it, or
+    /// metadata that the library cannot read. The user has to name it.
     Unreviewed,
-    /// It has the content of a file that the user withdrew, or is an edit of that.
+    /// It is new, edited or renamed, and no command has accepted it.
+    Pending,
+    /// It has the content of a file that the user withdrew.
     WithdrawnCopy,
     /// The disk that it was on is absent.
     DiskAbsent,
@@ -39,6 +36,8 @@ pub enum OmissionReason {
     BeingWritten,
     /// The user withdrew it.
     Withdrawn,
+    /// It was accepted, and is no longer on its disk.
+    Missing,
     /// It is a download, or a copy of one, that the user has not added to the library.
     Download,
     /// It is a symbolic link.
@@ -74,32 +73,6 @@ pub struct OmissionPage {
     pub total_count: u64,
     /// Those of this page, by reason and then by path.
     pub omissions: Vec<Omission>,
-}
-
-/// The omissions of one share.
-#[derive(Clone, Default, PartialEq, Eq)]
-pub(super) struct Omissions {
-    pub(super) counts: BTreeMap<OmissionReason, u64>,
-    pub(super) listed: Vec<Omission>,
-    /// Of the others that a collection must report, one for each reason and directory, and each link.
-    pub(super) unlisted: BTreeMap<(OmissionReason, PathBuf), Omission>,
-}
-
-impl Omissions {
-    pub(super) fn add(&mut self, path: &Path, reason: OmissionReason) {
-        let count = self.counts.entry(reason).or_default();
-        *count += 1;
-        let build_omission = || Omission { reason, path: path.to_owned() };
-        let key = match reason {
-            _ if *count <= MAX_LISTED_COUNT => return self.listed.push(build_omission()),
-            OmissionReason::SymbolicLink if rules::is_recording(path) => path,
-            _ if reason < OmissionReason::Withdrawn || reason == OmissionReason::Download => {
-                path.parent().unwrap_or(path)
-            }
-            _ => return,
-        };
-        self.unlisted.entry((reason, key.to_owned())).or_insert_with(build_omission);
-    }
 }
 
 /// Returns whether `error` may pass without any change in the share, which a watcher would report.

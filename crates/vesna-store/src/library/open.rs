@@ -44,5 +44,5 @@ fn open_without_links(path: &Path) -> io::Result<File> {
 #[cfg(not(unix))]
 fn open_without_links(path: &Path) -> io::Result<File> {
     let file = File::open(path)?;
-    if super::rules::is_canonical(path) { Ok(file) } else { Err(io::ErrorKind::NotFound.into()) }
+    if super::names::is_canonical(path) { Ok(file) } else { Err(io::ErrorKind::NotFound.into()) }
 }

@@ -5,7 +5,7 @@ use std::ffi::OsStr;
 use std::sync::Arc;
 
 /// A path that is ordered by its bytes, except that a shorter number precedes a longer one.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub(super) struct PathKey(pub(super) Arc<OsStr>);
 
 impl From<&OsStr> for PathKey {

@@ -6,17 +6,16 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use vesna_proto::tree::{self, Tree};
-use vesna_proto::{ContentHash, ReadError};
+use vesna_proto::ReadError;
 
-use super::entry::Entry;
-use super::index::Index;
+use super::cache::{ScanCache, ScannedFile};
 use super::open::open_regular_file;
 use crate::tree_file::TreeFile;
 
 /// Its clones share the descriptors.
 #[derive(Clone)]
 pub(super) struct OpenFile {
-    pub(super) entry: Arc<Entry>,
+    pub(super) scanned: Arc<ScannedFile>,
     content: Arc<Mutex<Content>>,
 }
 
@@ -27,28 +26,28 @@ enum Content {
 }
 
 impl OpenFile {
-    pub(super) fn open(entry: Entry, index: &Index) -> Result<Self, ReadError> {
-        let file = open_regular_file(entry.path()).map_err(|_| ReadError::Unavailable)?;
-        let content = if entry.stamp.has_stored_tree() {
+    pub(super) fn open(scanned: ScannedFile, cache: &ScanCache) -> Result<Self, ReadError> {
+        let file = open_regular_file(scanned.path()).map_err(|_| ReadError::Unavailable)?;
+        let content = if scanned.stamp.has_stored_tree() {
             let tree =
-                TreeFile::open(&index.get_tree_path(&entry.hash()), index.directory.cipher());
+                cache.open_tree(&scanned.hash());
             Content::OnDisk(file, Box::new(tree.map_err(|_| ReadError::Corrupt)?))
         } else {
-            let mut bytes = Vec::with_capacity(entry.stamp.size as usize);
-            file.take(entry.stamp.size)
+            let mut bytes = Vec::with_capacity(scanned.stamp.size as usize);
+            file.take(scanned.stamp.size)
                 .read_to_end(&mut bytes)
                 .map_err(|_| ReadError::Unavailable)?;
             let tree = Tree::build(&bytes);
-            if tree.hash() != entry.hash() {
+            if tree.hash() != scanned.hash() {
                 return Err(ReadError::Corrupt);
             }
             Content::InMemory(bytes, tree)
         };
-        Ok(Self { entry: entry.into(), content: Arc::new(content.into()) })
+        Ok(Self { scanned: scanned.into(), content: Arc::new(content.into()) })
     }
 
     pub(super) fn has_chunk(&self, index: u32) -> bool {
-        index < tree::count_chunks(self.entry.stamp.size)
+        index < tree::count_chunks(self.scanned.stamp.size)
     }
 
     /// Appends the encoded chunk `index`, which must exist, to `output` if it verifies.
@@ -59,14 +58,14 @@ impl OpenFile {
                 Ok(())
             }
             Content::OnDisk(file, tree) => {
-                tree.read_chunk(file, &ContentHash(self.entry.hash), index, output)
+                tree.read_chunk(file, &self.scanned.hash(), index, output)
             }
         }
     }
 
     /// Returns whether the first, the middle and the last chunk verify.
     pub(super) fn verify_sample(&mut self) -> bool {
-        let last_index = tree::count_chunks(self.entry.stamp.size) - 1;
+        let last_index = tree::count_chunks(self.scanned.stamp.size) - 1;
         let indexes = [0, last_index / 2, last_index];
         indexes.into_iter().all(|index| self.read_chunk(index, &mut Vec::new()).is_ok())
     }

@@ -1,168 +1,190 @@
-//! Which names and paths can be shared.
+//! The shares and the withdrawn paths. Of those at and above a path, the longest decides.
 
-use std::ffi::OsStr;
-use std::fs::{self, File};
-use std::path::{Path, PathBuf, is_separator};
+use std::collections::{BTreeSet, HashMap};
+use std::ffi::OsString;
+use std::fs;
+use std::path::Path;
 
-use super::OmissionReason;
-use crate::directory::LOCK_FILE;
+use super::fingerprint::{Fingerprint, FingerprintKey};
+use super::names;
+use super::state::{KEY, SHARES, ShareRule, UNNAMED_DIRECTORIES, WITHDRAWN_PATHS};
 use crate::error::IoResultExt;
-use crate::{DOWNLOAD_DIRECTORY, Error};
+use crate::{Changeset, DataDirectory, Error};
 
-/// The extensions of audio files, and of the containers in which broadcasts are often saved.
-/// Formats that are nearly always a camera's, such as MOV, are absent on purpose.
-pub const RECORDING_EXTENSIONS: &[&str] = &[
-    "aac", "ac3", "aif", "aifc", "aiff", "amr", "ape", "au", "caf", "flac", "m4a", "m4b", "mka",
-    "mp1", "mp2", "mp3", "mp4", "mpa", "mpc", "oga", "ogg", "opus", "ra", "rm", "spx", "tta",
-    "w64", "wav", "weba", "webm", "wma", "wv",
-];
-
-/// The extensions of unfinished downloads, and of the backups and swap files of editors.
-const TEMPORARY_EXTENSIONS: &[&str] = &[
-    "!qb",
-    "!ut",
-    "aria2",
-    "bak",
-    "crdownload",
-    "download",
-    "filepart",
-    "opdownload",
-    "part",
-    "partial",
-    "swp",
-    "temp",
-    "tmp",
-    "ytdl",
-];
-
-/// Files that Windows hides by an attribute, which is lost when they are copied to other systems,
-/// and the directories in which file servers keep thumbnails and snapshots.
-const SYSTEM_NAMES: &[&str] = &[
-    "#snapshot",
-    "@eadir",
-    "@recently-snapshot",
-    "__macosx",
-    "desktop.ini",
-    "lost+found",
-    "system volume information",
-    "thumbs.db",
-];
-
-/// The directories in which systems and file servers keep deleted files.
-const RECYCLE_BIN_NAMES: &[&str] = &[
-    "#recycle",
-    "$recycle.bin",
-    ".recycle",
-    ".trash",
-    ".trashes",
-    "@recycle",
-    "network trash folder",
-    "recycle bin",
-    "recycled",
-    "recycler",
-    "trash",
-    "trashbox",
-];
-
-fn is_listed(name: &[u8], names: &[&str]) -> bool {
-    names.iter().any(|listed| name.eq_ignore_ascii_case(listed.as_bytes()))
+/// Its size grows with the number of commands, and not with that of the files.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(super) struct Rules {
+    pub(super) key: FingerprintKey,
+    shares: HashMap<OsString, ShareRule>,
+    withdrawn_paths: BTreeSet<Fingerprint>,
+    unnamed_directories: BTreeSet<Fingerprint>,
 }
 
-fn has_extension(path: &Path, extensions: &[&str]) -> bool {
-    is_listed(path.extension().unwrap_or_default().as_encoded_bytes(), extensions)
+/// What the rules say about a path.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Coverage {
+    /// No share is at or above it.
+    Outside,
+    /// It is itself withdrawn, in a share.
+    Withdrawn,
+    /// A directory between it and its share is withdrawn.
+    BelowWithdrawn,
+    Shared,
 }
 
-pub(super) fn is_hidden(name: &OsStr) -> bool {
-    check_name(name.as_encoded_bytes()).is_err()
-}
+impl Rules {
+    pub(super) fn load(directory: &DataDirectory) -> Result<Self, Error> {
+        let key = match directory.get_row(KEY, &())? {
+            Some(key) => key,
+            None => FingerprintKey::generate().add_context("create a key in", directory.path())?,
+        };
+        let mut rules = Self { key, ..Self::default() };
+        directory.visit_rows(SHARES, |_, share| {
+            rules.shares.insert(share.path.clone().into(), share);
+        })?;
+        directory.visit_rows(WITHDRAWN_PATHS, |path, ()| _ = rules.withdrawn_paths.insert(path))?;
+        directory
+            .visit_rows(UNNAMED_DIRECTORIES, |path, ()| _ = rules.unnamed_directories.insert(path))?;
+        Ok(rules)
+    }
 
-fn is_recycle_bin(name: &[u8]) -> bool {
-    name.starts_with(b".Trash-") || is_listed(name, RECYCLE_BIN_NAMES)
-}
+    /// Adds the rows by which `self` differs from `stored` to `changes`.
+    pub(super) fn write_difference(&self, stored: &Self, changes: &mut Changeset) {
+        for share in stored.iter_shares().filter(|old| self.get_share(&old.path) != Some(old)) {
+            changes.delete(SHARES, &share.id);
+        }
+        for share in self.iter_shares().filter(|new| stored.get_share(&new.path) != Some(new)) {
+            changes.put(SHARES, &share.id, share);
+        }
+        for (table, new, old) in [
+            (WITHDRAWN_PATHS, &self.withdrawn_paths, &stored.withdrawn_paths),
+            (UNNAMED_DIRECTORIES, &self.unnamed_directories, &stored.unnamed_directories),
+        ] {
+            old.difference(new).for_each(|path| changes.delete(table, path));
+            new.difference(old).for_each(|path| changes.put(table, path, &()));
+        }
+    }
 
-/// Checks the name of a file or of a directory below a share.
-pub(super) fn check_name(name: &[u8]) -> Result<(), OmissionReason> {
-    if is_recycle_bin(name) {
-        Err(OmissionReason::RecycleBin)
-    } else if name.starts_with(b".") || is_listed(name, SYSTEM_NAMES) {
-        Err(OmissionReason::Hidden)
-    } else {
-        Ok(())
+    /// Returns the shares, in no particular order.
+    pub(super) fn iter_shares(&self) -> impl Iterator<Item = &ShareRule> {
+        self.shares.values()
+    }
+
+    /// Returns the share at exactly `path`.
+    pub(super) fn get_share(&self, path: &Path) -> Option<&ShareRule> {
+        self.shares.get(path.as_os_str())
+    }
+
+    /// Returns the shares at and above `path`, the innermost first.
+    pub(super) fn iter_enclosing_shares(&self, path: &Path) -> impl Iterator<Item = &ShareRule> {
+        path.ancestors().filter_map(|ancestor| self.get_share(ancestor))
+    }
+
+    /// Returns whether exactly `path` is withdrawn.
+    pub(super) fn is_withdrawn(&self, path: &Path) -> bool {
+        self.is_in_set(&self.withdrawn_paths, path)
+    }
+
+    fn is_in_set(&self, set: &BTreeSet<Fingerprint>, path: &Path) -> bool {
+        !set.is_empty() && set.contains(&self.key.hash_path(path))
+    }
+
+    /// Returns the coverage of `path`, and the innermost share at or above it.
+    pub(super) fn classify_path(&self, path: &Path) -> (Coverage, Option<&ShareRule>) {
+        let Some(share) = self.iter_enclosing_shares(path).next() else {
+            return (Coverage::Outside, None);
+        };
+        let root_len = share.path.as_os_str().len();
+        let inner_paths = path.ancestors().take_while(|inner| inner.as_os_str().len() > root_len);
+        let coverage = match inner_paths.filter(|inner| self.is_withdrawn(inner)).last() {
+            None => Coverage::Shared,
+            Some(withdrawn) if withdrawn == path => Coverage::Withdrawn,
+            Some(_) => Coverage::BelowWithdrawn,
+        };
+        (coverage, Some(share))
+    }
+
+    /// Returns the share that decides on `path`, unless a withdrawal does.
+    pub(super) fn find_share(&self, path: &Path) -> Option<&ShareRule> {
+        let (coverage, share) = self.classify_path(path);
+        share.filter(|_| coverage == Coverage::Shared)
+    }
+
+    /// Returns how many of the directories above the file at `path` are named to other nodes.
+    ///
+    /// A share inside another continues the names of the outer one, if both send them.
+    pub(super) fn get_directory_depth(&self, path: &Path) -> u16 {
+        let mut depth = 0;
+        for (index, ancestor) in path.ancestors().enumerate() {
+            if self.is_withdrawn(ancestor) || self.is_in_set(&self.unnamed_directories, ancestor) {
+                break;
+            }
+            if let Some(share) = self.get_share(ancestor) {
+                if !share.directory_names || !names::is_visible_below(ancestor, path) {
+                    break;
+                }
+                depth = index.saturating_sub(1);
+            }
+        }
+        depth.try_into().unwrap_or(u16::MAX)
+    }
+
+    /// Returns whether a new share at `path` sends directory names if the user does not say.
+    pub(super) fn inherits_directory_names(&self, path: &Path) -> bool {
+        for ancestor in path.ancestors() {
+            if self.is_in_set(&self.unnamed_directories, ancestor) {
+                return false;
+            }
+            if let Some(share) = self.get_share(ancestor) {
+                return share.directory_names;
+            }
+        }
+        true
+    }
+
+    pub(super) fn allocate_share_id(&self) -> u32 {
+        self.iter_shares().map(|share| share.id + 1).max().unwrap_or(0)
+    }
+
+    /// Adds `share`, or replaces the one at its path.
+    pub(super) fn insert_share(&mut self, share: ShareRule) {
+        let fingerprint = self.key.hash_path(&share.path);
+        if share.directory_names {
+            self.unnamed_directories.remove(&fingerprint);
+        } else if !share.is_file {
+            self.unnamed_directories.insert(fingerprint);
+        }
+        self.withdrawn_paths.remove(&fingerprint);
+        self.shares.insert(share.path.clone().into(), share);
+    }
+
+    pub(super) fn remove_shares(&mut self, is_removed: impl Fn(&ShareRule) -> bool) {
+        self.shares.retain(|_, share| !is_removed(share));
+    }
+
+    pub(super) fn set_withdrawn(&mut self, path: &Path, is_withdrawn: bool) {
+        let fingerprint = self.key.hash_path(path);
+        if is_withdrawn {
+            self.withdrawn_paths.insert(fingerprint);
+        } else {
+            self.withdrawn_paths.remove(&fingerprint);
+        }
     }
 }
 
-/// Checks the name of a regular file that has passed [`check_name`].
-pub(super) fn check_file_name(path: &Path, all_files: bool) -> Result<(), OmissionReason> {
-    match path.file_name().unwrap_or_default().as_encoded_bytes() {
-        [.., b'~'] | [b'~', b'$', ..] | [b'#', .., b'#'] => Err(OmissionReason::Temporary),
-        _ if has_extension(path, TEMPORARY_EXTENSIONS) => Err(OmissionReason::Temporary),
-        _ if all_files || is_recording(path) => Ok(()),
-        _ => Err(OmissionReason::NotRecording),
+impl ShareRule {
+    /// Returns whether the path still leads to what was shared.
+    pub(super) fn is_present(&self) -> bool {
+        names::is_canonical(&self.path) && !(self.is_file && self.path.is_dir())
     }
-}
 
-pub(super) fn is_recording(path: &Path) -> bool {
-    has_extension(path, RECORDING_EXTENSIONS)
-}
-
-/// Returns the names in `path` after `root`, which is `path` or one of its ancestors.
-///
-/// This runs for every file at start, so it splits bytes instead of parsing components.
-pub(super) fn iter_names_below<'a>(root: &Path, path: &'a Path) -> impl Iterator<Item = &'a [u8]> {
-    let bytes = path.as_os_str().as_encoded_bytes();
-    let rest = bytes.get(root.as_os_str().len()..).unwrap_or_default();
-    rest.split(|&byte| is_separator(byte.into())).filter(|name| !name.is_empty())
-}
-
-/// Returns whether every name in `path` after its ancestor `root` passes [`check_name`].
-pub(super) fn is_visible_below(root: &Path, path: &Path) -> bool {
-    iter_names_below(root, path).all(|name| check_name(name).is_ok())
-}
-
-pub(super) fn is_data_directory(path: &Path) -> bool {
-    path.join(LOCK_FILE).exists()
-}
-
-/// Returns whether `path` is a data directory or is in one, but not in its download directory.
-fn is_in_data_directory(path: &Path) -> bool {
-    path.ancestors().any(|ancestor| {
-        is_data_directory(ancestor) && !path.starts_with(ancestor.join(DOWNLOAD_DIRECTORY))
-    })
-}
-
-/// Returns whether `root` exists, and no name in it has been replaced by a symbolic link.
-pub(super) fn is_canonical(root: &Path) -> bool {
-    root.canonicalize().is_ok_and(|canonical| canonical == root)
-}
-
-/// Returns whether the canonical `root` is the user's home directory or lies above it.
-fn contains_home(root: &Path) -> bool {
-    let home = std::env::home_dir().and_then(|home| home.canonicalize().ok());
-    home.is_some_and(|home| home.starts_with(root))
-}
-
-/// Returns the canonical form of `path` if it can be a share.
-pub(super) fn check_share(path: &Path) -> Result<PathBuf, Error> {
-    let root = path.canonicalize().add_context("share", path)?;
-    let metadata = fs::metadata(&root).add_context("share", path)?;
-    let path = path.to_owned();
-    Err(if contains_home(&root) {
-        Error::ShareContainsHome { path }
-    } else if is_in_data_directory(&root) {
-        Error::ShareInDataDirectory { path }
-    } else if root.iter().any(|name| is_recycle_bin(name.as_encoded_bytes())) {
-        Error::ShareInRecycleBin { path }
-    } else if metadata.is_dir() {
-        return fs::read_dir(&root).add_context("read", &path).map(|_| root);
-    } else if !metadata.is_file() {
-        Error::ShareIsSpecialFile { path }
-    } else if root.file_name().is_some_and(is_hidden) {
-        Error::ShareIsHidden { path }
-    } else if check_file_name(&root, true).is_err() {
-        Error::ShareIsPartial { path }
-    } else if metadata.len() > vesna_proto::MAX_FILE_SIZE {
-        Error::ShareTooLarge { path }
-    } else {
-        return File::open(&root).add_context("read", &path).map(|_| root);
-    })
+    /// Returns the device of the share's disk, unless that may be absent. The mount point of an
+    /// absent disk is an empty directory, which is a file's parent if the share is a file.
+    pub(super) fn read_device(&self) -> Option<u64> {
+        let directory = if self.is_file { self.path.parent()? } else { &self.path };
+        if !names::is_canonical(directory) || fs::read_dir(directory).ok()?.next().is_none() {
+            return None;
+        }
+        Some(crate::platform::get_device_and_inode(&fs::metadata(directory).ok()?).0)
+    }
 }

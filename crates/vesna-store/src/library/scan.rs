@@ -1,292 +1,344 @@
-//! Compares the shares with the file table, and lists the files that have to be read.
-//!
-//! Every scan covers the whole library. A move, even between shares, is then simply a file that
-//! vanished and a file that appeared with the same stamp.
+//! Compares a part of the disk with the file table. It reads no file, and changes no entry.
 
-mod moves;
-mod successors;
-
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ffi::OsStr;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant, SystemTime};
 
-use parking_lot::RwLockUpgradableReadGuard;
+use super::cache::ScannedFile;
+use super::file_table::FileTable;
+use super::rules::Rules;
+use super::stamp::{FileState, Stamp};
+use super::state::{Entry, ShareRule};
+use super::status::{Observation, PathFacts, UnreadFile};
+use super::walk::{Item, find_walk_root, walk_tree};
+use super::{Library, OmissionReason, names};
 
-pub(super) use self::successors::Predecessors;
-use super::entry::{Entry, Record, Stamp, find_absent_mount_point};
-use super::file_table::State;
-use super::index::Index;
-use super::job::Job;
-use super::omission::Omissions;
-use super::policy::Policy;
-use super::term_index::FileId;
-use super::walk::{Item, Walk};
-use super::withdrawals::Withdrawal;
-use super::{Library, OmissionReason, rules};
+/// For how long a file that appears in a share must stay unchanged before it is hashed.
+const QUIET_PERIOD: Duration = Duration::from_secs(10);
 
 /// The most mount points that are polled.
 const MAX_MOUNT_POINT_COUNT: usize = 32;
 
-/// What a scan found in one share, without the shares inside it.
-#[derive(Clone, Default)]
-pub(super) struct ShareReport {
-    /// The files that are offered without being read.
-    pub(super) unchanged_count: u64,
-    pub(super) omissions: Omissions,
-    pub(super) is_missing: bool,
-    has_items: bool,
-}
-
-pub(super) struct Scan<'a> {
-    library: &'a Library,
-    index: &'a Index,
-    policy: &'a Policy,
-    /// Whether each entry that existed at the start was found unchanged.
-    is_seen: Vec<bool>,
-    unreadable_paths: Vec<PathBuf>,
-    has_moved_share: bool,
-    /// Entries with a new path or directory depth, whose terms must be derived again.
-    redescribed: Vec<Entry>,
-    /// The unchanged entries whose disks have other device numbers now, with their new stamps.
-    renumbered: Vec<(FileId, Stamp)>,
-    /// The old and the new number of each disk on which a known file was found under another.
-    device_changes: HashSet<(u64, u64)>,
-    pub(super) jobs: Vec<Job>,
-    /// One element for each share.
-    pub(super) reports: Vec<ShareReport>,
-    pub(super) withdrawals: Vec<Withdrawal>,
-    /// See [`Walk::hinted_directories`].
-    pub(super) hinted_directories: Vec<(PathBuf, u64)>,
+/// What lasts from one scan to the next. Its lock lets only one scan run.
+#[derive(Default)]
+pub(super) struct ScanHistory {
+    scan_number: u32,
+    /// The shares whose disks may be absent.
+    absent_shares: HashSet<PathBuf>,
     /// The directories below which the files of an absent disk were.
     pub(super) mount_points: BTreeSet<PathBuf>,
-    /// Whether something was left out for a reason that may pass without a notification.
-    pub(super) needs_retry: bool,
 }
 
-impl<'a> Scan<'a> {
-    /// Applies all moves and deletions to the index. Returns `None` if the scan was cancelled.
-    pub(super) fn run(
-        library: &'a Library,
-        policy: &'a Policy,
-        predecessors: &mut Predecessors,
-    ) -> Option<Self> {
-        let index = &library.index;
-        predecessors.remove_obsolete(index);
-        library.update_share_ids(false);
-        let mut scan = Self {
-            library,
-            index,
-            policy,
-            is_seen: vec![false; index.table.read().next_id() as usize],
-            unreadable_paths: Vec::new(),
-            has_moved_share: false,
-            redescribed: Vec::new(),
-            renumbered: Vec::new(),
-            device_changes: HashSet::new(),
+/// What has become of an entry whose file a walk has not found.
+pub(super) enum Absence<'a> {
+    Deleted,
+    ShareAbsent,
+    /// Another disk is at this directory than when the entry was accepted.
+    DiskAbsent(&'a Path),
+}
+
+/// Classifies the absence of the file at `path`, whose share's disk has `share_device`.
+pub(super) fn classify_absence<'a>(
+    path: &'a Path,
+    entry: Option<&Entry>,
+    share_device: Option<u64>,
+) -> Absence<'a> {
+    let Some(share_device) = share_device else { return Absence::ShareAbsent };
+    let mut ancestors = path.ancestors().skip(1);
+    let nearest = ancestors.find_map(|ancestor| Some((ancestor, fs::symlink_metadata(ancestor).ok()?)));
+    match entry.zip(nearest) {
+        Some((entry, (directory, metadata)))
+            if entry.is_on_inner_disk != (Stamp::new(&metadata).device != share_device) =>
+        {
+            Absence::DiskAbsent(directory)
+        }
+        _ => Absence::Deleted,
+    }
+}
+
+/// What a walk has found at a path.
+enum Finding {
+    File { stamp: Stamp, is_download: bool },
+    Other(Observation),
+}
+
+struct Scan<'a> {
+    library: &'a Library,
+    rules: &'a Rules,
+    history: &'a mut ScanHistory,
+    started_at: Instant,
+    /// The result of [`ShareRule::read_device`], by the share's identifier.
+    devices: HashMap<u32, Option<u64>>,
+    unreadable_paths: HashSet<PathBuf>,
+    /// The paths for the hashing thread, and when each is ready.
+    jobs: Vec<(Instant, Arc<OsStr>)>,
+    /// The large files that have left their paths, and may have moved with their directories.
+    vanished_files: HashMap<FileState, ScannedFile>,
+}
+
+impl Library {
+    /// Updates the observation of each path at and below `roots`, and queues the files that have to
+    /// be read. `None` is the whole library. Returns `false` if the library is stopping.
+    pub(super) fn scan_paths(&self, roots: Option<&[PathBuf]>) -> bool {
+        let mut history = self.scan_history.lock();
+        history.scan_number += 1;
+        let rules = self.get_rules();
+        let mut scan = Scan {
+            library: self,
+            rules: &rules,
+            history: &mut history,
+            started_at: Instant::now(),
+            devices: HashMap::new(),
+            unreadable_paths: HashSet::new(),
             jobs: Vec::new(),
-            reports: vec![ShareReport::default(); policy.shares().len()],
-            withdrawals: Vec::new(),
-            hinted_directories: Vec::new(),
-            mount_points: BTreeSet::new(),
-            needs_retry: false,
+            vanished_files: HashMap::new(),
         };
-        // The share that was added last is the one that the user is waiting for.
-        for share_index in (0..policy.shares().len()).rev() {
-            let mut walk = Walk::new(policy, share_index);
-            for item in &mut walk {
-                if library.schedule.is_cancelled.load(Ordering::Relaxed) {
-                    return None;
+        let is_complete = scan.run(roots);
+        scan.reuse_moved_hashes();
+        self.jobs.add_jobs(std::mem::take(&mut scan.jobs));
+        self.append_cache_records();
+        self.announce_changes();
+        is_complete
+    }
+
+    /// Returns whether a scan takes the file at `path` although it is not a recording.
+    pub(super) fn is_requested_file(&self, path: &Path) -> bool {
+        let table = self.table.read();
+        let is_accepted = table.find_by_path(path.as_os_str()).is_some_and(|slot| slot.facts.entry.is_some())
+            || table.find_known_path(path).is_some_and(|known| known.accepted_content.is_some());
+        drop(table);
+        is_accepted || self.schedule.is_named_by_command(path)
+    }
+}
+
+impl Scan<'_> {
+    fn run(&mut self, roots: Option<&[PathBuf]>) -> bool {
+        let (library, rules) = (self.library, self.rules);
+        let mut walk_roots: Vec<&Path> = match roots {
+            Some(roots) => roots.iter().map(|root| self.widen_root(root)).collect(),
+            None => {
+                self.history.mount_points.clear();
+                rules.iter_shares().map(|share| share.path.as_path()).collect()
+            }
+        };
+        walk_roots.sort_unstable();
+        walk_roots.dedup_by(|path, earlier| path.starts_with(earlier));
+
+        let is_requested = |path: &Path| library.is_requested_file(path);
+        for root in &walk_roots {
+            let mut items = walk_tree(rules, root, &is_requested).peekable();
+            while items.peek().is_some() {
+                if library.schedule.is_stopping() {
+                    return false;
                 }
-                scan.visit_item(item, share_index);
-            }
-            scan.hinted_directories.append(&mut walk.hinted_directories);
-        }
-        if scan.has_moved_share {
-            library.update_share_ids(true);
-        }
-        if library.schedule.is_cancelled.load(Ordering::Relaxed) {
-            return None;
-        }
-        scan.visit_downloads();
-        let moved_entries = scan.match_jobs_with_entries();
-        scan.suspect_successors(&moved_entries, predecessors);
-        scan.link_edits();
-        scan.apply_deletions();
-        // A scan that was cancelled before this has left the old numbers for the next.
-        for (id, stamp) in std::mem::take(&mut scan.renumbered) {
-            let mut table = index.table.write();
-            if table.get(id).is_some_and(|slot| slot.entry.stamp.state() == stamp.state()) {
-                table.update(id, |slot| slot.entry.stamp = stamp);
+                let batch = items.by_ref().take(super::log::MAX_BATCH_LEN);
+                let findings = Vec::from_iter(batch.map(|item| self.convert_item(item)));
+                self.apply_findings(findings);
             }
         }
-        // Freeing the old entries first keeps a move of the whole library from doubling its memory.
-        index.table.write().compact();
-        index.commit(scan.redescribed.drain(..).map(Record::from_entry));
-        *library.moving_hashes.lock() = HashSet::new();
-        Some(scan)
+        match roots {
+            Some(_) => walk_roots.iter().for_each(|root| self.visit_unfound_slots(Some(root))),
+            None => self.visit_unfound_slots(None),
+        }
+        !library.schedule.is_stopping()
     }
 
-    /// Returns whether every file of every share is in the index.
-    pub(super) fn is_complete(&self) -> bool {
-        self.jobs.is_empty()
-            && self.unreadable_paths.is_empty()
-            && self.mount_points.is_empty()
-            && self.reports.iter().all(|report| report.has_items)
+    /// Returns the path that has to be walked for a change at `path`. That is its whole share if
+    /// the share's disk has come or gone.
+    fn widen_root<'p>(&mut self, path: &'p Path) -> &'p Path {
+        let Some(share) = self.rules.iter_enclosing_shares(path).next() else { return path };
+        let was_absent = self.history.absent_shares.contains(&share.path);
+        if was_absent != self.get_device(share).is_none() {
+            return path.ancestors().find(|&ancestor| ancestor == share.path).unwrap_or(path);
+        }
+        find_walk_root(self.rules, path)
     }
 
-    fn visit_item(&mut self, item: Item, share_index: usize) {
-        self.reports[share_index].has_items = true;
+    fn get_device(&mut self, share: &ShareRule) -> Option<u64> {
+        *self.devices.entry(share.id).or_insert_with(|| {
+            let device = share.read_device();
+            match device {
+                Some(_) => self.history.absent_shares.remove(&share.path),
+                None => self.history.absent_shares.insert(share.path.clone()),
+            };
+            device
+        })
+    }
+
+    fn convert_item(&mut self, item: Item) -> (Arc<OsStr>, Finding) {
         let (path, reason) = match item {
-            Item::File(path, stamp) => return self.visit_file(&path, stamp, Some(share_index)),
+            Item::File(path, stamp) => {
+                return (path.as_os_str().into(), self.describe_file(&path, stamp));
+            }
             Item::Omitted(path, reason) => (path, reason),
-            Item::Withdrawn(path, stamp) => {
-                self.withdrawals.push(Withdrawal::read(self.policy, &path, stamp, share_index));
-                (path, OmissionReason::Withdrawn)
-            }
-            Item::MovedShare(share) => {
-                self.has_moved_share = true;
-                (share.path, OmissionReason::Unreadable)
-            }
             Item::Unreadable(path, is_transient) => {
-                self.needs_retry |= is_transient;
-                self.unreadable_paths.push(path.clone());
+                if is_transient {
+                    self.library.schedule.request_retry(&path);
+                }
+                self.unreadable_paths.insert(path.clone());
                 (path, OmissionReason::Unreadable)
             }
         };
-        // Its entry is kept, so that asking for all files later hashes nothing.
-        if reason == OmissionReason::NotRecording
-            && let Some((id, slot)) = self.index.table.read().find_by_path(path.as_os_str())
-            && !slot.is_download
-            && let Some(is_seen) = self.is_seen.get_mut(id as usize)
-        {
-            *is_seen = true;
-        }
-        self.reports[share_index].omissions.add(&path, reason);
+        let table = self.library.table.read();
+        let is_held = table.find_by_path(path.as_os_str()).is_some_and(|slot| slot.facts.held.is_some());
+        drop(table);
+        let held_file = if is_held { self.read_held_file(&path) } else { None };
+        (path.as_os_str().into(), held_file.unwrap_or(Finding::Other(Observation::Omitted(reason))))
     }
 
-    /// Visits the downloads that no share has taken, under their own names or new ones.
-    fn visit_downloads(&mut self) {
-        let mut visited: HashSet<Arc<OsStr>> =
-            self.jobs.iter().map(|job| job.path.clone()).collect();
-        let records = self.index.restrictions.read().list_downloads();
-        let new_paths = self.library.find_moved_downloads().into_iter().map(|(_, path)| path);
-        for path in records.into_iter().map(|(path, _)| path).chain(new_paths) {
-            if !self.is_path_seen(&path)
-                && visited.insert(path.clone())
-                && let Some(stamp) = Stamp::read(Path::new(&path))
+    /// A held file is found wherever it is, and whatever its name.
+    fn read_held_file(&self, path: &Path) -> Option<Finding> {
+        Stamp::read(path).map(|stamp| Finding::File { stamp, is_download: true })
+    }
+
+    fn describe_file(&self, path: &Path, stamp: Stamp) -> Finding {
+        let table = self.library.table.read();
+        let facts = table.find_by_path(path.as_os_str()).map(|slot| &slot.facts);
+        let scanned = facts.and_then(|facts| facts.scanned.as_ref());
+        let hash = scanned.filter(|file| file.stamp.state() == stamp.state()).map(ScannedFile::hash);
+        let is_accepted = hash.is_some() && hash == facts.and_then(|facts| Some(facts.entry?.hash));
+        drop(table);
+        let is_download = !is_accepted && self.library.is_download(path, hash.as_ref());
+        Finding::File { stamp, is_download }
+    }
+
+    fn apply_findings(&mut self, findings: Vec<(Arc<OsStr>, Finding)>) {
+        let library = self.library;
+        library.update_table(findings, |table, (path, finding)| {
+            match finding {
+                Finding::File { stamp, is_download } => {
+                    self.observe_file(table, &path, stamp, is_download);
+                }
+                Finding::Other(observation) => self.observe_other(table, &path, observation),
+            }
+            table.mark_found(&path, self.history.scan_number);
+        });
+    }
+
+    fn observe_file(&mut self, table: &mut FileTable, path: &Arc<OsStr>, stamp: Stamp, is_download: bool) {
+        let no_facts = PathFacts::default();
+        let facts = table.find_by_path(path).map_or(&no_facts, |slot| &slot.facts);
+        let is_current = facts.scanned.as_ref().is_some_and(|file| {
+            file.stamp.state() == stamp.state()
+                && match &facts.entry {
+                    Some(entry) if entry.hash == file.hash() => file.describes(entry),
+                    _ => is_download || file.has_current_tags(),
+                }
+        });
+        let observation = match &facts.observation {
+            _ if is_current => Observation::Current,
+            Observation::Unread(file) if file.stamp.state() == stamp.state() => {
+                Observation::Unread(file.clone())
+            }
+            _ => Observation::Unread(Box::new(self.describe_unread_file(facts, stamp))),
+        };
+        if let Observation::Unread(file) = &observation {
+            self.jobs.push((file.ready_at, path.clone()));
+        } else if facts.entry.is_none() && table.find_auto_share(Path::new(path)).is_some() {
+            self.jobs.push((self.started_at, path.clone()));
+        }
+        if observation != facts.observation || is_download != facts.is_download {
+            table.update_slot(path, |facts| {
+                facts.observation = observation;
+                facts.is_download = is_download;
+            });
+        }
+    }
+
+    /// A file that may have its accepted or cached content is read at once. Any other may still be
+    /// written, and waits for the quiet period.
+    fn describe_unread_file(&self, facts: &PathFacts, stamp: Stamp) -> UnreadFile {
+        let may_be_known = facts.held.is_some()
+            || facts.entry.is_some_and(|entry| entry.size == stamp.size)
+            || facts.scanned.as_ref().is_some_and(|file| file.stamp.version() == stamp.version());
+        if may_be_known {
+            return UnreadFile { stamp, ready_at: self.started_at, reason: None };
+        }
+        let modified_at = SystemTime::UNIX_EPOCH + Duration::from_nanos(stamp.modified_ns);
+        let reason = match modified_at.elapsed() {
+            Ok(age) if age < QUIET_PERIOD => OmissionReason::BeingWritten,
+            _ => OmissionReason::Pending,
+        };
+        UnreadFile { stamp, ready_at: Instant::now() + QUIET_PERIOD, reason: Some(reason) }
+    }
+
+    fn observe_other(&mut self, table: &mut FileTable, path: &Arc<OsStr>, observation: Observation) {
+        let facts = table.find_by_path(path).map(|slot| &slot.facts);
+        if facts.is_some_and(|facts| facts.observation == observation) {
+            return;
+        }
+        if let Some(file) = facts.and_then(|facts| facts.scanned.as_ref())
+            && file.stamp.has_stored_tree()
+        {
+            self.vanished_files.insert(file.stamp.state(), file.clone());
+        }
+        table.update_slot(path, |facts| facts.observation = observation);
+    }
+
+    /// Classifies the slots at and below `root` that the walk has not found.
+    fn visit_unfound_slots(&mut self, root: Option<&Path>) {
+        let (library, scan_number) = (self.library, self.history.scan_number);
+        let mut slots = (library.iter_slots(root, |slot| {
+            (slot.scan_number != scan_number).then(|| (slot.path.clone(), slot.facts.clone()))
+        }))
+        .peekable();
+        while slots.peek().is_some() && !library.schedule.is_stopping() {
+            let batch = slots.by_ref().take(super::log::MAX_BATCH_LEN);
+            let findings = batch.map(|(path, facts)| {
+                let finding = self.classify_unfound_slot(Path::new(&path), &facts);
+                (path, finding)
+            });
+            let findings = Vec::from_iter(findings);
+            self.apply_findings(findings);
+        }
+    }
+
+    fn classify_unfound_slot(&mut self, path: &Path, facts: &PathFacts) -> Finding {
+        if facts.held.is_some()
+            && let Some(finding) = self.read_held_file(path)
+        {
+            return finding;
+        }
+        let Some(share) = self.rules.find_share(path) else {
+            // The directory of a held file may be on an absent disk. A share may also be newer than
+            // this scan, and then has its own.
+            let is_deleted = facts.entry.is_none()
+                && (facts.held.is_none() || path.parent().is_some_and(names::is_canonical));
+            return Finding::Other(if is_deleted { Observation::Absent } else { Observation::Unreachable });
+        };
+        if path.ancestors().any(|ancestor| self.unreadable_paths.contains(ancestor)) {
+            return Finding::Other(Observation::Unreachable);
+        }
+        Finding::Other(match classify_absence(path, facts.entry.as_ref(), self.get_device(share)) {
+            Absence::Deleted => Observation::Absent,
+            Absence::ShareAbsent if facts.observation == Observation::Absent => Observation::Absent,
+            Absence::ShareAbsent => Observation::Unreachable,
+            Absence::DiskAbsent(directory) => {
+                if self.history.mount_points.len() < MAX_MOUNT_POINT_COUNT {
+                    self.history.mount_points.insert(directory.to_owned());
+                }
+                Observation::Omitted(OmissionReason::DiskAbsent)
+            }
+        })
+    }
+
+    /// Gives each unread file that is a vanished one under a new path its hash, so that it is only
+    /// sampled. That offers nothing, since the new path has no entry.
+    fn reuse_moved_hashes(&mut self) {
+        if self.vanished_files.is_empty() {
+            return;
+        }
+        self.library.update_table(&self.jobs, |table, (_, path)| {
+            if let Some(slot) = table.find_by_path(path)
+                && let Observation::Unread(unread) = &slot.facts.observation
+                && let Some(old) = self.vanished_files.remove(&unread.stamp.state())
             {
-                self.visit_file(Path::new(&path), stamp, None);
+                let file = ScannedFile::new(path.clone(), old.hash(), old.stamp);
+                table.insert_scanned_file(file, Vec::new(), |_| {});
             }
-        }
-    }
-
-    /// Returns whether the entry at `path` was found unchanged, or is newer than the scan.
-    fn is_path_seen(&self, path: &OsStr) -> bool {
-        let id = self.index.table.read().find_by_path(path).map(|(id, _)| id);
-        id.is_some_and(|id| self.is_seen.get(id as usize).is_none_or(|&is_seen| is_seen))
-    }
-
-    fn visit_file(&mut self, path: &Path, stamp: Stamp, share_index: Option<usize>) {
-        let directory_depth = self.policy.get_directory_depth(path);
-        let restrictions = self.index.restrictions.read();
-        let table = self.index.table.upgradable_read();
-        let known = table.find_by_path(path.as_os_str()).filter(|(_, slot)| {
-            slot.state != State::Unverified
-                && slot.entry.stamp.state() == stamp.state()
-                && (slot.is_described() || share_index.is_none())
-                && !restrictions.has_grant(stamp)
         });
-        let Some((id, slot)) = known else {
-            return self.jobs.push(Job::new(path, stamp, share_index, directory_depth));
-        };
-        if let Some(is_seen) = self.is_seen.get_mut(id as usize) {
-            *is_seen = true;
-        }
-        if let Some(share_index) = share_index {
-            self.reports[share_index].add_unchanged(path, slot.reason);
-            if slot.entry.directory_depth != directory_depth {
-                self.redescribed.push(Entry { directory_depth, stamp, ..slot.entry.clone() });
-            }
-        }
-        if slot.entry.stamp.device != stamp.device {
-            self.device_changes.insert((slot.entry.stamp.device, stamp.device));
-            self.renumbered.push((id, stamp));
-        }
-        if slot.state == State::Missing {
-            RwLockUpgradableReadGuard::upgrade(table)
-                .update(id, |slot| slot.state = State::Present);
-        }
-    }
-
-    fn apply_deletions(&mut self) {
-        let pending_paths: HashSet<&OsStr> = self.jobs.iter().map(|job| &*job.path).collect();
-        let mut absent_paths = BTreeSet::new();
-        let deleted = self.iter_unseen().filter_map(|(_, entry)| {
-            if !pending_paths.contains(&*entry.path) && !self.is_unreadable(entry.path()) {
-                let Some(mount_point) = self.find_absent_disk(&entry) else {
-                    return Some(Record::Remove(entry.path));
-                };
-                if absent_paths.len() < MAX_MOUNT_POINT_COUNT {
-                    absent_paths.insert(mount_point);
-                }
-            }
-            self.index.set_state(&entry, State::Missing);
-            None
-        });
-        self.index.commit(deleted);
-        for path in &absent_paths {
-            if let Some(share_index) = self.policy.find_share(path) {
-                let report = &mut self.reports[share_index];
-                match *path == self.policy.shares()[share_index].path {
-                    true => report.is_missing = true,
-                    false => report.omissions.add(path, OmissionReason::DiskAbsent),
-                }
-            }
-        }
-        self.mount_points = absent_paths;
-    }
-
-    fn is_unreadable(&self, path: &Path) -> bool {
-        self.unreadable_paths.iter().any(|unreadable| path.starts_with(unreadable))
-    }
-
-    /// If the absence of `entry` may be that of its disk, returns where that disk would return.
-    fn find_absent_disk(&self, entry: &Entry) -> Option<PathBuf> {
-        let path = entry.path();
-        let record = self.index.restrictions.read().get_download(&entry.path).cloned();
-        if !self.policy.is_shared(path) && record.is_none() {
-            return None;
-        }
-        if let Some(share_index) = self.policy.find_share(path)
-            && !self.reports[share_index].has_items
-        {
-            let root = &self.policy.shares()[share_index].path;
-            // A share that is a single file has no mount point of its own.
-            if root != path || !path.parent().is_some_and(rules::is_canonical) {
-                return Some(root.clone());
-            }
-        }
-        let mount_point = find_absent_mount_point(path, entry.stamp.device)?;
-        let is_renumbered = |&(old_device, device): &(u64, u64)| {
-            old_device == entry.stamp.device && find_absent_mount_point(path, device).is_none()
-        };
-        (!self.device_changes.iter().any(is_renumbered)).then(|| mount_point.to_owned())
-    }
-
-    /// Returns copies of the entries that were not found unchanged.
-    fn iter_unseen(&self) -> impl Iterator<Item = (FileId, Entry)> {
-        let ids = (0..).zip(&self.is_seen).filter(|(_, is_seen)| !**is_seen);
-        ids.filter_map(|(id, _)| Some((id, self.index.table.read().get(id)?.entry.clone())))
-    }
-}
-
-impl ShareReport {
-    fn add_unchanged(&mut self, path: &Path, reason: Option<OmissionReason>) {
-        match reason {
-            Some(reason) => self.omissions.add(path, reason),
-            None => self.unchanged_count += 1,
-        }
     }
 }

@@ -1,37 +1,41 @@
-//! Answers queries on the event loop, and reads chunks on the reader's thread.
+//! Answers queries, and reads the chunks that other nodes fetch.
 
 use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
+use std::time::Duration;
 
 use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Term};
 
-use super::entry::Entry;
-use super::file_table::{Slot, State};
+use super::cache::ScannedFile;
+use super::file_table::Slot;
 use super::reader::OpenFile;
+use super::status::Observation;
 use super::{Library, Offer};
 
-/// The most files that one query may find changed on disk before it gives up. This bounds its time
-/// when a large share has just been unmounted.
+/// The most changed files that one query or read handles. The next scan finds the others.
 const MAX_CHANGED_FILE_COUNT: usize = 16;
+
+/// For how long a query waits to mark a changed file, which the next scan does anyway.
+const SUSPENSION_TIMEOUT: Duration = Duration::from_millis(2);
 
 impl Library {
     /// Returns whether any file may be offered. It can stay `true` for an hour after the last was.
     pub fn has_files(&self) -> bool {
-        let table = self.index.table.read();
-        table.totals().file_count > 0
+        let offer_end_unix_s = self.table.read().last_offer_end_unix_s();
+        self.get_totals().file_count > 0
             || self.has_standalone_editions()
-            || table.last_offer_end_unix_s() > self.get_unix_time()
+            || offer_end_unix_s > self.get_unix_time()
     }
 
     pub(crate) fn find_by_locator(&self, locator: &Locator) -> Option<FileInfo> {
         let is_unchanged =
-            |entry: &Entry| self.find_changed_entries(vec![entry.clone()]).is_empty();
+            |scanned: &ScannedFile| self.find_changed_files(vec![scanned.clone()]).is_empty();
         let Some(copy) = self.find_copy(*locator, is_offered, is_unchanged) else {
             return self.find_collections(|candidate, _| candidate == locator).pop();
         };
         Some(match copy {
-            (entry, Offer::ByName) => entry.to_file_info(),
-            (entry, _) => FileInfo::new_unnamed(entry.hash(), entry.stamp.size),
+            (scanned, Offer::ByName) => scanned.to_file_info(),
+            (scanned, _) => FileInfo::new_unnamed(scanned.hash(), scanned.stamp.size),
         })
     }
 
@@ -39,18 +43,18 @@ impl Library {
         let collections = self.find_collections_by_terms(terms);
         let mut changed_count = 0;
         loop {
-            let table = self.index.table.read();
-            let (mut matches, entries) =
+            let table = self.table.read();
+            let (mut matches, files) =
                 select_files(collections.clone(), table.find_by_terms(terms, seed), limit);
             drop(table);
-            let changed_entries = self.find_changed_entries(entries);
-            if changed_entries.is_empty() {
+            let changed_files = self.find_changed_files(files);
+            if changed_files.is_empty() {
                 return matches;
             }
-            changed_entries.iter().for_each(|entry| self.suspend_entry(entry, State::Missing));
-            changed_count += changed_entries.len();
+            changed_files.iter().for_each(|scanned| self.suspend_file(scanned));
+            changed_count += changed_files.len();
             if changed_count >= MAX_CHANGED_FILE_COUNT {
-                let hashes: HashSet<_> = changed_entries.iter().map(Entry::hash).collect();
+                let hashes: HashSet<_> = changed_files.iter().map(ScannedFile::hash).collect();
                 matches.files.retain(|file| !hashes.contains(&file.hash));
                 return Matches { is_truncated: true, ..matches };
             }
@@ -66,12 +70,12 @@ impl Library {
         hashes: &mut BTreeSet<ContentHash>,
     ) {
         hashes.extend(self.find_collections_by_terms(terms).iter().map(|file| file.hash));
-        let table = self.index.table.read();
-        let mut entries = table.find_by_terms(terms, 0);
+        let table = self.table.read();
+        let mut files = table.find_by_terms(terms, 0);
         while hashes.len() < max_count
-            && let Some(entry) = entries.next()
+            && let Some(scanned) = files.next()
         {
-            hashes.insert(entry.hash());
+            hashes.insert(scanned.hash());
         }
     }
 
@@ -81,24 +85,22 @@ impl Library {
         })
     }
 
-    /// Returns those of `entries` whose files have changed, as far as the disk tells in time.
-    fn find_changed_entries(&self, mut entries: Vec<Entry>) -> Vec<Entry> {
-        if entries.is_empty() {
-            return entries;
+    /// Returns those of `files` whose files have changed, as far as the disk tells in time.
+    fn find_changed_files(&self, mut files: Vec<ScannedFile>) -> Vec<ScannedFile> {
+        if files.is_empty() {
+            return files;
         }
         let schedule = self.schedule.clone();
         let check = move || {
-            entries.retain(|entry| !entry.is_unchanged_on_disk());
-            if !entries.is_empty() {
-                schedule.report_change();
-            }
-            entries
+            files.retain(|scanned| !scanned.is_unchanged_on_disk());
+            files.iter().for_each(|scanned| schedule.report_change(scanned.path()));
+            files
         };
         self.stamp_checker.run_check(check).unwrap_or_default()
     }
 
-    fn find_offered_copy(&self, locator: Locator) -> Option<(Entry, Offer)> {
-        self.find_copy(locator, is_offered, Entry::is_unchanged_on_disk)
+    fn find_offered_copy(&self, locator: Locator) -> Option<(ScannedFile, Offer)> {
+        self.find_copy(locator, is_offered, ScannedFile::is_unchanged_on_disk)
     }
 
     /// Returns an unchanged copy that `is_eligible` accepts, and prefers the widest offer.
@@ -106,37 +108,47 @@ impl Library {
         &self,
         locator: Locator,
         is_eligible: fn(&Slot, Offer) -> bool,
-        is_unchanged: impl Fn(&Entry) -> bool,
-    ) -> Option<(Entry, Offer)> {
-        let find_next = || {
-            let table = self.index.table.read();
-            (table.find_by_locator(locator))
-                .filter(|slot| slot.state == State::Present)
-                .map(|slot| (slot, self.resolve_offer(slot.offer)))
-                .filter(|&(slot, offer)| is_eligible(slot, offer))
-                .min_by_key(|&(_, offer)| (offer != Offer::ByName, offer == Offer::None))
-                .map(|(slot, offer)| (slot.entry.clone(), offer))
-        };
-        std::iter::from_fn(find_next).take(MAX_CHANGED_FILE_COUNT).find(|(entry, _)| {
-            let is_unchanged = is_unchanged(entry);
-            if !is_unchanged {
-                self.suspend_entry(entry, State::Missing);
+        is_unchanged: impl Fn(&ScannedFile) -> bool,
+    ) -> Option<(ScannedFile, Offer)> {
+        let mut changed_paths = Vec::new();
+        while changed_paths.len() < MAX_CHANGED_FILE_COUNT {
+            let table = self.table.read();
+            let copies = table.find_by_locator(locator).filter_map(|slot| {
+                let file = slot.facts.get_content().filter(|file| file.hash().to_locator() == locator)?;
+                let offer = self.resolve_offer(slot.status.offer);
+                (is_eligible(slot, offer) && !changed_paths.contains(&file.path)).then_some((file, offer))
+            });
+            let (file, offer) = copies.min_by_key(|&(_, offer)| (offer != Offer::ByName, offer == Offer::None))?;
+            let file = file.clone();
+            drop(table);
+            if is_unchanged(&file) {
+                return Some((file, offer));
             }
-            is_unchanged
-        })
-    }
-
-    /// Stops offering `entry` until a scan has examined its file.
-    pub(super) fn suspend_entry(&self, entry: &Entry, state: State) {
-        self.index.set_state(entry, state);
-        self.schedule.report_change();
-    }
-
-    /// Stops offering the file at `path`, which was found not to match its hash.
-    pub(crate) fn report_corruption(&self, path: &Path) {
-        if let Some(entry) = self.index.get_entry(path.as_os_str()) {
-            self.suspend_entry(&entry, State::Unverified);
+            self.suspend_file(&file);
+            changed_paths.push(file.path);
         }
+        None
+    }
+
+    /// Stops offering `file` until a scan has examined it.
+    fn suspend_file(&self, file: &ScannedFile) {
+        if let Some(mut table) = self.table.try_write_for(SUSPENSION_TIMEOUT) {
+            table.update_slot(&file.path, |facts| {
+                if facts.get_content().is_some_and(|own| own.stamp == file.stamp) {
+                    facts.observation = Observation::Outdated;
+                }
+            });
+        }
+        self.schedule.report_change(file.path());
+    }
+
+    /// Stops offering the file at `path`, which was found not to match its hash, and hashes it again.
+    pub(crate) fn report_corruption(&self, path: &Path) {
+        self.table.write().update_slot(&path.as_os_str().into(), |facts| {
+            facts.scanned = None;
+            facts.observation = Observation::Outdated;
+        });
+        self.schedule.report_change(path);
     }
 
     pub(crate) fn read_chunk(
@@ -165,18 +177,18 @@ impl Library {
         let mut last_error = ReadError::Unavailable;
         for _ in 0..MAX_CHANGED_FILE_COUNT {
             let failure = match self.open_offered_file(hash) {
-                Ok(file) if self.has_offer_ended(&file.entry) => None,
+                Ok(file) if self.has_offer_ended(&file.scanned) => None,
                 Ok(mut file) => match operation(&mut file) {
                     Ok(value) => return Ok(value),
-                    Err(error) => Some((Box::new(Entry::clone(&file.entry)), error)),
+                    Err(error) => Some((Box::new(ScannedFile::clone(&file.scanned)), error)),
                 },
                 Err(None) => break,
                 Err(failure) => failure,
             };
             self.open_files.lock().0.remove(hash);
-            if let Some((entry, error)) = failure {
+            if let Some((scanned, error)) = failure {
                 // If the size and the time are the same, only hashing can tell what is wrong.
-                self.suspend_entry(&entry, State::Unverified);
+                self.report_corruption(scanned.path());
                 last_error = error;
             }
         }
@@ -189,9 +201,9 @@ impl Library {
     fn open_offered_file(
         &self,
         hash: &ContentHash,
-    ) -> Result<OpenFile, Option<(Box<Entry>, ReadError)>> {
+    ) -> Result<OpenFile, Option<(Box<ScannedFile>, ReadError)>> {
         let mut cache = self.open_files.lock();
-        let revision = self.index.table.read().revision();
+        let revision = self.table.read().revision();
         if std::mem::replace(&mut cache.1, revision) != revision {
             cache.0.clear();
         }
@@ -199,20 +211,20 @@ impl Library {
             return Ok(file.clone());
         }
         drop(cache);
-        let (entry, _) = self.find_offered_copy(hash.to_locator()).ok_or(None)?;
-        let file = OpenFile::open(entry.clone(), &self.index)
-            .map_err(|error| Some((Box::new(entry), error)))?;
+        let (scanned, _) = self.find_offered_copy(hash.to_locator()).ok_or(None)?;
+        let file = OpenFile::open(scanned.clone(), &self.cache)
+            .map_err(|error| Some((Box::new(scanned), error)))?;
         let (files, cached_revision) = &mut *self.open_files.lock();
         // After a change of the library, the copy may no longer be offered, and must not stay open.
-        match *cached_revision == revision && self.index.table.read().revision() == revision {
+        match *cached_revision == revision && self.table.read().revision() == revision {
             true => files.get_or_open(hash, || Ok(file)).cloned(),
             false => Ok(file),
         }
     }
 
-    /// Returns whether the offer of `entry` ended while it was open, as a download's does.
-    fn has_offer_ended(&self, entry: &Entry) -> bool {
-        let offer = self.index.table.read().find_by_path(&entry.path).map(|(_, slot)| slot.offer);
+    /// Returns whether the offer of `scanned` ended while it was open, as a download's does.
+    fn has_offer_ended(&self, scanned: &ScannedFile) -> bool {
+        let offer = self.table.read().find_by_path(&scanned.path).map(|slot| slot.status.offer);
         self.resolve_offer(offer.unwrap_or_default()) == Offer::None
     }
 
@@ -225,28 +237,28 @@ fn is_offered(_: &Slot, offer: Offer) -> bool {
     offer != Offer::None
 }
 
-/// Returns up to `limit` distinct files, first from `collections` and then from `entries`, and
-/// the entries among them.
+/// Returns up to `limit` distinct files, first from `collections` and then from `files`, and
+/// the files among them.
 fn select_files<'a>(
     mut collections: Vec<FileInfo>,
-    entries: impl Iterator<Item = &'a Entry>,
+    files: impl Iterator<Item = &'a ScannedFile>,
     limit: usize,
-) -> (Matches, Vec<Entry>) {
+) -> (Matches, Vec<ScannedFile>) {
     let is_truncated = collections.len() > limit;
     collections.truncate(limit);
     let mut matches = Matches { files: collections, is_truncated };
-    let (mut hashes, mut selected_entries) = (HashSet::new(), Vec::new());
-    for entry in entries {
-        if hashes.contains(&entry.hash) {
+    let (mut hashes, mut selected_files) = (HashSet::new(), Vec::new());
+    for scanned in files {
+        if hashes.contains(&scanned.hash) {
             continue;
         }
         if matches.files.len() == limit {
             matches.is_truncated = true;
             break;
         }
-        hashes.insert(entry.hash);
-        matches.files.push(entry.to_file_info());
-        selected_entries.push(entry.clone());
+        hashes.insert(scanned.hash);
+        matches.files.push(scanned.to_file_info());
+        selected_files.push(scanned.clone());
     }
-    (matches, selected_entries)
+    (matches, selected_files)
 }

@@ -4,7 +4,6 @@
 //! lists until they are renumbered, and the caller skips it.
 
 use std::collections::HashMap;
-use std::num::NonZeroU32;
 use std::ops::Range;
 
 use smallvec::SmallVec;
@@ -13,62 +12,51 @@ use vesna_proto::Term;
 /// A file's position in the file table.
 pub(crate) type FileId = u32;
 
-#[derive(Default)]
+/// Growing one hash table of all terms would block its readers for 100 ms at a million files.
+const SHARD_COUNT: usize = 64;
+
+/// Most terms belong to few files, and four identifiers fit in place of a pointer.
+type Postings = SmallVec<[FileId; 4]>;
+
+#[derive(Clone)]
 pub(crate) struct TermIndex {
-    /// Most terms belong to few files, and four identifiers fit in place of a pointer.
-    postings: HashMap<Term, SmallVec<[FileId; 4]>>,
+    shards: Vec<HashMap<Term, Postings>>,
 }
 
-/// The terms of all files, in the order of the files.
-pub(crate) struct FileTerms {
-    /// Where the terms of each file start, and where those of the last one end.
-    offsets: Vec<usize>,
-    terms: Vec<NonZeroU32>,
-}
-
-impl FileTerms {
-    pub(crate) fn get(&self, id: FileId) -> &[NonZeroU32] {
-        &self.terms[self.offsets[id as usize]..self.offsets[id as usize + 1]]
+impl Default for TermIndex {
+    fn default() -> Self {
+        Self { shards: vec![HashMap::new(); SHARD_COUNT] }
     }
+}
+
+fn get_shard_index(term: Term) -> usize {
+    term.0.get() as usize % SHARD_COUNT
 }
 
 impl TermIndex {
     /// Adds the distinct `terms` of the file `id`, which is greater than every earlier one.
     pub(crate) fn insert(&mut self, id: FileId, terms: impl IntoIterator<Item = Term>) {
         for term in terms {
-            self.postings.entry(term).or_default().push(id);
+            self.shards[get_shard_index(term)].entry(term).or_default().push(id);
         }
+    }
+
+    fn get_postings(&self, term: Term) -> Option<&Postings> {
+        self.shards[get_shard_index(term)].get(&term)
     }
 
     pub(crate) fn contains(&self, term: Term, id: FileId) -> bool {
-        self.postings.get(&term).is_some_and(|ids| ids.binary_search(&id).is_ok())
-    }
-
-    /// Returns the terms of each of the `file_count` files, which is far faster than deriving them.
-    pub(crate) fn invert(&self, file_count: usize) -> FileTerms {
-        let mut offsets = vec![0; file_count + 1];
-        self.postings.values().flatten().for_each(|&id| offsets[id as usize] += 1);
-        let mut end = 0;
-        for offset in &mut offsets {
-            end += *offset;
-            *offset = end;
-        }
-        let mut terms = vec![NonZeroU32::MIN; end];
-        for (term, ids) in &self.postings {
-            for &id in ids {
-                offsets[id as usize] -= 1;
-                terms[offsets[id as usize]] = term.0;
-            }
-        }
-        FileTerms { offsets, terms }
+        self.get_postings(term).is_some_and(|ids| ids.binary_search(&id).is_ok())
     }
 
     /// Replaces each identifier by its element of `new_ids`, which preserves their order.
     pub(crate) fn renumber(&mut self, new_ids: &[Option<FileId>]) {
-        self.postings.retain(|_, ids| {
-            ids.retain(|id| new_ids[*id as usize].map(|new_id| *id = new_id).is_some());
-            !ids.is_empty()
-        });
+        for shard in &mut self.shards {
+            shard.retain(|_, ids| {
+                ids.retain(|id| new_ids[*id as usize].map(|new_id| *id = new_id).is_some());
+                !ids.is_empty()
+            });
+        }
     }
 
     /// Returns the files below `end_id` that have all of `terms`, from a position that `seed` selects.
@@ -91,7 +79,7 @@ impl TermIndex {
         terms: &[Term],
         range: Range<FileId>,
     ) -> impl Iterator<Item = FileId> + use<'_> {
-        let lists = terms.iter().map(|term| self.postings.get(term).map(SmallVec::as_slice));
+        let lists = terms.iter().map(|&term| self.get_postings(term).map(SmallVec::as_slice));
         let mut lists: SmallVec<[&[FileId]; 8]> = lists.collect::<Option<_>>().unwrap_or_default();
         lists.sort_unstable_by_key(|list| list.len());
         let mut candidate = range.start;
@@ -138,7 +126,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn intersection_and_inversion_equal_a_linear_scan(
+        fn intersection_equals_a_linear_scan(
             files in prop::collection::vec(any::<u8>(), 0..300),
             query: u8,
             start in 0u32..100,
@@ -152,13 +140,6 @@ mod tests {
             let expected: Vec<u32> = (start..end).filter(is_match).filter(|_| query != 0).collect();
             let found: Vec<u32> = index.intersect(&list_terms(query), start..end).collect();
             prop_assert_eq!(found, expected);
-
-            let file_terms = index.invert(files.len());
-            for (id, &mask) in (0..).zip(&files) {
-                let mut terms: Vec<Term> = file_terms.get(id).iter().copied().map(Term).collect();
-                terms.sort();
-                prop_assert_eq!(terms, list_terms(mask));
-            }
         }
     }
 }

@@ -4,40 +4,34 @@ use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 
 use vesna_proto::ContentHash;
-use walkdir::{DirEntry, WalkDir};
 
-use super::entry::Stamp;
-use super::fingerprint::Subject;
-use super::{Library, compute_file_hash, rules};
+use super::walk::{Item, walk_tree};
+use super::{Library, compute_file_hash};
 
 impl Library {
-    /// Returns whether a share withholds each new file with `hash`.
-    pub fn is_content_restricted(&self, hash: ContentHash) -> bool {
-        !self.index.restrictions.read().find_restrictions(Subject::Content(hash)).is_empty()
-    }
-
-    /// Passes `report_copy` each shared file that has one of the hashes of `sizes_by_hash`, and that
-    /// the index lacks. It walks all shares, and reads only unindexed files of those sizes.
+    /// Passes `report_copy` each file in a share that has one of the hashes of `sizes_by_hash`, and
+    /// that the cache lacks. It walks all shares, and reads only uncached files of those sizes.
     pub fn find_unindexed_copies(
         &self,
         sizes_by_hash: &HashMap<ContentHash, u64>,
         mut report_copy: impl FnMut(ContentHash, PathBuf),
     ) {
-        let (policy, sizes) = (self.get_policy(), HashSet::<_>::from_iter(sizes_by_hash.values()));
-        let is_cancelled = || self.schedule.lock().is_stopping;
-        for share in policy.shares().iter().filter(|_| !sizes.is_empty()) {
-            let is_included = |entry: &DirEntry| match entry.file_type().is_dir() {
-                true => !rules::is_data_directory(entry.path()),
-                false => entry.depth() == 0 || share.all_files || rules::is_recording(entry.path()),
-            };
-            let entries = WalkDir::new(&share.path).into_iter().filter_entry(is_included).flatten();
-            for path in entries.map(DirEntry::into_path).take_while(|_| !is_cancelled()) {
-                if Stamp::read(&path).is_some_and(|stamp| sizes.contains(&stamp.size))
-                    && policy.is_shared(&path)
-                    && !self
-                        .index
-                        .get_entry(path.as_os_str())
-                        .is_some_and(|entry| entry.is_unchanged_on_disk())
+        let sizes: HashSet<u64> = sizes_by_hash.values().copied().collect();
+        if sizes.is_empty() {
+            return;
+        }
+        let rules = self.get_rules();
+        let is_cancelled = || self.schedule.is_stopping();
+        let roots = rules.iter_shares().map(|share| &share.path);
+        for root in roots.filter(|root| rules.iter_enclosing_shares(root).count() == 1) {
+            for item in walk_tree(&rules, root, &|_| false).take_while(|_| !is_cancelled()) {
+                let Item::File(path, stamp) = item else { continue };
+                let table = self.table.read();
+                let cached = table.find_by_path(path.as_os_str()).and_then(|slot| slot.facts.get_content());
+                let is_cached = cached.is_some_and(|file| file.stamp.state() == stamp.state());
+                drop(table);
+                if sizes.contains(&stamp.size)
+                    && !is_cached
                     && let Ok(hash) = compute_file_hash(&path, is_cancelled)
                     && sizes_by_hash.contains_key(&hash)
                 {

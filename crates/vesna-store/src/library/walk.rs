@@ -1,4 +1,4 @@
-//! Lists what one share takes and what it leaves out. The scan and the preview both use it.
+//! Lists what the shares take and what they leave out. The scan and the preview both use it.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -6,98 +6,105 @@ use std::path::{Path, PathBuf};
 use vesna_proto::MAX_FILE_SIZE;
 use walkdir::{DirEntry, WalkDir};
 
-use super::entry::Stamp;
-use super::fingerprint::Subject;
 use super::omission::is_transient;
-use super::policy::{Policy, Rule, ShareRule};
-use super::{OmissionReason, rules};
+use super::rules::Rules;
+use super::stamp::Stamp;
+use super::state::ShareRule;
+use super::{OmissionReason, names};
 use crate::platform;
 
 pub(super) enum Item {
     File(PathBuf, Stamp),
     Omitted(PathBuf, OmissionReason),
-    /// A withdrawn file or directory, under its own name or a new one.
-    Withdrawn(PathBuf, Stamp),
-    /// A directory that is not entered until it is this share: see [`super::moved_shares`].
-    MovedShare(ShareRule),
     /// A path that cannot be read, and whether that may pass by itself.
     Unreadable(PathBuf, bool),
 }
 
-/// Walks one share. It follows no symbolic link, and leaves the shares inside it to their own walks.
-pub(super) struct Walk<'a> {
-    policy: &'a Policy,
-    all_files: bool,
+/// Walks `root` in its share, if it has one, and then each share below it. It follows no symbolic
+/// link. A share without `all_files` takes other files than recordings if `is_requested` holds.
+///
+/// `root` must be its own [`find_walk_root`].
+pub(super) fn walk_tree<'a>(
+    rules: &'a Rules,
     root: &'a Path,
-    /// `None` if the root is absent or leads elsewhere.
-    entries: Option<walkdir::IntoIter>,
-    /// The entered directories below the root that have a [`Stamp::file_id_hint`], with that hint.
-    pub(super) hinted_directories: Vec<(PathBuf, u64)>,
+    is_requested: &'a dyn Fn(&Path) -> bool,
+) -> impl Iterator<Item = Item> + 'a {
+    let outer_share = rules.iter_enclosing_shares(root).next().map(|share| (share, root));
+    let inner_shares = (rules.iter_shares())
+        .filter(move |share| share.path != root && share.path.starts_with(root))
+        .map(|share| (share, share.path.as_path()));
+    let walks = outer_share.into_iter().chain(inner_shares).filter(|(share, _)| share.is_present());
+    walks.flat_map(move |(share, root)| {
+        let entries = WalkDir::new(root).follow_root_links(false).into_iter();
+        Walk { rules, share, root, is_requested, entries }
+    })
 }
 
-/// Walks `root`, which is a share or lies in one, and then each share inside it.
-pub(super) fn walk_tree<'a>(policy: &'a Policy, root: &'a Path) -> impl Iterator<Item = Item> + 'a {
-    let inner_shares = (policy.shares().iter().enumerate())
-        .filter(move |(_, share)| share.path != root && share.path.starts_with(root))
-        .map(|(index, _)| Walk::new(policy, index));
-    let walk = policy.find_share(root).map(|index| Walk::start_at(policy, index, root));
-    walk.into_iter().chain(inner_shares).flatten()
+/// Returns `path`, or the outermost directory above it that the walk of its share does not enter.
+pub(super) fn find_walk_root<'a>(rules: &Rules, path: &'a Path) -> &'a Path {
+    let Some(share) = rules.iter_enclosing_shares(path).next() else { return path };
+    let is_entered = |directory: &Path| {
+        let first = WalkDir::new(directory).follow_root_links(false).max_depth(0).into_iter().next();
+        first.and_then(Result::ok).is_some_and(|entry| {
+            entry.file_type().is_dir() && check_entry(rules, share, &entry).is_ok()
+        })
+    };
+    let directories = path.ancestors().skip(1).take_while(|ancestor| ancestor.starts_with(&share.path));
+    directories.filter(|directory| !is_entered(directory)).last().unwrap_or(path)
 }
 
-impl<'a> Walk<'a> {
-    pub(super) fn new(policy: &'a Policy, share_index: usize) -> Self {
-        Self::start_at(policy, share_index, &policy.shares()[share_index].path)
+/// Checks all that does not depend on a file's name extension or its size.
+fn check_entry(rules: &Rules, share: &ShareRule, entry: &DirEntry) -> Result<(), OmissionReason> {
+    if entry.path().as_os_str() != share.path {
+        if rules.is_withdrawn(entry.path()) {
+            return Err(OmissionReason::Withdrawn);
+        }
+        names::check_name(entry.file_name().as_encoded_bytes())?;
+        if platform::has_hidden_attribute(entry) {
+            return Err(OmissionReason::Hidden);
+        }
     }
-
-    fn start_at(policy: &'a Policy, share_index: usize, root: &'a Path) -> Self {
-        let share = &policy.shares()[share_index];
-        let entries =
-            share.is_present().then(|| WalkDir::new(root).follow_root_links(false).into_iter());
-        Self { policy, all_files: share.all_files, root, entries, hinted_directories: Vec::new() }
+    match entry.file_type() {
+        kind if kind.is_file() => Ok(()),
+        kind if kind.is_symlink() => Err(OmissionReason::SymbolicLink),
+        kind if !kind.is_dir() => Err(OmissionReason::SpecialFile),
+        _ if names::is_data_directory(entry.path()) => Err(OmissionReason::DataDirectory),
+        _ => Ok(()),
     }
+}
 
-    /// Returns the item for `entry`, or `None` for a directory that is entered.
-    fn classify_entry(&mut self, entry: &DirEntry) -> walkdir::Result<Option<Item>> {
-        let path = entry.path();
-        let is_withdrawn = self.policy.get_rule(path.as_os_str()) == Some(Rule::Withdrawn);
-        if !is_withdrawn && let Err(reason) = self.check_entry(entry) {
-            return Ok(Some(Item::Omitted(path.into(), reason)));
+/// Walks a part of one share, and leaves the shares inside it to their own walks.
+struct Walk<'a> {
+    rules: &'a Rules,
+    share: &'a ShareRule,
+    root: &'a Path,
+    is_requested: &'a dyn Fn(&Path) -> bool,
+    entries: walkdir::IntoIter,
+}
+
+impl Walk<'_> {
+    /// Returns the item for `entry`, or `None` for a directory that is entered or is another share.
+    fn visit_entry(&mut self, entry: DirEntry) -> walkdir::Result<Option<Item>> {
+        let is_directory = entry.file_type().is_dir();
+        let is_other_share =
+            self.rules.get_share(entry.path()).is_some_and(|share| share.id != self.share.id);
+        let result = check_entry(self.rules, self.share, &entry);
+        if is_directory && (is_other_share || result.is_err()) {
+            self.entries.skip_current_dir();
+        }
+        if is_other_share || (is_directory && result.is_ok()) {
+            return Ok(None);
+        }
+        match result.and_then(|()| names::check_file_name(entry.path(), self.share.all_files)) {
+            Ok(()) => {}
+            Err(OmissionReason::NotRecording) if (self.is_requested)(entry.path()) => {}
+            Err(reason) => return Ok(Some(Item::Omitted(entry.into_path(), reason))),
         }
         let stamp = Stamp::new(&entry.metadata()?);
-        let is_renamed = |file_id| {
-            self.policy.is_withdrawn(Subject::FileId(file_id))
-                && !self.policy.is_shared_link(path, file_id)
-        };
-        Ok(if is_withdrawn || (entry.depth() > 0 && stamp.file_id().is_some_and(is_renamed)) {
-            Some(Item::Withdrawn(path.into(), stamp))
-        } else if entry.file_type().is_dir() {
-            let hint = stamp.file_id_hint().filter(|_| entry.depth() > 0);
-            self.hinted_directories.extend(hint.map(|hint| (path.into(), hint)));
-            (entry.depth() > 0)
-                .then(|| self.policy.find_moved_share(path, stamp))
-                .flatten()
-                .map(Item::MovedShare)
-        } else if stamp.size > MAX_FILE_SIZE {
-            Some(Item::Omitted(path.into(), OmissionReason::TooLarge))
-        } else {
-            Some(Item::File(path.into(), stamp))
-        })
-    }
-
-    fn check_entry(&self, entry: &DirEntry) -> Result<(), OmissionReason> {
-        if entry.depth() > 0 {
-            rules::check_name(entry.file_name().as_encoded_bytes())?;
-            if platform::has_hidden_attribute(entry) {
-                return Err(OmissionReason::Hidden);
-            }
+        if stamp.size > MAX_FILE_SIZE {
+            return Ok(Some(Item::Omitted(entry.into_path(), OmissionReason::TooLarge)));
         }
-        match entry.file_type() {
-            kind if kind.is_file() => rules::check_file_name(entry.path(), self.all_files),
-            kind if kind.is_symlink() => Err(OmissionReason::SymbolicLink),
-            kind if !kind.is_dir() => Err(OmissionReason::SpecialFile),
-            _ if rules::is_data_directory(entry.path()) => Err(OmissionReason::DataDirectory),
-            _ => Ok(()),
-        }
+        Ok(Some(Item::File(entry.into_path(), stamp)))
     }
 }
 
@@ -106,31 +113,14 @@ impl Iterator for Walk<'_> {
 
     fn next(&mut self) -> Option<Item> {
         loop {
-            let result = self.entries.as_mut()?.next()?.and_then(|entry| {
-                let is_other_share = entry.depth() > 0
-                    && matches!(
-                        self.policy.get_rule(entry.path().as_os_str()),
-                        Some(Rule::Share(_))
-                    );
-                let item = if is_other_share { Ok(None) } else { self.classify_entry(&entry) };
-                let is_entered = !is_other_share && matches!(item, Ok(None));
-                if entry.file_type().is_dir() && !is_entered {
-                    self.entries.iter_mut().for_each(walkdir::IntoIter::skip_current_dir);
-                }
-                item
-            });
-            match result {
-                Ok(None) => {}
+            let error = match self.entries.next()?.and_then(|entry| self.visit_entry(entry)) {
+                Ok(None) => continue,
                 Ok(item) => return item,
-                Err(error)
-                    if error.io_error().map(io::Error::kind) == Some(io::ErrorKind::NotFound) => {}
-                Err(error) => {
-                    let path = error.path().unwrap_or(self.root).into();
-                    return Some(Item::Unreadable(
-                        path,
-                        error.io_error().is_some_and(is_transient),
-                    ));
-                }
+                Err(error) => error,
+            };
+            if error.io_error().map(io::Error::kind) != Some(io::ErrorKind::NotFound) {
+                let path = error.path().unwrap_or(self.root).into();
+                return Some(Item::Unreadable(path, error.io_error().is_some_and(is_transient)));
             }
         }
     }

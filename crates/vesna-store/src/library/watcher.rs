@@ -1,32 +1,40 @@
-//! Learns from the operating system that something in a share has changed.
+//! Learns from the operating system which paths in the shares have changed.
 //!
-//! A notification only brings the next scan forward. Without a watcher, which a limit on inotify
-//! instances or watches may deny, changes are found by more frequent scans.
+//! Without a watcher, which a limit on inotify instances or watches may deny, changes are found by
+//! more frequent scans.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use notify::{Config, EventKindMask, RecommendedWatcher, RecursiveMode, Watcher as _};
 
-use super::entry::Stamp;
-use super::rules;
+use super::names;
+use super::rules::Rules;
 use super::schedule::Schedule;
+use super::stamp::Stamp;
+use crate::DOWNLOAD_DIRECTORY;
 
-/// A path, and where it led. A mount, an unmount or a replacement changes that without any
-/// notification, and ends the watches below it.
-type Target = (PathBuf, Option<(u64, u64)>);
+/// Where a path leads. A mount, an unmount or a replacement changes that without any notification,
+/// and ends the watches below it.
+type Location = Option<(u64, u64)>;
 
 pub(super) struct Watcher {
     /// It may lie in a share, and every chunk of a download changes it.
     data_directory: PathBuf,
     schedule: Arc<Schedule>,
-    /// The shares, as they were when the watch began.
-    roots: Vec<Target>,
+    /// The outermost shares.
+    watched_roots: BTreeSet<PathBuf>,
+    /// All shares, as they were when their watches began.
+    shares: BTreeMap<PathBuf, Location>,
     /// The directories inside the shares at which an absent disk may return.
-    mount_points: Vec<Target>,
+    mount_points: BTreeMap<PathBuf, Location>,
     watcher: Option<RecommendedWatcher>,
     is_incomplete: Arc<AtomicBool>,
+    /// When the shares are scanned if some part of them is not watched.
+    fallback_scan_at: Instant,
 }
 
 impl Watcher {
@@ -34,81 +42,103 @@ impl Watcher {
         Self {
             data_directory,
             schedule,
-            roots: Vec::new(),
-            mount_points: Vec::new(),
+            watched_roots: BTreeSet::new(),
+            shares: BTreeMap::new(),
+            mount_points: BTreeMap::new(),
             watcher: None,
             is_incomplete: Arc::default(),
+            fallback_scan_at: Instant::now(),
         }
     }
 
-    /// Watches `roots`, unless they are watched already.
-    pub(super) fn watch_roots(&mut self, roots: Vec<PathBuf>) {
-        if !self.has_target_moved() && self.roots.iter().map(|(root, _)| root).eq(&roots) {
+    /// Watches the shares of `rules`. Returns the paths that were not watched until now, and so
+    /// have to be scanned.
+    pub(super) fn update_watches(&mut self, rules: &Rules) -> Vec<PathBuf> {
+        let shares: BTreeMap<PathBuf, Location> =
+            rules.iter_shares().map(|share| (share.path.clone(), read_location(&share.path))).collect();
+        let moved_shares = (self.shares.iter())
+            .filter(|(path, old)| shares.get(*path).is_some_and(|new| new != *old));
+        let moved_mount_points =
+            self.mount_points.iter().filter(|(path, old)| read_location(path) != **old);
+        let moved_paths: Vec<PathBuf> =
+            moved_shares.chain(moved_mount_points).map(|(path, _)| path.clone()).collect();
+        let mut roots: Vec<&PathBuf> = shares.keys().collect();
+        roots.dedup_by(|path, earlier| path.starts_with(earlier));
+
+        let is_obsolete = |root: &PathBuf| {
+            roots.binary_search(&root).is_err() || moved_paths.iter().any(|path| path.starts_with(root))
+        };
+        for root in self.watched_roots.extract_if(.., is_obsolete) {
+            // The watch of a deleted directory has ended by itself.
+            let _ = self.watcher.as_mut().map(|watcher| watcher.unwatch(&root));
+        }
+        if self.watched_roots.is_empty() {
+            self.watcher = None;
+            self.is_incomplete = Arc::default();
+        }
+        let new_roots: Vec<PathBuf> =
+            roots.into_iter().filter(|root| !self.watched_roots.contains(*root)).cloned().collect();
+        new_roots.iter().for_each(|root| self.watch_root(root));
+        self.shares = shares;
+        self.mount_points.retain(|path, _| !moved_paths.contains(path));
+        new_roots
+    }
+
+    fn watch_root(&mut self, root: &Path) {
+        self.watched_roots.insert(root.to_owned());
+        if !names::is_canonical(root) {
             return;
         }
-        self.roots = roots.iter().map(|root| (root.clone(), read_location(root))).collect();
-        self.mount_points.clear();
-        self.watcher = None;
-        self.is_incomplete = Arc::default();
-        if roots.is_empty() {
-            return;
+        if self.watcher.is_none() {
+            let config =
+                Config::default().with_follow_symlinks(false).with_event_kinds(EventKindMask::CORE);
+            self.watcher = RecommendedWatcher::new(self.build_handler(), config).ok();
         }
-        let config =
-            Config::default().with_follow_symlinks(false).with_event_kinds(EventKindMask::CORE);
-        self.watcher = RecommendedWatcher::new(self.build_handler(roots.clone()), config).ok();
-        for root in roots.iter().filter(|root| rules::is_canonical(root)) {
-            let result =
-                self.watcher.as_mut().map(|watcher| watcher.watch(root, RecursiveMode::Recursive));
-            if !matches!(result, Some(Ok(()))) {
-                tracing::debug!("cannot watch a share; changes are found by periodic scans");
-                self.is_incomplete.store(true, Ordering::Relaxed);
-            }
+        let result = self.watcher.as_mut().map(|watcher| watcher.watch(root, RecursiveMode::Recursive));
+        if !matches!(result, Some(Ok(()))) {
+            tracing::debug!("cannot watch a share; changes are found by periodic scans");
+            self.is_incomplete.store(true, Ordering::Relaxed);
         }
     }
 
-    fn build_handler(
-        &self,
-        roots: Vec<PathBuf>,
-    ) -> impl Fn(notify::Result<notify::Event>) + Send + use<> {
+    fn build_handler(&self) -> impl Fn(notify::Result<notify::Event>) + Send + use<> {
         let data_directory = self.data_directory.clone();
+        let download_directory = data_directory.join(DOWNLOAD_DIRECTORY);
         let (schedule, is_incomplete) = (self.schedule.clone(), self.is_incomplete.clone());
-        move |result| {
-            let is_relevant = |path: &PathBuf| {
-                let parent = path.parent().unwrap_or(path);
-                let is_in_share = |root: &PathBuf| {
-                    path.starts_with(root) && rules::is_visible_below(root, parent)
-                };
-                !path.starts_with(&data_directory) && roots.iter().any(is_in_share)
-            };
+        move |result| match result {
+            Ok(event) if event.need_rescan() => schedule.report_overflow(),
+            Ok(event) => {
+                for path in &event.paths {
+                    if !path.starts_with(&data_directory) || path.starts_with(&download_directory) {
+                        schedule.report_change(path);
+                    }
+                }
+            }
             // The limit on watches can also be reached later, when a directory is created.
-            is_incomplete.fetch_or(result.is_err(), Ordering::Relaxed);
-            if result
-                .ok()
-                .is_none_or(|event| event.need_rescan() || event.paths.iter().any(is_relevant))
-            {
-                schedule.report_change();
+            Err(_) => {
+                is_incomplete.store(true, Ordering::Relaxed);
+                schedule.report_overflow();
             }
         }
     }
 
-    pub(super) fn set_mount_points(&mut self, paths: impl IntoIterator<Item = PathBuf>) {
-        self.mount_points =
-            paths.into_iter().map(|path| (path.clone(), read_location(&path))).collect();
+    pub(super) fn set_mount_points(&mut self, paths: BTreeSet<PathBuf>) {
+        self.mount_points.retain(|path, _| paths.contains(path));
+        for path in paths {
+            self.mount_points.entry(path).or_insert_with_key(|path| read_location(path));
+        }
     }
 
-    /// Returns whether a share or a mount point leads elsewhere than when it was recorded.
-    pub(super) fn has_target_moved(&self) -> bool {
-        let mut targets = self.roots.iter().chain(&self.mount_points);
-        targets.any(|(path, location)| read_location(path) != *location)
+    pub(super) fn set_fallback_scan(&mut self, time: Instant) {
+        self.fallback_scan_at = time;
     }
 
-    /// Returns whether some part of a share is not watched.
-    pub(super) fn is_incomplete(&self) -> bool {
-        self.is_incomplete.load(Ordering::Relaxed)
+    pub(super) fn is_fallback_scan_due(&self) -> bool {
+        self.is_incomplete.load(Ordering::Relaxed) && self.fallback_scan_at <= Instant::now()
     }
 }
 
-fn read_location(path: &Path) -> Option<(u64, u64)> {
+fn read_location(path: &Path) -> Location {
     path.symlink_metadata().ok().map(|metadata| Stamp::new(&metadata).location())
 }
 
@@ -118,11 +148,11 @@ mod tests {
 
     #[test]
     fn watch_limit_that_is_reached_later_makes_the_watcher_incomplete() {
-        let watcher = Watcher::new("/data".into(), Arc::new(Schedule::new(Arc::default())));
-        let handle_event = watcher.build_handler(vec!["/share".into()]);
+        let watcher = Watcher::new("/data".into(), Arc::default());
+        let handle_event = watcher.build_handler();
         handle_event(Ok(notify::Event::default().add_path("/share/new".into())));
-        assert!(!watcher.is_incomplete());
+        assert!(!watcher.is_fallback_scan_due());
         handle_event(Err(notify::Error::new(notify::ErrorKind::MaxFilesWatch)));
-        assert!(watcher.is_incomplete());
+        assert!(watcher.is_fallback_scan_due());
     }
 }

@@ -12,7 +12,7 @@ use vesna_proto::Tags;
 
 use super::shadowed::ShownText;
 use super::{Field, RawTags, UNCHECKED, containers, is_blank, libraries};
-use crate::library::rules;
+use crate::library::names;
 use crate::panic::confine_panic;
 
 /// The longest text that is shown, in bytes.
@@ -152,7 +152,7 @@ pub(super) fn read_disclosures(
 
     let shown_text = ShownText::new(raw_tags.as_ref(), tags);
     let Some(mut raw_tags) = add_skipped_fields(file, raw_tags, searches_audio)
-        .filter(|raw_tags| rules::is_recording(path) && is_format_known(file, raw_tags))
+        .filter(|raw_tags| names::is_recording(path) && is_format_known(file, raw_tags))
     else {
         return vec![Disclosure {
             kind: Unchecked,

@@ -1,0 +1,345 @@
+//! The commands that accept files.
+//!
+//! A command first stores its share and all that offers less. It then hashes its files without a
+//! lock, and accepts them in one transaction. If it is interrupted, they are pending.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::ContentHash;
+
+use super::cache::ScannedFile;
+use super::hashing::Progress;
+use super::request::{Candidate, Request, RequestKind};
+use super::scan::{Absence, classify_absence};
+use super::schedule::CommandScope;
+use super::stamp::Stamp;
+use super::state::{Entry, ShareRule};
+use super::status::{Observation, Offer};
+use super::transaction::Transaction;
+use super::{Library, OmissionReason, ShareOptions, Totals, names};
+use crate::{Error, IndexProgress};
+
+/// The result of [`Library::add_share`] and [`Library::accept_files`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acceptance {
+    /// The canonical form of the path that was named.
+    #[serde(serialize_with = "super::paths::serialize_path_lossily")]
+    pub path: PathBuf,
+    /// The share that takes it.
+    pub share_path: PathBuf,
+    /// The files that this command has accepted.
+    pub accepted: Totals,
+    /// The files that are now offered at and below `path`.
+    pub offered: Totals,
+    /// The number of paths there that are not, for each reason.
+    pub skipped: BTreeMap<OmissionReason, u64>,
+    /// The final progress.
+    #[serde(skip)]
+    pub progress: IndexProgress,
+}
+
+/// A hashed file, without its tags.
+pub(super) struct HashedFile {
+    pub(super) path: Arc<OsStr>,
+    pub(super) hash: ContentHash,
+    pub(super) stamp: Stamp,
+    pub(super) is_flagged: bool,
+}
+
+impl From<&ScannedFile> for HashedFile {
+    fn from(file: &ScannedFile) -> Self {
+        Self { path: file.path.clone(), hash: file.hash(), stamp: file.stamp, is_flagged: file.needs_review }
+    }
+}
+
+/// The result of [`ShareRule::read_device`] for each share that a transaction has looked at.
+#[derive(Default)]
+pub(super) struct ShareDevices(HashMap<u32, Option<u64>>);
+
+impl ShareDevices {
+    pub(super) fn get_device(&mut self, share: &ShareRule) -> Option<u64> {
+        *self.0.entry(share.id).or_insert_with(|| share.read_device())
+    }
+}
+
+impl Library {
+    /// Shares a directory or a file, or changes the options of its share, and accepts its pending
+    /// files. It returns when they are hashed, stored and offered.
+    pub fn add_share(&self, path: &Path, options: ShareOptions) -> Result<Acceptance, Error> {
+        self.add_share_with_progress(path, options, &|_| {})
+    }
+
+    /// Like [`Self::add_share`]. It first calls `report_progress` once the share is stored.
+    pub fn add_share_with_progress(
+        &self,
+        path: &Path,
+        options: ShareOptions,
+        report_progress: &(dyn Fn(IndexProgress) + Sync),
+    ) -> Result<Acceptance, Error> {
+        let request = self.resolve_request(RequestKind::Share, path, options)?;
+        self.run_request(request, &Progress::new(report_progress))
+    }
+
+    /// Accepts the pending files at and below `path`, which a share must take.
+    pub fn accept_files(
+        &self,
+        path: &Path,
+        options: ShareOptions,
+        report_progress: &(dyn Fn(IndexProgress) + Sync),
+    ) -> Result<Acceptance, Error> {
+        let request = self.resolve_request(RequestKind::Accept, path, options)?;
+        self.run_request(request, &Progress::new(report_progress))
+    }
+
+    fn run_request(&self, mut request: Request, progress: &Progress<'_>) -> Result<Acceptance, Error> {
+        let root = request.root.clone();
+        let shown_files = request.options.previewed.then(|| self.previewed_files.lock().clone());
+        let scope = CommandScope { root: root.clone(), named_paths: request.named_paths.clone() };
+        let command = self.schedule.start_command(scope);
+
+        let mut transaction = self.begin_transaction();
+        request.first_serial = transaction.serial();
+        let old_rules = self.get_rules();
+        let share = request.update_rules(&mut transaction.rules)?;
+        let mut read_states = transaction.withdraw_paths(&request.options.exclude).read_states;
+        if transaction.rules != *old_rules {
+            transaction.apply_share_options(&root, &old_rules);
+            transaction.changed_roots.push(root.clone());
+        }
+        transaction.commit()?;
+        progress.update(|_| {});
+
+        // An excluded file may have moved since the preview showed it.
+        let mut excluded_files = Vec::new();
+        if let Some(shown_files) = &shown_files {
+            excluded_files = shown_files.find_moved_files(&root, &request.options.exclude);
+        }
+        for path in &request.options.exclude {
+            excluded_files.extend(self.list_unread_files(path, &mut read_states).map(|file| (path.clone(), file)));
+        }
+        self.exclude_unread_files(excluded_files, || self.schedule.is_stopping());
+        self.index_path(&root, progress)?;
+
+        let mut transaction = self.begin_transaction();
+        let files = self.iter_slots(Some(&root), |slot| {
+            let is_current = slot.facts.observation == Observation::Current;
+            let file = slot.facts.scanned.as_ref().filter(|_| is_current)?;
+            let is_unchanged = slot.facts.entry.is_some_and(|entry| entry.modified_ns == file.stamp.modified_ns);
+            (slot.status.offer != Offer::ByName || !is_unchanged).then(|| HashedFile::from(file))
+        });
+        let is_shown =
+            |file: &HashedFile| shown_files.as_ref().is_none_or(|shown| shown.contains(file.stamp));
+        let (mut accepted, mut devices) = (Totals::default(), ShareDevices::default());
+        for file in files.filter(is_shown) {
+            if transaction.accept_candidate(&request, &file, &mut devices) {
+                accepted.add_file(file.stamp.size);
+            }
+        }
+        if request.options.auto == Some(true)
+            && let Some(share) = transaction.rules.get_share(&root).filter(|share| !share.is_file)
+        {
+            let share = ShareRule { is_auto: true, ..share.clone() };
+            transaction.rules.insert_share(share);
+        }
+        transaction.commit()?;
+        if shown_files.is_some() {
+            *self.previewed_files.lock() = Arc::default();
+        }
+        self.describe_accepted_files(&root);
+        drop(command);
+        self.events.push(crate::Event::LibraryChanged);
+        Ok(self.summarize_path(root, share.path, accepted, progress.get_sums()))
+    }
+
+    /// Scans `root`, and reads its unread files without a quiet period.
+    fn index_path(&self, root: &Path, progress: &Progress<'_>) -> Result<(), Error> {
+        self.scan_paths(Some(&[root.to_owned()]));
+        let (mut unread_paths, mut current_count) = (Vec::new(), 0);
+        let slots = self.iter_slots(Some(root), |slot| match slot.facts.observation {
+            Observation::Unread(_) => Some(Some(slot.path.clone())),
+            Observation::Current => Some(None),
+            _ => None,
+        });
+        for slot in slots {
+            match slot {
+                Some(path) => unread_paths.push(path),
+                None => current_count += 1,
+            }
+        }
+        progress.update(|progress| {
+            progress.indexed_file_count = current_count;
+            progress.total_file_count = current_count + unread_paths.len() as u64;
+        });
+        self.read_files(unread_paths, progress);
+        if self.schedule.is_stopping() {
+            return Err(Error::ShareIsIndexing { path: root.to_owned() });
+        }
+        Ok(())
+    }
+
+    /// Derives the tags and the terms that the entries at and below `root` lack, as downloads do.
+    pub(super) fn describe_accepted_files(&self, root: &Path) {
+        let paths: Vec<PathBuf> = self
+            .iter_slots(Some(root), |slot| {
+                let (entry, file) = slot.facts.entry.zip(slot.facts.get_content())?;
+                (entry.hash == file.hash() && !file.describes(&entry)).then(|| slot.path().to_owned())
+            })
+            .collect();
+        if !paths.is_empty() {
+            self.scan_paths(Some(&[root.to_owned()]));
+            let paths = paths.iter().map(|path| path.as_os_str().into()).collect();
+            self.read_files(paths, &Progress::new(&|_| {}));
+        }
+    }
+
+    fn summarize_path(
+        &self,
+        path: PathBuf,
+        share_path: PathBuf,
+        accepted: Totals,
+        mut progress: IndexProgress,
+    ) -> Acceptance {
+        let (mut offered, mut skipped) = (Totals::default(), BTreeMap::new());
+        let slots = self.iter_slots(Some(&path), |slot| Some((slot.status, slot.facts.entry)));
+        for (status, entry) in slots {
+            if let Some(entry) = entry.filter(|_| status.offer == Offer::ByName) {
+                offered.add_file(entry.size);
+            } else if let Some(reason) = status.reason {
+                *skipped.entry(reason).or_default() += 1;
+            }
+        }
+        progress.indexed_file_count = offered.file_count;
+        progress.skipped_file_count = skipped.values().sum();
+        progress.total_file_count = offered.file_count + progress.skipped_file_count;
+        Acceptance { path, share_path, accepted, offered, skipped, progress }
+    }
+
+    /// Accepts the one file at the canonical `path` if it has `hash`, a share takes it, and neither
+    /// is excluded. Returns whether it has an entry then.
+    pub fn accept_verified_file(&self, path: &Path, hash: ContentHash) -> Result<bool, Error> {
+        self.index_path(path, &Progress::new(&|_| {}))?;
+        let mut transaction = self.begin_transaction();
+        let table = self.table.read();
+        let content = table.find_by_path(path.as_os_str()).and_then(|slot| slot.facts.get_content());
+        let file = content.filter(|file| file.hash() == hash).map(HashedFile::from);
+        drop(table);
+        let is_taken = transaction.rules.find_share(path).is_some_and(|share| share.takes_path(path));
+        let Some(file) = file.filter(|_| is_taken && transaction.find_exclusion(&hash).is_none()) else {
+            return Ok(false);
+        };
+        transaction.insert_entry(&file, &mut ShareDevices::default());
+        transaction.effect.is_auto = true;
+        transaction.commit()?;
+        self.describe_accepted_files(path);
+        Ok(true)
+    }
+}
+
+impl ShareRule {
+    /// Returns whether a command on a directory takes the file at `path`, going by names alone.
+    pub(super) fn takes_path(&self, path: &Path) -> bool {
+        names::is_visible_below(&self.path, path) && names::check_file_name(path, self.all_files).is_ok()
+    }
+}
+
+impl Transaction<'_> {
+    /// Accepts `file` if `request` does, and returns whether that offers it anew.
+    fn accept_candidate(&mut self, request: &Request, file: &HashedFile, devices: &mut ShareDevices) -> bool {
+        let path = Path::new(&file.path);
+        let Some(share) = self.rules.find_share(path) else { return false };
+        let table = self.library.table.read();
+        let slot = table.find_by_path(&file.path);
+        let entry = slot.and_then(|slot| slot.facts.entry);
+        let was_offered = slot.is_some_and(|slot| slot.status.offer == Offer::ByName);
+        let accepted_content = table.find_known_path(path).and_then(|known| known.accepted_content);
+        drop(table);
+        let candidate = Candidate {
+            path,
+            stamp: file.stamp,
+            hash: Some(file.hash),
+            entry,
+            exclusion: self.find_exclusion(&file.hash),
+            was_accepted: accepted_content == Some(self.rules.key.hash_content(&file.hash)),
+            has_shared_type: share.takes_path(path),
+            is_download: self.library.is_download(path, Some(&file.hash)),
+            is_flagged: file.is_flagged,
+        };
+        let result = request.check_candidate(&candidate);
+        if let Some(old) = &candidate.exclusion {
+            let new = request.reduce_exclusion(path, old);
+            // Only an accepted file ends the last part of an exclusion.
+            if new.as_ref() != Some(old) && (new.is_some() || result.is_ok()) {
+                self.exclusions.insert(file.hash, new);
+            } else if new.is_none() && !old.paths.is_empty() {
+                self.exclusions.insert(file.hash, Some(super::state::Exclusion { paths: Vec::new(), ..old.clone() }));
+            }
+        }
+        if result.is_err() {
+            return false;
+        }
+        self.insert_entry(file, devices);
+        let is_new = entry.is_none_or(|entry| entry.hash != file.hash) || candidate.exclusion.is_some();
+        is_new && !was_offered
+    }
+
+    /// Adds the entry for `file`. It takes the place of those with its hash whose files are deleted.
+    pub(super) fn insert_entry(&mut self, file: &HashedFile, devices: &mut ShareDevices) {
+        let path = Path::new(&file.path);
+        let share_device = self.rules.find_share(path).and_then(|share| devices.get_device(share));
+        let entry = Entry {
+            hash: file.hash,
+            size: file.stamp.size,
+            modified_ns: file.stamp.modified_ns,
+            directory_depth: self.rules.get_directory_depth(path),
+            is_on_inner_disk: share_device.is_some_and(|device| device != file.stamp.device),
+        };
+        let table = self.library.table.read();
+        let slot = table.find_by_path(&file.path);
+        if slot.is_none_or(|slot| slot.status.offer != Offer::ByName) {
+            self.effect.accepted.push(file.hash);
+        }
+        let old_hash = slot.and_then(|slot| Some(slot.facts.entry?.hash));
+        self.effect.replaced.extend(old_hash.filter(|&hash| hash != file.hash));
+        if table.find_known_path(path).is_some() {
+            self.known_paths.push((self.rules.key.hash_path(path), None));
+        }
+        let other_entries: Vec<(Arc<OsStr>, Option<Entry>)> = (table.find_entries(&file.hash))
+            .filter(|slot| slot.path != file.path)
+            .map(|slot| (slot.path.clone(), slot.facts.entry))
+            .collect();
+        drop(table);
+        for (other_path, other_entry) in other_entries {
+            let old_path = Path::new(&other_path);
+            let is_absent = old_path.symlink_metadata().is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound);
+            if is_absent
+                && let Some(share) = self.rules.find_share(old_path)
+                && let Absence::Deleted = classify_absence(old_path, other_entry.as_ref(), devices.get_device(share))
+            {
+                self.entries.push((other_path, None));
+            }
+        }
+        self.entries.push((file.path.clone(), Some(entry)));
+    }
+
+    /// Makes the entries at and below `root` agree with the options that have changed there.
+    fn apply_share_options(&mut self, root: &Path, old_rules: &super::rules::Rules) {
+        let entries = self.library.iter_slots(Some(root), |slot| Some((slot.path.clone(), slot.facts.entry?)));
+        let mut dropped_entries = Vec::new();
+        for (key, entry) in entries {
+            let path = Path::new(&key);
+            let Some(share) = self.rules.find_share(path) else { continue };
+            let was_taken = old_rules.find_share(path).is_some_and(|old| old.takes_path(path));
+            let directory_depth = self.rules.get_directory_depth(path);
+            if was_taken && !share.takes_path(path) {
+                dropped_entries.push((key, entry));
+            } else if directory_depth != entry.directory_depth {
+                self.entries.push((key, Some(Entry { directory_depth, ..entry })));
+            }
+        }
+        self.remove_entries(dropped_entries);
+    }
+}

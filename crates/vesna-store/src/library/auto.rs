@@ -1,0 +1,80 @@
+//! `--auto`: the standing choice to accept the new recordings of one share.
+//!
+//! It accepts only finished, unflagged recordings at new, unexcluded paths on the share's own disk.
+//! It records each path that it declines, so that an edit of that file is not new.
+
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::path::Path;
+use std::sync::Arc;
+
+use super::acceptance::{HashedFile, ShareDevices};
+use super::file_table::FileTable;
+use super::state::{KnownPath, ShareRule};
+use super::status::Observation;
+use super::{Library, names};
+
+impl FileTable {
+    /// Returns the share that decides automatically on a file without an entry at `path`.
+    pub(super) fn find_auto_share(&self, path: &Path) -> Option<&ShareRule> {
+        let share = self.rules().find_share(path).filter(|share| share.is_auto)?;
+        let is_eligible = names::is_recording(path)
+            && share.takes_path(path)
+            && self.find_known_path(path).is_none();
+        is_eligible.then_some(share)
+    }
+
+    /// An empty file is what a recorder creates before it begins.
+    fn find_auto_candidate(&self, path: &OsStr) -> Option<(HashedFile, ShareRule)> {
+        let facts = &self.find_by_path(path)?.facts;
+        if facts.entry.is_some() || facts.observation != Observation::Current {
+            return None;
+        }
+        let file = facts.scanned.as_ref().filter(|file| file.stamp.size > 0)?;
+        Some((file.into(), self.find_auto_share(Path::new(path))?.clone()))
+    }
+}
+
+impl Library {
+    /// Accepts or declines those of `paths` that are hashed, new, and in a share with `--auto`.
+    pub(super) fn accept_automatically(&self, mut paths: BTreeSet<Arc<OsStr>>) {
+        paths.retain(|path| self.table.read().find_auto_candidate(path).is_some());
+        if paths.is_empty() {
+            return;
+        }
+        let mut transaction = self.begin_transaction();
+        let mut devices = ShareDevices::default();
+        for key in &paths {
+            let path = Path::new(key);
+            let candidate = self.table.read().find_auto_candidate(key);
+            let Some((file, share)) = candidate else { continue };
+            // A command may be about to exclude the content, and scans its root again at its end.
+            if self.schedule.has_command(|root| path.starts_with(root)) {
+                continue;
+            }
+            let Some(stamp) = super::stamp::Stamp::read(path) else { continue };
+            if stamp.state() != file.stamp.state() {
+                continue;
+            }
+            let is_accepted = !file.is_flagged
+                && devices.get_device(&share) == Some(stamp.device)
+                && transaction.find_exclusion(&file.hash).is_none()
+                && !self.is_download(path, Some(&file.hash));
+            if is_accepted {
+                transaction.insert_entry(&file, &mut devices);
+                transaction.effect.is_auto = true;
+            } else {
+                let key = transaction.rules.key.hash_path(path);
+                transaction.known_paths.push((key, Some(KnownPath { accepted_content: None })));
+            }
+        }
+        let is_stored = transaction.commit().is_ok();
+        for path in paths.iter().map(Path::new) {
+            if is_stored {
+                self.describe_accepted_files(path);
+            } else {
+                self.schedule.request_retry(path);
+            }
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The accepted files, as the deposit and the collections see them.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use vesna_proto::{ContentHash, FileInfo};
+
+use super::Library;
+use super::cache::describe_path;
+use super::file_table::Slot;
+use super::status::EntryState;
+
+/// An accepted file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LibraryEntry {
+    /// Its description, which has tags only while the scan's cache has the file.
+    pub file: FileInfo,
+    /// Its canonical path.
+    pub path: PathBuf,
+    /// What has become of it.
+    pub state: EntryState,
+}
+
+impl LibraryEntry {
+    fn from_slot(slot: &Slot) -> Option<Self> {
+        let (entry, state) = slot.facts.entry.zip(slot.status.entry_state)?;
+        let mut file = describe_path(slot.path(), entry.directory_depth, entry.hash, entry.size);
+        if let Some(scanned) = slot.facts.scanned.as_ref().filter(|file| file.hash() == entry.hash) {
+            file.tags = scanned.tags.as_deref().cloned().unwrap_or_default();
+        }
+        Some(Self { file, path: slot.path().to_owned(), state })
+    }
+}
+
+impl Library {
+    /// Returns the entry at the canonical `path`.
+    pub fn get_entry(&self, path: &Path) -> Option<LibraryEntry> {
+        LibraryEntry::from_slot(self.table.read().find_by_path(path.as_os_str())?)
+    }
+
+    /// Returns whether the entry at the canonical `path` has `hash`.
+    pub fn is_accepted(&self, path: &Path, hash: &ContentHash) -> bool {
+        self.table.read().find_entries(hash).any(|slot| slot.path() == path)
+    }
+
+    /// Returns the entry with `hash` that has the first state, and of those the first path.
+    pub fn find_entry(&self, hash: &ContentHash) -> Option<LibraryEntry> {
+        let table = self.table.read();
+        let slots = table.find_entries(hash);
+        LibraryEntry::from_slot(slots.min_by_key(|slot| (slot.status.entry_state, &slot.path))?)
+    }
+
+    /// Returns the paths of the entries with `hash`.
+    pub fn list_own_paths(&self, hash: &ContentHash) -> Vec<PathBuf> {
+        self.table.read().find_entries(hash).map(|slot| slot.path().to_owned()).collect()
+    }
+
+    /// Passes each entry at and below `root` to `visit`, in the order of the paths, without a lock.
+    pub fn visit_entries(&self, root: Option<&Path>, visit: impl FnMut(LibraryEntry)) {
+        self.iter_slots(root, LibraryEntry::from_slot).for_each(visit);
+    }
+
+    /// Returns whether `hash` is excluded, with or without an entry.
+    pub fn is_content_withdrawn(&self, hash: &ContentHash) -> bool {
+        self.table.read().find_exclusion(hash).is_some()
+    }
+
+    /// Returns the current revision, and the hashes whose entries, descriptions or exclusions have
+    /// changed after `revision`. If those are `None`, any may have.
+    pub fn list_changes(&self, revision: u64) -> (u64, Option<Vec<ContentHash>>) {
+        let table = self.table.read();
+        (table.revision(), table.list_changes(revision))
+    }
+
+    /// Walks all shares anew, and returns whether that has finished within `timeout`. It does not
+    /// wait for hashing.
+    pub fn refresh_index(&self, timeout: Duration) -> bool {
+        self.schedule.wait_for_full_scan(timeout)
+    }
+}

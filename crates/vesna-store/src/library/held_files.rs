@@ -1,0 +1,139 @@
+//! The files that the library reads and serves by hash for another owner: the downloads.
+//!
+//! The library stores nothing about them but their hashes and trees in its cache. Their owner
+//! tells it at each start which they are.
+
+use std::ffi::OsStr;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use vesna_proto::ContentHash;
+
+use super::Library;
+use super::cache::ScannedFile;
+use super::stamp::Stamp;
+use super::status::{HeldFile, Observation};
+
+/// Tells the library which files are downloads. It may read the library, but not run a command.
+pub trait DownloadLookup: Send + Sync {
+    /// Returns whether a download has the canonical `path`, even if it was edited, or has `hash`.
+    fn is_download(&self, path: &Path, hash: Option<&ContentHash>) -> bool;
+
+    /// Returns whether a download may have `size`, in bytes. A preview hashes only such files.
+    fn has_download_size(&self, size: u64) -> bool;
+
+    /// Returns whether the directory `path` came with a download, so that sharing it names its files.
+    fn is_download_directory(&self, _path: &Path) -> bool {
+        false
+    }
+}
+
+impl Library {
+    /// Sets what tells downloads from the user's own files.
+    pub fn set_download_lookup(&self, lookup: Weak<dyn DownloadLookup>) {
+        *self.download_lookup.write() = Some(lookup);
+    }
+
+    fn ask_download_lookup(&self, ask: impl FnOnce(&dyn DownloadLookup) -> bool) -> bool {
+        let lookup = self.download_lookup.read().clone();
+        // Once the owner is gone, the node is stopping, and no file is known to be the user's own.
+        lookup.is_some_and(|lookup| lookup.upgrade().is_none_or(|lookup| ask(&*lookup)))
+    }
+
+    pub(super) fn is_download(&self, path: &Path, hash: Option<&ContentHash>) -> bool {
+        self.ask_download_lookup(|lookup| lookup.is_download(path, hash))
+    }
+
+    pub(super) fn has_download_size(&self, size: u64) -> bool {
+        self.ask_download_lookup(|lookup| lookup.has_download_size(size))
+    }
+
+    pub(super) fn is_download_directory(&self, path: &Path) -> bool {
+        self.ask_download_lookup(|lookup| lookup.is_download_directory(path))
+    }
+
+    /// Lets [`Self::find_file`] find the file at the canonical `path` while it has `hash`, and
+    /// serves it by hash until `offered_until_unix_s`. It is hashed if the cache lacks it.
+    pub fn hold_file(&self, path: &Path, hash: ContentHash, offered_until_unix_s: Option<u64>) {
+        let mut needs_scan = false;
+        self.table.write().update_slot(&path.as_os_str().into(), |facts| {
+            facts.held = Some(Box::new(HeldFile { hash, offered_until_unix_s }));
+            facts.is_download = true;
+            needs_scan = facts.get_content().is_none();
+        });
+        if needs_scan {
+            self.schedule.report_change(path);
+        }
+        self.announce_changes();
+    }
+
+    /// Like [`Self::hold_file`], for a file that is known to have `hash`. Its tree is moved from
+    /// `tree_path`, unless the library has it already.
+    pub fn hold_verified_file(
+        &self,
+        path: &Path,
+        hash: ContentHash,
+        offered_until_unix_s: Option<u64>,
+        tree_path: Option<&Path>,
+    ) -> io::Result<()> {
+        let stamp = Stamp::read(path).ok_or(io::ErrorKind::NotFound)?;
+        let _trees = self.cache.retain_trees();
+        if stamp.has_stored_tree() {
+            if let Some(tree_path) = tree_path {
+                self.cache.install_tree(tree_path, &hash)?;
+            } else if !self.cache.get_tree_path(&hash).exists() {
+                self.hold_file(path, hash, offered_until_unix_s);
+                return Ok(());
+            }
+        }
+        let mut table = self.table.write();
+        let facts = table.find_by_path(path.as_os_str()).map(|slot| &slot.facts);
+        let cached = facts.and_then(|facts| facts.scanned.clone()).filter(|file| file.hash() == hash);
+        let file = ScannedFile { stamp, ..cached.unwrap_or_else(|| ScannedFile::new(path.as_os_str().into(), hash, stamp)) };
+        let terms = file.extract_terms();
+        table.insert_scanned_file(file, terms, |facts| {
+            facts.held = Some(Box::new(HeldFile { hash, offered_until_unix_s }));
+            facts.is_download = true;
+            facts.observation = Observation::Current;
+        });
+        drop(table);
+        self.append_cache_records();
+        self.announce_changes();
+        Ok(())
+    }
+
+    /// Holds the file that has moved from `old_path` to `new_path` under its new path.
+    pub fn move_held_file(&self, old_path: &Path, new_path: &Path) {
+        let table = self.table.read();
+        let held = table.find_by_path(old_path.as_os_str()).and_then(|slot| slot.facts.held.clone());
+        drop(table);
+        if let Some(held) = held {
+            self.release_file(old_path);
+            self.hold_file(new_path, held.hash, held.offered_until_unix_s);
+        }
+    }
+
+    /// Ends [`Self::hold_file`]. Unless a share has `path`, it soon leaves the cache with its tree.
+    pub fn release_file(&self, path: &Path) {
+        self.table.write().update_slot(&path.as_os_str().into(), |facts| facts.held = None);
+        self.close_files();
+        self.schedule.report_change(path);
+        self.request_purge();
+        self.announce_changes();
+    }
+
+    pub(super) fn end_held_offer(&self, path: &Arc<OsStr>) {
+        let is_held = self.table.read().find_by_path(path).is_some_and(|slot| slot.facts.held.is_some());
+        if is_held {
+            self.table.write().update_slot(path, |facts| {
+                facts.held.iter_mut().for_each(|held| held.offered_until_unix_s = None);
+            });
+        }
+    }
+
+    /// Returns the path at which the tree of `hash` is stored, if the library has such a file.
+    pub(crate) fn get_tree_path(&self, hash: &ContentHash) -> PathBuf {
+        self.cache.get_tree_path(hash)
+    }
+}

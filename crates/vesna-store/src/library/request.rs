@@ -1,0 +1,206 @@
+//! What a command asks for, and which files it therefore accepts. A preview shares both.
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::ContentHash;
+
+use super::fingerprint::Fingerprint;
+use super::paths::{resolve_path, respell_below, restore_case};
+use super::rules::{Coverage, Rules};
+use super::stamp::Stamp;
+use super::state::{Entry, Exclusion, ShareRule};
+use super::walk::find_walk_root;
+use super::{Library, OmissionReason, names};
+use crate::Error;
+
+/// The options of a command. An absent one keeps the value that applies to the path now.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ShareOptions {
+    /// Whether files that are not recordings are accepted. A new directory's default is `false`.
+    pub all_files: Option<bool>,
+    /// Whether the names of the directories below the share are sent. The default is `true`.
+    pub directory_names: Option<bool>,
+    /// Whether new recordings are accepted without a command. A new share's default is `false`.
+    pub auto: Option<bool>,
+    /// Files and directories in the share that are withdrawn before anything is offered.
+    #[serde(with = "crate::path_format::list")]
+    pub exclude: Vec<PathBuf>,
+    /// Files and directories in the share that the command names too. A directory that is not
+    /// withdrawn stands for each file in it.
+    #[serde(with = "crate::path_format::list")]
+    pub include: Vec<PathBuf>,
+    /// Whether the downloads that are now in the share are accepted.
+    pub downloads: bool,
+    /// Whether files with flagged metadata are accepted.
+    pub accepts_flagged: bool,
+    /// Whether only those files are accepted that the last preview showed, in that state.
+    pub previewed: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RequestKind {
+    /// It may create a share, change its options and end withdrawals.
+    Share,
+    /// It only accepts files in a share.
+    Accept,
+}
+
+/// A command with canonical paths.
+pub(super) struct Request {
+    pub(super) kind: RequestKind,
+    pub(super) root: PathBuf,
+    pub(super) options: ShareOptions,
+    /// The files that are named, and the directories that stand for their files.
+    pub(super) named_paths: HashSet<PathBuf>,
+    /// The withdrawals that end for the files below `root`.
+    lifted_paths: HashSet<Fingerprint>,
+    /// It does not end an exclusion from this transaction or a later one.
+    pub(super) first_serial: u64,
+}
+
+/// A file below the root of a [`Request`].
+pub(super) struct Candidate<'a> {
+    pub(super) path: &'a Path,
+    pub(super) stamp: Stamp,
+    /// `None` if a preview has not hashed the file.
+    pub(super) hash: Option<ContentHash>,
+    pub(super) entry: Option<Entry>,
+    pub(super) exclusion: Option<Exclusion>,
+    /// Whether the path had an entry with this content until a withdrawal.
+    pub(super) was_accepted: bool,
+    /// Whether the share takes files with its name extension.
+    pub(super) has_shared_type: bool,
+    pub(super) is_download: bool,
+    pub(super) is_flagged: bool,
+}
+
+impl Library {
+    /// Validates a command, and resolves its paths.
+    pub(super) fn resolve_request(
+        &self,
+        kind: RequestKind,
+        path: &Path,
+        mut options: ShareOptions,
+    ) -> Result<Request, Error> {
+        let existing_path = if path.exists() { path.to_owned() } else { resolve_path(path) };
+        let root = names::check_share(&existing_path)?;
+        let root = self.respell_path(&root).unwrap_or_else(|| restore_case(&root));
+        let resolve_inner_path = |path: &Path| {
+            respell_below(&root, &resolve_path(path)).filter(|resolved| resolved.exists())
+        };
+        for path in &mut options.exclude {
+            *path = (resolve_inner_path(path).filter(|resolved| *resolved != root))
+                .ok_or_else(|| Error::ExclusionNotInShare { path: path.clone() })?;
+        }
+        for path in &mut options.include {
+            *path = resolve_inner_path(path)
+                .ok_or_else(|| Error::InclusionNotInShare { path: path.clone() })?;
+        }
+        let rules = self.get_rules();
+        let mut named_paths: HashSet<PathBuf> = (options.include.iter())
+            .filter(|path| path.is_file() || !rules.is_withdrawn(path))
+            .cloned()
+            .collect();
+        if root.is_file() {
+            named_paths.insert(root.clone());
+        }
+        let mut lifted_paths: HashSet<Fingerprint> =
+            options.include.iter().map(|path| rules.key.hash_path(path)).collect();
+        if kind == RequestKind::Share {
+            lifted_paths.insert(rules.key.hash_path(&root));
+            if rules.classify_path(&root).0 == Coverage::BelowWithdrawn {
+                lifted_paths.extend(root.ancestors().map(|path| rules.key.hash_path(path)));
+            }
+            options.downloads |= self.is_download_directory(&root);
+        } else if rules.find_share(&root).is_none() || find_walk_root(&rules, &root) != root {
+            return Err(Error::NotShared { path: path.to_owned() });
+        }
+        Ok(Request { kind, root, options, named_paths, lifted_paths, first_serial: u64::MAX })
+    }
+}
+
+impl Request {
+    /// Applies the command to `rules`, but for its exclusions and `--auto`. Returns the share that
+    /// then takes the root.
+    pub(super) fn update_rules(&self, rules: &mut Rules) -> Result<ShareRule, Error> {
+        let Self { root, options, .. } = self;
+        let was_withdrawn = rules.is_withdrawn(root);
+        options.include.iter().for_each(|path| rules.set_withdrawn(path, false));
+        if self.kind == RequestKind::Accept {
+            return rules.find_share(root).cloned().ok_or(Error::NotShared { path: root.clone() });
+        }
+        rules.set_withdrawn(root, false);
+        let is_file = root.is_file();
+        let current = rules.find_share(root).cloned();
+        let has_options =
+            options.all_files.is_some() || options.directory_names.is_some() || options.auto.is_some();
+        if let Some(outer) = current.as_ref().filter(|share| share.path != *root && !has_options)
+            && names::is_visible_below(&outer.path, root)
+            && find_walk_root(rules, root) == root
+            && (is_file || was_withdrawn || root.to_str().is_none())
+        {
+            return Ok(outer.clone());
+        }
+        if root.to_str().is_none() {
+            return Err(Error::ShareNotUnicode { path: root.clone() });
+        }
+        let existing = rules.get_share(root);
+        let current = current.filter(|share| !share.is_file);
+        let was_auto = current.as_ref().is_some_and(|share| share.is_auto);
+        let share = ShareRule {
+            id: existing.map_or_else(|| rules.allocate_share_id(), |share| share.id),
+            path: root.clone(),
+            is_file,
+            // Naming a file asks for it, whatever its extension.
+            all_files: is_file
+                || options.all_files.unwrap_or(current.is_some_and(|share| share.all_files)),
+            directory_names: (options.directory_names)
+                .unwrap_or_else(|| rules.inherits_directory_names(root)),
+            is_auto: was_auto && !is_file && options.auto != Some(false),
+        };
+        rules.insert_share(share.clone());
+        Ok(share)
+    }
+
+    /// Returns the exclusion that remains for the content of a file at `path` after the command.
+    pub(super) fn reduce_exclusion(&self, path: &Path, exclusion: &Exclusion) -> Option<Exclusion> {
+        if exclusion.serial >= self.first_serial {
+            return Some(exclusion.clone());
+        }
+        let mut exclusion = exclusion.clone();
+        exclusion.paths.retain(|path| !self.lifted_paths.contains(path));
+        (!exclusion.paths.is_empty() && !self.is_named(path)).then_some(exclusion)
+    }
+
+    fn is_named(&self, path: &Path) -> bool {
+        !self.named_paths.is_empty() && path.ancestors().any(|path| self.named_paths.contains(path))
+    }
+
+    /// Returns why the command does not accept `file`.
+    pub(super) fn check_candidate(&self, file: &Candidate<'_>) -> Result<(), OmissionReason> {
+        let has_entry = file.hash.is_some() && file.hash == file.entry.map(|entry| entry.hash);
+        let is_known = has_entry || file.was_accepted;
+        if !(file.has_shared_type || is_known || file.entry.is_some() || self.named_paths.contains(file.path)) {
+            return Err(OmissionReason::NotRecording);
+        }
+        if file.exclusion.as_ref().and_then(|old| self.reduce_exclusion(file.path, old)).is_some() {
+            return Err(OmissionReason::WithdrawnCopy);
+        }
+        if is_known || self.is_named(file.path) {
+            return Ok(());
+        }
+        if file.entry.zip(file.hash).is_some_and(|(entry, hash)| entry.is_damaged_by(hash, file.stamp)) {
+            return Err(OmissionReason::Changed);
+        }
+        if file.is_download {
+            return if self.options.downloads { Ok(()) } else { Err(OmissionReason::Download) };
+        }
+        if file.is_flagged && !self.options.accepts_flagged {
+            return Err(OmissionReason::Unreviewed);
+        }
+        Ok(())
+    }
+}

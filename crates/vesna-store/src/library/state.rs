@@ -1,0 +1,98 @@
+//! The library's tables in the state database. Only [`super::transaction`] changes them.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::ContentHash;
+
+pub use super::fingerprint::{Fingerprint, FingerprintKey};
+use crate::{Error, Snapshot, Table};
+
+/// The key of all fingerprints in the other tables.
+pub const KEY: Table<(), FingerprintKey> = Table::new("library_key");
+
+/// The shares, by [`ShareRule::id`].
+pub const SHARES: Table<u32, ShareRule> = Table::new("shares");
+
+/// The accepted files, by their canonical paths.
+pub const ENTRIES: Table<EntryPath, Entry> = Table::new("entries");
+
+/// The paths at and below which nothing is offered, except in a share with a longer path.
+pub const WITHDRAWN_PATHS: Table<Fingerprint, ()> = Table::new("withdrawn_paths");
+
+/// The contents that no share offers.
+pub const EXCLUSIONS: Table<Fingerprint, Exclusion> = Table::new("exclusions");
+
+/// The directories below which no directory is named. They outlast their shares.
+pub const UNNAMED_DIRECTORIES: Table<Fingerprint, ()> = Table::new("unnamed_directories");
+
+/// The paths that have no entry, and yet are not new.
+pub const KNOWN_PATHS: Table<Fingerprint, KnownPath> = Table::new("known_paths");
+
+/// The tables of a backup. They name no file and offer none, so a restore undoes no withdrawal.
+pub const BACKUP_TABLES: [&str; 4] =
+    [KEY.name(), WITHDRAWN_PATHS.name(), EXCLUSIONS.name(), UNNAMED_DIRECTORIES.name()];
+
+/// A shared directory or file, and its options.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShareRule {
+    /// Greater than that of each share that was added before.
+    pub id: u32,
+    /// The canonical path, which is valid Unicode.
+    pub path: PathBuf,
+    /// Whether the user named one file. A directory that replaces it is not shared.
+    pub is_file: bool,
+    /// Whether a command on a directory accepts files that are not recordings.
+    pub all_files: bool,
+    /// Whether the names of the directories below the share are sent.
+    pub directory_names: bool,
+    /// Whether new recordings are accepted without a command.
+    pub is_auto: bool,
+}
+
+/// The key of an [`Entry`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryPath(#[serde(with = "crate::path_format")] pub PathBuf);
+
+/// What a command has accepted at one path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The content.
+    pub hash: ContentHash,
+    /// Its size, in bytes.
+    pub size: u64,
+    /// Another content with this modification time and size is damage, and not an edit.
+    pub modified_ns: u64,
+    /// How many of the directories above the file are part of its description.
+    pub directory_depth: u16,
+    /// Whether the file was on a disk that is mounted inside its share.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_on_inner_disk: bool,
+}
+
+/// Why a content is not offered.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exclusion {
+    /// The withdrawals that cover it, by their paths. It ends when commands have named each of
+    /// those, or a file with the content. If it is empty, the content has only left with its share,
+    /// and any command accepts it.
+    pub paths: Vec<Fingerprint>,
+    /// The content's size, by which a preview selects the files that it hashes.
+    pub size: Option<Fingerprint>,
+    /// The number of the transaction that last added to it, or 0 if that was in an earlier run.
+    #[serde(skip)]
+    pub serial: u64,
+}
+
+/// A path that `--auto` has declined, or whose entry was withdrawn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownPath {
+    /// The content of the withdrawn entry, which needs no second review.
+    pub accepted_content: Option<Fingerprint>,
+}
+
+/// Returns the path and the hash of each entry in `snapshot`, which has the table [`ENTRIES`].
+pub fn list_accepted_files(snapshot: &Snapshot) -> Result<Vec<(PathBuf, ContentHash)>, Error> {
+    let rows = snapshot.load_rows(ENTRIES)?;
+    Ok(rows.into_iter().map(|(path, entry)| (path.0, entry.hash)).collect())
+}

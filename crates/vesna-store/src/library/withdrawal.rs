@@ -1,0 +1,349 @@
+//! The commands that offer less.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::{ContentHash, MAX_FILE_SIZE};
+use walkdir::{DirEntry, WalkDir};
+
+use super::fingerprint::Fingerprint;
+use super::paths::decode_path;
+use super::stamp::{FileState, Stamp};
+use super::state::{Entry, KnownPath};
+use super::status::{EntryState, Observation};
+use super::transaction::Transaction;
+use super::{Library, LocalFile, Offer, OmissionReason, compute_file_hash, names};
+use crate::Error;
+
+/// For how long a withdrawal hashes the files that no scan has read.
+const HASHING_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The result of [`Library::remove_share`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShareRemoval {
+    /// The number of files that were offered at or below the path.
+    pub file_count: u64,
+    /// The number of files elsewhere that have the same content, and are still offered.
+    pub copy_count: u64,
+    /// The files that `copy_count` counts, ordered by path.
+    pub copies: Vec<LocalFile>,
+    /// The number of files elsewhere that have the same content, and were withdrawn with it.
+    pub withdrawn_copy_count: u64,
+    /// The contents of the files at or below the path.
+    #[serde(skip)]
+    pub hashes: BTreeSet<ContentHash>,
+    /// Those of `hashes` that the node's mirror still offers. The library leaves it empty.
+    #[serde(default)]
+    pub mirror_hashes: Vec<ContentHash>,
+    /// The number of files that could not be hashed in time. Only their paths are excluded.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub unread_count: u64,
+    /// Whether the removal survives a restart. If not, it is stored as soon as the disk allows.
+    pub is_saved: bool,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
+}
+
+/// What [`Transaction::withdraw_paths`] has found.
+#[derive(Default)]
+pub(super) struct WithdrawnFiles {
+    offered_count: u64,
+    hashes: BTreeSet<ContentHash>,
+    /// The states of the files whose hashes were known.
+    pub(super) read_states: HashSet<FileState>,
+}
+
+impl Library {
+    /// Stops offering everything at and below `path` at once, even if the disk is full. The files
+    /// stay on disk.
+    pub fn remove_share(&self, path: &Path) -> Result<ShareRemoval, Error> {
+        self.remove_paths(path, vec![self.resolve_known_path(path)])
+    }
+
+    /// Like [`Self::remove_share`], but also for each path in a legacy encoding that is displayed
+    /// as `path`, since the user cannot tell those apart.
+    pub fn remove_displayed_path(&self, path: &Path) -> Result<ShareRemoval, Error> {
+        let target = self.resolve_known_path(path);
+        let displayed = decode_path(&target);
+        let mut targets = BTreeSet::from([target.clone()]);
+        // A legacy name is never displayed as ASCII.
+        if let Some(root) = displayed.ancestors().find(|ancestor| ancestor.as_os_str().is_ascii())
+            && root != displayed
+        {
+            let mut directories = vec![root.to_owned()];
+            for _ in root.iter().count()..displayed.iter().count() {
+                let name = displayed.iter().nth(directories.first().map_or(0, |path| path.iter().count()));
+                directories = directories.iter().flat_map(|directory| self.list_namesakes(directory, name)).collect();
+            }
+            for candidate in directories {
+                let mut paths = self.iter_slots(Some(&candidate), |slot| slot.facts.entry.map(|_| slot.path.clone()));
+                if paths.any(|path| decode_path(Path::new(&path)).starts_with(&displayed)) {
+                    targets.insert(candidate.clone());
+                }
+            }
+        }
+        self.remove_paths(path, targets.into_iter().collect())
+    }
+
+    /// Returns the paths in `directory` that have `name`, or a name that is not valid Unicode.
+    fn list_namesakes(&self, directory: &Path, name: Option<&OsStr>) -> Vec<PathBuf> {
+        let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
+        let is_namesake = |own: &OsStr| own.to_str().is_none() || Some(own) == name;
+        entries.filter(|entry| is_namesake(&entry.file_name())).map(|entry| entry.path()).collect()
+    }
+
+    /// Withdraws each entry with `hash`, and excludes the hash even if there is none.
+    pub fn withdraw_content(&self, hash: &ContentHash) -> Result<ShareRemoval, Error> {
+        let mut transaction = self.begin_transaction();
+        let table = self.table.read();
+        let slots = table.find_entries(hash);
+        // A path that has another content by now is not what the user has named.
+        let (entries, paths): (Vec<_>, Vec<_>) = slots
+            .filter_map(|slot| Some((slot.path.clone(), slot.facts.entry?, slot.status.entry_state)))
+            .partition(|&(_, _, state)| state == Some(EntryState::Missing));
+        drop(table);
+        let paths: Vec<PathBuf> = paths.into_iter().map(|(path, ..)| PathBuf::from(&*path)).collect();
+        let mut files = transaction.withdraw_paths(&paths);
+        for (path, ..) in entries {
+            transaction.known_paths.push((transaction.rules.key.hash_path(Path::new(&path)), Some(KnownPath { accepted_content: None })));
+            transaction.entries.push((path, None));
+        }
+        if !files.hashes.contains(hash) {
+            transaction.exclude_content(*hash, None, Some(transaction.rules.key.hash_content(hash)));
+            files.hashes.insert(*hash);
+        }
+        let is_saved = transaction.commit_withdrawal();
+        self.request_purge();
+        Ok(ShareRemoval { file_count: files.offered_count, hashes: files.hashes, is_saved, ..ShareRemoval::default() })
+    }
+
+    /// Withdraws the canonical `targets`, which the user has named as `path`.
+    fn remove_paths(&self, path: &Path, mut targets: Vec<PathBuf>) -> Result<ShareRemoval, Error> {
+        let mut transaction = self.begin_transaction();
+        targets.retain(|target| self.is_known_path(target));
+        if targets.is_empty() {
+            return Err(Error::NotShared { path: path.to_owned() });
+        }
+        let mut files = transaction.withdraw_paths(&targets);
+        let is_elsewhere = |copy: &LocalFile| !targets.iter().any(|target| copy.path.starts_with(target));
+        let list_offered_copies = |hashes: &BTreeSet<ContentHash>| -> Vec<LocalFile> {
+            let copies = hashes.iter().flat_map(|hash| self.list_copies(hash));
+            copies.filter(|copy| copy.offer != Offer::None && is_elsewhere(copy)).collect()
+        };
+        let mut old_copy_count = list_offered_copies(&files.hashes).len();
+        let mut is_saved = transaction.commit_withdrawal();
+        self.close_files();
+
+        let deadline = Instant::now() + HASHING_TIMEOUT;
+        let rules = self.get_rules();
+        let mut unread_files = Vec::new();
+        for target in &targets {
+            self.list_withdrawn_path(target);
+            if rules.is_withdrawn(target) {
+                let paths = self.list_unread_files(target, &mut files.read_states);
+                unread_files.extend(paths.map(|path| (target.clone(), path)));
+            }
+        }
+        let is_cancelled = || self.schedule.is_stopping() || deadline <= Instant::now();
+        let result = self.exclude_unread_files(unread_files, is_cancelled);
+        old_copy_count += result.withdrawn_copy_count as usize;
+        is_saved &= result.is_saved;
+        files.hashes.extend(result.hashes);
+        self.request_purge();
+
+        let mut copies = list_offered_copies(&files.hashes);
+        copies.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+        Ok(ShareRemoval {
+            file_count: files.offered_count,
+            copy_count: copies.len() as u64,
+            withdrawn_copy_count: old_copy_count.saturating_sub(copies.len()) as u64,
+            copies,
+            hashes: files.hashes,
+            mirror_hashes: Vec::new(),
+            unread_count: result.unread_count,
+            is_saved,
+        })
+    }
+
+    /// A mistyped name inside a share must not look like a success.
+    fn is_known_path(&self, path: &Path) -> bool {
+        let rules = self.get_rules();
+        let is_in_share = rules.iter_enclosing_shares(path).next().is_some();
+        let mut tracked_files = self.iter_slots(Some(path), |slot| {
+            (slot.facts.entry.is_some() || slot.facts.held.is_some()).then_some(())
+        });
+        (is_in_share && (path.exists() || rules.is_withdrawn(path)))
+            || rules.iter_shares().any(|share| share.path.starts_with(path))
+            || tracked_files.next().is_some()
+    }
+
+    /// Lists `path` among the omissions without waiting for a scan.
+    fn list_withdrawn_path(&self, path: &Path) {
+        if self.get_rules().is_withdrawn(path) && path.is_dir() {
+            self.table.write().update_slot(&path.as_os_str().into(), |facts| {
+                facts.observation = Observation::Omitted(OmissionReason::Withdrawn);
+            });
+            self.announce_changes();
+        }
+    }
+
+    /// Returns the files at and below `root` of which a share would take a copy, other than those
+    /// in `read_states`.
+    pub(super) fn list_unread_files<'a>(
+        &self,
+        root: &Path,
+        read_states: &'a mut HashSet<FileState>,
+    ) -> impl Iterator<Item = PathBuf> + use<'a> {
+        let all_files = self.get_rules().iter_shares().any(|share| share.all_files && !share.is_file);
+        let is_included = move |entry: &DirEntry| {
+            if entry.file_type().is_dir() {
+                return !names::is_data_directory(entry.path());
+            }
+            entry.depth() == 0 || all_files || names::is_recording(entry.path())
+        };
+        let entries = WalkDir::new(root).follow_root_links(false).into_iter().filter_entry(is_included);
+        entries.flatten().map(DirEntry::into_path).filter(|path| {
+            Stamp::read(path).is_some_and(|stamp| {
+                (1..=MAX_FILE_SIZE).contains(&stamp.size) && read_states.insert(stamp.state())
+            })
+        })
+    }
+
+    /// Hashes `files` until `is_cancelled`, and excludes their contents. Each comes with the
+    /// withdrawn path that covers it.
+    pub(super) fn exclude_unread_files(
+        &self,
+        files: Vec<(PathBuf, PathBuf)>,
+        is_cancelled: impl Fn() -> bool,
+    ) -> ShareRemoval {
+        let mut removal = ShareRemoval { is_saved: true, ..ShareRemoval::default() };
+        let mut contents = Vec::new();
+        for (withdrawn_path, path) in files {
+            match Stamp::read(&path).zip(compute_file_hash(&path, &is_cancelled).ok()) {
+                Some((stamp, hash)) => contents.push((withdrawn_path, hash, stamp.size)),
+                None => removal.unread_count += 1,
+            }
+        }
+        if contents.is_empty() {
+            return removal;
+        }
+        let mut transaction = self.begin_transaction();
+        for (withdrawn_path, hash, size) in contents {
+            // A later command may have named the path again.
+            if transaction.rules.is_withdrawn(&withdrawn_path) {
+                let fingerprint = transaction.rules.key.hash_path(&withdrawn_path);
+                transaction.exclude_content(hash, Some(size), Some(fingerprint));
+                removal.hashes.insert(hash);
+            }
+        }
+        let copies = removal.hashes.iter().flat_map(|hash| self.list_copies(hash));
+        removal.withdrawn_copy_count = copies.filter(|copy| copy.offer != Offer::None).count() as u64;
+        removal.is_saved = transaction.commit_withdrawal();
+        removal
+    }
+
+    /// Erases all that names the deleted file at the canonical `path`: its entry, a share of only
+    /// that file, and the shares above it that were deleted with it. It excludes nothing.
+    pub fn forget_deleted_file(&self, path: &Path) -> Result<(), Error> {
+        let mut transaction = self.begin_transaction();
+        let key: Arc<OsStr> = path.as_os_str().into();
+        let entry = self.table.read().find_by_path(&key).and_then(|slot| slot.facts.entry);
+        if let Some(entry) = entry {
+            transaction.entries.push((key.clone(), None));
+            transaction.effect.replaced.push(entry.hash);
+        }
+        let is_obsolete = |root: &Path| {
+            let mut other_entries = self.iter_slots(Some(root), |slot| slot.facts.entry.filter(|_| slot.path != key));
+            path.starts_with(root) && !root.exists() && other_entries.next().is_none()
+        };
+        let roots = transaction.rules.iter_enclosing_shares(path).map(|share| share.path.clone());
+        let roots: Vec<PathBuf> = roots.filter(|root| is_obsolete(root)).collect();
+        transaction.rules.remove_shares(|share| roots.contains(&share.path));
+        transaction.changed_roots = roots;
+        transaction.commit()?;
+        self.table.write().update_slot(&key, |facts| facts.observation = Observation::Absent);
+        self.release_file(path);
+        Ok(())
+    }
+}
+
+impl Transaction<'_> {
+    /// Removes the shares and the entries at and below `paths`, and excludes them and their contents.
+    ///
+    /// The path of an outermost shared directory only ends its share: see [`Self::remove_entries`].
+    pub(super) fn withdraw_paths(&mut self, paths: &[PathBuf]) -> WithdrawnFiles {
+        let (library, mut files) = (self.library, WithdrawnFiles::default());
+        for root in paths {
+            let is_shared_file = self.rules.get_share(root).is_some_and(|share| share.is_file);
+            self.rules.remove_shares(|share| share.path.starts_with(root));
+            let is_withdrawal = is_shared_file || self.rules.iter_enclosing_shares(root).next().is_some();
+            let fingerprint = self.rules.key.hash_path(root);
+            if is_withdrawal {
+                self.rules.set_withdrawn(root, true);
+            }
+            let mut removed_entries = Vec::new();
+            let slots = library.iter_slots(Some(root), |slot| {
+                let content = slot.facts.scanned.as_ref().map(|file| (file.hash(), file.stamp));
+                Some((slot.path.clone(), slot.facts.entry, content, slot.status.offer))
+            });
+            for (path, entry, content, offer) in slots {
+                files.offered_count += u64::from(library.resolve_offer(offer) != Offer::None);
+                files.read_states.extend(content.map(|(_, stamp)| stamp.state()));
+                let content = content.map(|(hash, stamp)| (hash, stamp.size)).filter(|&(_, size)| size > 0);
+                for (hash, size) in entry.map(|entry| (entry.hash, entry.size)).into_iter().chain(content) {
+                    files.hashes.insert(hash);
+                    if is_withdrawal {
+                        self.exclude_content(hash, Some(size), Some(fingerprint));
+                    }
+                }
+                if matches!(offer, Offer::ByHash { .. }) || entry.is_some() {
+                    library.end_held_offer(&path);
+                }
+                if let Some(entry) = entry {
+                    let accepted_content = Some(self.rules.key.hash_content(&entry.hash));
+                    let key = self.rules.key.hash_path(Path::new(&path));
+                    self.known_paths.push((key, Some(KnownPath { accepted_content })));
+                    removed_entries.push((path, entry));
+                }
+            }
+            self.remove_entries(removed_entries);
+            self.changed_roots.push(root.clone());
+            self.effect.withdrawn_paths.push(root.clone());
+        }
+        files
+    }
+
+    /// Removes `entries`. Each content that no other entry may offer is excluded until a command
+    /// accepts it, so that neither `--auto` nor a custodian goes on offering it.
+    pub(super) fn remove_entries(&mut self, entries: Vec<(Arc<OsStr>, Entry)>) {
+        let sizes: HashMap<ContentHash, u64> = entries.iter().map(|(_, entry)| (entry.hash, entry.size)).collect();
+        let paths: HashSet<Arc<OsStr>> = entries.into_iter().map(|(path, _)| path).collect();
+        for (hash, size) in sizes {
+            let has_other_entry = self.library.table.read().find_entries(&hash).any(|slot| {
+                matches!(slot.status.entry_state, Some(EntryState::Offered | EntryState::Unknown))
+                    && !paths.contains(&slot.path)
+            });
+            if !has_other_entry {
+                self.exclude_content(hash, Some(size), None);
+            }
+        }
+        self.entries.extend(paths.into_iter().map(|path| (path, None)));
+    }
+
+    /// Excludes `hash`, for the withdrawal with the fingerprint `withdrawn_path`.
+    fn exclude_content(&mut self, hash: ContentHash, size: Option<u64>, withdrawn_path: Option<Fingerprint>) {
+        let mut exclusion = self.find_exclusion(&hash).unwrap_or_default();
+        exclusion.paths.extend(withdrawn_path.filter(|path| !exclusion.paths.contains(path)));
+        exclusion.size = size.map(|size| self.rules.key.hash_size(size)).or(exclusion.size);
+        exclusion.serial = self.serial();
+        if self.exclusions.insert(hash, Some(exclusion)).is_none() {
+            self.effect.withdrawn.push(hash);
+        }
+    }
+}
