@@ -19,10 +19,12 @@ pub(super) struct Decisions {
     /// Whether each share has `--auto`.
     pub(super) shares: BTreeMap<PathBuf, bool>,
     entries: Files,
-    /// The contents that each withdrawn path excludes.
-    withdrawals: BTreeMap<PathBuf, BTreeSet<Content>>,
-    /// What each withdrawn directory had accepted.
-    withdrawn_entries: Files,
+    /// `true` for a withdrawn path, and `false` for a file that was named inside one.
+    path_rules: BTreeMap<PathBuf, bool>,
+    /// The withdrawn paths that exclude each content.
+    exclusions: BTreeMap<Content, BTreeSet<PathBuf>>,
+    /// The paths that are not new although they have no entry, with what they had accepted.
+    known_paths: BTreeMap<PathBuf, Option<Content>>,
     /// The files that the signed collection lists.
     pub(super) listed: Files,
 }
@@ -41,85 +43,92 @@ impl Decisions {
         offered
     }
 
-    pub(super) fn has_entry(&self, path: &Path) -> bool {
-        self.entries.contains_key(path)
-    }
-
     pub(super) fn is_path_withdrawn(&self, path: &Path) -> bool {
-        self.withdrawals.keys().any(|withdrawn| path.starts_with(withdrawn))
+        path.ancestors().find_map(|path| self.path_rules.get(path)) == Some(&true)
     }
 
     fn is_content_withdrawn(&self, content: Content) -> bool {
-        self.withdrawals.values().any(|contents| contents.contains(&content))
+        self.exclusions.get(&content).is_some_and(|paths| !paths.is_empty())
+    }
+
+    /// Returns those of `files` at and below `directory` whose paths are not withdrawn.
+    fn select_files(&self, directory: &Path, files: &Files) -> Files {
+        let mut selected = files.clone();
+        selected.retain(|path, _| path.starts_with(directory) && !self.is_path_withdrawn(path));
+        selected
     }
 
     /// Applies `share accept DIRECTORY`.
     pub(super) fn accept_directory(&mut self, directory: &Path, files: &Files, has_flagged: bool) {
-        for (path, &content) in files.iter().filter(|(path, _)| path.starts_with(directory)) {
-            let was_accepted = self.withdrawn_entries.get(path) == Some(&content);
+        for (path, content) in self.select_files(directory, files) {
+            let was_accepted = self.known_paths.get(&path) == Some(&Some(content));
             if (has_flagged || was_accepted || !content.is_flagged)
-                && !self.is_path_withdrawn(path)
                 && !self.is_content_withdrawn(content)
             {
-                self.add_entry(path, content, files);
+                self.add_entry(&path, content, files);
             }
         }
     }
 
     /// Applies `share add DIRECTORY`, for a share or a directory in one.
     pub(super) fn add_directory(&mut self, directory: &Path, files: &Files) {
-        self.withdrawals.remove(directory);
+        self.path_rules.remove(directory);
+        for content in self.select_files(directory, files).into_values() {
+            self.exclusions.entry(content).or_default().remove(directory);
+        }
         self.accept_directory(directory, files, false);
     }
 
     /// Applies `share add FILE`.
     pub(super) fn add_file(&mut self, path: &Path, files: &Files) {
-        self.withdrawals.remove(path);
-        self.withdrawals.values_mut().for_each(|contents| _ = contents.remove(&files[path]));
+        self.path_rules.insert(path.to_owned(), false);
+        self.exclusions.remove(&files[path]);
         self.add_entry(path, files[path], files);
     }
 
     /// Applies what the shares with `--auto` do without a command.
     pub(super) fn accept_automatically(&mut self, files: &Files) {
-        for (path, &content) in files {
-            if self.shares.iter().any(|(share, &is_auto)| is_auto && path.starts_with(share))
-                && !content.is_flagged
-                && !self.has_entry(path)
-                && !self.is_path_withdrawn(path)
-                && !self.is_content_withdrawn(content)
-            {
-                self.add_entry(path, content, files);
+        for (share, _) in self.shares.clone().into_iter().filter(|&(_, is_auto)| is_auto) {
+            for (path, content) in self.select_files(&share, files) {
+                if self.entries.contains_key(&path) || self.known_paths.contains_key(&path) {
+                    continue;
+                }
+                if content.is_flagged || self.is_content_withdrawn(content) {
+                    self.known_paths.insert(path, None);
+                } else {
+                    self.add_entry(&path, content, files);
+                }
             }
         }
     }
 
-    /// An accepted content whose old path no longer has it has moved.
+    /// An accepted content whose old path is deleted has moved.
     fn add_entry(&mut self, path: &Path, content: Content, files: &Files) {
         if self.entries.get(path) != Some(&content) {
-            self.entries
-                .retain(|old_path, old| *old != content || files.get(old_path) == Some(old));
+            self.entries.retain(|old_path, old| *old != content || files.contains_key(old_path));
             self.entries.insert(path.to_owned(), content);
+            self.known_paths.remove(path);
         }
     }
 
     /// Applies `share remove PATH`, for a file or a directory inside a share.
     pub(super) fn withdraw_path(&mut self, target: &Path, files: &Files) {
-        let removed: Files =
-            self.entries.extract_if(.., |path, _| path.starts_with(target)).collect();
-        let present = files.iter().filter(|(path, _)| path.starts_with(target));
-        let contents = present.chain(&removed).map(|(_, &content)| content);
-        self.withdrawals.entry(target.to_owned()).or_default().extend(contents);
-        self.withdrawn_entries.extend(removed);
+        self.path_rules.retain(|path, &mut is_withdrawn| is_withdrawn || !path.starts_with(target));
+        self.path_rules.insert(target.to_owned(), true);
+        let removed: Files = self.entries.extract_if(.., |path, _| path.starts_with(target)).collect();
+        for (_, &content) in files.iter().filter(|(path, _)| path.starts_with(target)).chain(&removed) {
+            self.exclusions.entry(content).or_default().insert(target.to_owned());
+        }
+        self.known_paths.extend(removed.into_iter().map(|(path, content)| (path, Some(content))));
         let mut listed = std::mem::take(&mut self.listed);
-        listed.retain(|path, content| {
-            !path.starts_with(target) && !self.is_content_withdrawn(*content)
-        });
+        listed.retain(|path, content| !path.starts_with(target) && !self.is_content_withdrawn(*content));
         self.listed = listed;
     }
 
     /// Returns what a node has after it was restored from a backup.
     pub(super) fn to_backup(&self) -> Self {
-        let withdrawn_entries = self.withdrawn_entries.clone();
-        Self { withdrawals: self.withdrawals.clone(), withdrawn_entries, ..Self::default() }
+        let mut backup = Self { exclusions: self.exclusions.clone(), ..Self::default() };
+        backup.path_rules.extend(self.path_rules.clone().into_iter().filter(|&(_, is_withdrawn)| is_withdrawn));
+        backup
     }
 }
