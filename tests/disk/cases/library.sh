@@ -4,10 +4,9 @@
 # Needs mkfs.exfat and mount.exfat-fuse.
 
 tests+=(exclusion_in_another_letter_case_applies remount_withdraws_no_other_file
-    remount_swaps_no_names edited_and_moved_file_is_withheld_without_exact_identifiers
+    remount_swaps_no_names edited_and_moved_file_is_pending_on_exfat
     deleted_file_is_purged_under_another_device_number
-    renamed_exclusion_offers_no_new_file renamed_inner_share_keeps_its_options
-    known_issue_new_directory_takes_the_path_of_a_renamed_share_on_exfat)
+    renamed_exclusion_offers_no_new_file renamed_inner_share_is_pending_on_exfat)
 
 # Usage: start_on_exfat NAME. Starts the node NAME, and mounts a new disk at NAME-disk.
 start_on_exfat() {
@@ -75,7 +74,9 @@ test_remount_swaps_no_names() {
     stop_on_exfat swapped
 }
 
-test_edited_and_moved_file_is_withheld_without_exact_identifiers() {
+has_pending_count() { has_share_field "$1" "\"pending\":$2[,}]"; }
+
+test_edited_and_moved_file_is_pending_on_exfat() {
     start_on_exfat retagged
     mkdir retagged-disk/private
     for name in song private/witness; do echo "$name" >"retagged-disk/$name.mp3"; done
@@ -84,63 +85,35 @@ test_edited_and_moved_file_is_withheld_without_exact_identifiers() {
     echo TAG >>retagged-disk/private/witness.mp3
     mv retagged-disk/private/witness.mp3 retagged-disk/edited.mp3
     start_node retagged
-    run_quietly retagged share add retagged-disk
-    expect_offered_names retagged song.mp3
-    run_quietly retagged share add retagged-disk
-    echo TAG >>retagged-disk/edited.mp3
-    run_quietly retagged share add retagged-disk
+    wait_until has_pending_count retagged 1
     expect_offered_names retagged song.mp3
     stop_on_exfat retagged
 }
 
 test_renamed_exclusion_offers_no_new_file() {
     start_on_exfat moved
-    mkdir -p moved-disk/{2026/private,drafts}
-    echo song >moved-disk/2026/song.mp3
-    run_quietly moved share add moved-disk --exclude moved-disk/2026/private --exclude moved-disk/drafts
-    mv moved-disk/2026 moved-disk/season
+    mkdir moved-disk/drafts
+    for name in song drafts/memo; do echo "$name" >"moved-disk/$name.mp3"; done
+    run_quietly moved share add moved-disk --exclude moved-disk/drafts
     mv moved-disk/drafts moved-disk/notes
-    for _ in 1 2; do run_quietly moved share add moved-disk; done
-    for name in season/private/one notes/two news; do echo "$name" >"moved-disk/$name.mp3"; done
-    run_quietly moved share add moved-disk
-    expect_offered_names moved "news.mp3 song.mp3"
     remount_exfat moved notes
-    for name in season/private/three notes/four; do echo "$name" >"moved-disk/$name.mp3"; done
-    run_quietly moved share add moved-disk
-    expect_offered_names moved "news.mp3 song.mp3"
-    run_quietly moved share add moved-disk/notes
-    echo five >moved-disk/notes/five.mp3
-    run_quietly moved share add moved-disk/notes
-    expect_offered_names moved "news.mp3 five.mp3 song.mp3"
+    expect_offered_names moved song.mp3
+    echo new >moved-disk/notes/new.mp3
+    wait_until has_pending_count moved 1
+    expect_offered_names moved song.mp3
     stop_on_exfat moved
 }
 
-test_renamed_inner_share_keeps_its_options() {
-    start_on_exfat nested
-    mkdir -p nested-disk/{guests,public}
-    for name in guests/phones.txt guests/talk.mp3 public/notes.txt; do echo "$name" >"nested-disk/$name"; done
-    run_quietly nested share add nested-disk/guests
-    run_quietly nested share add nested-disk --all-files
-    remount_exfat nested public
-    mv nested-disk/guests nested-disk/former
-    run_quietly nested share add nested-disk
-    expect_offered_names nested "talk.mp3 notes.txt"
-    stop_on_exfat nested
-}
-
-# Expected to fail: it passes only while the outer share offers phones.txt.
-test_known_issue_new_directory_takes_the_path_of_a_renamed_share_on_exfat() {
+test_renamed_inner_share_is_pending_on_exfat() {
     start_on_exfat rotated
     mkdir rotated-disk/guests
-    for name in phones.txt talk.mp3; do echo "$name" >"rotated-disk/guests/$name"; done
+    for name in song.mp3 guests/phones.txt guests/talk.mp3; do echo "$name" >"rotated-disk/$name"; done
     run_quietly rotated share add rotated-disk/guests
     run_quietly rotated share add rotated-disk --all-files
-    mv rotated-disk/guests rotated-disk/.hidden
+    mv rotated-disk/guests rotated-disk/former
     mkdir rotated-disk/guests
-    run_quietly rotated share add rotated-disk
-    mv rotated-disk/.hidden rotated-disk/former
-    run_quietly rotated share add rotated-disk
-    expect_offered_names rotated "phones.txt talk.mp3"
+    wait_until has_pending_count rotated 2
+    expect_offered_names rotated song.mp3
     stop_on_exfat rotated
 }
 
