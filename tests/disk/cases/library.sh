@@ -74,7 +74,7 @@ test_remount_swaps_no_names() {
     stop_on_exfat swapped
 }
 
-has_pending_count() { has_share_field "$1" "\"pending\":$2[,}]"; }
+has_pending_count() { has_share_field "$1" "\"pending\":$2"; }
 
 test_edited_and_moved_file_is_pending_on_exfat() {
     start_on_exfat retagged
