@@ -56,6 +56,8 @@ pub enum Error {
     ExclusionNotInShare { path: PathBuf },
     #[error("{path:?} cannot be included: it is not a file or a directory of the share")]
     InclusionNotInShare { path: PathBuf },
+    #[error("the preview is no longer the last one; look at it again")]
+    PreviewExpired,
     #[error("{path:?} is not shared")]
     NotShared { path: PathBuf },
     #[error("{path:?} has no file that waits to be accepted")]
@@ -171,6 +173,7 @@ impl Error {
             Self::Exists { .. }
             | Self::DataWithoutIdentity { .. }
             | Self::Locked { .. }
+            | Self::PreviewExpired
             | Self::ShareIsIndexing { .. }
             | Self::CollectionTitleTaken { .. }
             | Self::CollectionTitleChanged { .. }

@@ -69,7 +69,7 @@ pub use self::acceptance::Acceptance;
 use self::cache::{Record, ScanCache};
 use self::collections::Collections;
 pub(crate) use self::collections::is_successor;
-pub use self::collections::{CollectionState, Follow, OwnCollection};
+pub use self::collections::{CollectionCause, CollectionState, Follow, OwnCollection};
 pub use self::content::ContentReader;
 pub use self::entries::LibraryEntry;
 pub use self::file_table::Totals;
@@ -122,6 +122,8 @@ pub struct Library {
     open_files: Mutex<(Lru<OpenFile>, u64)>,
     stamp_checker: StampChecker,
     collections: Collections,
+    /// The file table's revision for which the collections are in order.
+    pruned_revision: AtomicU64,
     /// The files that the last preview showed.
     previewed_files: Mutex<Arc<PreviewedFiles>>,
     download_lookup: RwLock<Option<Weak<dyn DownloadLookup>>>,
@@ -160,6 +162,7 @@ impl Library {
         })?;
         Ok(Arc::new(Self {
             collections: Collections::load(&directory)?,
+            pruned_revision: AtomicU64::new(0),
             directory,
             events,
             announced_revision: AtomicU64::new(table.revision()),
@@ -232,8 +235,12 @@ impl Library {
         *self.clock.write() = clock;
     }
 
+    fn get_time(&self) -> SystemTime {
+        self.clock.read()()
+    }
+
     pub(crate) fn get_unix_time(&self) -> u64 {
-        self.clock.read()().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
+        self.get_time().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
     }
 
     /// Returns what remains of `offer` at this time and with the current settings.
@@ -251,7 +258,10 @@ impl Library {
 
     /// Lets the collections store what has changed. After a failure, the next call tries again.
     fn maintain_collections(&self) {
-        let _ = self.prune_collections();
+        let revision = self.get_revision();
+        if self.pruned_revision.load(Ordering::Relaxed) != revision && self.prune_collections().is_ok() {
+            self.pruned_revision.store(revision, Ordering::Relaxed);
+        }
         let _ = self.save_resolutions();
     }
 

@@ -14,10 +14,11 @@ use vesna_proto::ContentHash;
 use super::cache::ScannedFile;
 use super::hashing::Progress;
 use super::request::{Candidate, Request, RequestKind};
+use super::rules::Rules;
 use super::scan::{Absence, classify_absence};
 use super::schedule::CommandScope;
 use super::stamp::Stamp;
-use super::state::{Entry, ShareRule};
+use super::state::{Entry, Exclusion, ShareRule};
 use super::status::{Observation, Offer};
 use super::transaction::Transaction;
 use super::{Library, OmissionReason, ShareOptions, Totals, names};
@@ -97,7 +98,10 @@ impl Library {
 
     fn run_request(&self, mut request: Request, progress: &Progress<'_>) -> Result<Acceptance, Error> {
         let root = request.root.clone();
-        let shown_files = request.options.previewed.then(|| self.previewed_files.lock().clone());
+        let shown_files = request.options.preview_id.map(|_| self.previewed_files.lock().clone());
+        if shown_files.as_ref().map(|files| files.id) != request.options.preview_id {
+            return Err(Error::PreviewExpired);
+        }
         let scope = CommandScope { root: root.clone(), named_paths: request.named_paths.clone() };
         let command = self.schedule.start_command(scope);
 
@@ -122,6 +126,7 @@ impl Library {
             excluded_files.extend(self.list_unread_files(path, &mut read_states).map(|file| (path.clone(), file)));
         }
         self.exclude_unread_files(excluded_files, || self.schedule.is_stopping());
+        self.maintain_collections();
         self.index_path(&root, progress)?;
 
         let mut transaction = self.begin_transaction();
@@ -129,10 +134,10 @@ impl Library {
             let is_current = slot.facts.observation == Observation::Current;
             let file = slot.facts.scanned.as_ref().filter(|_| is_current)?;
             let is_unchanged = slot.facts.entry.is_some_and(|entry| entry.modified_ns == file.stamp.modified_ns);
-            (slot.status.offer != Offer::ByName || !is_unchanged).then(|| HashedFile::from(file))
+            (slot.status.offer != Offer::ByName || !is_unchanged || request.is_named(slot.path())).then(|| HashedFile::from(file))
         });
         let is_shown =
-            |file: &HashedFile| shown_files.as_ref().is_none_or(|shown| shown.contains(file.stamp));
+            |file: &HashedFile| shown_files.as_ref().is_none_or(|shown| shown.contains(Path::new(&file.path), file.stamp));
         let (mut accepted, mut devices) = (Totals::default(), ShareDevices::default());
         for file in files.filter(is_shown) {
             if transaction.accept_candidate(&request, &file, &mut devices) {
@@ -146,10 +151,8 @@ impl Library {
             transaction.rules.insert_share(share);
         }
         transaction.commit()?;
-        if shown_files.is_some() {
-            *self.previewed_files.lock() = Arc::default();
-        }
         self.describe_accepted_files(&root);
+        self.maintain_collections();
         drop(command);
         self.events.push(crate::Event::LibraryChanged);
         Ok(self.summarize_path(root, share.path, accepted, progress.get_sums()))
@@ -272,14 +275,16 @@ impl Transaction<'_> {
         if let Some(old) = &candidate.exclusion {
             let new = request.reduce_exclusion(path, old);
             // Only an accepted file ends the last part of an exclusion.
-            if new.as_ref() != Some(old) && (new.is_some() || result.is_ok()) {
+            let new = new.or_else(|| result.is_err().then(|| Exclusion { paths: Vec::new(), ..old.clone() }));
+            if new.as_ref() != Some(old) {
                 self.exclusions.insert(file.hash, new);
-            } else if new.is_none() && !old.paths.is_empty() {
-                self.exclusions.insert(file.hash, Some(super::state::Exclusion { paths: Vec::new(), ..old.clone() }));
             }
         }
         if result.is_err() {
             return false;
+        }
+        if request.is_named(path) || candidate.exclusion.is_some() {
+            self.effect.named.push(file.hash);
         }
         self.insert_entry(file, devices);
         let is_new = entry.is_none_or(|entry| entry.hash != file.hash) || candidate.exclusion.is_some();
@@ -326,7 +331,7 @@ impl Transaction<'_> {
     }
 
     /// Makes the entries at and below `root` agree with the options that have changed there.
-    fn apply_share_options(&mut self, root: &Path, old_rules: &super::rules::Rules) {
+    fn apply_share_options(&mut self, root: &Path, old_rules: &Rules) {
         let entries = self.library.iter_slots(Some(root), |slot| Some((slot.path.clone(), slot.facts.entry?)));
         let mut dropped_entries = Vec::new();
         for (key, entry) in entries {

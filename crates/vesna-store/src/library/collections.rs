@@ -33,7 +33,7 @@ use self::offering::{Offering, ServedFile};
 use self::record::Origin;
 pub use self::state::{CollectionCause, CollectionState};
 use self::storage::Ending;
-use super::{Library, Omission, OmissionReason, rules};
+use super::{Library, Omission, OmissionReason, names};
 use crate::{CollectionClaim, DataDirectory, Error, Publishers, Resolution};
 
 const MAX_OMISSION_COUNT: usize = 10;
@@ -227,7 +227,7 @@ impl Library {
         omissions.retain(|Omission { reason, path }| match reason {
             OmissionReason::Download => offering.is_own(),
             OmissionReason::SymbolicLink => {
-                offering.is_own() && rules::is_recording(path) && !self.is_internal_link(root, path)
+                offering.is_own() && names::is_recording(path) && !self.is_internal_link(root, path)
             }
             _ => *reason < OmissionReason::Withdrawn,
         });

@@ -8,7 +8,7 @@ use vesna_proto::{ContentHash, FileInfo};
 use super::Library;
 use super::cache::describe_path;
 use super::file_table::Slot;
-use super::status::EntryState;
+use super::status::{EntryState, Offer};
 
 /// An accepted file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,6 +53,16 @@ impl Library {
     /// Returns the paths of the entries with `hash`.
     pub fn list_own_paths(&self, hash: &ContentHash) -> Vec<PathBuf> {
         self.table.read().find_entries(hash).map(|slot| slot.path().to_owned()).collect()
+    }
+
+    /// Passes the path and the directory depth of each offered file with `hash` to `visit`, which
+    /// must not use the library.
+    pub(super) fn visit_offered_paths(&self, hash: &ContentHash, mut visit: impl FnMut(&Path, u16)) {
+        for slot in self.table.read().find_entries(hash) {
+            if let Some(entry) = slot.facts.entry.filter(|_| slot.status.offer == Offer::ByName) {
+                visit(slot.path(), entry.directory_depth);
+            }
+        }
     }
 
     /// Passes each entry at and below `root` to `visit`, in the order of the paths, without a lock.

@@ -13,7 +13,7 @@ use vesna_proto::ContentHash;
 use super::Library;
 use super::cache::ScannedFile;
 use super::stamp::Stamp;
-use super::status::{HeldFile, Observation};
+use super::status::{HeldFile, Observation, Offer};
 
 /// Tells the library which files are downloads. It may read the library, but not run a command.
 pub trait DownloadLookup: Send + Sync {
@@ -121,6 +121,11 @@ impl Library {
         self.schedule.report_change(path);
         self.request_purge();
         self.announce_changes();
+    }
+
+    /// Returns whether an offer by hash that ends at `until_unix_s` holds now.
+    pub(crate) fn is_offer_running(&self, until_unix_s: u64) -> bool {
+        self.resolve_offer(Offer::ByHash { until_unix_s }) != Offer::None
     }
 
     pub(super) fn end_held_offer(&self, path: &Arc<OsStr>) {

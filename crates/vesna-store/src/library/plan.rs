@@ -20,25 +20,35 @@ use super::state::ShareRule;
 use super::walk::{Item, walk_tree};
 use super::{Disclosure, Library, Offer, OmissionReason, ShareOptions, compute_file_hash, names, tags};
 use crate::Error;
+use crate::directory::generate_bytes;
+use crate::error::IoResultExt;
 
 /// The files that a preview has shown, in the states in which it read them.
 #[derive(Default)]
-pub(super) struct PreviewedFiles(Mutex<HashMap<FileState, PathBuf>>);
+pub(super) struct PreviewedFiles {
+    pub(super) id: u64,
+    states: Mutex<HashMap<PathBuf, FileState>>,
+}
 
 impl PreviewedFiles {
-    pub(super) fn contains(&self, stamp: Stamp) -> bool {
-        self.0.lock().contains_key(&stamp.state())
+    pub(super) fn contains(&self, path: &Path, stamp: Stamp) -> bool {
+        self.states.lock().get(path) == Some(&stamp.state())
     }
 
     /// Returns the files below `root` that were shown below one of `excluded_paths` and have left
-    /// it with their directory, each after that path.
+    /// it, each after that path.
     pub(super) fn find_moved_files(&self, root: &Path, excluded_paths: &[PathBuf]) -> Vec<(PathBuf, PathBuf)> {
         if excluded_paths.is_empty() {
             return Vec::new();
         }
+        let mut excluded_by_identity = HashMap::new();
+        for (path, (identity, _)) in self.states.lock().iter() {
+            if let Some(excluded) = excluded_paths.iter().find(|root| path.starts_with(root)) {
+                excluded_by_identity.insert(*identity, excluded);
+            }
+        }
         let find_excluded_path = |path: PathBuf| {
-            let shown_path = self.0.lock().get(&Stamp::read(&path)?.state())?.clone();
-            let excluded = excluded_paths.iter().find(|excluded| shown_path.starts_with(excluded))?;
+            let excluded = *excluded_by_identity.get(&Stamp::read(&path)?.identity())?;
             (!path.starts_with(excluded)).then(|| (excluded.clone(), path))
         };
         let paths = WalkDir::new(root).into_iter().flatten().map(|entry| entry.into_path());
@@ -48,6 +58,8 @@ impl PreviewedFiles {
 
 /// A command of [`Library::add_share`] that has not been run.
 pub(super) struct SharePlan {
+    /// The value for [`ShareOptions::preview_id`].
+    pub(super) id: u64,
     pub(super) root: PathBuf,
     /// The share that would take `root`.
     pub(super) share: ShareRule,
@@ -88,9 +100,11 @@ impl Library {
             rules.remove_shares(|share| share.path.starts_with(path));
             rules.set_withdrawn(path, true);
         }
-        let shown_files = Arc::<PreviewedFiles>::default();
+        // JavaScript's numbers have 53 bits.
+        let id = u64::from_le_bytes(generate_bytes().add_context("preview", path)?) >> 11;
+        let shown_files = Arc::new(PreviewedFiles { id, states: Mutex::default() });
         *self.previewed_files.lock() = shown_files.clone();
-        Ok(SharePlan { root: request.root.clone(), share, request, rules, shown_files })
+        Ok(SharePlan { id, root: request.root.clone(), share, request, rules, shown_files })
     }
 
     /// Reads the tags of every file of `plan`, and passes each path to `visit` until that breaks.
@@ -143,7 +157,7 @@ impl Library {
         let depth = plan.rules.get_directory_depth(path);
         let mut info = describe_path(path, depth, ContentHash([0; 32]), stamp.size);
         info.tags = tags.map(|tags| *tags).unwrap_or_default();
-        plan.shown_files.0.lock().insert(stamp.state(), path.to_owned());
+        plan.shown_files.states.lock().insert(path.to_owned(), stamp.state());
         Some(PlannedContent { info, disclosures, stamp })
     }
 
@@ -203,8 +217,9 @@ impl Library {
 
     /// Opens a recording that the last preview showed, so that the user can listen to it.
     pub fn open_previewed_file(&self, path: &Path) -> Option<File> {
-        let file = open_regular_file(&resolve_path(path)).ok().filter(|_| names::is_recording(path))?;
+        let path = resolve_path(path);
+        let file = open_regular_file(&path).ok().filter(|_| names::is_recording(&path))?;
         let stamp = Stamp::new(&file.metadata().ok()?);
-        self.previewed_files.lock().contains(stamp).then_some(file)
+        self.previewed_files.lock().contains(&path, stamp).then_some(file)
     }
 }

@@ -36,8 +36,9 @@ pub struct ShareOptions {
     pub downloads: bool,
     /// Whether files with flagged metadata are accepted.
     pub accepts_flagged: bool,
-    /// Whether only those files are accepted that the last preview showed, in that state.
-    pub previewed: bool,
+    /// The preview whose files alone are accepted, under the paths and in the states that it showed.
+    /// It must be the last one.
+    pub preview_id: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -175,7 +176,7 @@ impl Request {
         (!exclusion.paths.is_empty() && !self.is_named(path)).then_some(exclusion)
     }
 
-    fn is_named(&self, path: &Path) -> bool {
+    pub(super) fn is_named(&self, path: &Path) -> bool {
         !self.named_paths.is_empty() && path.ancestors().any(|path| self.named_paths.contains(path))
     }
 

@@ -87,6 +87,11 @@ impl Library {
         shares.map(|share| share.path).filter(|path| path.starts_with(&root)).collect()
     }
 
+    /// Returns the paths of the shares, in no particular order.
+    pub(crate) fn list_share_paths(&self) -> Vec<PathBuf> {
+        self.get_rules().iter_shares().map(|share| share.path.clone()).collect()
+    }
+
     /// Returns the share that decides on the canonical `path`, unless a withdrawal does.
     pub fn find_share(&self, path: &Path) -> Option<ShareRule> {
         self.get_rules().find_share(path).cloned()

@@ -91,6 +91,11 @@ pub struct KnownPath {
     pub accepted_content: Option<Fingerprint>,
 }
 
+/// Returns the paths of the shares in `snapshot`, which has the table [`SHARES`].
+pub fn read_share_paths(snapshot: &Snapshot) -> Result<Vec<PathBuf>, Error> {
+    Ok(snapshot.load_rows(SHARES)?.into_iter().map(|(_, share)| share.path).collect())
+}
+
 /// Returns the path and the hash of each entry in `snapshot`, which has the table [`ENTRIES`].
 pub fn list_accepted_files(snapshot: &Snapshot) -> Result<Vec<(PathBuf, ContentHash)>, Error> {
     let rows = snapshot.load_rows(ENTRIES)?;

@@ -14,7 +14,6 @@ use encoding_rs::{Encoding, IBM866, KOI8_R, WINDOWS_1251};
 use positioned_io::ReadAt;
 use vesna_proto::Tags;
 
-pub(super) use self::containers::{find_audio_range, visit_packets};
 pub use self::disclosures::{Disclosure, DisclosureKind};
 use crate::panic::confine_panic;
 

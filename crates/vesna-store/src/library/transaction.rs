@@ -22,12 +22,16 @@ use crate::{Changeset, Error};
 pub struct CommandEffect {
     /// The contents that it accepts.
     pub accepted: Vec<ContentHash>,
+    /// The contents of the files that it names, and those whose exclusions it ends.
+    pub named: Vec<ContentHash>,
     /// Whether `--auto` accepts them, and no command.
     pub is_auto: bool,
     /// The contents whose entries it replaces or erases without excluding them.
     pub replaced: Vec<ContentHash>,
     /// The contents that it excludes.
     pub withdrawn: Vec<ContentHash>,
+    /// Those of `withdrawn` of which the user has an unchanged file.
+    pub intact: Vec<ContentHash>,
     /// The canonical paths that the user has removed, with all below them.
     pub withdrawn_paths: Vec<PathBuf>,
 }
@@ -49,6 +53,12 @@ pub(super) struct Journal {
     /// The changes that have taken effect, and that the disk has refused.
     unsaved_changes: Changeset,
     listeners: Vec<Weak<dyn CommandListener>>,
+}
+
+impl Journal {
+    pub(super) fn list_listeners(&self) -> Vec<Arc<dyn CommandListener>> {
+        self.listeners.iter().filter_map(Weak::upgrade).collect()
+    }
 }
 
 /// The exclusive right to change the rules, the entries and the exclusions. `None` is a removal.
@@ -156,15 +166,10 @@ impl Transaction<'_> {
         if !changes.is_empty() {
             changes.put(KEY, &(), &self.rules.key);
         }
-        self.notify_listeners(|listener| listener.prepare(&self.effect, &mut changes));
-        changes
-    }
-
-    fn notify_listeners(&self, mut notify: impl FnMut(&dyn CommandListener)) {
-        if self.effect != CommandEffect::default() {
-            let listeners = self.journal.listeners.iter().filter_map(Weak::upgrade);
-            listeners.for_each(|listener| notify(&*listener));
+        for listener in self.journal.list_listeners() {
+            listener.prepare(&self.effect, &mut changes);
         }
+        changes
     }
 
     /// Exclusions begin before their entries go, and end after theirs have come, so that no reader
@@ -193,7 +198,7 @@ impl Transaction<'_> {
             library.update_table(paths, |table, path| table.update_slot(&path, |_| {}));
             library.schedule.report_change(root);
         }
-        self.notify_listeners(|listener| listener.apply(&self.effect));
+        self.journal.list_listeners().iter().for_each(|listener| listener.apply(&self.effect));
         library.announce_changes();
     }
 }

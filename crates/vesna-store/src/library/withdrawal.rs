@@ -63,7 +63,7 @@ impl Library {
     /// Stops offering everything at and below `path` at once, even if the disk is full. The files
     /// stay on disk.
     pub fn remove_share(&self, path: &Path) -> Result<ShareRemoval, Error> {
-        self.remove_paths(path, vec![self.resolve_known_path(path)])
+        self.remove_known_paths(path, vec![self.resolve_known_path(path)])
     }
 
     /// Like [`Self::remove_share`], but also for each path in a legacy encoding that is displayed
@@ -88,7 +88,7 @@ impl Library {
                 }
             }
         }
-        self.remove_paths(path, targets.into_iter().collect())
+        self.remove_known_paths(path, targets.into_iter().collect())
     }
 
     /// Returns the paths in `directory` that have `name`, or a name that is not valid Unicode.
@@ -120,16 +120,26 @@ impl Library {
         }
         let is_saved = transaction.commit_withdrawal();
         self.request_purge();
+        self.maintain_collections();
         Ok(ShareRemoval { file_count: files.offered_count, hashes: files.hashes, is_saved, ..ShareRemoval::default() })
     }
 
     /// Withdraws the canonical `targets`, which the user has named as `path`.
-    fn remove_paths(&self, path: &Path, mut targets: Vec<PathBuf>) -> Result<ShareRemoval, Error> {
-        let mut transaction = self.begin_transaction();
+    fn remove_known_paths(&self, path: &Path, mut targets: Vec<PathBuf>) -> Result<ShareRemoval, Error> {
         targets.retain(|target| self.is_known_path(target));
         if targets.is_empty() {
             return Err(Error::NotShared { path: path.to_owned() });
         }
+        Ok(self.remove_paths(targets))
+    }
+
+    /// Like [`Self::remove_share`], for a path of which only a custodian knows, as after a restore.
+    pub fn remove_unknown_path(&self, path: &Path) -> ShareRemoval {
+        self.remove_paths(vec![self.resolve_known_path(path)])
+    }
+
+    fn remove_paths(&self, targets: Vec<PathBuf>) -> ShareRemoval {
+        let mut transaction = self.begin_transaction();
         let mut files = transaction.withdraw_paths(&targets);
         let is_elsewhere = |copy: &LocalFile| !targets.iter().any(|target| copy.path.starts_with(target));
         let list_offered_copies = |hashes: &BTreeSet<ContentHash>| -> Vec<LocalFile> {
@@ -139,6 +149,7 @@ impl Library {
         let mut old_copy_count = list_offered_copies(&files.hashes).len();
         let mut is_saved = transaction.commit_withdrawal();
         self.close_files();
+        self.maintain_collections();
 
         let deadline = Instant::now() + HASHING_TIMEOUT;
         let rules = self.get_rules();
@@ -156,10 +167,11 @@ impl Library {
         is_saved &= result.is_saved;
         files.hashes.extend(result.hashes);
         self.request_purge();
+        self.maintain_collections();
 
         let mut copies = list_offered_copies(&files.hashes);
         copies.sort_unstable_by(|left, right| left.path.cmp(&right.path));
-        Ok(ShareRemoval {
+        ShareRemoval {
             file_count: files.offered_count,
             copy_count: copies.len() as u64,
             withdrawn_copy_count: old_copy_count.saturating_sub(copies.len()) as u64,
@@ -168,7 +180,7 @@ impl Library {
             mirror_hashes: Vec::new(),
             unread_count: result.unread_count,
             is_saved,
-        })
+        }
     }
 
     /// A mistyped name inside a share must not look like a success.
@@ -244,6 +256,7 @@ impl Library {
         }
         let copies = removal.hashes.iter().flat_map(|hash| self.list_copies(hash));
         removal.withdrawn_copy_count = copies.filter(|copy| copy.offer != Offer::None).count() as u64;
+        transaction.effect.intact = transaction.effect.withdrawn.clone();
         removal.is_saved = transaction.commit_withdrawal();
         removal
     }
@@ -279,6 +292,7 @@ impl Transaction<'_> {
     /// The path of an outermost shared directory only ends its share: see [`Self::remove_entries`].
     pub(super) fn withdraw_paths(&mut self, paths: &[PathBuf]) -> WithdrawnFiles {
         let (library, mut files) = (self.library, WithdrawnFiles::default());
+        let mut intact_hashes = HashSet::new();
         for root in paths {
             let is_shared_file = self.rules.get_share(root).is_some_and(|share| share.is_file);
             self.rules.remove_shares(|share| share.path.starts_with(root));
@@ -294,7 +308,12 @@ impl Transaction<'_> {
             });
             for (path, entry, content, offer) in slots {
                 files.offered_count += u64::from(library.resolve_offer(offer) != Offer::None);
-                files.read_states.extend(content.map(|(_, stamp)| stamp.state()));
+                if let Some((hash, stamp)) = content
+                    && Stamp::read(Path::new(&path)).is_some_and(|now| now.state() == stamp.state())
+                {
+                    files.read_states.insert(stamp.state());
+                    intact_hashes.insert(hash);
+                }
                 let content = content.map(|(hash, stamp)| (hash, stamp.size)).filter(|&(_, size)| size > 0);
                 for (hash, size) in entry.map(|entry| (entry.hash, entry.size)).into_iter().chain(content) {
                     files.hashes.insert(hash);
@@ -316,6 +335,8 @@ impl Transaction<'_> {
             self.changed_roots.push(root.clone());
             self.effect.withdrawn_paths.push(root.clone());
         }
+        let withdrawn = self.effect.withdrawn.iter().copied();
+        self.effect.intact = withdrawn.filter(|hash| intact_hashes.contains(hash)).collect();
         files
     }
 

@@ -11,7 +11,7 @@ use vesna_proto::{FileInfo, Locator, Tags, Term, terms};
 use super::CollectionState;
 use super::record::{Origin, Record};
 use crate::collection::is_forbidden_in_path;
-use crate::library::{rules, tags};
+use crate::library::{names, tags};
 use crate::{Announcement, Collection, CollectionMember, Edition};
 
 pub(super) struct Offering {
@@ -97,7 +97,7 @@ impl ServedFile {
 /// Returns the path of the file at `path` in the collection of `root`, if it belongs there.
 pub(super) fn name_member(root: &Path, path: &Path) -> Option<String> {
     let relative_path =
-        path.strip_prefix(root).ok().filter(|_| rules::is_visible_below(root, path))?;
+        path.strip_prefix(root).ok().filter(|_| names::is_visible_below(root, path))?;
     Some(relative_path.iter().map(decode_name).collect::<Vec<_>>().join("/"))
 }
 

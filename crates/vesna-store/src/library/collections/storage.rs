@@ -64,14 +64,16 @@ impl Library {
             return Ok(result);
         }
         let effect = describe_effect(&old_offerings, &offerings, ending);
-        let listeners = self.list_listeners();
+        // The listeners see one command at a time.
+        let journal = self.journal.lock();
+        let listeners = journal.list_listeners();
         listeners.iter().for_each(|listener| listener.prepare(&effect, &mut changes));
         self.directory.commit(changes)?;
         offerings.sort_by_cached_key(|offering| offering.record.to_key());
         *self.collections.offerings.write() = Arc::new(offerings);
         self.collections.revision.fetch_add(1, Ordering::Release);
         listeners.iter().for_each(|listener| listener.apply(&effect));
-        drop(writer);
+        drop((journal, writer));
         self.events.push(Event::LibraryChanged);
         // What was known about the link of an erased collection goes with it.
         self.update_known_editions(|_| Ok(()))?;
