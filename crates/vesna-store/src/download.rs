@@ -5,14 +5,11 @@ pub(crate) mod content_file;
 mod destination;
 mod directories;
 mod flusher;
-mod moves;
 mod name;
 mod operations;
 mod partial;
 mod publish;
-mod relocation;
-mod saved;
-mod signed_names;
+mod records;
 mod space;
 
 use std::collections::HashSet;
@@ -20,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 
-use vesna_downloads::{Deletion, FileMove, NameCheck, Recovery, SavedFile, Target};
+use vesna_downloads::{Deletion, Recovery, SavedFile, Target};
 use vesna_proto::{ContentHash, WriteError, WriteStatus};
 
 pub use self::collection::expects_collection;
@@ -30,9 +27,11 @@ use self::flusher::Flusher;
 pub use self::name::sanitize_path;
 use self::operations::Operations;
 use self::partial::{OpenPartials, PartialPaths};
-pub use self::relocation::Relocation;
-pub(crate) use self::saved::find_later_sibling;
-pub use self::saved::{RecordedFile, RecordedFileList};
+pub use self::records::{
+    CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange,
+    DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat, InventoryFile,
+    InventoryFiles, SaltedHash, SavedDownload, StoredPath, Tombstone, TombstoneLocation,
+};
 use crate::chunk_io::ChunkWriter;
 use crate::directory::{PARTIAL_DIRECTORY, list_content_files};
 use crate::event::EventQueue;
@@ -51,7 +50,8 @@ pub(crate) struct DownloadStore {
     probes: JobQueue,
     /// The checks of the completed files.
     checks: JobQueue,
-    name_checks: JobQueue,
+    /// Whether a check has searched for the downloads that were missing at the start.
+    has_checked: bool,
     jobs: Arc<JobQueue<ContentHash>>,
     flusher: Flusher,
 }
@@ -84,13 +84,11 @@ pub enum DownloadEvent {
         /// An unused directory for its files, which is reserved until the caller releases it.
         vacant_directory: PathBuf,
     },
-    /// The answer to [`crate::Store::move_downloads`]: each move with the path where its file now
-    /// is, and why it got no further.
-    Moved(Vec<(FileMove, Result<(), Error>)>),
+    /// The files of downloads were altered, renamed, found missing or found again. The changes are
+    /// simultaneous, since one file may have taken the path of another.
+    RecordsChanged(Vec<DownloadChange>),
     /// The answer to [`crate::Store::check_downloads`], which follows the events of the changes.
     Checked,
-    /// The answer to [`crate::Store::check_signed_names`], with a file that fails the check.
-    NamesChecked(NameCheck, Option<PathBuf>),
     /// The answer to [`crate::Store::remove_download`].
     Removed {
         /// The request.
@@ -105,7 +103,8 @@ impl DownloadStore {
         directory: DataDirectory,
         library: Arc<Library>,
         events: Arc<EventQueue>,
-    ) -> Self {
+    ) -> Result<Self, Error> {
+        let records = DownloadRecords::open(directory.clone(), library.clone(), events.clone())?;
         let writer = ChunkWriter::new(OpenPartials::new(directory.clone()));
         let flusher = Flusher::new(directory.clone());
         let operations = Arc::new(Operations {
@@ -113,19 +112,24 @@ impl DownloadStore {
             directories: Directories::new(directory.clone()),
             directory,
             library,
+            records,
             events,
             is_stopping: false.into(),
         });
-        Self {
+        Ok(Self {
             operations,
             download_directory: PathBuf::new(),
             writer,
             probes: JobQueue::new("probe", 1),
             checks: JobQueue::new("check", 1),
-            name_checks: JobQueue::new("name check", 1),
+            has_checked: false,
             jobs: JobQueue::new("download", MAX_THREAD_COUNT).into(),
             flusher,
-        }
+        })
+    }
+
+    pub(crate) fn records(&self) -> &Arc<DownloadRecords> {
+        &self.operations.records
     }
 
     pub(crate) fn write_chunk(
@@ -153,6 +157,7 @@ impl DownloadStore {
     pub(crate) fn set_download_directory(&mut self, directory: &Path) {
         // The separator makes it a directory even while it does not exist.
         self.download_directory = directory.join("");
+        self.operations.directories.set_download_directory(directory);
     }
 
     pub(crate) fn create_output_check(
@@ -162,28 +167,18 @@ impl DownloadStore {
         move |path| {
             let path = path.unwrap_or(&default_path);
             operations.directories.check_unreserved(path)?;
-            destination::check_disk_presence(&operations.library, path)?;
+            destination::check_disk_presence(&operations.records, path)?;
             destination::check_output_path(&operations.directory, path)
         }
     }
 
-    pub(crate) fn check_files(&self, listed_files: Vec<(SavedFile, ContentHash)>) {
+    pub(crate) fn check_files(&mut self) {
         let operations = self.operations.clone();
+        let scope = if self.has_checked { CheckScope::Recent } else { CheckScope::Missing };
+        self.has_checked = true;
         self.checks.submit((), move || {
-            // The list keeps these files, so a record that is not flushed is imported again.
-            operations.library.import_downloads(&listed_files);
-            operations.library.check_downloads();
+            operations.records.check_files(scope);
             operations.report(DownloadEvent::Checked);
-        });
-    }
-
-    pub(crate) fn check_names(&self, mut check: NameCheck) {
-        let operations = self.operations.clone();
-        self.name_checks.submit((), move || {
-            let is_cancelled = || operations.is_stopping.load(Ordering::Relaxed);
-            let path = signed_names::find_conflicting_file(&check, is_cancelled);
-            check.is_directory_absent = check.directory.try_exists().is_ok_and(|exists| !exists);
-            operations.report(DownloadEvent::NamesChecked(check, path));
         });
     }
 
@@ -255,18 +250,6 @@ impl DownloadStore {
         self.operations.directories.release_directory(path);
     }
 
-    pub(crate) fn move_files(&mut self, moves: Vec<FileMove>) {
-        let Some(hash) = moves.first().map(|first| first.retracted_target.hash) else { return };
-        let (operations, jobs) = (self.operations.clone(), self.jobs.clone());
-        self.checks.submit((), move || {
-            // The records must be imported, and must have followed the user's own renames.
-            operations.library.check_downloads();
-            jobs.submit(hash, move || {
-                operations.report(DownloadEvent::Moved(operations.move_files(moves)));
-            });
-        });
-    }
-
     pub(crate) fn remove(
         &mut self,
         id: u64,
@@ -276,7 +259,13 @@ impl DownloadStore {
     ) {
         let operations = self.operations.clone();
         self.jobs.submit(hash, move || {
-            let result = file.map_or(Ok(()), |file| operations.remove(file, hash, deletion));
+            let result = match (file, deletion) {
+                (None, _) => Ok(()),
+                (Some(file), None) => operations.records.end_offer(&file.path, &hash),
+                (Some(file), Some(deletion)) => {
+                    operations.records.delete_file(&file.path, &hash, deletion)
+                }
+            };
             operations.report(DownloadEvent::Removed { id, result });
         });
     }
@@ -324,6 +313,7 @@ impl DownloadStore {
 impl Drop for DownloadStore {
     fn drop(&mut self) {
         self.operations.is_stopping.store(true, Ordering::Relaxed);
+        self.operations.records.stop_hashing();
         self.checks.wait_until_idle();
         self.jobs.wait_until_idle();
     }

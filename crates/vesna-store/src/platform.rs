@@ -146,6 +146,39 @@ pub(crate) fn get_free_space(directory: &Path) -> Option<u64> {
     Some(status.available_space())
 }
 
+/// Returns the longest name that the file system of `directory` reports to take, in bytes.
+pub(crate) fn get_max_name_len(directory: &Path) -> Option<usize> {
+    cfg_select! {
+        unix => {
+            let len = rustix::fs::statvfs(directory).ok()?.f_namemax;
+            usize::try_from(len).ok().filter(|&len| len > 0)
+        }
+        _ => {
+            let _ = directory;
+            None
+        }
+    }
+}
+
+/// Returns whether a new file in `directory` gets a group or an ACL that a rename of `file` lacks.
+pub(crate) fn has_inherited_access(directory: &Path, file: &Path) -> bool {
+    cfg_select! {
+        target_os = "linux" => {
+            let has_group = fs::metadata(directory).is_ok_and(|directory| {
+                directory.mode() & 0o2000 != 0
+                    && fs::metadata(file).is_ok_and(|file| file.gid() != directory.gid())
+            });
+            let mut no_bytes = [0; 0];
+            has_group
+                || rustix::fs::getxattr(directory, "system.posix_acl_default", &mut no_bytes).is_ok()
+        }
+        _ => {
+            let _ = (directory, file);
+            false
+        }
+    }
+}
+
 /// Returns whether the file system marks the file as hidden, whatever its name.
 pub(crate) fn has_hidden_attribute(entry: &walkdir::DirEntry) -> bool {
     cfg_select! {

@@ -5,14 +5,15 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use vesna_downloads::{DirectoryRename, SavedFile, Target, TargetKind};
+use vesna_downloads::{SavedFile, Target, TargetKind};
 use walkdir::WalkDir;
 
 use super::directories::Directories;
-use super::name;
+use super::name::{self, NameLimit};
+use super::records::{DownloadRecords, has_trailing_separator};
 use crate::error::{IoResultExt, is_disk_full};
 use crate::platform::is_mount_point;
-use crate::{DataDirectory, Error, Library, platform};
+use crate::{DataDirectory, Error, platform};
 
 /// What an output path names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,9 +26,7 @@ pub enum OutputKind {
 
 impl OutputKind {
     fn from_path(path: &Path) -> Self {
-        let last_byte = path.as_os_str().as_encoded_bytes().last();
-        let has_separator = last_byte.is_some_and(|&byte| std::path::is_separator(byte.into()));
-        if has_separator || path.is_dir() { Self::Directory } else { Self::File }
+        if has_trailing_separator(path) || path.is_dir() { Self::Directory } else { Self::File }
     }
 }
 
@@ -52,13 +51,14 @@ pub(super) struct Destination {
 enum Name {
     Exact(PathBuf),
     /// A sanitized name, which is numbered if it is taken.
-    Preferred(String),
+    Preferred(String, NameLimit),
 }
 
 impl Destination {
     /// Resolves `target`, whose `output_path` is set.
     pub(super) fn resolve(directories: &Directories, target: &Target) -> Self {
         let path = target.output_path.as_deref().unwrap_or(Path::new(""));
+        let path = &directories.respell_own_path(path);
         let mount_point = target.mount_point.clone();
         if OutputKind::from_path(path) == OutputKind::File {
             let (directory, name) =
@@ -68,18 +68,44 @@ impl Destination {
         let components = name::sanitize_directory(&target.directory);
         let directory_count =
             components.len() + usize::from(matches!(target.kind, TargetKind::Member(_)));
+        let limit = NameLimit::probe(path);
         Self {
             mount_point,
-            directory: directories.choose_directory(path, components),
+            directory: directories.choose_directory(path, components, limit),
             directory_count,
-            name: Name::Preferred(name::sanitize_name(&target.name)),
+            name: Name::Preferred(name::sanitize_name(&target.name), limit),
         }
     }
 
     /// Creates the directory, unless the disk that it was requested on is no longer mounted.
-    pub(super) fn create_directory(&self) -> Result<(), Error> {
+    pub(super) fn create_directory(&self, directories: &Directories) -> Result<(), Error> {
         check_mount_point(self.mount_point.as_deref(), &self.directory)?;
+        if let Some(output_directory) = self.directory.ancestors().nth(self.directory_count) {
+            directories.claim_output_directory(output_directory);
+        }
         platform::create_durable_directory(&self.directory).add_context("create", &self.directory)
+    }
+
+    /// Returns how many directories above the file, which has no name yet, the node has created.
+    /// One that the request names counts as created if it has no file.
+    pub(super) fn count_created_directories(
+        &self,
+        directories: &Directories,
+        records: &DownloadRecords,
+    ) -> usize {
+        let mut count = 0;
+        for (index, path) in self.directory.ancestors().take(self.directory_count + 1).enumerate() {
+            // The disk is read first, since a file has its record before its name.
+            let is_new = if index < self.directory_count {
+                !has_visible_file(path)
+            } else {
+                directories.is_claimed(path)
+            };
+            if is_new || records.is_created_directory(path) {
+                count = index + 1;
+            }
+        }
+        count
     }
 
     /// Describes the file of `size` bytes at `path`, which is one of [`Self::iter_paths`].
@@ -91,8 +117,8 @@ impl Destination {
     pub(super) fn iter_paths(&self) -> Box<dyn Iterator<Item = PathBuf> + '_> {
         match &self.name {
             Name::Exact(path) => Box::new([path.clone()].into_iter()),
-            Name::Preferred(name) => {
-                Box::new(name::iter_candidates(name).map(|name| self.directory.join(name)))
+            Name::Preferred(name, limit) => {
+                Box::new(name::iter_candidates(name, *limit).map(|name| self.directory.join(name)))
             }
         }
     }
@@ -120,20 +146,33 @@ pub(crate) fn check_output_path(
         }
     }
     let existing = path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok());
-    let mount_point = existing
-        .and_then(|path| path.ancestors().find(|path| is_mount_point(path)).map(Into::into));
-    Ok(Output { kind, mount_point })
+    Ok(Output { kind, mount_point: existing.as_deref().and_then(find_mount_point) })
+}
+
+/// Returns where the disk of the canonical `path` is mounted, unless that is the root.
+pub(super) fn find_mount_point(path: &Path) -> Option<PathBuf> {
+    path.ancestors().find(|path| is_mount_point(path)).map(Into::into)
+}
+
+/// Returns whether a file below `directory` is not hidden, as the node's temporary copies are.
+pub(super) fn has_visible_file(directory: &Path) -> bool {
+    WalkDir::new(directory).into_iter().any(|entry| match entry {
+        Ok(entry) => {
+            !entry.file_type().is_dir() && !entry.file_name().as_encoded_bytes().starts_with(b".")
+        }
+        Err(error) => error.io_error().is_none_or(|error| error.kind() != io::ErrorKind::NotFound),
+    })
 }
 
 /// Fails if `path` is at or below the empty mount point of an absent disk that has downloads.
-pub(crate) fn check_disk_presence(library: &Library, path: &Path) -> Result<(), Error> {
+pub(crate) fn check_disk_presence(records: &DownloadRecords, path: &Path) -> Result<(), Error> {
     let is_empty =
         |path: &Path| fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_none());
     match path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok()) {
         Some(path)
             if is_empty(&path)
                 && !is_mount_point(&path)
-                && library.has_unmounted_downloads(&path) =>
+                && records.has_mount_point(&path) =>
         {
             Err(Error::OutputDiskAbsent { path })
         }
@@ -142,30 +181,10 @@ pub(crate) fn check_disk_presence(library: &Library, path: &Path) -> Result<(), 
 }
 
 impl Output {
-    /// Returns whether `directory` is absent, although its parent and the disk at `mount_point` are not.
-    pub fn is_directory_deleted(directory: &Path, mount_point: Option<&Path>) -> bool {
-        directory.parent().is_some_and(Path::is_dir)
-            && Self::is_directory_absent(directory, mount_point)
-    }
-
     /// Returns whether `directory` is absent, although the disk at `mount_point` is not.
     pub fn is_directory_absent(directory: &Path, mount_point: Option<&Path>) -> bool {
         directory.try_exists().is_ok_and(|exists| !exists)
             && check_mount_point(mount_point, directory).is_ok()
-    }
-
-    /// Returns whether the old directory of `rename` is deleted, and the new one has no visible file
-    /// but those of the collection. Otherwise it may be a directory of the user's.
-    pub fn is_directory_renamed(rename: &DirectoryRename) -> bool {
-        let mut entries = WalkDir::new(&rename.directory).into_iter().flatten();
-        Self::is_directory_deleted(&rename.old_directory, rename.mount_point.as_deref())
-            && entries.all(|entry| {
-                entry.file_type().is_dir()
-                    || entry.file_name().as_encoded_bytes().starts_with(b".")
-                    || (["Thumbs.db", "desktop.ini"].iter())
-                        .any(|name| entry.file_name().eq_ignore_ascii_case(name))
-                    || rename.paths.contains(entry.path())
-            })
     }
 }
 

@@ -3,14 +3,16 @@
 //! They never lead out of the directory that the user chose, through a symbolic link, into the data
 //! directory, or into a directory that is reserved for a collection.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-use super::name;
+use super::destination::has_visible_file;
+use super::name::{self, NameLimit};
+use super::records::has_trailing_separator;
 use crate::{DataDirectory, Error};
 
 /// The home directory has subdirectories from which programs are started. A download that brings
@@ -24,19 +26,55 @@ pub(super) struct Directories {
     /// The directories in which files are about to be saved. It is locked during each choice, so
     /// that none of them is reserved in the meantime.
     in_use: Mutex<Vec<Weak<Path>>>,
+    /// Where a request without an output path saves its file.
+    download_directory: Mutex<PathBuf>,
+    /// The output directories that the node has created in this run.
+    claimed: Mutex<HashSet<PathBuf>>,
 }
 
 impl Directories {
     pub(super) fn new(data_directory: DataDirectory) -> Self {
-        Self { data_directory, reserved: Mutex::default(), in_use: Mutex::default() }
+        let (reserved, in_use, download_directory, claimed) = Default::default();
+        Self { data_directory, reserved, in_use, download_directory, claimed }
+    }
+
+    pub(super) fn set_download_directory(&self, path: &Path) {
+        *self.download_directory.lock() = path.to_owned();
+    }
+
+    /// Returns `path` below the canonical path of the data directory if it is inside that, so that
+    /// it is stored as a relative path.
+    pub(super) fn respell_own_path(&self, path: &Path) -> PathBuf {
+        let root = self.data_directory.path();
+        let is_root = |ancestor: &&Path| ancestor.canonicalize().is_ok_and(|found| found == root);
+        match path.ancestors().find(is_root).and_then(|found| path.strip_prefix(found).ok()) {
+            Some(rest) if has_trailing_separator(path) => root.join(rest).join(""),
+            Some(rest) => root.join(rest),
+            None => path.to_owned(),
+        }
+    }
+
+    /// Notes that the node is about to create the output directory `path`, if that is absent. The
+    /// set-up creates the download directory, so that counts too while it has no file.
+    pub(super) fn claim_output_directory(&self, path: &Path) {
+        let download_directory = self.download_directory.lock().clone();
+        if !path.exists()
+            || (self.respell_own_path(&download_directory) == path && !has_visible_file(path))
+        {
+            self.claimed.lock().insert(path.to_owned());
+        }
+    }
+
+    pub(super) fn is_claimed(&self, path: &Path) -> bool {
+        self.claimed.lock().contains(path)
     }
 
     /// Returns the directory below `parent` that stands for the sanitized `components`. No
     /// collection gets it, or one above it, while the result exists.
-    pub(super) fn choose_directory(&self, parent: &Path, components: Vec<String>) -> Arc<Path> {
+    pub(super) fn choose_directory(&self, parent: &Path, components: Vec<String>, limit: NameLimit) -> Arc<Path> {
         let mut in_use = self.in_use.lock();
         let directory = components.into_iter().fold(parent.to_owned(), |parent, component| {
-            self.iter_candidates(&parent, component).next().unwrap_or_default()
+            self.iter_candidates(&parent, component, limit).next().unwrap_or_default()
         });
         let directory = Arc::from(directory);
         in_use.retain(|other| other.strong_count() > 0);
@@ -46,6 +84,7 @@ impl Directories {
 
     /// Reserves and returns a directory in `parent` for the collection `title`. It is absent or empty.
     pub(super) fn reserve_vacant_directory(&self, parent: &Path, title: &str) -> PathBuf {
+        let (parent, limit) = (&self.respell_own_path(parent), NameLimit::probe(parent));
         let in_use = self.in_use.lock();
         let is_vacant = |path: &PathBuf| {
             let contains_path =
@@ -53,7 +92,7 @@ impl Directories {
             !fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some())
                 && !in_use.iter().filter_map(Weak::upgrade).any(contains_path)
         };
-        let mut candidates = self.iter_candidates(parent, name::sanitize_name(title));
+        let mut candidates = self.iter_candidates(parent, name::sanitize_name(title), limit);
         let directory = candidates.find(is_vacant).unwrap_or_default();
         self.reserve_directory(directory.clone());
         directory
@@ -87,7 +126,7 @@ impl Directories {
     }
 
     /// Returns the directories in `parent` that may stand for the sanitized `name`, the best first.
-    fn iter_candidates(&self, parent: &Path, name: String) -> impl Iterator<Item = PathBuf> {
+    fn iter_candidates(&self, parent: &Path, name: String, limit: NameLimit) -> impl Iterator<Item = PathBuf> {
         let is_usable = move |path: &PathBuf| {
             let is_managed = |path: PathBuf| self.data_directory.is_managed_directory(&path);
             // If the path cannot be examined, creating it reports why.
@@ -96,8 +135,8 @@ impl Directories {
                 metadata.is_dir() && !path.canonicalize().is_ok_and(is_managed)
             }) && !self.is_reserved(path)
         };
-        let iter_paths = |parent: PathBuf, name| {
-            name::iter_directory_candidates(name).map(move |name| parent.join(name))
+        let iter_paths = move |parent: PathBuf, name| {
+            name::iter_directory_candidates(name, limit).map(move |name| parent.join(name))
         };
         let home = std::env::home_dir().and_then(|home| home.canonicalize().ok());
         let is_home_or_above = home

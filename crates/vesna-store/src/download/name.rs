@@ -3,12 +3,18 @@
 //! A name from the network is arbitrary text. The result is one visible path component that is
 //! valid on Linux, macOS and Windows, because a download directory may be on any of their disks.
 
+use std::io::ErrorKind;
+use std::path::Path;
+
 use infer::MatcherType;
 use unicode_normalization::UnicodeNormalization;
 use vesna_proto::ContentHash;
 
 /// The longest name on common file systems, in bytes.
 const MAX_NAME_LEN: usize = 255;
+
+/// Below this many bytes, a number and an extension would leave nothing of a name.
+const MIN_NAME_LEN: usize = 32;
 
 /// The longest ending, with its dot, that counts as an extension and survives shortening.
 const MAX_EXTENSION_LEN: usize = 16;
@@ -18,6 +24,29 @@ const MAX_DIRECTORY_COUNT: usize = 16;
 const MAX_DIRECTORY_LEN: usize = 700;
 
 const FALLBACK_NAME: &str = "download";
+
+/// The longest name that a file system takes, in bytes.
+#[derive(Clone, Copy)]
+pub(super) struct NameLimit(usize);
+
+impl NameLimit {
+    const COMMON: Self = Self(MAX_NAME_LEN);
+
+    /// Returns the limit at `directory`, which need not exist. A file system that encrypts names has
+    /// a lower one than [`Self::COMMON`], and reports it, refuses to look up a longer name, or both.
+    pub(super) fn probe(directory: &Path) -> Self {
+        let Some(directory) = directory.ancestors().find(|path| path.is_dir()) else {
+            return Self::COMMON;
+        };
+        let is_accepted = |&len: &usize| {
+            let result = directory.join("x".repeat(len)).symlink_metadata();
+            !result.is_err_and(|error| error.kind() == ErrorKind::InvalidFilename)
+        };
+        let reported_len = crate::platform::get_max_name_len(directory).unwrap_or(MAX_NAME_LEN);
+        let mut lens = (MIN_NAME_LEN..=reported_len.min(MAX_NAME_LEN)).rev();
+        Self(lens.find(is_accepted).unwrap_or(MIN_NAME_LEN))
+    }
+}
 
 /// Returns the safe file name that is closest to `name`.
 pub(super) fn sanitize_name(name: &str) -> String {
@@ -39,16 +68,19 @@ pub(super) fn sanitize_name(name: &str) -> String {
         "" => FALLBACK_NAME.to_owned(),
         // A leading hyphen would make the name an option in a shell command.
         name if name.starts_with('-') || is_device_name(name) => {
-            insert_suffix(&format!("_{name}"), "")
+            insert_suffix(&format!("_{name}"), "", NameLimit::COMMON)
         }
-        name => insert_suffix(name, ""),
+        name => insert_suffix(name, "", NameLimit::COMMON),
     }
 }
 
 /// Returns the sanitized `name`, then `name (2)`, `name (3)` and so on, each with the extension.
-pub(super) fn iter_candidates(name: &str) -> impl Iterator<Item = String> {
-    let numbered = (2..u32::MAX).map(|number| insert_suffix(name, &format!(" ({number})")));
-    [name.to_owned()].into_iter().chain(numbered)
+pub(super) fn iter_candidates(name: &str, limit: NameLimit) -> impl Iterator<Item = String> {
+    iter_suffixes().map(move |suffix| insert_suffix(name, &suffix, limit))
+}
+
+fn iter_suffixes() -> impl Iterator<Item = String> {
+    [String::new()].into_iter().chain((2..u32::MAX).map(|number| format!(" ({number})")))
 }
 
 /// Returns a name for the content of `hash`, with an extension if `header` starts a recording.
@@ -86,18 +118,18 @@ pub fn sanitize_path(directory: &str, name: &str) -> String {
 }
 
 /// Like [`iter_candidates`], but a directory's name has no extension.
-pub(super) fn iter_directory_candidates(name: String) -> impl Iterator<Item = String> {
-    (1..u32::MAX).map(move |number| {
-        let suffix = if number == 1 { String::new() } else { format!(" ({number})") };
-        format!("{}{suffix}", &name[..name.floor_char_boundary(MAX_NAME_LEN - suffix.len())])
+pub(super) fn iter_directory_candidates(name: String, limit: NameLimit) -> impl Iterator<Item = String> {
+    iter_suffixes().map(move |suffix| {
+        let stem = &name[..name.floor_char_boundary(limit.0 - suffix.len())];
+        format!("{}{suffix}", trim_name(stem))
     })
 }
 
 /// Inserts `suffix` before the extension, and shortens the stem until the name fits.
-fn insert_suffix(name: &str, suffix: &str) -> String {
+fn insert_suffix(name: &str, suffix: &str, limit: NameLimit) -> String {
     let dot = name.rfind('.').filter(|dot| name.len() - dot <= MAX_EXTENSION_LEN);
     let (stem, extension) = name.split_at(dot.unwrap_or(name.len()));
-    let stem = &stem[..stem.floor_char_boundary(MAX_NAME_LEN - suffix.len() - extension.len())];
+    let stem = &stem[..stem.floor_char_boundary(limit.0 - suffix.len() - extension.len())];
     trim_name(&format!("{stem}{suffix}{extension}")).to_owned()
 }
 
@@ -116,7 +148,7 @@ fn is_device_name(name: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::path::{Component, Path};
+    use std::path::Component;
 
     use proptest::prelude::*;
 
@@ -146,7 +178,10 @@ mod tests {
     fn long_name_keeps_its_extension_and_number() {
         let name = sanitize_name(&format!("{}.flac", "я".repeat(300)));
         assert_eq!(name, format!("{}.flac", "я".repeat(125)));
-        assert_eq!(iter_candidates(&name).nth(1), Some(format!("{} (2).flac", "я".repeat(123))));
+        for (limit, stem_len) in [(NameLimit::COMMON, 123), (NameLimit(143), 67)] {
+            let expected = format!("{} (2).flac", "я".repeat(stem_len));
+            assert_eq!(iter_candidates(&name, limit).nth(1), Some(expected));
+        }
     }
 
     #[test]
@@ -166,7 +201,7 @@ mod tests {
     proptest! {
         #[test]
         fn result_is_one_visible_component(name in "([./\\\\ \\x00\u{200b}я-]|(?s:.)){0,300}") {
-            for candidate in iter_candidates(&sanitize_name(&name)).take(3) {
+            for candidate in iter_candidates(&sanitize_name(&name), NameLimit::COMMON).take(3) {
                 let components: Vec<_> = Path::new(&candidate).components().collect();
                 prop_assert_eq!(components, [Component::Normal(candidate.as_ref())]);
                 prop_assert!(candidate.len() <= MAX_NAME_LEN);

@@ -3,9 +3,9 @@
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 
-use vesna_downloads::{Deletion, Recovery, SavedFile, Target, TargetKind};
+use vesna_downloads::{Presence, Recovery, SavedFile, Target, TargetKind};
 use vesna_proto::{ContentHash, Resume};
 
 use super::destination::Destination;
@@ -13,16 +13,17 @@ use super::directories::Directories;
 use super::name;
 use super::partial::{self, PartialPaths};
 use super::publish::SaveAttempt;
-use super::saved::{RecordedFile, delete_saved_file};
+use super::records::DownloadRecords;
 use crate::event::EventQueue;
-use crate::library::{Completion, Library};
-use crate::{DataDirectory, DownloadEvent, Error, ExpectedContent};
+use crate::library::Library;
+use crate::{DataDirectory, DownloadEvent, Error};
 
 /// What the jobs share.
 pub(super) struct Operations {
     pub(super) directory: DataDirectory,
     pub(super) directories: Directories,
     pub(super) library: Arc<Library>,
+    pub(super) records: Arc<DownloadRecords>,
     pub(super) events: Arc<EventQueue>,
     pub(super) is_stopping: AtomicBool,
     /// The hashes whose import has found the disk full, until their recovery is reported.
@@ -52,10 +53,14 @@ impl Operations {
             .or_else(|| is_new().then_some(Recovery::Partial(None)))
     }
 
-    /// Returns the paths of the indexed downloads of `hash`, also of those that are still being hashed.
+    /// Returns the paths of the downloads that had `hash` at their last check.
     fn list_download_paths(&self, hash: &ContentHash) -> Vec<PathBuf> {
-        let paths = self.library.list_copies(hash).into_iter().map(|copy| copy.path);
-        paths.filter(|path| self.library.get_download(path).is_some()).collect()
+        self.iter_present_files(hash).map(|file| file.path).collect()
+    }
+
+    fn iter_present_files(&self, hash: &ContentHash) -> impl Iterator<Item = SavedFile> {
+        let downloads = self.records.find_downloads(hash).into_iter();
+        downloads.filter(|saved| saved.presence == Presence::Present).map(|saved| saved.file)
     }
 
     /// Returns a complete copy in the library, which publishing verifies.
@@ -77,11 +82,10 @@ impl Operations {
             .or_else(|| Some(describe_copy(&held.path, held.file.size)))
     }
 
-    /// Describes an indexed download of `target` in its output directory, with its subdirectories.
+    /// Describes a download of `target` in its output directory, with its subdirectories.
     fn find_earlier_download(&self, target: &Target) -> Option<Recovery> {
         let output_directory = target.output_path.as_deref()?;
-        self.library.list_copies(&target.hash).into_iter().find_map(|copy| {
-            let file = self.library.get_download(&copy.path)?.file;
+        self.iter_present_files(&target.hash).find_map(|file| {
             let subdirectory = file.path.parent()?.strip_prefix(output_directory).ok()?;
             let names: Option<Vec<_>> = subdirectory.iter().map(|name| name.to_str()).collect();
             let is_usable = subdirectory.iter().count() == file.directory_count
@@ -104,7 +108,7 @@ impl Operations {
         if let Some((path, size)) = attempt.find_saved_copy() {
             return describe_copy(&path, size);
         }
-        attempt.iter_existing_paths().for_each(|path| self.check_download(&path, target.hash));
+        attempt.iter_existing_paths().for_each(|path| self.records.verify_file(&path, &target.hash));
         let download_paths = uses_library.then(|| self.list_download_paths(&target.hash));
         let mut source_paths = target.sibling_path.iter().chain(download_paths.iter().flatten());
         if let Some(path) = source_paths.find(|path| attempt.has_content(path))
@@ -114,19 +118,6 @@ impl Operations {
         }
         let chunks = partial::recover_chunks(&self.directory, &target.hash, &self.is_stopping);
         Recovery::Partial(chunks.map(|(size, verified)| Resume { size, verified }))
-    }
-
-    /// Reports the file at `path` as altered if it is a download of `hash` that has other content.
-    fn check_download(&self, path: &Path, hash: ContentHash) {
-        let saved =
-            self.library.get_download(path).filter(|saved| saved.content.matches_hash(hash));
-        let is_cancelled = || self.is_stopping.load(Ordering::Relaxed);
-        if let Some(saved) = saved
-            && let Ok(false) =
-                ExpectedContent::from_hash(hash).matches_file(path, saved.file.size, is_cancelled)
-        {
-            self.library.report_altered_download(path);
-        }
     }
 
     /// Saves the content of `target`, and returns its file and whether that is new.
@@ -155,17 +146,9 @@ impl Operations {
         };
         let file = (target.saved_file.clone().filter(|file| file.path == path && !is_new))
             .unwrap_or_else(|| destination.to_saved_file(path, size));
-        // An offer of a local copy would show that the node has held the file before.
-        let is_local_copy = is_new && tree_path.is_none();
-        let completion = Completion {
-            id: target.completion_id(),
-            tree_path,
-            allows_offer: target.kind.allows_offer() && !is_local_copy,
-            signed_directory: target.output_path.as_deref().filter(|_| target.is_signed),
-        };
-        if let Err(error) = self.library.add_download(&file, target.hash, completion) {
-            tracing::warn!(cause = %error.kind(), "cannot add a download to the library");
-        }
+        // A local copy has no tree. Its offer would show that the node has held the file before.
+        let allows_offer = target.kind.allows_offer();
+        let file = self.records.complete_file(&file, target.hash, tree_path, allows_offer)?;
         partial.delete_files();
         Ok((file, is_new))
     }
@@ -202,39 +185,6 @@ impl Operations {
         Ok((attempt.copy_from(path.ok_or(Error::ContentMismatch)?)?, None))
     }
 
-    /// Deletes `file`, a download of `hash`, and the library's record of it or, without a
-    /// `deletion`, ends its offer. No `deletion` deletes the user's own file or another download.
-    pub(super) fn remove(
-        &self,
-        file: SavedFile,
-        hash: ContentHash,
-        deletion: Option<Deletion>,
-    ) -> Result<(), Error> {
-        // Another request may have recorded the file under another spelling of its path.
-        let recorded = (self.library.find_recorded_file(&file.path))
-            .or_else(|| self.library.find_recorded_file(&file.path.canonicalize().ok()?));
-        let has_record = recorded.is_some();
-        let recorded = recorded.unwrap_or_else(|| RecordedFile::examine(file, hash, false));
-        let path = recorded.file.path.clone();
-        match deletion {
-            _ if !recorded.content.is_some_and(|content| content.matches_hash(hash)) => {}
-            None => self.library.end_download_offer(&path),
-            Some(_) if recorded.is_own => self.library.release_own_file(&path),
-            Some(Deletion::Forced) if has_record || !path.exists() => {
-                delete_saved_file(&recorded.file)?;
-                self.library.erase_download(&path)?;
-            }
-            Some(_) => {
-                let result = recorded.delete(|| self.is_stopping.load(Ordering::Relaxed));
-                if let Err(Error::DownloadChanged { .. }) = result {
-                    self.library.report_altered_download(&path);
-                }
-                result.and_then(|()| self.library.erase_download(&path))?;
-            }
-        }
-        self.library.flush()
-    }
-
     pub(super) fn create_attempt<'a>(
         &'a self,
         target: &Target,
@@ -244,9 +194,9 @@ impl Operations {
         let (directory, is_cancelled) = (&self.directory, &self.is_stopping);
         SaveAttempt {
             directory,
-            library: &self.library,
+            directories: &self.directories,
+            records: &self.records,
             hash: target.hash,
-            completion_id: target.completion_id(),
             size,
             saved_path: target.saved_file.as_ref().map(|file| file.path.clone()),
             destination,

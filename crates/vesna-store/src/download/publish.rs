@@ -10,23 +10,24 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
-use vesna_downloads::{CompletionId, SavedFile};
 use vesna_proto::ContentHash;
 
 use super::content_file::{self, ContentFile};
 use super::destination::Destination;
+use super::directories::Directories;
 use super::partial;
+use super::records::{DownloadRecords, NewFile};
 use crate::error::IoResultExt;
-use crate::{DataDirectory, Error, Library, platform};
+use crate::{DataDirectory, Error, platform};
 
 const BUFFER_LEN: usize = 128 * 1024;
 
 /// One attempt to save the content of `hash`.
 pub(super) struct SaveAttempt<'a> {
     pub(super) directory: &'a DataDirectory,
-    pub(super) library: &'a Library,
+    pub(super) directories: &'a Directories,
+    pub(super) records: &'a DownloadRecords,
     pub(super) hash: ContentHash,
-    pub(super) completion_id: CompletionId,
     /// The content's size. Only [`Self::find_saved_copy`] works without it.
     pub(super) size: Option<u64>,
     /// The path of [`vesna_downloads::Target::saved_file`].
@@ -54,8 +55,8 @@ impl SaveAttempt<'_> {
         self.find_saved_copy().map(|(path, _)| flush_published(path)).transpose()
     }
 
-    /// Renames the partial download at `source`, or copies it if it is encrypted or on another
-    /// file system.
+    /// Renames the partial download at `source`, or copies it if it is encrypted, is on another
+    /// file system, or would lack the group or the ACL of a new file at the destination.
     pub(super) fn move_from(&self, source: &Path) -> Result<PathBuf, Error> {
         partial::merge_last_chunk(self.directory, &self.hash).add_context("write", source)?;
         if content_file::is_encrypted(source) {
@@ -66,16 +67,17 @@ impl SaveAttempt<'_> {
         }
         let content =
             File::options().read(true).write(true).open(source).add_context("read", source)?;
-        self.destination.create_directory()?;
-        let get_device =
-            |path| fs::metadata(path).ok().map(|data| platform::get_device_and_inode(&data).0);
-        if get_device(source) != get_device(&self.destination.directory) {
+        self.destination.create_directory(self.directories)?;
+        let directory = &self.destination.directory;
+        if !platform::is_same_device(source, directory)
+            || platform::has_inherited_access(directory, source)
+        {
             return self.copy_from(source);
         }
         if !self.copy_and_verify(&content, io::sink()).add_context("read", source)? {
             return Err(Error::ContentMismatch);
         }
-        // A directory that is newer than a download is not the one in which that was saved.
+        // The time of the last chunk may be days before the completion.
         let _ = content.set_modified(SystemTime::now());
         content.sync_all().add_context("flush", source)?;
         drop(content);
@@ -94,7 +96,7 @@ impl SaveAttempt<'_> {
     }
 
     pub(super) fn copy_content(&self, content: impl Read) -> Result<PathBuf, Error> {
-        self.destination.create_directory()?;
+        self.destination.create_directory(self.directories)?;
         let directory = &self.destination.directory;
         let (copy, temporary) =
             self.directory.create_temporary_file(directory).add_context("write in", directory)?;
@@ -106,47 +108,18 @@ impl SaveAttempt<'_> {
         self.rename_to_destination(&temporary.path)
     }
 
-    /// Renames the completed download at `source`, which keeps its record.
-    pub(super) fn move_saved_file(&self, source: &Path) -> Result<PathBuf, Error> {
-        self.destination.create_directory()?;
-        self.take_free_path(|file| {
-            let rename = || self.rename_file(source, &file.path);
-            self.library.move_download(source, file, rename)
-        })
-    }
-
+    /// Durably renames `source` to the first of the destination's paths that is free.
     fn rename_to_destination(&self, source: &Path) -> Result<PathBuf, Error> {
-        self.take_free_path(|file| {
-            let rename = || self.rename_file(source, &file.path);
-            self.library.record_download(file, self.hash, self.completion_id, rename)
-        })
-    }
-
-    /// Fails once a wipe has begun, since that may already have listed the downloads.
-    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
-        if self.directory.has_wipe_mark() {
-            return Err(io::ErrorKind::Interrupted.into());
-        }
-        platform::rename_without_replacing(source, destination)
-    }
-
-    /// Returns the first of the destination's paths at which `create_file` finds no other file.
-    fn take_free_path(
-        &self,
-        create_file: impl Fn(&SavedFile) -> io::Result<()>,
-    ) -> Result<PathBuf, Error> {
+        let created_directory_count =
+            self.destination.count_created_directories(self.directories, self.records);
+        let new_file = NewFile { source, hash: self.hash, created_directory_count };
         let mut last_path = PathBuf::new();
         for path in self.destination.iter_paths() {
             let file = self.destination.to_saved_file(path.clone(), self.size.unwrap_or(0));
-            match create_file(&file) {
-                Ok(()) => {
-                    return platform::sync_parent(&path).add_context("flush", &path).map(|()| path);
-                }
-                Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
-                    return Err(error).add_context("save as", &path);
-                }
-                Err(_) => last_path = path,
+            if self.records.create_file(&file, &new_file)? {
+                return platform::sync_parent(&path).add_context("flush", &path).map(|()| path);
             }
+            last_path = path;
         }
         Err(Error::DestinationExists { path: last_path })
     }

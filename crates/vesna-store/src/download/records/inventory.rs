@@ -1,0 +1,185 @@
+//! The records apart from their node: for the wipe, which destroys that first, and for a backup.
+
+use std::collections::HashSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use vesna_downloads::{Deletion, Presence};
+
+use super::record::resolve_parent;
+use super::state::Edit;
+use super::tombstone::{Salt, assign_tombstones, find_files};
+use super::{
+    DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadOrigin, DownloadRecord, DownloadRecords,
+    StoredPath, Tombstone,
+};
+use crate::directory::generate_bytes;
+use crate::error::IoResultExt;
+use crate::{Changeset, DataDirectory, Error, Snapshot};
+
+/// All that a node knows of its downloads.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DownloadInventory {
+    /// Each record, with its absolute path.
+    pub files: Vec<InventoryFile>,
+    /// The downloads that have gone missing.
+    pub tombstones: Vec<(Tombstone, DayCount)>,
+    /// The shares. A file that is not at its recorded path may be an accepted entry there.
+    #[serde(with = "crate::path_format::list")]
+    pub share_paths: Vec<PathBuf>,
+}
+
+/// The file of a download.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InventoryFile {
+    /// Where it is.
+    #[serde(with = "crate::path_format")]
+    pub path: PathBuf,
+    /// What it is.
+    pub record: DownloadRecord,
+}
+
+/// The result of [`DownloadInventory::find_files`].
+#[derive(Default)]
+pub struct InventoryFiles {
+    /// Those that exist, or may exist on an absent disk, the smallest first.
+    pub files: Vec<InventoryFile>,
+    /// How many others the user has deleted by hand, or moved elsewhere.
+    pub missing_count: u64,
+}
+
+impl DownloadRecords {
+    /// Returns all records and tombstones.
+    pub fn export_inventory(&self) -> DownloadInventory {
+        let share_paths = self.library.list_share_paths();
+        let state = self.state.read();
+        let entries = state.iter_entries().filter(|(_, entry)| entry.erased_at.is_none());
+        DownloadInventory {
+            files: entries
+                .map(|(path, entry)| InventoryFile { path: path.into(), record: entry.record.clone() })
+                .collect(),
+            tombstones: state.iter_tombstones().map(|(found, age)| (found.clone(), age)).collect(),
+            share_paths,
+        }
+    }
+}
+
+impl DownloadInventory {
+    /// The tables that [`Self::from_snapshot`] reads.
+    pub const TABLE_NAMES: [&str; 2] = [DOWNLOADS.name(), DOWNLOAD_TOMBSTONES.name()];
+
+    /// Reads all but `share_paths` from `snapshot` of the canonical `data_directory`.
+    pub fn from_snapshot(snapshot: &Snapshot, data_directory: &Path) -> Result<Self, Error> {
+        let to_file = |(StoredPath(path), mut record): (_, DownloadRecord)| {
+            record.mount_point = record.mount_point.map(|path| data_directory.join(path));
+            InventoryFile { path: data_directory.join(path), record }
+        };
+        Ok(Self {
+            files: snapshot.load_rows(DOWNLOADS)?.into_iter().map(to_file).collect(),
+            tombstones: snapshot.load_rows(DOWNLOAD_TOMBSTONES)?,
+            share_paths: Vec::new(),
+        })
+    }
+
+    /// Returns it as a backup holds it: with a tombstone for each record, and so without names.
+    pub fn erase_names(self) -> Result<Self, Error> {
+        let (salt, mut tombstones) = (self.choose_salt()?, self.tombstones);
+        let files = self.files.iter().filter(|file| !file.record.is_pending());
+        let converted = files.filter_map(|file| Tombstone::from_record(salt, &file.path, &file.record));
+        tombstones.extend(converted.map(|tombstone| (tombstone, DayCount::new(0))));
+        // Another operating system could not read a path that is not Unicode.
+        for location in tombstones.iter_mut().filter_map(|(found, _)| found.location.as_mut()) {
+            location.output_directory = location.output_directory.to_string_lossy().as_ref().into();
+        }
+        Ok(Self { tombstones, ..Self::default() })
+    }
+
+    /// Adds the changes that store the records and the tombstones in `directory`.
+    pub fn add_changes(&self, directory: &DataDirectory, changes: &mut Changeset) {
+        for InventoryFile { path, record } in &self.files {
+            Edit::Put(path.clone(), record.clone().into()).add_changes(directory, changes);
+        }
+        for (tombstone, age) in &self.tombstones {
+            changes.put(DOWNLOAD_TOMBSTONES, tombstone, age);
+        }
+    }
+
+    /// Returns whether it knows of no download.
+    pub fn is_empty(&self) -> bool {
+        self.files.is_empty() && self.tombstones.iter().all(|(found, _)| found.location.is_none())
+    }
+
+    /// Searches the disks for every file that is a download, or is at the path of one.
+    pub fn find_files(&self) -> InventoryFiles {
+        let salt = self.choose_salt().unwrap_or_default();
+        let mut files = Vec::new();
+        let mut kept_paths = HashSet::new();
+        let mut tombstones = Vec::from_iter(self.tombstones.iter().map(|(found, _)| found.clone()));
+        let mut missing: HashSet<_> =
+            tombstones.iter().filter(|found| found.location.is_some()).cloned().collect();
+        let mut altered_files = Vec::new();
+        for file @ InventoryFile { path, record } in &self.files {
+            let tombstone = Tombstone::from_record(salt, path, record);
+            match record.read_state(path) {
+                Err(Presence::Gone) if record.is_pending() => continue,
+                Err(Presence::Gone) => missing.extend(tombstone.clone()),
+                Ok(state) if record.verified_stat != Some(state.stat) && tombstone.is_some() => {
+                    altered_files.push(file);
+                }
+                _ => {
+                    kept_paths.insert(resolve_parent(path));
+                    files.push(file.clone());
+                }
+            }
+            tombstones.extend(tombstone);
+        }
+
+        // The search hashes each file that may have changed, which may be another download by now.
+        let found_files = find_files(&tombstones, |path| kept_paths.contains(path), || false);
+        let found_paths: HashSet<_> = found_files.iter().map(|found| &found.path).collect();
+        for file in altered_files {
+            if found_paths.contains(&resolve_parent(&file.path)) {
+                missing.extend(Tombstone::from_record(salt, &file.path, &file.record));
+            } else {
+                files.push(file.clone());
+            }
+        }
+        let mut found_files = found_files;
+        for found in &mut found_files {
+            if !found.tombstones.iter().any(|tombstone| tombstone.has_path(&found.path))
+                && self.share_paths.iter().any(|share| found.path.starts_with(share))
+            {
+                found.record.origin = DownloadOrigin::Unproven;
+            }
+            found.tombstones.retain(|tombstone| missing.contains(*tombstone));
+        }
+        for tombstone in assign_tombstones(&found_files).into_iter().flatten() {
+            missing.remove(tombstone);
+        }
+        let found_files = found_files.into_iter();
+        files.extend(found_files.map(|found| InventoryFile { path: found.path, record: found.record }));
+        files.sort_by_key(|file| file.record.size);
+        InventoryFiles { files, missing_count: missing.len() as u64 }
+    }
+
+    fn choose_salt(&self) -> Result<Salt, Error> {
+        match self.tombstones.first() {
+            Some((tombstone, _)) => Ok(tombstone.salt),
+            None => generate_bytes().add_context("generate a salt for", Path::new("downloads")),
+        }
+    }
+}
+
+impl InventoryFile {
+    /// Durably deletes the file if `deletion` allows that, and returns whether there was one. The
+    /// user's own file stays.
+    pub fn delete_file(&self, deletion: Deletion) -> Result<bool, Error> {
+        let Self { path, record } = self;
+        let has_file = record.check_deletion(path, deletion, || false)?;
+        if has_file {
+            fs::remove_file(path).allow_missing().add_context("delete", path)?;
+        }
+        record.remove_empty_directories(path).map(|()| has_file)
+    }
+}

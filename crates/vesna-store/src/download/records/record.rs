@@ -1,0 +1,187 @@
+//! The stored record of one download.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use vesna_downloads::{Presence, SavedFile};
+use vesna_proto::ContentHash;
+
+use super::file_stat::FileState;
+use super::{FileStat, get_unix_time};
+use crate::download::destination::{check_mount_point, find_mount_point};
+
+/// For how many days of [`DayCount`] a tombstone, or a record on an absent disk, is kept.
+const RETENTION_DAY_COUNT: u32 = 90;
+
+/// The value of [`super::DOWNLOADS`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DownloadRecord {
+    /// The downloaded content.
+    pub hash: ContentHash,
+    /// In bytes.
+    pub size: u64,
+    /// How the file came to its path.
+    pub origin: DownloadOrigin,
+    /// The number of directories above the file that are below the one that the user chose.
+    pub directory_count: usize,
+    /// The number of directories above the file that the node created. At most one more.
+    pub created_directory_count: usize,
+    /// When the file was created, by the clock of its file system, in nanoseconds since the Unix
+    /// epoch. An older file is the user's own.
+    pub created_ns: u64,
+    /// In seconds since the Unix epoch.
+    pub saved_at_unix_s: u64,
+    /// The metadata with which the file last had `hash`.
+    pub verified_stat: Option<FileStat>,
+    /// The path by which the library knows the file, if that of the record has a symbolic link.
+    #[serde(with = "crate::path_format::optional")]
+    pub canonical_path: Option<PathBuf>,
+    /// Where the file's disk was mounted, unless that is the root.
+    #[serde(with = "crate::path_format::optional")]
+    pub mount_point: Option<PathBuf>,
+    /// For how long that disk has been absent.
+    pub absence: Option<DayCount>,
+}
+
+/// How the file of a download came to its path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DownloadOrigin {
+    /// The node is about to create it, or was interrupted while it did.
+    Pending,
+    /// The node created it.
+    Created,
+    /// It was there before its request. It is the user's own, and is never deleted.
+    Found,
+    /// Nothing proves that the node created it, so deleting it needs a confirmation.
+    Unproven,
+}
+
+/// Counts the calendar days on which the node has run. A step of the clock adds one at most.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DayCount {
+    count: u32,
+    /// The last day that was counted, since the Unix epoch.
+    unix_day: u64,
+}
+
+impl DayCount {
+    /// Returns the count that has `count` days, with today.
+    pub fn new(count: u32) -> Self {
+        Self { count, unix_day: get_unix_time() / 86_400 }
+    }
+
+    /// Returns the count with today, or `None` once the retention has ended.
+    pub(super) fn add_today(self) -> Option<Self> {
+        let next = Self::new(self.count + 1);
+        if next.unix_day == self.unix_day {
+            return Some(self);
+        }
+        (next.count <= RETENTION_DAY_COUNT).then_some(next)
+    }
+}
+
+impl DownloadRecord {
+    /// Describes `file`, which has `hash` in `state`. Its directory must exist.
+    pub(super) fn new(
+        file: &SavedFile,
+        hash: ContentHash,
+        origin: DownloadOrigin,
+        state: FileState,
+    ) -> Self {
+        let mut record = Self {
+            hash,
+            size: state.stat.size,
+            origin,
+            directory_count: file.directory_count,
+            created_directory_count: 0,
+            created_ns: state.created_ns,
+            saved_at_unix_s: get_unix_time(),
+            verified_stat: None,
+            canonical_path: None,
+            mount_point: None,
+            absence: None,
+        };
+        record.set_verified(&file.path, state);
+        record
+    }
+
+    /// Records that the file at `path` has the hash in `state`.
+    pub(super) fn set_verified(&mut self, path: &Path, state: FileState) {
+        let canonical_path = resolve_parent(path);
+        self.verified_stat = Some(state.stat);
+        self.mount_point = find_mount_point(canonical_path.parent().unwrap_or(path));
+        self.canonical_path = Some(canonical_path).filter(|canonical| canonical != path);
+        self.absence = None;
+        if self.is_unproven(state) {
+            self.origin = DownloadOrigin::Unproven;
+        }
+    }
+
+    pub(super) fn is_pending(&self) -> bool {
+        self.origin == DownloadOrigin::Pending
+    }
+
+    /// Returns whether the file in `state` may be the user's own, even if it has the hash.
+    pub(super) fn is_unproven(&self, state: FileState) -> bool {
+        match self.origin {
+            DownloadOrigin::Pending | DownloadOrigin::Created => {
+                state.is_older_than(self.created_ns)
+            }
+            DownloadOrigin::Found => false,
+            DownloadOrigin::Unproven => true,
+        }
+    }
+
+    /// Returns the state of the regular file at `path`, or else why there is none.
+    pub(super) fn read_state(&self, path: &Path) -> Result<FileState, Presence> {
+        match FileState::read(path) {
+            Ok(state) => state.ok_or(Presence::Altered),
+            Err(error)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+                    && self.get_output_directory(path).is_dir()
+                    && check_mount_point(self.mount_point.as_deref(), path).is_ok() =>
+            {
+                Err(Presence::Gone)
+            }
+            Err(_) => Err(Presence::DiskAbsent),
+        }
+    }
+
+    /// Returns the directory that the user chose for the download at `path`.
+    pub(super) fn get_output_directory<'a>(&self, path: &'a Path) -> &'a Path {
+        path.ancestors().take(2 + self.directory_count).last().unwrap_or(path)
+    }
+
+    /// Returns the topmost directory that the node created for the download at `path`.
+    pub(super) fn get_created_directory<'a>(&self, path: &'a Path) -> Option<&'a Path> {
+        path.ancestors().skip(1).take(self.created_directory_count).last()
+    }
+
+    pub(super) fn to_saved_file(&self, path: &Path) -> SavedFile {
+        SavedFile { path: path.to_owned(), size: self.size, directory_count: self.directory_count }
+    }
+}
+
+/// Returns `path` with a canonical parent, or unchanged if that does not exist.
+pub(super) fn resolve_parent(path: &Path) -> PathBuf {
+    let resolve = || Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
+    resolve().unwrap_or_else(|| path.to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn step_of_the_clock_counts_as_one_day() {
+        let today = DayCount::new(RETENTION_DAY_COUNT - 1);
+        assert_eq!(today.add_today(), Some(today));
+        for unix_day in [0, today.unix_day - 1, today.unix_day + 1000] {
+            let last_day = DayCount { unix_day, ..today }.add_today().unwrap();
+            assert_eq!(last_day.count, RETENTION_DAY_COUNT);
+            assert_eq!(DayCount { unix_day, ..last_day }.add_today(), None);
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! Records the file that completes a request: one that the node creates, or one that it finds.
+
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use vesna_downloads::SavedFile;
+use vesna_proto::ContentHash;
+use walkdir::WalkDir;
+
+use super::file_stat::FileState;
+use super::record::resolve_parent;
+use super::state::{Edit, Entry};
+use super::{
+    DownloadChange, DownloadOrigin, DownloadRecord, DownloadRecords, SavedDownload, Tombstone,
+};
+use crate::directory::generate_bytes;
+use crate::error::IoResultExt;
+use crate::{Error, platform};
+
+/// For how long `share_downloads` offers a download, in seconds. The time is drawn at random, so
+/// that the end of the offer does not give away when the download completed.
+const OFFER_DURATION_S: RangeInclusive<u64> = 20 * 60..=60 * 60;
+
+/// A verified and flushed file that is about to get its name.
+pub(in crate::download) struct NewFile<'a> {
+    pub(in crate::download) source: &'a Path,
+    pub(in crate::download) hash: ContentHash,
+    /// See [`DownloadRecord::created_directory_count`].
+    pub(in crate::download) created_directory_count: usize,
+}
+
+impl DownloadRecords {
+    /// Durably records `file` as pending, and then renames the source of `new` to it. Returns false
+    /// if its path is taken. [`Self::complete_file`] must follow.
+    pub(in crate::download) fn create_file(
+        &self,
+        file: &SavedFile,
+        new: &NewFile<'_>,
+    ) -> Result<bool, Error> {
+        let path = &file.path;
+        if path.symlink_metadata().allow_missing().add_context("save as", path)?.is_some() {
+            return Ok(false);
+        }
+        let state = read_regular_file(new.source)?;
+        let record = DownloadRecord {
+            created_directory_count: new.created_directory_count,
+            verified_stat: None,
+            ..DownloadRecord::new(file, new.hash, DownloadOrigin::Pending, state)
+        };
+        let writer = self.writer.lock();
+        let previous = self.get_entry(path);
+        // Another thread has saved a file there in the meantime.
+        if previous.is_some() && path.symlink_metadata().is_ok() {
+            return Ok(false);
+        }
+        let tombstone = previous.as_ref().and_then(|entry| self.create_tombstone(path, entry));
+        let pending = Edit::Put(path.clone(), record.into());
+        self.commit_edits(&writer, tombstone.into_iter().chain([pending]).collect())?;
+        // A wipe that has begun may already have listed the downloads.
+        let result = if self.directory.has_wipe_mark() {
+            Err(io::ErrorKind::Interrupted.into())
+        } else {
+            platform::rename_without_replacing(new.source, path)
+        };
+        if let Some(previous) = previous.filter(|entry| !entry.record.is_pending()) {
+            self.update_held_file(Some((path, &previous)), None);
+            if result.is_err() || previous.record.hash != new.hash {
+                self.report_erasure(path, previous.record.hash);
+            }
+        }
+        let Err(error) = result else { return Ok(true) };
+        let removal = Edit::Remove(path.clone());
+        if self.commit_edits(&writer, vec![removal.clone()]).is_err() {
+            // The next start erases the row.
+            self.apply_edits([removal]);
+        }
+        if error.kind() == io::ErrorKind::AlreadyExists {
+            return Ok(false);
+        }
+        Err(error).add_context("save as", path)
+    }
+
+    /// Durably records `file`, which has just been verified and flushed, and returns it as its
+    /// record has it. `tree_path` is that of a file from the network, which `allows_offer` needs.
+    pub(in crate::download) fn complete_file(
+        &self,
+        file: &SavedFile,
+        hash: ContentHash,
+        tree_path: Option<&Path>,
+        allows_offer: bool,
+    ) -> Result<SavedFile, Error> {
+        let state = read_regular_file(&file.path)?;
+        let canonical_path = resolve_parent(&file.path);
+        let path = self.find_recorded_path(&canonical_path, &hash).unwrap_or(file.path.clone());
+        let writer = self.writer.lock();
+        let previous = self.get_entry(&path);
+        let (mut entry, mut edits) = match previous.clone() {
+            Some(entry) if entry.record.hash == hash && entry.erased_at.is_none() => {
+                (Entry { offer_end_unix_s: entry.offer_end_unix_s, ..entry.record.into() }, vec![])
+            }
+            _ => {
+                let (record, claimed) = self.identify_file(file, hash, state, &canonical_path);
+                let replaced = previous.as_ref().and_then(|old| self.create_tombstone(&path, old));
+                let edits = replaced.into_iter().chain(claimed.map(Edit::RemoveTombstone));
+                (record.into(), edits.collect())
+            }
+        };
+        let is_pending = entry.record.is_pending();
+        if is_pending {
+            entry.record.origin = DownloadOrigin::Created;
+            if allows_offer && tree_path.is_some() && self.library.shares_downloads() {
+                entry.offer_end_unix_s = self.sample_offer_end().ok();
+            }
+        }
+        entry.presence = vesna_downloads::Presence::Present;
+        entry.record.set_verified(&path, state);
+        let is_unchanged = previous.as_ref() == Some(&entry);
+        edits.extend((!is_unchanged).then(|| Edit::Put(path.clone(), entry.clone())));
+        match self.commit_edits(&writer, edits.clone()) {
+            // The pending record and the file are durable, so the next start completes the record.
+            Err(_) if is_pending => self.apply_edits(edits),
+            result => result?,
+        }
+        if let Some(old) = previous.filter(|old| old.record.hash != hash) {
+            self.report_erasure(&path, old.record.hash);
+        }
+        let offer_end_unix_s = entry.offer_end_unix_s;
+        if self.library.hold_verified_file(&canonical_path, hash, offer_end_unix_s, tree_path).is_err()
+        {
+            self.library.hold_file(&canonical_path, hash, offer_end_unix_s);
+        }
+        Ok(entry.record.to_saved_file(&path))
+    }
+
+    /// Records each file below `directory` that has one of the hashes and sizes of `files`, and
+    /// returns them. It erases the records of those hashes below `old_directory` that lack their
+    /// files. It reads the disk.
+    pub fn adopt_files(
+        &self,
+        old_directory: &Path,
+        directory: &Path,
+        files: &[(ContentHash, u64)],
+    ) -> Result<Vec<SavedDownload>, Error> {
+        let sizes: HashSet<_> = files.iter().map(|&(_, size)| size).collect();
+        let sizes_by_hash: HashMap<_, _> = files.iter().copied().collect();
+        let mut downloads = Vec::new();
+        for entry in WalkDir::new(directory).sort_by_file_name().into_iter().flatten() {
+            let (directory_count, path) = (entry.depth(), entry.into_path());
+            if let Ok(Some(state)) = FileState::read(&path)
+                && sizes.contains(&state.stat.size)
+                && let Some(hash) =
+                    state.compute_hash(&path, || self.is_stopping()).add_context("read", &path)?
+                && sizes_by_hash.contains_key(&hash)
+            {
+                self.erase_missing_records(old_directory, &hash)?;
+                let file = SavedFile { path, size: state.stat.size, directory_count };
+                downloads.extend(self.get_download(&self.complete_file(&file, hash, None, false)?.path));
+            }
+        }
+        Ok(downloads)
+    }
+
+    /// Replaces each record of `hash` below `directory` by a tombstone, if it has no file.
+    fn erase_missing_records(&self, directory: &Path, hash: &ContentHash) -> Result<(), Error> {
+        let paths = self.state.read().list_paths(hash);
+        for path in paths.iter().filter(|path| path.starts_with(directory) && !path.exists()) {
+            let writer = self.writer.lock();
+            let Some(entry) = self.get_entry(path) else { continue };
+            let edits = self.create_tombstone(path, &entry).into_iter();
+            self.commit_edits(&writer, edits.chain([Edit::Remove(path.to_path_buf())]).collect())?;
+            self.update_held_file(Some((path, &entry)), None);
+            self.report_erasure(path, *hash);
+        }
+        Ok(())
+    }
+
+    /// Returns the record for `file`, which has none, and the tombstone that it replaces. The file
+    /// is the user's own, unless it is a download by the rule, or the very file of a missing one.
+    fn identify_file(
+        &self,
+        file: &SavedFile,
+        hash: ContentHash,
+        state: FileState,
+        canonical_path: &Path,
+    ) -> (DownloadRecord, Option<Tombstone>) {
+        let is_accepted = self.is_accepted(canonical_path, &hash);
+        let records = self.state.read();
+        let mut tombstones = records.list_tombstones(&hash);
+        tombstones.extend(records.list_paths(&hash).iter().filter_map(|path| {
+            let entry = records.get_entry(path).filter(|entry| entry.is_saved())?;
+            Tombstone::from_record(records.salt, path, &entry.record)
+        }));
+        drop(records);
+        tombstones.sort_by_key(|tombstone| !tombstone.describes_moved_file(state));
+        let tombstone = tombstones.into_iter().find(|tombstone| {
+            tombstone.describes_moved_file(state)
+                || tombstone.has_path(canonical_path)
+                || (!is_accepted && tombstone.describes_path(canonical_path, state))
+        });
+        let record = match &tombstone {
+            Some(tombstone) => tombstone.to_record(file, hash, state),
+            None => DownloadRecord::new(file, hash, DownloadOrigin::Found, state),
+        };
+        (record, tombstone)
+    }
+
+    /// Returns the path of the record of `hash` whose file is at `canonical_path`. Two requests may
+    /// spell that differently.
+    pub(super) fn find_recorded_path(
+        &self,
+        canonical_path: &Path,
+        hash: &ContentHash,
+    ) -> Option<PathBuf> {
+        let paths = self.state.read().list_paths(hash);
+        paths.iter().find(|path| resolve_parent(path) == canonical_path).map(|path| path.to_path_buf())
+    }
+
+    fn report_erasure(&self, path: &Path, hash: ContentHash) {
+        self.report_changes(vec![DownloadChange { path: path.to_owned(), hash, download: None }]);
+    }
+
+    fn sample_offer_end(&self) -> io::Result<u64> {
+        let (shortest_s, longest_s) = OFFER_DURATION_S.into_inner();
+        let extra_s = u64::from_le_bytes(generate_bytes()?) % (longest_s - shortest_s);
+        Ok(self.library.get_unix_time() + shortest_s + extra_s)
+    }
+}
+
+fn read_regular_file(path: &Path) -> Result<FileState, Error> {
+    let state = FileState::read(path).and_then(|state| Ok(state.ok_or(io::ErrorKind::NotFound)?));
+    state.add_context("read", path)
+}
