@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use vesna_proto::{ContentHash, Resume};
 
-use crate::{CollectionOrigin, Download, DownloadFailure, NameCheck};
+use crate::{CollectionOrigin, Download, DownloadFailure};
 
 /// Work for the caller. Actions on the storage for one hash must run in order.
 #[derive(Debug, PartialEq)]
@@ -28,9 +28,9 @@ pub enum Action {
         target: Target,
         /// The size of the content, in bytes.
         size: u64,
-        /// Whether the list must be stored first. After a crash, the name in the stored list is
-        /// what finds a file that was already renamed.
-        needs_stored_list: bool,
+        /// Whether the request must be stored first, since the source has given its name. After a
+        /// crash, that name finds the saved file.
+        needs_stored_request: bool,
     },
     /// Delete the partial download.
     DiscardPartial(ContentHash),
@@ -45,19 +45,14 @@ pub enum Action {
         /// How to delete `file`. Without it, only the file's offer ends.
         deletion: Option<Deletion>,
     },
-    /// Move files of one collection, and answer with `handle_moved`.
-    MoveFiles(Vec<FileMove>),
-    /// Look for other content at the paths of a signed collection, and answer with
-    /// `handle_names_checked`.
-    CheckNames(NameCheck),
     /// Save nothing in this directory but the members of its collection.
     ReserveDirectory(PathBuf),
     /// End the reservation of this directory.
     ReleaseDirectory(PathBuf),
-    /// Store the list of requests now, and answer with `handle_edition_stored` for this request.
+    /// Store `take_changes` now, and answer with `handle_edition_stored` for this request.
     StoreEdition(u64),
-    /// Store the list of requests soon.
-    StoreList {
+    /// Store `take_changes` soon.
+    StoreRequests {
         /// How much longer than usual this change may stay unstored.
         extra_delay: Duration,
     },
@@ -70,8 +65,6 @@ pub enum Action {
 pub struct Target {
     /// The request.
     pub id: u64,
-    /// How often the request has been completed before.
-    pub completion_count: u32,
     /// The content.
     pub hash: ContentHash,
     /// A file or a directory. `None` is the download directory.
@@ -84,34 +77,10 @@ pub struct Target {
     pub name: String,
     /// What is known of the content.
     pub kind: TargetKind,
-    /// Whether it is a member of a signed collection.
-    pub is_signed: bool,
-    /// For a member, the file of another member of its collection that has the same content, or
-    /// else its own file if the user has moved that out of the directory.
+    /// For a member, another file of its collection that has the same content.
     pub sibling_path: Option<PathBuf>,
-    /// For a member, its file in the collection's directory, which the user may have renamed.
+    /// The recorded file of the entry, which completes it if it is intact.
     pub saved_file: Option<SavedFile>,
-}
-
-impl Target {
-    /// Returns the identifier that the storage must record before it gives the file its name.
-    pub fn completion_id(&self) -> CompletionId {
-        CompletionId { request_id: self.id, index: self.completion_count }
-    }
-}
-
-/// Identifies one completion of one request. See [`crate::Downloads::restore`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
-pub struct CompletionId {
-    /// The ID of the request.
-    pub request_id: u64,
-    pub(crate) index: u32,
-}
-
-impl CompletionId {
-    /// Stands for a completion in the list of the node from which this one was restored. No
-    /// request has the ID 0, and no ID is reserved for it.
-    pub const FOREIGN: Self = Self { request_id: 0, index: 0 };
 }
 
 /// Whether the content of a [`Target`] is a collection.
@@ -159,25 +128,12 @@ pub struct SavedFile {
 /// Which files [`Action::Remove`] refuses to delete. It never deletes one that no download created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deletion {
-    /// One that has other content and may be the user's own, and one whose disk is absent.
+    /// One that may be the user's own, as if it has other content, and one whose disk is absent.
     Checked,
+    /// The same, except one that has the content but no proof that a download has created it.
+    Confirmed,
     /// None. Of a file whose disk is absent, only the records are erased.
     Forced,
-}
-
-/// The file of a member that a new edition has renamed or retracted.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct FileMove {
-    /// Where the file is.
-    pub file: SavedFile,
-    /// A destination outside the collection's directory. Every file of an [`Action::MoveFiles`]
-    /// goes there first, so that two can exchange their names.
-    pub retracted_target: Target,
-    /// The destination in the collection's directory, unless the file is retracted.
-    pub target: Option<Target>,
-    /// The collection's directory, unless the file is in the trash. A file that the user has moved
-    /// out of it, and out of that of `retracted_target`, stays where it is.
-    pub source_directory: Option<PathBuf>,
 }
 
 /// What happened to a request.

@@ -1,52 +1,38 @@
-//! Accepts a collection, and gives it a directory.
+//! Opens a collection, gives it a directory, and creates the entries of its files.
 //!
-//! A directory belongs to one collection and its later editions, for as long as a file of theirs is
-//! in it. The storage saves nothing else there, so no stranger's file passes for a signed one.
+//! A directory belongs to one collection and then to its later editions. The storage saves nothing
+//! else there, so no stranger's file passes for a signed one. No file in it is ever moved.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, Time};
 
-use crate::edition::Fingerprint;
-use crate::request::Request;
-use crate::signed_names::NameCheckStage;
+use crate::entry::{Entry, Role};
+use crate::plan::list_selected_files;
 use crate::{
-    Action, Change, DownloadFailure, DownloadState, Downloads, FailureCause, Label,
-    MAX_UNFINISHED_COUNT, Selection, Target,
+    Action, Change, Choices, DownloadFailure, DownloadState, Downloads, FailureCause, FileRecord,
+    Label, Listing, MAX_UNFINISHED_COUNT, Membership, Pending, Request, SavedCollection, Selection,
 };
 
 /// How often a collection may list one file, as it may a cover in each episode's directory. The
-/// work on a hash grows with the square of its requests.
+/// work on a hash grows with the square of its entries.
 const MAX_COPY_COUNT: usize = 500;
 
-/// The content of a valid collection.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct CollectionListing {
-    /// The title. Untrusted text.
-    pub title: String,
-    /// The key whose signature is valid, if the collection is signed.
-    pub publisher_key: Option<String>,
-    /// Orders the editions that have one key and one title.
-    pub serial: u64,
-    /// Whether `publisher_key` is revoked or redirected, so that anyone may have signed with it.
-    pub is_key_retired: bool,
+/// A collection that has arrived.
+#[derive(Clone, Debug)]
+pub struct NewEdition {
+    /// Its content.
+    pub listing: Arc<Listing>,
     /// Who has chosen the files.
     pub origin: CollectionOrigin,
-    /// The files, in order.
-    pub members: Vec<Member>,
-    /// The sanitized path and the hash of each member that is not saved under its listed path.
-    pub sanitized_files: Vec<(String, ContentHash)>,
-}
-
-/// One file of a [`CollectionListing`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Member {
-    /// The content.
-    pub hash: ContentHash,
-    /// The path in the collection, and the size.
-    pub label: Label,
+    /// Whether its key is revoked or redirected, so that anyone may have signed with it.
+    pub is_key_retired: bool,
+    /// The directory that the storage has reserved, for the case that it follows no other edition.
+    pub vacant_directory: PathBuf,
 }
 
 /// Who has chosen the files of a collection, and so might use it to test which the node holds.
@@ -66,289 +52,401 @@ pub enum CollectionOrigin {
     Local,
 }
 
-/// What a request for a collection stores once the collection has been read.
-#[derive(Clone, Default, Serialize, Deserialize)]
-#[serde(default)]
+/// A [`SavedCollection`] in memory, where its selected files are its unfinished members.
 pub(crate) struct Collection {
-    #[serde(with = "crate::path_format")]
+    pub(crate) request: Request,
+    pub(crate) listing: Arc<Listing>,
     pub(crate) directory: PathBuf,
-    pub(crate) publisher_key: Option<String>,
-    pub(crate) serial: u64,
+    pub(crate) first_member_id: u64,
     pub(crate) origin: CollectionOrigin,
-    /// Whether the node has opened an edition with a higher serial.
+    pub(crate) declined: BTreeSet<usize>,
     pub(crate) is_superseded: bool,
-    /// The number of files that the collection lists. Not all of them need be members.
-    pub(crate) listed_file_count: usize,
-    /// Of every path and every hash that the collection lists.
-    pub(crate) fingerprints: BTreeSet<Fingerprint>,
-    /// Of every directory that a [`Selection`] may name. Earlier releases did not store them.
-    pub(crate) directory_fingerprints: Option<BTreeSet<Fingerprint>>,
-    /// For each of `directory_fingerprints`, the number of listed files below it, if the collection
-    /// is unsigned. Earlier releases did not store them.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub(crate) file_counts_by_directory: BTreeMap<Fingerprint, usize>,
-    /// For the fingerprint of each path that a signed collection lists, that of its hash.
-    pub(crate) hashes_by_path: BTreeMap<Fingerprint, Fingerprint>,
-    /// The fingerprints of [`CollectionListing::sanitized_files`], if the collection is signed.
-    pub(crate) sanitized_files: Vec<(Fingerprint, Fingerprint)>,
-    /// Whether no [`crate::NameCheck`] has passed since the last request for the collection.
-    pub(crate) needs_name_check: bool,
-    #[serde(skip)]
-    pub(crate) name_check_stage: Option<NameCheckStage>,
-    /// Whether the collection is signed, and `directory` was absent when a file was last found gone.
-    pub(crate) is_directory_deleted: bool,
-    /// Whether the last check has found `directory` absent from its mounted disk.
-    #[serde(skip)]
-    pub(crate) is_directory_absent: bool,
-    /// Of the signed paths whose files have vanished without a command. Any other listed file that
-    /// is neither a member nor cancelled is declined, and so are these in the next edition.
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    pub(crate) lost_paths: BTreeSet<Fingerprint>,
-    /// Of the hashes and paths of the files that were cancelled when the collection left the list.
-    /// They are no members, but are not declined, in later editions too.
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    pub(crate) cancelled_fingerprints: BTreeSet<Fingerprint>,
-    /// Whether the pending reload selects `lost_paths`.
-    pub(crate) selects_lost_paths: bool,
-    /// The earlier form of `lost_paths`: whether that has every path that is no member.
-    #[serde(skip_serializing)]
-    pub(crate) lacks_only_lost_files: bool,
-    /// Whether the collection is being fetched again, to request more of its files.
-    pub(crate) is_reloading: bool,
-    /// Whether no lookup of its stable link has been completed and stored since it was opened.
     pub(crate) needs_lookup: bool,
+    pub(crate) is_cleared: bool,
+    /// As of its last refresh.
+    pub(crate) member_count: usize,
+}
+
+impl Collection {
+    /// Returns the collection and its selected files.
+    pub(crate) fn from_saved(
+        request: Request,
+        saved: SavedCollection,
+        listing: Arc<Listing>,
+    ) -> (Self, BTreeMap<usize, Pending>) {
+        let collection = Self {
+            request,
+            listing,
+            directory: saved.directory,
+            first_member_id: saved.first_member_id,
+            origin: saved.origin,
+            declined: saved.choices.declined,
+            is_superseded: saved.is_superseded,
+            needs_lookup: saved.needs_lookup,
+            is_cleared: saved.is_cleared,
+            member_count: 0,
+        };
+        (collection, saved.choices.selected)
+    }
+
+    pub(crate) fn to_saved(&self, choices: Choices) -> SavedCollection {
+        SavedCollection {
+            directory: self.directory.clone(),
+            first_member_id: self.first_member_id,
+            origin: self.origin,
+            choices,
+            is_superseded: self.is_superseded,
+            needs_lookup: self.needs_lookup,
+            is_cleared: self.is_cleared,
+        }
+    }
+
+    pub(crate) fn get_member_id(&self, index: usize) -> u64 {
+        self.first_member_id + index as u64
+    }
+
+    /// Returns a paused entry for the file `index` of this collection, whose ID is `id`.
+    pub(crate) fn create_member(&self, id: u64, index: usize, record: Option<FileRecord>) -> Entry {
+        let file = &self.listing.files[index];
+        let is_renamed = record
+            .as_ref()
+            .is_some_and(|record| !file.is_saved_as(&self.directory, &record.file.path));
+        let role = Role::Member { membership: Membership { id, index }, is_renamed };
+        let mut member = Entry::new(self.get_member_id(index), file.hash, file.to_label(), role);
+        if let Some(record) = record {
+            member.set_record(record);
+        }
+        member
+    }
 }
 
 impl Downloads {
     /// Handles the answer to [`Action::Publish`] if the content of `id` is a collection, and
-    /// returns the collection's directory unless it is refused.
-    ///
-    /// The storage has reserved `vacant_directory`, for the case that no earlier edition has one.
+    /// returns the collection's directory unless it is refused or no longer requested.
     pub fn handle_collection(
         &mut self,
         now: Time,
         id: u64,
-        listing: CollectionListing,
-        vacant_directory: PathBuf,
+        edition: NewEdition,
     ) -> Option<PathBuf> {
-        self.merge_duplicate_selections(id);
-        let request = self.requests.get(id)?;
-        let hash = request.hash;
-        let directory = self.find_directory(request, &listing, &vacant_directory).to_owned();
-        let is_accepted = request.needs_content()
-            && (self.check_listing(request, &listing, &directory))
-                .map_err(|failure| self.fail_request(id, failure))
-                .is_ok();
-        if is_accepted {
-            self.open_edition(now, id, listing, &directory);
-            self.mark_superseded_editions(id);
-            // After a crash, only the stored list says whose the files in the directory are.
-            self.store_edition(id);
+        let hash = self.publishing_hashes.remove(&id)?;
+        let mut directory = None;
+        if self.entries.get(id).is_some_and(Entry::is_active) {
+            match self.open_edition(now, id, &edition) {
+                Ok(opened) => directory = opened,
+                Err(failure) => self.fail_entry(id, failure),
+            }
         }
-        if !is_accepted || directory != vacant_directory {
-            self.actions.push_back(Action::ReleaseDirectory(vacant_directory));
+        if directory.as_ref() != Some(&edition.vacant_directory) {
+            self.actions.push_back(Action::ReleaseDirectory(edition.vacant_directory));
         }
         self.end_publication(now, hash);
         self.refresh_collections(now);
-        is_accepted.then_some(directory)
+        directory
     }
 
-    /// Returns whether [`Self::handle_collection`] would give `listing` another edition's files.
-    pub fn replaces_edition(
-        &self,
-        id: u64,
-        listing: &CollectionListing,
-        vacant_directory: &Path,
-    ) -> bool {
-        self.requests.get(id).is_some_and(|request| {
-            request.collection.is_none()
-                && self.find_directory(request, listing, vacant_directory) != vacant_directory
-        })
-    }
-
-    /// Replaces [`Self::handle_collection`] for a request for `hash` that is no longer active.
-    pub fn skip_collection(&mut self, now: Time, hash: ContentHash, vacant_directory: PathBuf) {
-        self.actions.push_back(Action::ReleaseDirectory(vacant_directory));
-        self.end_publication(now, hash);
-        self.refresh_collections(now);
-    }
-
-    /// Gives each running collection of another author the origin that `find_origin` has for its hash.
-    pub fn update_origins(
+    /// Makes the request `id` a collection, in place of the edition that it follows.
+    fn open_edition(
         &mut self,
-        find_origin: impl Fn(ContentHash) -> Option<CollectionOrigin>,
-    ) {
-        let origins = (self.iter_collections())
-            .filter(|(request, collection)| {
-                request.state == DownloadState::Running
-                    && collection.origin != CollectionOrigin::Local
-            })
-            .filter_map(|(request, _)| Some((request.id, find_origin(request.hash)?)));
-        for (id, origin) in Vec::from_iter(origins) {
-            self.update_collection(id, |collection| collection.origin = origin);
+        now: Time,
+        id: u64,
+        edition: &NewEdition,
+    ) -> Result<Option<PathBuf>, DownloadFailure> {
+        let Some(entry) = self.entries.get(id) else { return Ok(None) };
+        let Some(mut request) = entry.get_request().cloned() else { return Ok(None) };
+        let (hash, listing) = (entry.hash, &edition.listing);
+        check_copy_counts(listing)?;
+        let selections = self.collect_selections(entry, listing)?;
+        let earlier_id = self.find_earlier_edition(id, edition);
+        let earlier =
+            earlier_id.and_then(|id| Some((self.get_collection(id)?, self.get_choices(id))));
+        let earlier_files = earlier.as_ref().map(|(earlier, choices)| (&*earlier.listing, choices));
+        let choices = Choices::for_edition(listing, earlier_files, &selections);
+
+        let mut directory = edition.vacant_directory.clone();
+        if let Some((earlier, _)) = &earlier {
+            directory = earlier.directory.clone();
+            request.mount_point = earlier.request.mount_point.clone();
+            if request.output_path.as_deref() == Some(&directory) {
+                request.output_path = earlier.request.output_path.clone();
+            }
         }
-    }
+        self.check_edition_capacity(listing, &directory, &selections, &choices)?;
+        let unfinished_hashes = earlier_id.map(|id| self.remove_edition(id)).unwrap_or_default();
 
-    /// Returns the IDs of the collections whose stable links have yet to be looked up.
-    pub fn list_unchecked_collections(&self) -> Vec<u64> {
-        let unchecked = self.iter_collections().filter(|(_, collection)| collection.needs_lookup);
-        unchecked.map(|(request, _)| request.id).collect()
-    }
-
-    /// Returns whether the stable link of a collection with `hash` has yet to be looked up.
-    pub fn needs_lookup(&self, hash: ContentHash) -> bool {
-        let mut requests = self.requests.iter_by_hash(hash);
-        requests.any(|request| request.collection.as_ref().is_some_and(|found| found.needs_lookup))
-    }
-
-    /// Sets whether the stable link of the collections with `hash` has yet to be looked up.
-    pub fn set_needs_lookup(&mut self, hash: ContentHash, needs_lookup: bool) {
-        for id in self.requests.list_ids(hash, |request| request.collection.is_some()) {
-            self.update_collection(id, |collection| collection.needs_lookup = needs_lookup);
-        }
-    }
-
-    /// Keeps the collection `id` from starting a member and from completing until the list is stored.
-    pub(crate) fn store_edition(&mut self, id: u64) {
-        self.unstored_ids.insert(id);
-        self.actions.push_back(Action::StoreEdition(id));
-    }
-
-    /// Handles the answer to [`Action::StoreEdition`].
-    pub fn handle_edition_stored(&mut self, now: Time, id: u64) {
-        self.unstored_ids.remove(&id);
-        self.requests.stale_collections.insert(id);
-        self.refresh_collections(now);
-    }
-
-    /// Returns the key that has signed the collection that `id` is or belongs to, unless a later
-    /// edition has withdrawn that signature.
-    pub fn find_publisher_key(&self, id: u64) -> Option<&str> {
-        let request = self.requests.get(id).filter(|request| !request.is_retracted)?;
-        self.find_collection(request)
-            .filter(|collection| !collection.is_superseded)?
-            .publisher_key
-            .as_deref()
-    }
-
-    /// Returns the hash, the key, the title and the serial of the signed collection `id`.
-    pub fn find_edition(&self, id: u64) -> Option<(ContentHash, &str, &str, u64)> {
-        let request = self.requests.get(id)?;
-        let collection = request.collection.as_ref()?;
-        let key = collection.publisher_key.as_ref()?;
-        Some((request.hash, key, &request.label.name, collection.serial))
-    }
-
-    /// Returns the directory of each collection in the list.
-    pub fn list_collection_directories(&self) -> Vec<PathBuf> {
-        self.iter_collections().map(|(_, collection)| collection.directory.clone()).collect()
-    }
-
-    /// Returns the targets of the requests that the transfer of `hash` serves.
-    pub fn list_targets(&self, hash: ContentHash) -> Vec<Target> {
-        let requests = self.requests.iter_by_hash(hash).filter(|request| request.is_active());
-        requests.map(|request| self.build_target(request)).collect()
-    }
-
-    /// Fails the request `id`, whose content is not an acceptable collection.
-    pub fn refuse_collection(&mut self, now: Time, id: u64, cause: FailureCause) {
-        let Some(hash) = self.requests.get(id).map(|request| request.hash) else { return };
-        self.fail_request(id, DownloadFailure::InvalidCollection(cause));
-        self.advance_transfer(now, hash);
-    }
-
-    /// Returns the collection that `request` is or belongs to.
-    pub(crate) fn find_collection(&self, request: &Request) -> Option<&Collection> {
-        let id = request.member_of.map_or(request.id, |membership| membership.id);
-        self.requests.get(id)?.collection.as_deref()
-    }
-
-    pub(crate) fn iter_collections(&self) -> impl Iterator<Item = (&Request, &Collection)> {
-        let requests = self.requests.iter_top_level();
-        requests.filter_map(|request| Some((request, request.collection.as_deref()?)))
-    }
-
-    pub(crate) fn update_collection(&mut self, id: u64, change: impl FnOnce(&mut Collection)) {
-        self.requests.update(id, |request| request.collection.as_deref_mut().map(change));
-    }
-
-    /// Returns the directory of the edition that `listing` follows, or else `vacant_directory`.
-    ///
-    /// Editions have one title and one key. Anyone can make an unsigned collection, so those must
-    /// also list a file in common. Whether the user has kept that file must not matter, since the
-    /// author of `listing` sees which files are then requested. An edition under a retired key
-    /// follows no other.
-    fn find_directory<'a>(
-        &'a self,
-        request: &'a Request,
-        listing: &CollectionListing,
-        vacant_directory: &'a Path,
-    ) -> &'a Path {
-        let is_signed = listing.publisher_key.is_some();
-        let earlier_editions = self.iter_collections().filter(|&(old_request, old)| {
-            let may_be_elsewhere =
-                is_signed && request.output_path.is_none() && request.hash != old_request.hash;
-            let is_common =
-                |member: &Member| old.fingerprints.contains(&Fingerprint::new(&member.hash.0));
-            old_request.label.name == listing.title
-                && old.publisher_key == listing.publisher_key
-                && old.serial <= listing.serial
-                && (!listing.is_key_retired || request.hash == old_request.hash)
-                && (may_be_elsewhere || old.directory.parent() == vacant_directory.parent())
-                && (is_signed || listing.members.iter().any(is_common))
-        });
-        (request.collection.as_deref())
-            .or_else(|| earlier_editions.map(|(_, old)| old).max_by_key(|old| old.serial))
-            .map_or(vacant_directory, |collection| &collection.directory)
-    }
-
-    /// Returns whether the collection in `directory` has a member with `hash`.
-    pub(crate) fn has_member(&self, directory: &Path, hash: ContentHash) -> bool {
-        let members =
-            self.requests.iter_by_hash(hash).filter(|request| request.member_of.is_some());
-        members
-            .filter_map(|member| self.find_collection(member))
-            .any(|collection| collection.directory == directory)
-    }
-
-    fn check_listing(
-        &self,
-        request: &Request,
-        listing: &CollectionListing,
-        directory: &Path,
-    ) -> Result<(), DownloadFailure> {
-        let mut hashes: Vec<ContentHash> =
-            listing.members.iter().map(|member| member.hash).collect();
-        hashes.sort_unstable();
-        if hashes.chunk_by(PartialEq::eq).any(|copies| copies.len() > MAX_COPY_COUNT) {
-            return Err(DownloadFailure::RepeatedFile { max_count: MAX_COPY_COUNT });
-        }
-        let selection = request.selection.as_deref().unwrap_or(&Selection::All);
-        let labels = listing.members.iter().map(|member| &member.label);
-        // One command's unknown path must not fail the others. Each checks its own selection.
-        let serves_other_command = request.is_selection_merged
-            && (request.other_selection.is_some()
-                || labels.clone().any(|label| selection.contains(label)));
-        if let Some(path) = selection.find_unmatched_path(labels).filter(|_| !serves_other_command)
-        {
-            return Err(DownloadFailure::UnknownMember { path: path.to_owned() });
-        }
-        let is_new = |member: &&Member| {
-            selection.contains(&member.label) && !self.has_member(directory, member.hash)
+        let saved = SavedCollection {
+            directory: directory.clone(),
+            first_member_id: self.last_id + 1,
+            origin: edition.origin,
+            choices,
+            needs_lookup: listing.publisher_key.is_some(),
+            ..SavedCollection::default()
         };
-        self.check_capacity(listing.members.iter().filter(is_new).count())
+        self.last_id += listing.files.len() as u64;
+        let request = Request { tags: None, selections: Vec::new(), ..request };
+        let (collection, selected) = Collection::from_saved(request, saved, listing.clone());
+        let label = Label { name: listing.title.clone(), ..Label::default() };
+        let mut entry = Entry::new(id, hash, label, Role::Collection(collection.into()));
+        entry.set_state(DownloadState::Running);
+        self.entries.remove(id);
+        self.entries.insert(entry);
+        self.create_members(id, selected);
+        selections.iter().for_each(|selection| self.select_files(now, id, selection));
+        unfinished_hashes.into_iter().for_each(|hash| self.advance_transfer(now, hash));
+        self.mark_superseded_editions(listing);
+
+        // After a crash, only the stored request says whose the files in the directory are.
+        self.unstored_listing_ids.insert(id);
+        self.unstored_edition_ids.insert(id);
+        self.report_change(id, Change::State);
+        self.actions.push_back(Action::StoreEdition(id));
+        Ok(Some(directory))
+    }
+
+    /// Returns the valid selections of `entry`, and of the other requests that wait for the same
+    /// collection. Those are opened next, and must not find their files declined.
+    fn collect_selections(
+        &self,
+        entry: &Entry,
+        listing: &Listing,
+    ) -> Result<Vec<Selection>, DownloadFailure> {
+        let get_output_path =
+            |entry: &Entry| entry.get_request().map(|own| own.output_path.clone());
+        let list_selections = |entry: &Entry| match entry.get_waiting_request() {
+            Some(request) if !request.selections.is_empty() => request.selections.clone(),
+            _ => vec![Selection::Added],
+        };
+        let mut selections = list_selections(entry);
+        // One command's unknown path must not fail the others. Each checks its own selection.
+        let unknown_paths = selections.iter().map(|own| listing.find_unmatched_path(own));
+        if let Some([path, ..]) = unknown_paths.collect::<Option<Vec<_>>>().as_deref() {
+            return Err(DownloadFailure::UnknownMember { path: (*path).to_owned() });
+        }
+        for other in self.entries.iter_by_hash(entry.hash) {
+            if other.id != entry.id
+                && other.is_active()
+                && get_output_path(other) == get_output_path(entry)
+            {
+                selections.extend(list_selections(other));
+            }
+        }
+        selections.retain(|selection| listing.find_unmatched_path(selection).is_none());
+        Ok(selections)
+    }
+
+    fn check_edition_capacity(
+        &self,
+        listing: &Listing,
+        directory: &Path,
+        selections: &[Selection],
+        choices: &Choices,
+    ) -> Result<(), DownloadFailure> {
+        let saved = self.entries.iter_below(directory).filter(|entry| entry.is_saved());
+        let saved_hashes: HashSet<ContentHash> = saved.map(|entry| entry.hash).collect();
+        let is_saved = |index: usize| saved_hashes.contains(&listing.files[index].hash);
+        let added: BTreeSet<usize> = (selections.iter())
+            .flat_map(|selection| {
+                list_selected_files(listing, selection, &choices.declined, is_saved)
+            })
+            .filter(|&index| !is_saved(index) && !choices.selected.contains_key(&index))
+            .collect();
+        self.check_capacity(added.len())
             .map_err(|_| DownloadFailure::TooManyDownloads { max_count: MAX_UNFINISHED_COUNT })
     }
 
-    /// Marks all but the newest among the editions of the collection `id`.
-    fn mark_superseded_editions(&mut self, id: u64) {
-        let Some(request) = self.requests.get(id) else { return };
-        let key = request.collection.as_ref().map(|collection| &collection.publisher_key);
-        let editions: Vec<(u64, u64)> = (self.iter_collections())
-            .filter(|(other, collection)| {
-                other.label.name == request.label.name && Some(&collection.publisher_key) == key
+    /// Erases the collection `id`, but not its directory's reservation. Returns the hashes of its
+    /// unfinished members, whose transfers the caller must advance.
+    fn remove_edition(&mut self, id: u64) -> Vec<ContentHash> {
+        // A waiting `get` looks for the successor of a collection that is removed while it runs.
+        self.report_change(id, Change::Removed);
+        let (records, unfinished_hashes) = self.remove_members(id);
+        self.entries.remove(id);
+        records.into_iter().for_each(|record| self.add_record_entry(record));
+        unfinished_hashes
+    }
+
+    /// Removes the members of `id`, and returns their records and the hashes of the unfinished ones.
+    fn remove_members(&mut self, id: u64) -> (Vec<FileRecord>, Vec<ContentHash>) {
+        let (mut records, mut unfinished_hashes) = (Vec::new(), Vec::new());
+        for member_id in self.entries.list_member_ids(id) {
+            self.report_change(member_id, Change::Removed);
+            let Some(mut member) = self.entries.remove(member_id) else { continue };
+            if member.removal.is_some() {
+                // The storage's answer must find it.
+                member.role = Role::Unrequested;
+                self.entries.insert(member);
+                continue;
+            }
+            records.extend(member.to_record());
+            unfinished_hashes.extend((!member.state.is_finished()).then_some(member.hash));
+        }
+        (records, unfinished_hashes)
+    }
+
+    /// Gives the collection `id`, which has no members, one for each record in its directory and
+    /// for each `selected` file that is not saved.
+    pub(crate) fn create_members(&mut self, id: u64, mut selected: BTreeMap<usize, Pending>) {
+        let Some(collection) = self.get_collection(id) else { return };
+        let (listing, directory) = (collection.listing.clone(), collection.directory.clone());
+        let is_free =
+            |entry: &&Entry| matches!(entry.role, Role::Unrequested) && entry.removal.is_none();
+        let free_ids = Vec::from_iter(
+            self.entries.iter_below(&directory).filter(is_free).map(|entry| entry.id),
+        );
+        let records: Vec<FileRecord> =
+            free_ids.into_iter().filter_map(|id| self.entries.remove(id)?.to_record()).collect();
+        let indexes = listing.match_records(&directory, &records);
+        let mut records_by_index = BTreeMap::new();
+        for (record, index) in records.into_iter().zip(indexes) {
+            match index {
+                Some(index) => _ = records_by_index.insert(index, record),
+                None => self.add_record_entry(record),
+            }
+        }
+        for index in 0..listing.files.len() {
+            let (record, pending) = (records_by_index.remove(&index), selected.remove(&index));
+            let Some(collection) = self.get_collection(id) else { return };
+            if record.is_none() && pending.is_none() {
+                continue;
+            }
+            let mut member = collection.create_member(id, index, record);
+            if let Some(pending) = pending.filter(|_| !member.is_saved()) {
+                member.set_pending(pending);
+            }
+            let member_id = member.id;
+            self.entries.insert(member);
+            self.notify_user(member_id, Change::State);
+        }
+        self.entries.stale_collections.insert(id);
+    }
+
+    /// Fetches or verifies the files of the collection `id` that `selection` has.
+    pub(crate) fn select_files(&mut self, now: Time, id: u64, selection: &Selection) {
+        for index in self.list_selected_indexes(id, selection) {
+            self.update_collection(id, |collection| _ = collection.declined.remove(&index));
+            let Some(collection) = self.get_collection(id) else { return };
+            let member_id = collection.get_member_id(index);
+            if self.entries.get(member_id).is_none() {
+                self.entries.insert(collection.create_member(id, index, None));
+            }
+            self.resume_entry(now, member_id);
+        }
+    }
+
+    pub(crate) fn list_selected_indexes(&self, id: u64, selection: &Selection) -> Vec<usize> {
+        let Some(collection) = self.get_collection(id) else { return Vec::new() };
+        let is_saved = |index| {
+            let member = self.entries.get(collection.get_member_id(index));
+            member.is_some_and(|member| member.state == DownloadState::Completed)
+        };
+        list_selected_files(&collection.listing, selection, &collection.declined, is_saved)
+    }
+
+    /// Returns the choices of the collection `id`.
+    pub(crate) fn get_choices(&self, id: u64) -> Choices {
+        let members = self.entries.iter_members(id).filter(|member| !member.is_record_only());
+        let selected = members.filter_map(|member| {
+            member.get_membership().map(|own| own.index).zip(member.to_pending())
+        });
+        let declined = self.get_collection(id).map(|collection| collection.declined.clone());
+        Choices { selected: selected.collect(), declined: declined.unwrap_or_default() }
+    }
+
+    /// Returns the collections of which `edition`, the content of `id`, is the same or a later edition.
+    ///
+    /// Editions have one title and one key. Anyone can make an unsigned collection, so those must
+    /// also list a file in common. Whether the user has kept that file must not matter, since the
+    /// author sees which files are then requested. An edition under a retired key follows no other.
+    fn list_predecessors(&self, id: u64, edition: &NewEdition) -> Vec<(&Entry, &Collection)> {
+        let (hash, listing) = (self.entries.get(id).map(|entry| entry.hash), &edition.listing);
+        let hashes: HashSet<ContentHash> = listing.files.iter().map(|file| file.hash).collect();
+        let predecessors = self.iter_collections().filter(|(entry, earlier)| {
+            earlier.listing.title == listing.title
+                && earlier.listing.publisher_key == listing.publisher_key
+                && earlier.listing.serial <= listing.serial
+                && entry.removal.is_none()
+                && (Some(entry.hash) == hash || !edition.is_key_retired)
+                && (Some(entry.hash) == hash
+                    || listing.publisher_key.is_some()
+                    || earlier.listing.files.iter().any(|file| hashes.contains(&file.hash)))
+        });
+        predecessors.collect()
+    }
+
+    /// Returns the collection whose directory `edition`, the content of `id`, takes over. It is at
+    /// the request's output path or, for a later signed edition without one, anywhere.
+    pub fn find_earlier_edition(&self, id: u64, edition: &NewEdition) -> Option<u64> {
+        let entry = self.entries.get(id)?;
+        let output_path = entry.get_request()?.output_path.as_deref();
+        let may_be_elsewhere = output_path.is_none() && edition.listing.publisher_key.is_some();
+        let is_at_output = |earlier: &Collection| {
+            earlier.directory.parent() == edition.vacant_directory.parent()
+                || Some(&*earlier.directory) == output_path
+        };
+        let predecessors = self.list_predecessors(id, edition).into_iter();
+        predecessors
+            .filter(|(other, earlier)| {
+                is_at_output(earlier) || (may_be_elsewhere && other.hash != entry.hash)
             })
-            .map(|(other, collection)| (collection.serial, other.id))
+            .max_by_key(|(other, earlier)| {
+                (earlier.listing.serial, is_at_output(earlier), other.id)
+            })
+            .map(|(other, _)| other.id)
+    }
+
+    /// Returns the ID and the directory of an edition that `edition`, the content of `id`, follows,
+    /// and whose directory has none of its files. The user may have renamed that.
+    pub fn find_missing_edition(&self, id: u64, edition: &NewEdition) -> Option<(u64, PathBuf)> {
+        let predecessors = self.list_predecessors(id, edition).into_iter();
+        predecessors
+            .filter(|(other, _)| !self.entries.iter_members(other.id).any(Entry::is_saved))
+            .max_by_key(|(other, earlier)| (earlier.listing.serial, other.id))
+            .map(|(other, earlier)| (other.id, earlier.directory.clone()))
+    }
+
+    /// Returns whether `directory` has neither a download nor a collection's directory.
+    pub fn is_directory_unused(&self, directory: &Path) -> bool {
+        self.entries.iter_below(directory).all(|entry| !entry.has_file())
+            && self.iter_collections().all(|(_, other)| !other.directory.starts_with(directory))
+    }
+
+    /// Gives the collection `id` the `directory` in which the storage has recorded its files.
+    pub fn move_collection(
+        &mut self,
+        now: Time,
+        id: u64,
+        directory: PathBuf,
+        mount_point: Option<PathBuf>,
+    ) {
+        let Some(old_directory) = self.get_collection(id).map(|old| old.directory.clone()) else {
+            return;
+        };
+        if self.entries.collections_by_directory.contains_key(&directory) {
+            return;
+        }
+        let selected = self.get_choices(id).selected;
+        let (records, unfinished_hashes) = self.remove_members(id);
+        self.update_collection(id, |collection| {
+            collection.request.output_path = directory.parent().map(|parent| parent.join(""));
+            collection.request.mount_point = mount_point;
+            collection.directory = directory.clone();
+        });
+        records.into_iter().for_each(|record| self.add_record_entry(record));
+        self.create_members(id, selected);
+        unfinished_hashes.into_iter().for_each(|hash| self.advance_transfer(now, hash));
+        self.actions.push_back(Action::ReserveDirectory(directory));
+        self.actions.push_back(Action::ReleaseDirectory(old_directory));
+        self.report_change(id, Change::State);
+    }
+
+    /// Marks all but the newest among the editions of `listing`.
+    fn mark_superseded_editions(&mut self, listing: &Listing) {
+        let editions: Vec<(u64, u64)> = (self.iter_collections())
+            .filter(|(_, other)| {
+                other.listing.title == listing.title
+                    && other.listing.publisher_key == listing.publisher_key
+            })
+            .map(|(entry, other)| (other.listing.serial, entry.id))
             .collect();
         let max_serial = editions.iter().map(|&(serial, _)| serial).max();
         for (_, id) in editions.into_iter().filter(|&(serial, _)| Some(serial) < max_serial) {
@@ -356,4 +454,75 @@ impl Downloads {
             self.report_change(id, Change::State);
         }
     }
+
+    /// Handles the answer to [`Action::StoreEdition`].
+    pub fn handle_edition_stored(&mut self, now: Time, id: u64) {
+        self.unstored_edition_ids.remove(&id);
+        self.entries.stale_collections.insert(id);
+        self.refresh_collections(now);
+    }
+
+    /// Fails the request `id`, whose content is not an acceptable collection.
+    pub fn refuse_collection(&mut self, now: Time, id: u64, cause: FailureCause) {
+        let Some(hash) = self.entries.get(id).map(|entry| entry.hash) else { return };
+        self.fail_entry(id, DownloadFailure::InvalidCollection(cause));
+        self.advance_transfer(now, hash);
+    }
+
+    /// Gives each running collection of another author the origin that `find_origin` has for its hash.
+    pub fn update_origins(
+        &mut self,
+        find_origin: impl Fn(ContentHash) -> Option<CollectionOrigin>,
+    ) {
+        for id in self.entries.running_collection_ids.clone() {
+            if let Some(entry) = self.entries.get(id)
+                && entry.get_collection().is_some_and(|own| own.origin != CollectionOrigin::Local)
+                && let Some(origin) = find_origin(entry.hash)
+            {
+                self.update_collection(id, |collection| collection.origin = origin);
+            }
+        }
+    }
+
+    /// Records that the stable link of the collections with `hash` has been looked up.
+    pub fn handle_lookup_stored(&mut self, hash: ContentHash) {
+        for id in self.entries.list_ids(hash, |entry| entry.get_collection().is_some()) {
+            self.update_collection(id, |collection| collection.needs_lookup = false);
+            self.mark_unstored(id, Duration::ZERO);
+        }
+    }
+
+    /// Reports each collection with `hash` again, as when its status has become known.
+    pub fn report_collection(&mut self, hash: ContentHash) {
+        for id in self.entries.list_ids(hash, |entry| entry.get_collection().is_some()) {
+            self.notify_user(id, Change::State);
+        }
+    }
+
+    pub(crate) fn get_collection(&self, id: u64) -> Option<&Collection> {
+        self.entries.get(id)?.get_collection()
+    }
+
+    pub(crate) fn iter_collections(&self) -> impl Iterator<Item = (&Entry, &Collection)> {
+        let entries =
+            self.entries.collections_by_directory.values().filter_map(|&id| self.entries.get(id));
+        entries.filter_map(|entry| Some((entry, entry.get_collection()?)))
+    }
+
+    pub(crate) fn update_collection(&mut self, id: u64, change: impl FnOnce(&mut Collection)) {
+        self.entries.update(id, |entry| {
+            if let Role::Collection(collection) = &mut entry.role {
+                change(collection);
+            }
+        });
+    }
+}
+
+fn check_copy_counts(listing: &Listing) -> Result<(), DownloadFailure> {
+    let mut hashes: Vec<ContentHash> = listing.files.iter().map(|file| file.hash).collect();
+    hashes.sort_unstable();
+    if hashes.chunk_by(PartialEq::eq).any(|copies| copies.len() > MAX_COPY_COUNT) {
+        return Err(DownloadFailure::RepeatedFile { max_count: MAX_COPY_COUNT });
+    }
+    Ok(())
 }

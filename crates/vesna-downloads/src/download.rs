@@ -1,4 +1,4 @@
-//! What a user sees of a request.
+//! What a user sees of an entry.
 
 use std::path::PathBuf;
 
@@ -43,8 +43,11 @@ pub struct Download {
     pub collection: Option<CollectionSummary>,
     /// Present if the download is a file of a collection.
     pub member_of: Option<Membership>,
-    /// Whether the file is only in an earlier edition of its collection.
+    /// Whether the file is in its collection's directory, but is not one that the edition lists.
     pub is_retracted: bool,
+    /// Whether the file has been taken off the list. It can still be found and deleted.
+    #[serde(default)]
+    pub is_cleared: bool,
     /// Until when, in seconds since the Unix epoch, others can fetch the completed file by its hash.
     ///
     /// The state machine leaves this field and those below it to its caller.
@@ -101,11 +104,6 @@ pub enum DownloadFailure {
     FalseSize { listed_size: u64, size: u64 },
     #[error("the collection has no file or directory {path:?}")]
     UnknownMember { path: String },
-    #[error(
-        "{path:?} is not the file that the publisher has signed under this name; move or rename \
-         it, and repeat the request"
-    )]
-    NameConflict { path: String },
 }
 
 /// The error behind a [`DownloadFailure`].
@@ -129,8 +127,11 @@ pub struct CollectionSummary {
     pub requested_file_count: usize,
     /// The number of those downloads that are completed.
     pub completed_file_count: usize,
-    /// The number of further members, which only an earlier edition lists.
+    /// The number of further members, which the edition does not list.
     pub retracted_file_count: usize,
+    /// The number of members that are saved under another path than the edition lists.
+    #[serde(default)]
+    pub renamed_file_count: usize,
     /// The key whose signature of the collection is valid, if it is signed.
     pub publisher_key: Option<String>,
     /// Orders the editions that have one key and one title.

@@ -1,10 +1,10 @@
-//! The timer: progress reports, retries and expiry.
+//! The timer: progress reports and retries.
 
 use std::time::Duration;
 
 use vesna_proto::{ContentHash, DownloadStatus, StallReason, Time};
 
-use crate::request::{Activity, Request};
+use crate::entry::{Activity, Entry};
 use crate::transfer::{Stage, Transfer};
 use crate::{Change, Downloads};
 
@@ -53,7 +53,7 @@ impl RateMeter {
 impl Downloads {
     /// Returns when [`Self::handle_timeout`] has work.
     pub fn poll_timeout(&self) -> Option<Time> {
-        if self.requests.stale_collections.is_empty() { self.report_time } else { Some(Time::ZERO) }
+        if self.entries.stale_collections.is_empty() { self.report_time } else { Some(Time::ZERO) }
     }
 
     /// Runs what is due. `get_status` returns the status of one of the protocol's downloads.
@@ -67,7 +67,6 @@ impl Downloads {
                 self.report_transfer(now, hash, get_status(&hash));
             }
             self.remove_oldest_completed(now);
-            self.retry_moves();
             if !self.transfers.is_empty() {
                 self.schedule_report(now);
             }
@@ -113,22 +112,25 @@ impl Downloads {
             }
             _ => Activity::default(),
         };
-        let update_request = |request: &mut Request| {
-            let old_bytes = std::mem::replace(&mut request.verified_bytes, verified_bytes);
-            if request.member_of.is_none() {
-                request.label.size = status.size.or(request.label.size);
+        let update_entry = |entry: &mut Entry| {
+            let old_bytes = std::mem::replace(&mut entry.verified_bytes, verified_bytes);
+            if entry.get_membership().is_none() {
+                entry.label.size = status.size.or(entry.label.size);
             }
-            request.is_active()
-                && (std::mem::replace(&mut request.activity, activity), old_bytes)
-                    != (activity, verified_bytes)
+            if !entry.is_active() {
+                return false;
+            }
+            let has_changed = entry.activity != activity || old_bytes != verified_bytes;
+            entry.activity = activity;
+            has_changed
         };
-        let is_outdated = |request: &Request| {
-            request.needs_content()
-                && ((request.verified_bytes, request.activity) != (verified_bytes, activity)
-                    || status.size.is_some_and(|size| request.label.size != Some(size)))
+        let is_outdated = |entry: &Entry| {
+            entry.needs_content()
+                && ((entry.verified_bytes, entry.activity) != (verified_bytes, activity)
+                    || status.size.is_some_and(|size| entry.label.size != Some(size)))
         };
-        let mut ids = self.requests.list_ids(hash, is_outdated);
-        ids.retain(|&id| self.requests.update(id, update_request) == Some(true));
+        let mut ids = self.entries.list_ids(hash, is_outdated);
+        ids.retain(|&id| self.entries.update(id, update_entry) == Some(true));
         ids
     }
 }

@@ -1,18 +1,17 @@
-//! Cancels requests, and takes them off the list.
+//! Cancels requests, takes them off the list, and deletes their files.
 //!
-//! A request leaves the list last, after the storage has erased its data. So a crash or a failure
-//! never leaves a file behind that the list no longer shows. A collection goes with its last member.
+//! An entry is removed last, after the storage has erased its data. A file that stays keeps an
+//! entry, which is cleared. Removing a member declines it; removing its whole collection does not.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use vesna_proto::{ContentHash, Time};
 
-use crate::members::Members;
-use crate::request::Request;
+use crate::entry::{Entry, Role};
 use crate::{Action, Change, Deletion, DownloadState, Downloads, Presence, RequestError};
 
-/// The completed requests that stay listed. The oldest is removed first; its file stays.
+/// The completed files that stay listed. The oldest is removed first; its file stays.
 const MAX_COMPLETED_COUNT: usize = 10_000;
 
 /// What a removal does with the file of a completed request. Partial data is always deleted.
@@ -28,14 +27,14 @@ pub enum Removal {
     DeleteIfNew,
     /// The file is deleted, with [`Deletion::Checked`].
     DeleteFile,
-    /// The user has seen the file's [`Presence`]. It is deleted with [`Deletion::Checked`] if it is
+    /// The user has seen the file's [`Presence`]. It is deleted with [`Deletion::Confirmed`] if it is
     /// believed to have its content or to be gone, and otherwise with [`Deletion::Forced`].
     DeleteAsShown,
     /// The file is deleted, with [`Deletion::Forced`].
     ForceDelete,
 }
 
-/// A request for a file that a deletion removes. It need not be listed.
+/// An entry for a file that a deletion removes. It need not be listed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DeletedFile {
     /// The content.
@@ -64,281 +63,211 @@ impl Downloads {
         ids: &[u64],
         removal: Removal,
     ) -> Result<Vec<u64>, RequestError> {
-        ids.iter().try_for_each(|&id| self.get_request(id).map(drop))?;
-        let (collection_ids, mut file_ids): (BTreeSet<u64>, BTreeSet<u64>) =
-            ids.iter().partition(|&&id| self.requests.get_members(id).is_some());
-        let mut member_ids = BTreeSet::new();
-        if let Removal::DeleteFile | Removal::DeleteAsShown | Removal::ForceDelete = removal {
-            file_ids.iter().for_each(|&id| self.set_retained(id, true, false));
-            file_ids = self.list_deleted_requests(ids)?.into_keys().collect();
-            collection_ids.into_iter().for_each(|id| self.stop_reloading(now, id));
-        } else {
-            member_ids
-                .extend(collection_ids.into_iter().flat_map(|id| self.cancel_collection(now, id)));
+        let ids = BTreeSet::from_iter(ids.iter().copied());
+        let keeps_files = matches!(removal, Removal::KeepFile | Removal::DeleteIfNew);
+        for &id in &ids {
+            let entry = self.get_entry(id)?;
+            if let Role::Retracted(membership) = entry.role
+                && keeps_files
+                && !ids.contains(&membership.id)
+                && !self.is_cleared(entry)
+            {
+                return Err(RequestError::RetractedFile { id });
+            }
         }
-        for &id in ids {
-            self.requests.update(id, |request| request.is_retained = false);
+        let (collection_ids, mut file_ids): (Vec<u64>, Vec<u64>) =
+            ids.iter().partition(|&&id| self.get_collection(id).is_some());
+        if !keeps_files {
+            file_ids = self.list_deleted_requests(&Vec::from_iter(ids))?.into_keys().collect();
         }
-        file_ids.union(&member_ids).for_each(|&id| _ = self.set_lost(id, false));
-        file_ids.iter().for_each(|&id| _ = self.set_cancelled(id, false));
-        member_ids.iter().for_each(|&id| _ = self.set_cancelled(id, true));
         self.start_removals(now, &file_ids, removal);
-        self.start_removals(now, &member_ids, Removal::KeepFile);
-        self.refresh_collections(now);
-        Ok(file_ids.union(&member_ids).copied().collect())
-    }
-
-    /// Sets [`Request::is_retained`] for the collection of `member_id`, if that is signed and listed.
-    pub(crate) fn set_retained(
-        &mut self,
-        member_id: u64,
-        is_retained: bool,
-        is_by_directory: bool,
-    ) {
-        let member = self.requests.get(member_id).filter(|member| !member.is_hidden);
-        if let Some(membership) = member.and_then(|member| member.member_of) {
-            self.requests.update(membership.id, |request| {
-                request.is_retained = is_retained && request.is_signed();
-                request.is_retained_by_directory = request.is_retained && is_by_directory;
-                let is_deleted = is_by_directory && !is_retained && request.is_signed();
-                request
-                    .collection
-                    .iter_mut()
-                    .for_each(|found| found.is_directory_deleted = is_deleted);
+        for id in collection_ids {
+            let member_ids = self.entries.list_member_ids(id);
+            let has_file = self.entries.iter_members(id).any(Entry::has_file);
+            if keeps_files && has_file && self.entries.iter_members(id).any(Entry::needs_content) {
+                member_ids.into_iter().for_each(|id| self.cancel_member(now, id));
+                continue;
+            }
+            self.entries.update(id, |entry| {
+                entry.removal = Some(RemovalStage { removal, is_started: true })
             });
+            self.entries.stale_collections.insert(id);
+            if keeps_files {
+                self.start_removals(now, &member_ids, Removal::KeepFile);
+                file_ids.extend(member_ids);
+            }
         }
-    }
-
-    /// Returns the ID, the directory and the mount point of each collection that is retained only
-    /// while its directory exists.
-    pub fn list_retaining_directories(&self) -> Vec<(u64, PathBuf, Option<PathBuf>)> {
-        (self.iter_collections())
-            .filter(|(request, _)| request.is_retained && request.is_retained_by_directory)
-            .map(|(request, collection)| {
-                (request.id, collection.directory.clone(), request.mount_point.clone())
-            })
-            .collect()
-    }
-
-    /// Ends the retention of `id`, one of [`Self::list_retaining_directories`].
-    pub fn handle_directory_deletion(&mut self, now: Time, id: u64) {
-        if self.requests.get(id).is_some_and(|request| request.is_retained_by_directory) {
-            self.update_collection(id, |collection| collection.is_directory_deleted = true);
-        }
-        self.requests
-            .update(id, |request| request.is_retained &= !request.is_retained_by_directory);
-        self.report_change(id, Change::State);
-        self.requests.stale_collections.insert(id);
         self.refresh_collections(now);
+        Ok(file_ids)
     }
 
-    /// Starts to delete the requests `ids`, which need not be listed, for other copies of deleted
-    /// content. A collection that loses its last file this way is not retained.
-    pub fn remove_copies(&mut self, now: Time, ids: &BTreeSet<u64>, removal: Removal) {
-        ids.iter().for_each(|&id| self.set_retained(id, false, false));
-        ids.iter().for_each(|&id| _ = self.set_lost(id, false));
-        ids.iter().for_each(|&id| _ = self.set_cancelled(id, false));
-        self.start_removals(now, ids, removal);
-        self.refresh_collections(now);
-    }
-
-    /// Returns the IDs of the requests, listed or not, whose file is at `path`.
-    pub fn list_ids_by_path(&self, path: &Path) -> Vec<u64> {
-        self.requests.iter_by_path(path).map(|request| request.id).collect()
-    }
-
-    /// Returns, by ID, the requests for files that deleting `ids` removes: they, their
-    /// members, and all others that have one of their files.
+    /// Returns, by ID, the entries for files that deleting `ids` removes: they, their members, and
+    /// all others that have one of their files.
     pub fn list_deleted_requests(
         &self,
         ids: &[u64],
     ) -> Result<BTreeMap<u64, DeletedFile>, RequestError> {
-        let ids =
-            self.list_with_members(ids, |request| self.requests.get_members(request.id).is_none())?;
-        let requests = ids.iter().filter_map(|&id| self.requests.get(id));
-        let files =
-            requests.clone().filter_map(|request| Some((request.saved_path()?, request.hash)));
-        let same_files = files.flat_map(|(path, hash)| {
-            self.requests.iter_by_path(path).filter(move |other| other.hash == hash)
-        });
-        let describe_file = |request: &Request| {
-            let path = request.saved_path().map(Into::into);
-            (
-                request.id,
-                DeletedFile {
-                    hash: request.hash,
+        let mut files = BTreeMap::new();
+        for entry in
+            self.list_file_ids(ids, |_| true)?.into_iter().filter_map(|id| self.entries.get(id))
+        {
+            let same_entries =
+                entry.get_saved_path().into_iter().flat_map(|path| self.entries.iter_by_path(path));
+            for entry in same_entries.chain([entry]) {
+                let path = entry.get_saved_path().map(Into::into);
+                let file = DeletedFile {
+                    hash: entry.hash,
                     path,
-                    size: request.label.size,
-                    presence: request.presence,
-                },
-            )
-        };
-        Ok(requests.chain(same_files).map(describe_file).collect())
-    }
-
-    /// Stops the collection `id`, and returns its members if it is to leave the list.
-    fn cancel_collection(&mut self, now: Time, id: u64) -> Vec<u64> {
-        let is_unfinished = self.requests.iter_members(id).any(Request::needs_content)
-            || self.requests.get(id).is_some_and(Request::needs_content);
-        self.stop_reloading(now, id);
-        let mut member_ids = self.requests.list_member_ids(id);
-        if is_unfinished && self.requests.iter_members(id).any(Request::has_file) {
-            member_ids.drain(..).for_each(|id| self.stop_member(now, id));
+                    size: entry.label.size,
+                    presence: entry.presence,
+                };
+                files.insert(entry.id, file);
+            }
         }
-        member_ids
+        Ok(files)
     }
 
-    /// Handles the answer to [`Action::Remove`]. Without `is_removed`, the request stays listed.
+    /// Handles the answer to [`Action::Remove`]. Without `is_removed`, the entry stays.
     pub fn handle_removed(&mut self, now: Time, id: u64, is_removed: bool) {
-        let Some(request) = self.requests.get(id) else { return };
-        let is_running = request.state == DownloadState::Running;
-        let is_kept_member =
-            request.member_of.is_some() && request.has_file() && request.find_deletion().is_none();
-        if is_removed && !is_kept_member {
-            self.drop_request(id);
-        } else {
-            self.requests.update(id, |request| request.removal = None);
-            if is_removed {
-                self.stop_member(now, id);
-            } else if is_running {
+        let Some(entry) = self.entries.get(id) else { return };
+        let kept_record = entry.to_record().filter(|_| entry.find_deletion().is_none());
+        let is_member = entry.get_membership().is_some();
+        if !is_removed {
+            let is_running = entry.state == DownloadState::Running;
+            self.entries.update(id, |entry| entry.removal = None);
+            if is_running {
                 self.change_state(now, id, DownloadState::Paused);
             }
-            self.set_hidden(id, is_removed);
+        } else if is_member && kept_record.is_some() {
+            self.entries.update(id, |entry| entry.removal = None);
+            self.cancel_member(now, id);
+            self.decline_member(id);
+        } else {
+            self.decline_member(id);
+            self.drop_entry(now, id);
+            // Unless another request has the file, it gets a cleared entry.
+            kept_record.into_iter().for_each(|record| self.apply_record(now, record));
         }
         self.refresh_collections(now);
     }
 
-    /// Stops the member `id` and discards its partial data, but keeps it listed.
-    pub(crate) fn stop_member(&mut self, now: Time, id: u64) {
-        let state = self.requests.update(id, |member| {
-            // It was being fetched again, since its file had failed the verification. One that is
-            // being saved has all of its bytes, although the last ones do not count as verified yet.
-            if member.has_file()
-                && !member.activity.is_saving
-                && member.presence.is_present()
-                && member.count_remaining_bytes() > Some(0)
-            {
-                member.presence = Presence::Altered;
-            }
-            match member.state.is_finished() || member.has_file() {
-                true => member.presence.to_state(),
-                false => DownloadState::Cancelled,
-            }
-        });
-        state.into_iter().for_each(|state| self.change_state(now, id, state));
-    }
-
-    pub(crate) fn set_hidden(&mut self, id: u64, is_hidden: bool) {
-        if self.requests.get(id).is_none_or(|request| request.is_hidden == is_hidden) {
+    /// Declines `id` if it is a listed file, unless its whole collection is being taken off the list.
+    fn decline_member(&mut self, id: u64) {
+        let Some(&Role::Member { membership, .. }) = self.entries.get(id).map(|entry| &entry.role)
+        else {
             return;
-        }
-        if is_hidden {
+        };
+        if !self.entries.get(membership.id).is_some_and(Entry::is_being_cleared) {
             self.report_change(id, Change::Removed);
+            self.update_collection(membership.id, |collection| {
+                _ = collection.declined.insert(membership.index)
+            });
         }
-        self.requests.update(id, |request| request.is_hidden = is_hidden);
-        self.report_change(id, Change::State);
     }
 
-    /// Erases the request `id`. The storage must hold no file for it.
-    fn drop_request(&mut self, id: u64) {
+    /// Stops the member `id` and discards its partial data, but keeps it listed.
+    fn cancel_member(&mut self, now: Time, id: u64) {
+        let Some(member) = self.entries.get(id).filter(|member| !member.state.is_finished()) else {
+            return;
+        };
+        let state =
+            if member.has_file() { member.presence.to_state() } else { DownloadState::Cancelled };
+        self.change_state(now, id, state);
+    }
+
+    /// Erases the entry `id`, which has no members.
+    pub(crate) fn drop_entry(&mut self, now: Time, id: u64) {
         self.report_change(id, Change::Removed);
-        if let Some(collection) = self.requests.remove(id).and_then(|request| request.collection)
-            && self.iter_collections().all(|(_, other)| other.directory != collection.directory)
-        {
-            self.actions.push_back(Action::ReleaseDirectory(collection.directory));
+        let Some(entry) = self.entries.remove(id) else { return };
+        match entry.role {
+            Role::Collection(collection) => {
+                self.actions.push_back(Action::ReleaseDirectory(collection.directory))
+            }
+            _ if entry.needs_content() => self.advance_transfer(now, entry.hash),
+            _ => {}
         }
     }
 
-    /// Erases the collection `id`, which has no member left, unless it is retained.
-    pub(crate) fn remove_empty_collection(&mut self, now: Time, id: u64) {
-        match self.requests.get(id) {
-            Some(request) if request.removal.is_some() => {}
-            Some(request) if request.is_retained && !request.is_hidden => {
-                if request.is_expanded() {
-                    self.requests.update(id, |request| {
-                        request.set_state(DownloadState::Missing);
-                        (request.presence, request.label.size) = (Presence::Gone, Some(0));
-                        request.verified_bytes = 0;
-                    });
-                    self.report_change(id, Change::State);
+    /// Ends a removal of the collection `id`, none of whose members is being removed.
+    pub(crate) fn finish_collection_removal(&mut self, now: Time, id: u64) {
+        let Some(entry) = self.entries.get(id) else { return };
+        let is_cleared = self.is_cleared(entry);
+        if self.entries.get_members(id).is_none() && (is_cleared || entry.removal.is_some()) {
+            return self.drop_entry(now, id);
+        }
+        if entry.is_being_cleared() {
+            for cleared_id in self.entries.list_member_ids(id).into_iter().chain([id]) {
+                self.report_change(cleared_id, Change::Removed);
+            }
+            self.update_collection(id, |collection| collection.is_cleared = true);
+        }
+        self.entries.update(id, |entry| entry.removal = None);
+    }
+
+    /// Starts to remove the entries `ids`, which are no collections.
+    fn start_removals(&mut self, now: Time, ids: &[u64], removal: Removal) {
+        let mark_entry = |entry: &mut Entry| {
+            let mut removal = removal;
+            if !entry.state.is_finished() && entry.removal.is_none() {
+                entry.has_new_file = false;
+                // The user expects no file to appear for an unfinished request.
+                if removal == Removal::KeepFile {
+                    removal = Removal::DeleteIfNew;
                 }
             }
-            // It is being fetched again, and the storage's answers must find it.
-            Some(request) if self.transfers.contains_key(&request.hash) => {
-                self.start_removals(now, &[id].into(), Removal::KeepFile);
-            }
-            _ => self.drop_request(id),
-        }
-    }
-
-    /// Starts to remove the requests `ids`, which have no members.
-    pub(crate) fn start_removals(&mut self, now: Time, ids: &BTreeSet<u64>, removal: Removal) {
-        let mark_request = |request: &mut Request| {
-            let is_unfinished = !request.state.is_finished();
-            request.has_new_file &= !is_unfinished;
-            // The user expects no file to appear for an unfinished request.
-            let removal = match removal {
-                Removal::KeepFile if is_unfinished => Removal::DeleteIfNew,
-                removal => removal,
-            };
-            request.removal.get_or_insert(RemovalStage { removal, is_started: false });
-            request.hash
+            entry.removal.get_or_insert(RemovalStage { removal, is_started: false });
+            entry.hash
         };
         let hashes: Vec<ContentHash> =
-            ids.iter().filter_map(|&id| self.requests.update(id, mark_request)).collect();
+            ids.iter().filter_map(|&id| self.entries.update(id, mark_entry)).collect();
         hashes.into_iter().for_each(|hash| self.advance_transfer(now, hash));
     }
 
     /// Issues the pending removals for `hash`, on which the storage is not working.
     pub(crate) fn issue_removals(&mut self, hash: ContentHash) {
-        let is_pending = |request: &Request| request.removal.is_some_and(|stage| !stage.is_started);
-        for id in self.requests.list_ids(hash, is_pending) {
-            let request = self.requests.get(id).filter(|_| !self.moving_ids.contains_key(&id));
-            let Some(request) = request else { continue };
-            let deletion = request.find_deletion();
-            let file = request.file.as_deref().cloned().filter(|file| {
-                (self.requests.iter_by_path(&file.path))
-                    .all(|other| other.removal.is_some() || other.hash != hash)
+        let is_pending = |entry: &Entry| entry.removal.is_some_and(|stage| !stage.is_started);
+        for id in self.entries.list_ids(hash, is_pending) {
+            let Some(entry) = self.entries.get(id) else { continue };
+            let deletion = entry.find_deletion();
+            let file = (entry.file.as_deref().cloned()).filter(|file| {
+                self.entries.iter_by_path(&file.path).all(|other| other.removal.is_some())
             });
-            self.requests.update(id, |request| {
-                request.removal.iter_mut().for_each(|stage| stage.is_started = true);
+            self.entries.update(id, |entry| {
+                entry.removal.iter_mut().for_each(|stage| stage.is_started = true);
             });
             self.actions.push_back(Action::Remove { id, hash, file, deletion });
         }
     }
 
-    /// Removes the completed requests beyond [`MAX_COMPLETED_COUNT`], a collection as a whole.
+    /// Takes the oldest requests off the list while newer ones have [`MAX_COMPLETED_COUNT`] files.
     pub(crate) fn remove_oldest_completed(&mut self, now: Time) {
-        let mut kept_count = 0;
+        let mut newer_count = self.entries.finished_file_count;
         let mut ids = Vec::new();
-        for request in
-            self.requests.iter_top_level().rev().filter(|request| request.state.is_finished())
-        {
-            if kept_count >= MAX_COMPLETED_COUNT {
-                ids.push((request.id, request.is_hidden));
+        for (&id, file_count) in &self.entries.finished_file_counts {
+            newer_count -= file_count;
+            if newer_count < MAX_COMPLETED_COUNT {
+                break;
             }
-            kept_count += self.requests.get_members(request.id).map_or(1, Members::count_all);
+            ids.push(id);
         }
-        for (id, is_hidden) in ids {
-            if is_hidden {
-                let member_ids = self.requests.list_member_ids(id);
-                member_ids.into_iter().for_each(|id| self.drop_request(id));
-            } else {
-                // The ID is listed.
-                let _ = self.remove_requests(now, &[id], Removal::KeepFile);
-            }
-        }
+        // Each of `ids` is a request in the list.
+        let _ = self.remove_requests(now, &ids, Removal::KeepFile);
     }
 }
 
-impl Request {
+impl Entry {
+    fn is_being_cleared(&self) -> bool {
+        self.removal
+            .is_some_and(|stage| matches!(stage.removal, Removal::KeepFile | Removal::DeleteIfNew))
+    }
+
     fn find_deletion(&self) -> Option<Deletion> {
         match self.removal?.removal {
             Removal::KeepFile => None,
             Removal::DeleteIfNew => self.has_new_file.then_some(Deletion::Checked),
             Removal::DeleteFile => Some(Deletion::Checked),
             Removal::DeleteAsShown => Some(match self.presence {
-                Presence::Present | Presence::Gone => Deletion::Checked,
+                Presence::Present | Presence::Gone => Deletion::Confirmed,
                 Presence::Altered | Presence::DiskAbsent => Deletion::Forced,
             }),
             Removal::ForceDelete => Some(Deletion::Forced),

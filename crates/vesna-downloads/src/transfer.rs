@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use vesna_proto::{ContentHash, DownloadStatus, FileInfo, StallReason, Time};
 
+use crate::entry::{Activity, Entry};
 use crate::progress::RateMeter;
-use crate::request::{Activity, Request};
 use crate::{
-    Action, Change, DownloadFailure, DownloadState, Downloads, Presence, Recovery, SaveError,
-    SavedFile, Target,
+    Action, Change, DownloadFailure, DownloadState, Downloads, FileRecord, Presence, Recovery,
+    SaveError, SavedFile, Target,
 };
 
 /// The wait before another attempt to save a file on a full disk.
@@ -55,7 +55,7 @@ impl Downloads {
     /// Handles the answer to [`Action::Recover`].
     pub fn handle_recovered(&mut self, now: Time, hash: ContentHash, recovery: Recovery) {
         match recovery {
-            _ if self.find_active_request(hash).is_none() => self.end_transfer(hash),
+            _ if self.find_active_entry(hash).is_none() => self.end_transfer(hash),
             Recovery::Complete { name, directory, size } => {
                 self.set_default_label(hash, &name, &directory);
                 self.publish_file(now, hash, size);
@@ -93,8 +93,8 @@ impl Downloads {
         status.into_iter().for_each(|status| self.handle_status(now, file.hash, status));
         self.set_default_label(file.hash, &file.name, &file.directory);
         self.set_proved_size(file.hash, file.size);
-        for id in self.requests.list_ids(file.hash, Request::is_active) {
-            self.requests.update(id, |request| request.set_default_tags(&file.tags));
+        for id in self.entries.list_ids(file.hash, Entry::is_active) {
+            self.entries.update(id, |entry| entry.set_default_tags(&file.tags));
             self.report_change(id, Change::Started);
         }
         self.advance_transfer(now, file.hash);
@@ -116,7 +116,7 @@ impl Downloads {
         id: u64,
         result: Result<(SavedFile, bool), SaveError>,
     ) {
-        let Some(hash) = self.requests.get(id).map(|request| request.hash) else { return };
+        let Some(hash) = self.publishing_hashes.remove(&id) else { return };
         let Some(Transfer { stage: Stage::Publishing { size }, corruption_count, full_ids }) =
             self.transfers.get_mut(&hash).map(Box::as_mut)
         else {
@@ -124,14 +124,14 @@ impl Downloads {
         };
         match result {
             Ok((file, is_new)) => {
-                self.release_path(now, &file.path, |other| other == hash);
-                self.complete_request(id, file, is_new);
+                let record = FileRecord { file, hash, presence: Presence::Present };
+                self.complete_entry(now, id, record, is_new);
             }
             Err(SaveError::Corrupt) if *corruption_count < MAX_CORRUPTION_COUNT => {
                 *corruption_count += 1;
                 return self.recover_chunks(now, hash);
             }
-            Err(SaveError::Corrupt) => self.fail_request(id, DownloadFailure::UnstableDisk),
+            Err(SaveError::Corrupt) => self.fail_entry(id, DownloadFailure::UnstableDisk),
             Err(SaveError::DiskFull) => {
                 let (size, retry_time) = (*size, now + DISK_FULL_RETRY_DELAY);
                 full_ids.insert(id);
@@ -141,7 +141,7 @@ impl Downloads {
                 self.set_stage(now, hash, Stage::AwaitingSpace { size: Some(size), retry_time });
                 return self.advance_transfer(now, hash);
             }
-            Err(SaveError::Failed(failure)) => self.fail_request(id, failure),
+            Err(SaveError::Failed(failure)) => self.fail_entry(id, failure),
         }
         self.end_publication(now, hash);
     }
@@ -152,19 +152,22 @@ impl Downloads {
         self.advance_transfer(now, hash);
     }
 
-    pub(crate) fn complete_request(&mut self, id: u64, file: SavedFile, is_new: bool) {
-        let is_listed = self.requests.update(id, |request| {
-            request.set_state(DownloadState::Completed);
-            (request.verified_bytes, request.presence) = (file.size, Presence::Present);
-            if request.label.name.is_empty() {
-                let name = file.path.file_name().unwrap_or_default();
-                request.label.name = name.to_string_lossy().into_owned();
+    fn complete_entry(&mut self, now: Time, id: u64, record: FileRecord, is_new: bool) {
+        // A new edition may have replaced the member while its file was being saved.
+        if self.entries.get(id).is_none() {
+            return self.apply_record(now, record);
+        }
+        let SavedFile { path, size, .. } = record.file.clone();
+        self.assign_file(now, id, record);
+        let is_listed = self.entries.update(id, |entry| {
+            entry.set_state(DownloadState::Completed);
+            entry.verified_bytes = size;
+            entry.has_new_file = is_new;
+            if entry.label.name.is_empty() {
+                entry.label.name = path.file_name().unwrap_or_default().to_string_lossy().into();
             }
-            (request.file, request.has_new_file) = (Some(file.into()), is_new);
-            request.completion_count = request.completion_count.wrapping_add(1);
-            request.removal.is_none()
+            entry.removal.is_none()
         });
-        self.set_lost(id, false);
         if is_listed == Some(true) {
             self.report_change(id, Change::Completed);
         }
@@ -178,7 +181,7 @@ impl Downloads {
 
     /// Starts or stops the transfer of `hash` to match its requests.
     pub(crate) fn advance_transfer(&mut self, now: Time, hash: ContentHash) {
-        let is_requested = self.find_active_request(hash).is_some();
+        let is_requested = self.find_active_entry(hash).is_some();
         match self.transfers.get(&hash).map(|transfer| &transfer.stage) {
             // The handler of the storage's answer goes on from here.
             Some(Stage::Recovering | Stage::Publishing { .. }) => {}
@@ -189,9 +192,9 @@ impl Downloads {
     }
 
     pub(crate) fn recover_chunks(&mut self, now: Time, hash: ContentHash) {
-        match self.find_active_request(hash) {
-            Some(request) => {
-                self.actions.push_back(Action::Recover(self.build_target(request)));
+        match self.find_active_entry(hash) {
+            Some(entry) => {
+                self.actions.push_back(Action::Recover(self.build_target(entry)));
                 self.set_stage(now, hash, Stage::Recovering);
             }
             None => self.end_transfer(hash),
@@ -204,21 +207,21 @@ impl Downloads {
         // The last chunks of a transfer are not flushed before the storage answers.
         let stage = self.transfers.get(&hash).map(|transfer| &transfer.stage);
         let is_flushed = !matches!(stage, Some(Stage::Receiving { .. }));
-        for id in self.requests.list_ids(hash, Request::is_active) {
-            self.requests.update(id, |request| {
-                request.activity = Activity { is_saving: true, ..Activity::default() };
+        for id in self.entries.list_ids(hash, Entry::is_active) {
+            self.entries.update(id, |entry| {
+                entry.activity = Activity { is_saving: true, ..Activity::default() };
                 if is_flushed {
-                    request.verified_bytes = size;
+                    entry.verified_bytes = size;
                 }
             });
         }
-        let Some(request) = self.find_next_to_publish(hash).or(self.find_active_request(hash))
-        else {
+        let Some(entry) = self.find_next_to_publish(hash).or(self.find_active_entry(hash)) else {
             return self.end_transfer(hash);
         };
-        let (target, needs_stored_list) = (self.build_target(request), request.has_unstored_label);
-        self.requests.update(target.id, |request| request.has_unstored_label = false);
-        self.actions.push_back(Action::Publish { target, size, needs_stored_list });
+        let (target, needs_stored_request) = (self.build_target(entry), entry.has_unstored_label);
+        self.entries.update(target.id, |entry| entry.has_unstored_label = false);
+        self.publishing_hashes.insert(target.id, hash);
+        self.actions.push_back(Action::Publish { target, size, needs_stored_request });
         self.set_stage(now, hash, Stage::Publishing { size });
     }
 
@@ -226,11 +229,10 @@ impl Downloads {
     pub fn recover_held_files(&mut self, now: Time, is_held: impl Fn(&Target) -> bool) {
         let receiving = (self.transfers.iter())
             .filter(|(_, transfer)| matches!(transfer.stage, Stage::Receiving { .. }));
-        let held =
-            receiving.filter_map(|(&hash, _)| self.find_active_request(hash)).filter(|request| {
-                request.activity.stall.is_some() && is_held(&self.build_target(request))
-            });
-        for hash in Vec::from_iter(held.map(|request| request.hash)) {
+        let held = receiving
+            .filter_map(|(&hash, _)| self.find_active_entry(hash))
+            .filter(|entry| entry.activity.stall.is_some() && is_held(&self.build_target(entry)));
+        for hash in Vec::from_iter(held.map(|entry| entry.hash)) {
             self.stop_receiving(hash);
             self.advance_transfer(now, hash);
         }
@@ -249,7 +251,7 @@ impl Downloads {
     fn end_transfer(&mut self, hash: ContentHash) {
         self.stop_receiving(hash);
         self.transfers.remove(&hash);
-        if !self.requests.iter_by_hash(hash).any(Request::needs_content) {
+        if !self.entries.iter_by_hash(hash).any(Entry::needs_content) {
             self.actions.push_back(Action::DiscardPartial(hash));
         }
         self.issue_removals(hash);
@@ -258,10 +260,10 @@ impl Downloads {
     fn set_stage(&mut self, now: Time, hash: ContentHash, stage: Stage) {
         if let Stage::AwaitingSpace { size, .. } = stage {
             let activity = Activity { stall: Some(StallReason::DiskFull), ..Activity::default() };
-            for id in self.requests.list_ids(hash, Request::is_active) {
-                self.requests.update(id, |request| {
-                    request.activity = activity;
-                    request.verified_bytes = size.unwrap_or(request.verified_bytes);
+            for id in self.entries.list_ids(hash, Entry::is_active) {
+                self.entries.update(id, |entry| {
+                    entry.activity = activity;
+                    entry.verified_bytes = size.unwrap_or(entry.verified_bytes);
                 });
                 self.report_change(id, Change::Progress);
             }
@@ -277,38 +279,39 @@ impl Downloads {
 
     /// Names the requests for `hash` that have no name yet.
     fn set_default_label(&mut self, hash: ContentHash, name: &str, directory: &str) {
-        let is_unnamed = |request: &Request| request.label.name.is_empty();
-        for id in self.requests.list_ids(hash, is_unnamed) {
-            self.requests.update(id, |request| {
-                (request.label.name, request.label.directory) = (name.into(), directory.into());
-                request.has_unstored_label = true;
+        let is_unnamed = |entry: &Entry| entry.label.name.is_empty();
+        for id in self.entries.list_ids(hash, is_unnamed) {
+            self.entries.update(id, |entry| {
+                entry.label.name = name.into();
+                entry.label.directory = directory.into();
+                entry.has_unstored_label = true;
             });
+            self.mark_unstored(id, Duration::ZERO);
         }
     }
 
     /// Replaces the claimed sizes of `hash`, and fails the members whose collection has lied.
     fn set_proved_size(&mut self, hash: ContentHash, size: u64) {
-        for id in self.requests.list_ids(hash, Request::is_active) {
-            let Some(request) = self.requests.get(id) else { continue };
-            match request.label.size.filter(|_| request.member_of.is_some()) {
+        for id in self.entries.list_ids(hash, Entry::is_active) {
+            let Some(entry) = self.entries.get(id) else { continue };
+            match entry.label.size.filter(|_| entry.get_membership().is_some()) {
                 Some(listed_size) if listed_size != size => {
-                    self.requests.update(id, |request| request.verified_bytes = 0);
-                    self.fail_request(id, DownloadFailure::FalseSize { listed_size, size });
+                    self.entries.update(id, |entry| entry.verified_bytes = 0);
+                    self.fail_entry(id, DownloadFailure::FalseSize { listed_size, size });
                 }
-                _ => _ = self.requests.update(id, |request| request.label.size = Some(size)),
+                _ => _ = self.entries.update(id, |entry| entry.label.size = Some(size)),
             }
         }
     }
 
     /// Returns the oldest active request for `hash` whose destination is not known to be full.
-    fn find_next_to_publish(&self, hash: ContentHash) -> Option<&Request> {
+    fn find_next_to_publish(&self, hash: ContentHash) -> Option<&Entry> {
         let full_ids = self.transfers.get(&hash).map(|transfer| &transfer.full_ids);
-        (self.requests.iter_by_hash(hash)).find(|request| {
-            request.is_active() && full_ids.is_none_or(|ids| !ids.contains(&request.id))
-        })
+        (self.entries.iter_by_hash(hash))
+            .find(|entry| entry.is_active() && full_ids.is_none_or(|ids| !ids.contains(&entry.id)))
     }
 
-    fn find_active_request(&self, hash: ContentHash) -> Option<&Request> {
-        self.requests.iter_by_hash(hash).find(|request| request.is_active())
+    fn find_active_entry(&self, hash: ContentHash) -> Option<&Entry> {
+        self.entries.iter_by_hash(hash).find(|entry| entry.is_active())
     }
 }
