@@ -98,7 +98,7 @@ pub enum Error {
     )]
     DownloadChanged { path: PathBuf },
     #[error(
-        "{path:?} may be your own file and not the download, so it was not deleted; check it, and delete it yourself"
+        "{path:?} may be your own file and not the download, so it was not deleted; check it, and confirm with --force"
     )]
     DownloadOriginUnknown { path: PathBuf },
     #[error(

@@ -3,22 +3,21 @@
 //! Other copies are removed only on request. Otherwise, deleting a duplicate or a stranger's
 //! collection would delete recordings that the user means to keep.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use vesna_downloads::{Presence, Removal};
 use vesna_proto::ContentHash;
-use vesna_store::{Offer, SavedDownload};
+use vesna_store::{CheckScope, Offer, SavedDownload};
 
 use super::DownloadDriver;
 use super::jobs::JobKind;
 use crate::Error;
 use crate::channel::Responder;
 use crate::context::Context;
-use crate::documents::Document;
 use crate::error::downloads::DownloadCommandError;
 
 /// How long a deletion without [`DeleteOptions::all_copies`] waits for a share's disk.
@@ -30,10 +29,11 @@ const COPY_SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct DeleteOptions {
     /// Whether to remove every [`OtherCopy`] too.
     pub all_copies: bool,
-    /// Whether to delete a file that has changed, and to erase the records of one on an absent disk.
+    /// Whether to delete a file that has changed or is unproven, and to erase the record of one on
+    /// an absent disk.
     pub force: bool,
-    /// The [`DeletionPlan::files`] that the user has confirmed. Those that it shows as altered or
-    /// absent need no `force`, and nothing is deleted if the plan has another such file by now.
+    /// The [`DeletionPlan::files`] that the user has confirmed. Those that it shows as altered,
+    /// absent or unproven need no `force`. Nothing is deleted if the plan has another one by now.
     pub files: Option<Vec<PlannedFile>>,
 }
 
@@ -47,12 +47,15 @@ pub struct DeletionPlan {
 }
 
 /// One of [`DeletionPlan::files`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PlannedFile {
     /// It is not exact unless it is Unicode.
     pub path: String,
     /// What is at `path`.
     pub presence: Presence,
+    /// Whether it may be the user's own file, since nothing proves that a download created it.
+    #[serde(default)]
+    pub is_unproven: bool,
 }
 
 /// Another place at which the node has, or is fetching, the content of a download.
@@ -92,13 +95,13 @@ pub enum CopyKind {
 }
 
 impl OtherCopy {
-    fn from_download(hash: ContentHash, saved: SavedDownload) -> Self {
+    fn from_download(saved: SavedDownload) -> Self {
         let kind = match saved.presence {
             Presence::Altered => CopyKind::AlteredDownload,
             _ if saved.is_own => CopyKind::OwnFile,
             _ => CopyKind::Download,
         };
-        Self::new(hash, kind, Some(saved.file.path), saved.offer != Offer::None)
+        Self::new(saved.hash, kind, Some(saved.file.path), saved.offered_until_unix_s.is_some())
     }
 
     fn new(hash: ContentHash, kind: CopyKind, path: Option<PathBuf>, is_offered: bool) -> Self {
@@ -171,8 +174,8 @@ impl DownloadDriver {
         });
     }
 
-    /// Searches the shares for unindexed copies of `ids` until `timeout`, and then passes
-    /// `continuation` the plan.
+    /// Searches the shares for unindexed copies of `ids` until `timeout`, and the node's own
+    /// directories for unrecorded ones, and then passes `continuation` the plan.
     fn prepare_plan(
         &self,
         context: &Context,
@@ -181,14 +184,18 @@ impl DownloadDriver {
         continuation: impl FnOnce(&mut Self, &mut Context, Result<DeletionPlan, Error>) + Send + 'static,
     ) {
         let files = self.machine.list_deleted_requests(&ids).unwrap_or_default().into_values();
-        let sizes_by_hash = files.filter_map(|file| Some((file.hash, file.size?))).collect();
-        let library = context.protocol.storage().library().clone();
+        let sizes_by_hash: HashMap<_, _> =
+            files.filter_map(|file| Some((file.hash, file.size?))).collect();
+        let hashes = sizes_by_hash.keys().copied().collect();
+        let store = context.protocol.storage();
+        let (library, records) = (store.library().clone(), store.download_records().clone());
         let (sender, receiver) = mpsc::channel();
-        let search_shares = move || {
+        let search_copies = move || {
+            records.check_files(CheckScope::Copies(&hashes));
             library
                 .find_unindexed_copies(&sizes_by_hash, |hash, path| _ = sender.send((hash, path)));
         };
-        self.jobs.submit(JobKind::CopySearch, search_shares, |_, _, ()| {});
+        self.jobs.submit(JobKind::CopySearch, search_copies, |_, _, ()| {});
         let deadline = timeout.map(|timeout| context.now + timeout);
         let receive_copy = move || match deadline {
             Some(deadline) => {
@@ -199,8 +206,12 @@ impl DownloadDriver {
         let kind = if timeout.is_some() { JobKind::DeletionPlan } else { JobKind::Withdrawal };
         let collect_copies = move || std::iter::from_fn(receive_copy).collect();
         self.jobs.submit(kind, collect_copies, move |downloads, context, unindexed_copies| {
-            let plan = downloads.build_plan(context, &ids, unindexed_copies);
-            continuation(downloads, context, plan);
+            // The list must first learn of the records that the search has added.
+            downloads.run_query(context, None, move |downloads, context| {
+                let plan = downloads.build_plan(context, &ids, unindexed_copies);
+                continuation(downloads, context, plan);
+            });
+            downloads.run_due_queries(context);
         });
     }
 
@@ -264,21 +275,15 @@ impl DownloadDriver {
         let (deleted, remaining): (Vec<_>, _) =
             copies.into_iter().partition(|copy| copy.kind == CopyKind::Download);
         for copy in deleted {
-            let saved = context.protocol.storage().library().get_download(&copy.exact_path);
-            let is_disk_absent =
-                saved.as_ref().is_some_and(|saved| saved.presence == Presence::DiskAbsent);
-            let copy_removal = match removal {
-                Removal::ForceDelete if is_disk_absent => Removal::DeleteAsShown,
-                _ => Removal::DeleteFile,
-            };
-            let mut copy_ids = BTreeSet::from_iter(self.machine.list_ids_by_path(&copy.exact_path));
-            copy_ids.extend(copy.id.filter(|&id| self.machine.get_download(id).is_ok()));
-            if copy_ids.is_empty() {
-                copy_ids
-                    .extend(saved.map(|saved| self.machine.add_saved_file(copy.hash, saved.file)));
-            }
-            self.machine.remove_copies(context.time, &copy_ids, copy_removal);
-            removed_ids.extend(copy_ids);
+            let saved = context.protocol.storage().download_records().get_download(&copy.exact_path);
+            // `force` also erases a copy on an absent disk, and confirms an unproven one.
+            let is_forced = removal == Removal::ForceDelete
+                && saved.is_some_and(|saved| saved.presence != Presence::Altered);
+            let copy_removal = if is_forced { Removal::DeleteAsShown } else { Removal::DeleteFile };
+            let copy_ids = Vec::from_iter(copy.id);
+            let result = self.machine.remove_requests(context.time, &copy_ids, copy_removal);
+            // The copy may have left the list since the plan was made.
+            removed_ids.extend(result.unwrap_or_default());
         }
         self.wait_for_removals(context, removed_ids, responder.map(|()| remaining));
     }
@@ -292,59 +297,48 @@ impl DownloadDriver {
     ) -> Result<DeletionPlan, Error> {
         let deleted = self.machine.list_deleted_requests(ids)?;
         let store = context.protocol.storage();
-        let library = store.library();
+        let (library, records) = (store.library(), store.download_records());
         let (mut files, mut copies) = (BTreeMap::new(), Vec::new());
         for file in deleted.values().filter(|file| file.presence != Presence::Gone) {
-            let Some(path) = file.path.as_deref() else { continue };
-            let saved = library.get_download(path);
-            if saved.as_ref().is_some_and(|saved| saved.is_own) {
-                continue;
-            }
-            let is_new = files.insert(path, file.presence).is_none();
-            if is_new && store.has_custodian() && saved.is_some_and(|saved| saved.is_shared) {
+            let saved = file.path.as_deref().and_then(|path| records.get_download(path));
+            let Some(saved) = saved.filter(|saved| !saved.is_own) else { continue };
+            let planned = PlannedFile {
+                path: saved.file.path.to_string_lossy().into(),
+                presence: file.presence,
+                is_unproven: saved.is_unproven,
+            };
+            let is_new = files.insert(saved.file.path.clone(), planned).is_none();
+            if is_new && store.has_custodian() && records.is_in_library(&saved) {
                 copies.push(OtherCopy::new(file.hash, CopyKind::Custodian, None, true));
             }
         }
-        let hashes: BTreeSet<ContentHash> = deleted.values().map(|file| file.hash).collect();
-        let mut recorded = library.find_downloads(hashes.iter().copied());
-        for hash in hashes {
-            let mut listed_paths = HashSet::new();
+        for hash in BTreeSet::from_iter(deleted.values().map(|file| file.hash)) {
             for download in self.machine.list_by_hash(hash) {
-                if deleted.contains_key(&download.id) || download.presence == Some(Presence::Gone) {
-                    continue;
-                }
-                let path = self.machine.iter_saved_paths(download.id).next();
-                listed_paths.extend(path);
-                let copy = match path.and_then(|path| library.get_download(path)) {
-                    Some(saved) => OtherCopy::from_download(hash, saved),
-                    None => OtherCopy::new(hash, CopyKind::Download, path.map(Into::into), false),
-                };
-                let id = Some(download.id).filter(|_| copy.kind != CopyKind::OwnFile);
-                copies.push(OtherCopy { id, ..copy });
-            }
-            for saved in recorded.remove(&hash).unwrap_or_default() {
-                let path: &Path = &saved.file.path;
-                if saved.presence != Presence::Gone
-                    && !listed_paths.contains(path)
-                    && !files.contains_key(path)
-                {
-                    copies.push(OtherCopy::from_download(hash, saved));
+                if !deleted.contains_key(&download.id) && !self.has_saved_file(download.id) {
+                    let copy = OtherCopy::new(hash, CopyKind::Download, None, false);
+                    copies.push(OtherCopy { id: Some(download.id), ..copy });
                 }
             }
-            for file in library.list_copies(&hash) {
-                if library
-                    .get_download(&file.path)
-                    .is_none_or(|saved| !saved.content.matches_hash(hash))
-                {
-                    let is_offered = file.offer != Offer::None;
-                    copies.push(OtherCopy::new(
-                        hash,
-                        CopyKind::OwnFile,
-                        Some(file.path),
-                        is_offered,
-                    ));
-                }
+            let mut downloads = records.find_downloads(&hash);
+            downloads.retain(|saved| {
+                saved.presence != Presence::Gone && !files.contains_key(&saved.file.path)
+            });
+            for saved in downloads {
+                let id = self.machine.list_ids_by_path(&saved.file.path).into_iter().next();
+                let is_in_library = records.is_in_library(&saved);
+                let mut copy = OtherCopy::from_download(saved);
+                copy.id = id.filter(|_| copy.kind != CopyKind::OwnFile);
+                copy.is_offered |= is_in_library && copy.kind != CopyKind::AlteredDownload;
+                copies.push(copy);
             }
+            let scanned = library.list_copies(&hash).into_iter();
+            let mut own_files: BTreeMap<_, _> =
+                library.list_own_paths(&hash).into_iter().map(|path| (path, false)).collect();
+            own_files.extend(scanned.map(|file| (file.path, file.offer != Offer::None)));
+            own_files.retain(|path, _| !records.is_download_path(path, &hash));
+            copies.extend(own_files.into_iter().map(|(path, is_offered)| {
+                OtherCopy::new(hash, CopyKind::OwnFile, Some(path), is_offered)
+            }));
             if store.has_missing_deposited_file(&hash)
                 && !copies.iter().any(|copy| (copy.hash, copy.kind) == (hash, CopyKind::Custodian))
             {
@@ -358,19 +352,17 @@ impl DownloadDriver {
             }
         }
         for (hash, path) in unindexed_copies {
-            if library.get_download(&path).is_none_or(|saved| !saved.content.matches_hash(hash))
+            if !records.is_download_path(&path, &hash)
                 && copies.iter().all(|copy| copy.exact_path != path)
             {
-                // The next scan offers it, unless its content is restricted.
-                let is_offered = !library.is_content_restricted(hash);
-                copies.push(OtherCopy::new(hash, CopyKind::OwnFile, Some(path), is_offered));
+                copies.push(OtherCopy::new(hash, CopyKind::OwnFile, Some(path), false));
             }
         }
-        let to_planned = |(path, presence): (&Path, _)| PlannedFile {
-            path: path.to_string_lossy().into(),
-            presence,
-        };
-        Ok(DeletionPlan { files: files.into_iter().map(to_planned).collect(), copies })
+        Ok(DeletionPlan { files: files.into_values().collect(), copies })
+    }
+
+    fn has_saved_file(&self, id: u64) -> bool {
+        self.machine.iter_saved_paths(id).next().is_some()
     }
 
     pub(super) fn handle_removed(
@@ -389,20 +381,20 @@ impl DownloadDriver {
     }
 
     fn reply_to_removals(&mut self, context: &mut Context) {
-        for removal in self.removals.extract_if(.., |removal| removal.ids.is_empty()) {
+        let finished = self.removals.extract_if(.., |removal| removal.ids.is_empty());
+        for removal in Vec::from_iter(finished) {
             let PendingRemoval { result, responder, .. } = removal;
-            context.documents.reply_after_save(context.now, Document::Downloads, responder, result);
+            self.reply_after_commit(context, responder, result);
         }
     }
 }
 
-/// Returns whether each file of `plan` that needs a forced deletion is among those `shown`. Another
+/// Returns whether each file of `plan` that needs a confirmation is among those `shown`. Another
 /// one is only deleted if it has its downloaded content, and a running collection keeps adding them.
 fn is_confirmed(plan: &DeletionPlan, shown: &[PlannedFile]) -> bool {
-    let shown: HashSet<_> = shown.iter().map(|file| (&file.path, file.presence)).collect();
-    (plan.files.iter()).all(|file| {
-        file.presence == Presence::Present || shown.contains(&(&file.path, file.presence))
-    })
+    let shown: HashSet<_> = shown.iter().collect();
+    (plan.files.iter())
+        .all(|file| (file.presence == Presence::Present && !file.is_unproven) || shown.contains(file))
 }
 
 /// Takes the mirror's copies out of `copies` and purges them, unless the mirror is still loading.

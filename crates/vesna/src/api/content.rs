@@ -10,7 +10,7 @@ use std::ops::Range;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Path, Query};
-use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use futures_util::stream;
@@ -35,11 +35,12 @@ pub(super) fn build_router() -> AppRouter {
 async fn get_content(
     app: App,
     Path(hash): Path<ContentHash>,
+    method: Method,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let reader = app.node.open_content(hash).await?;
     let (size, media_type) = (reader.file().file.size, find_media_type(&reader.file().path));
-    send_content(reader, size, media_type, &headers).await
+    send_content(reader, size, media_type, &method, &headers).await
 }
 
 /// The query may also have the `token`, which the guard reads.
@@ -52,21 +53,24 @@ struct PreviewQuery {
 async fn get_previewed_file(
     app: App,
     Query(PreviewQuery { path }): Query<PreviewQuery>,
+    method: Method,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let file = app.node.open_previewed_file(resolve_path("path", &path)?).await?;
     let size = file.metadata().map_err(ApiError::io)?.len();
-    send_content(file, size, find_media_type(&path), &headers).await
+    send_content(file, size, find_media_type(&path), &method, &headers).await
 }
 
 async fn send_content(
     mut reader: impl Read + Seek + Send + 'static,
     size: u64,
     media_type: Option<&str>,
+    method: &Method,
     headers: &HeaderMap,
 ) -> Result<Response, ApiError> {
     let media_type = media_type.unwrap_or("application/octet-stream");
-    let range = match headers.get(header::RANGE).map(|value| parse_range(value, size)) {
+    // RFC 9110, section 14.2: a server ignores a range in a unit that it does not know.
+    let range = match headers.get(header::RANGE).and_then(strip_byte_unit).map(|ranges| parse_range(ranges, size)) {
         Some(None) => {
             let headers = [(header::CONTENT_RANGE, format!("bytes */{size}"))];
             return Ok((StatusCode::RANGE_NOT_SATISFIABLE, headers).into_response());
@@ -74,7 +78,12 @@ async fn send_content(
         range => range.flatten(),
     };
     let Range { start, end } = range.clone().unwrap_or(0..size);
-    let precheck_len = if range.is_some() { MAX_PRECHECK_LEN.min(end - start) } else { size };
+    let precheck_len = match range {
+        // The response has no byte that could be wrong.
+        _ if method == Method::HEAD => 0,
+        Some(_) => MAX_PRECHECK_LEN.min(end - start),
+        None => size,
+    };
     let verify = move || {
         reader.seek(SeekFrom::Start(start))?;
         io::copy(&mut reader.by_ref().take(precheck_len), &mut io::sink())?;
@@ -95,9 +104,15 @@ async fn send_content(
     Ok((status, headers, range, stream_blocks(reader.take(end - start))).into_response())
 }
 
-/// Returns the one range of a file of `size` bytes that `value` asks for.
-fn parse_range(value: &HeaderValue, size: u64) -> Option<Range<u64>> {
-    let ranges = http_range_header::parse_range_header(value.to_str().ok()?).ok()?;
+/// Returns the ranges of the `Range` header `value`, if its unit is `bytes`.
+fn strip_byte_unit(value: &HeaderValue) -> Option<&str> {
+    let (unit, ranges) = value.to_str().ok()?.split_once('=')?;
+    unit.eq_ignore_ascii_case("bytes").then_some(ranges)
+}
+
+/// Returns the one range of a file of `size` bytes that `ranges` asks for.
+fn parse_range(ranges: &str, size: u64) -> Option<Range<u64>> {
+    let ranges = http_range_header::parse_range_header(&format!("bytes={ranges}")).ok()?;
     match ranges.validate(size).ok()?.as_slice() {
         [range] if *range.end() < size => Some(*range.start()..range.end() + 1),
         _ => None,

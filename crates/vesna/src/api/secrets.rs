@@ -5,7 +5,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use vesna_node::Node;
-use vesna_store::RecordedFileList;
+use vesna_store::DownloadInventory;
 use zeroize::Zeroizing;
 
 use super::error::ApiError;
@@ -36,6 +36,7 @@ pub struct Backup {
 #[serde(default, deny_unknown_fields)]
 pub struct WipeRequest {
     pub delete_downloads: bool,
+    pub delete_unproven: bool,
 }
 
 pub(super) fn build_router() -> AppRouter {
@@ -89,8 +90,8 @@ async fn export_backup(app: App, Input(request): Input<PassphraseRequest>) -> Js
     .await
 }
 
-async fn list_saved_files(app: App) -> JsonResult<RecordedFileList> {
-    Ok(Json(app.node.list_recorded_files().await?))
+async fn list_saved_files(app: App) -> JsonResult<DownloadInventory> {
+    Ok(Json(app.node.export_downloads().await?))
 }
 
 async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<WipeReport> {
@@ -99,10 +100,10 @@ async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<W
         let records = wipe::DownloadRecords::read(&directory);
         // The rest of the wipe tries again, and reports a failure.
         let _ = vesna_store::destroy_keys(&directory);
-        let files = request.delete_downloads.then(|| app.node.list_recorded_files().wait());
+        let files = request.delete_downloads.then(|| app.node.export_downloads().wait());
         app.node.shut_down().wait()?;
         let report =
-            files.transpose().map(|files| records.delete_files(&files.unwrap_or_default()));
+            files.transpose().map(|files| records.delete_files(&files.unwrap_or_default(), |_| request.delete_unproven));
         let unreachable_files = wipe::delete_directory(&directory)
             .map_err(|error| ApiError::io(format!("{error:#}")))?;
         let mut report = report?;

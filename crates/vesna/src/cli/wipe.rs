@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use vesna_store::RecordedFileList;
+use vesna_store::{DownloadInventory, InventoryFile};
 
 use super::lifecycle::{STOP_TIMEOUT, wait_until_released};
 use super::output::{can_prompt, confirm_action, format_count, print_notice};
@@ -27,6 +27,9 @@ pub(super) struct WipeArguments {
     /// Also delete the completed downloads, also in shares; a stopped node's list of them needs its passphrase
     #[arg(long)]
     downloads: bool,
+    /// With --downloads, also delete those that may be your own files, without asking
+    #[arg(long, requires = "downloads")]
+    unproven: bool,
     #[command(flatten)]
     passphrase: PassphraseSource,
 }
@@ -54,20 +57,23 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
         .try_recv()
         .ok()
         .map(|list| (list, None))
-        .or_else(|| records.decode_files(None).ok());
+        .or_else(|| records.open_inventory(None).ok());
     let may_have_files =
-        files.as_ref().is_none_or(|(list, damage)| !list.files.is_empty() || damage.is_some());
+        files.as_ref().is_none_or(|(list, damage)| !list.is_empty() || damage.is_some());
     let question = "The keys are destroyed. Delete the completed downloads too?";
     if !(arguments.downloads || (may_have_files && !arguments.yes && confirm_action(question)?)) {
         let remaining_files = wipe_result?;
         print_notice("Wiped. Shared files and completed downloads are still on disk.");
         return print_remainder(&WipeReport { remaining_files, ..records.clean_up_directory() });
     }
-    let decode_files =
-        || arguments.passphrase.unlock(|passphrase| records.decode_files(passphrase));
-    let files = files.map_or_else(decode_files, Ok);
-    let mut report =
-        records.delete_files(files.as_ref().map_or(&RecordedFileList::default(), |(list, _)| list));
+    let open_inventory =
+        || arguments.passphrase.unlock(|passphrase| records.open_inventory(passphrase));
+    let files = files.map_or_else(open_inventory, Ok);
+    let no_files = DownloadInventory::default();
+    let inventory = files.as_ref().map_or(&no_files, |(list, _)| list);
+    let mut report = records.delete_files(inventory, |files| {
+        arguments.unproven || (!arguments.yes && confirm_unproven_files(files))
+    });
     let wipe_result = wipe_result.map(|files| report.remaining_files.extend(files));
     wipe::remove_empty_directories(data_directory);
     let remainder_result = print_remainder(&report);
@@ -85,6 +91,16 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
     remainder_result?;
     print_notice(format_args!("Wiped, and deleted {downloads}. Your own files are still on disk."));
     Ok(())
+}
+
+/// Names `files`, and asks whether to delete them.
+fn confirm_unproven_files(files: &[&InventoryFile]) -> bool {
+    for file in files {
+        print_notice(format_args!("May be your own file: {}", file.path.display()));
+    }
+    let count = format_count(files.len() as u64, "file");
+    confirm_action(&format!("Nothing proves that Vesna has saved them. Delete the {count} too?"))
+        .unwrap_or(false)
 }
 
 /// Makes the process outlast its terminal and one Ctrl-C. Once the keys are destroyed, it has the
@@ -135,7 +151,7 @@ fn print_remainder(report: &WipeReport) -> Result<()> {
     }
     if report.has_unrecorded_downloads {
         print_notice(
-            "Not recorded: any downloads between your backup and its restore, or before the loss of restrictions.vesna. Check the directories in which you saved files.",
+            "Not recorded: any downloads between your backup and its restore, or before the loss of their records. Check the directories in which you saved files.",
         );
     }
     if let Some(directory) = &report.remaining_directory {
@@ -150,7 +166,7 @@ fn print_remainder(report: &WipeReport) -> Result<()> {
 }
 
 /// Asks the node, if there is one, for its downloads and then to stop, without waiting for it.
-fn request_shutdown(data_directory: &Path) -> mpsc::Receiver<RecordedFileList> {
+fn request_shutdown(data_directory: &Path) -> mpsc::Receiver<DownloadInventory> {
     let (sender, receiver) = mpsc::channel();
     if let Ok(client) = Endpoint::read(data_directory).map(Client::new) {
         thread::spawn(move || {

@@ -1,16 +1,13 @@
 //! Deletes the completed downloads of a wiped node, and reports those that remain.
 #![expect(missing_docs, reason = "docs/api.md describes the fields")]
 
-use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use vesna_node::StoredRequests;
-use vesna_store::{
-    DetachedDocument, DetachedDownloads, Error, ErrorKind, RecordedFile, RecordedFileList,
-    Relocation,
-};
+use vesna_migrate::SealedInventory;
+use vesna_node::Deletion;
+use vesna_store::{DownloadInventory, DownloadOrigin, Error, InventoryFile, InventoryFiles};
 
 use crate::{config, setup};
 
@@ -38,101 +35,61 @@ pub struct RemainingFile {
 
 /// What a data directory knows of its downloads. It is read before the wipe destroys it.
 pub(crate) struct DownloadRecords {
-    records: Result<DetachedDownloads, Error>,
-    /// It is needed if only an earlier release has run in the directory.
-    list: Result<Option<DetachedDocument>, Error>,
-    data_directory: PathBuf,
+    inventory: SealedInventory,
     download_directory: Option<PathBuf>,
     has_unrecorded_downloads: bool,
 }
 
 impl DownloadRecords {
-    /// Nothing may prevent a wipe, so a failure shows only in [`Self::decode_files`].
+    /// Nothing may prevent a wipe, so a failure shows only in [`Self::open_inventory`].
     pub(crate) fn read(data_directory: &Path) -> Self {
         Self {
-            records: DetachedDownloads::read(data_directory),
-            list: DetachedDocument::read(data_directory, vesna_node::REQUESTS),
+            inventory: SealedInventory::read(data_directory),
             has_unrecorded_downloads: vesna_store::has_unrecorded_downloads(data_directory),
-            data_directory: data_directory.canonicalize().unwrap_or(data_directory.to_owned()),
             download_directory: config::load(data_directory)
                 .ok()
                 .map(|config| config.download_directory),
         }
     }
 
-    /// Returns the downloaded files of a node that was not running. If a document is unreadable, it
-    /// returns the files of the other, and the message of that error.
-    pub(crate) fn decode_files(
+    /// Returns the downloads of a node that was not running, and the message of an error that may
+    /// hide others. Only an absent or wrong passphrase is a failure, since the caller can ask again.
+    pub(crate) fn open_inventory(
         &self,
         passphrase: Option<&str>,
-    ) -> Result<(RecordedFileList, Option<String>), Error> {
-        let requests = decode_document(&self.list, |list| {
-            list.as_ref().map(|list| list.decode::<StoredRequests>(passphrase)).transpose()
-        })?;
-        let found_paths = requests.as_ref().ok().map(|requests| {
-            requests.as_ref().map(StoredRequests::list_found_paths).unwrap_or_default()
-        });
-        let file_list = decode_document(&self.records, |records| {
-            records.decode(passphrase, found_paths.as_deref())
-        })?;
-        let damage = file_list.as_ref().err().or(requests.as_ref().err()).cloned();
-        let is_from_earlier_release = matches!(file_list, Ok(None));
-        let mut file_list = file_list.ok().flatten().unwrap_or_default();
-        if let Ok(Some(mut requests)) = requests {
-            let files = &mut file_list.files;
-            let originals = decode_document(&self.records, |records| {
-                records.list_possible_originals(passphrase)
-            })?;
-            let originals = originals.unwrap_or_default();
-            if let Some(relocation) = Relocation::from_requests(&requests, &self.data_directory) {
-                requests.replace_paths(|path| relocation.find_new_path(path));
-                for recorded in files.iter_mut() {
-                    if let Some(path) = relocation.find_new_path(&recorded.file.path) {
-                        (recorded.is_disk_absent, recorded.file.path) = (!path.exists(), path);
-                    }
-                }
-            }
-            // Two requests may spell the path of one file differently.
-            let resolve_path = |path: &Path| path.canonicalize().unwrap_or(path.to_owned());
-            let mut paths: HashSet<PathBuf> =
-                files.iter().map(|recorded| resolve_path(&recorded.file.path)).collect();
-            let listed_files = requests
-                .iter_saved_files()
-                .filter(|(file, _)| paths.insert(resolve_path(&file.path)));
-            files.extend(listed_files.map(|(file, hash)| {
-                let mut recorded =
-                    RecordedFile::examine(file.clone(), hash, is_from_earlier_release);
-                recorded.is_origin_unknown |= originals.contains(&resolve_path(&file.path));
-                recorded
-            }));
-        }
-        Ok((file_list, damage))
+    ) -> Result<(DownloadInventory, Option<String>), Error> {
+        self.inventory.open(passphrase)
     }
 
-    /// Deletes the files of `list`. A failure does not spare the others.
-    pub(crate) fn delete_files(&self, list: &RecordedFileList) -> WipeReport {
-        let (mut deleted_count, mut remaining_files) = (0, Vec::new());
-        let (own_files, mut files): (Vec<_>, Vec<_>) =
-            list.files.iter().partition(|recorded| recorded.is_own);
-        // A large file that must be hashed holds up no small one.
-        files.sort_by_key(|recorded| recorded.file.size);
-        for recorded in files {
-            let is_present = recorded.file.path.exists();
-            match recorded.delete(|| false) {
-                Ok(()) => deleted_count += u64::from(is_present),
-                Err(error) => remaining_files.push(RemainingFile {
-                    path: recorded.file.path.display().to_string(),
-                    reason: vesna_node::Error::from(error).reason,
-                }),
+    /// Deletes the downloads of `inventory`. A failure does not spare the others. After all others,
+    /// it passes the unproven ones to `confirm_unproven`, and deletes them if that returns true.
+    pub(crate) fn delete_files(
+        &self,
+        inventory: &DownloadInventory,
+        confirm_unproven: impl FnOnce(&[&InventoryFile]) -> bool,
+    ) -> WipeReport {
+        let InventoryFiles { files, missing_count } = inventory.find_files();
+        let mut report = WipeReport::default();
+        let mut unproven_files = Vec::new();
+        for file in &files {
+            match file.delete_file(Deletion::Checked) {
+                _ if file.record.origin == DownloadOrigin::Found => {
+                    report.own_files.push(file.path.display().to_string());
+                }
+                Err(Error::DownloadOriginUnknown { .. }) => unproven_files.push(file),
+                result => report.add_result(file, result),
             }
         }
+        let is_confirmed = !unproven_files.is_empty() && confirm_unproven(&unproven_files);
+        for file in unproven_files {
+            let deletion = if is_confirmed { Deletion::Confirmed } else { Deletion::Checked };
+            report.add_result(file, file.delete_file(deletion));
+        }
         WipeReport {
-            deleted_count,
-            remaining_files,
-            own_files: own_files.iter().map(|own| own.file.path.display().to_string()).collect(),
-            missing_count: list.missing_count,
+            missing_count,
             has_unrecorded_downloads: self.has_unrecorded_downloads,
-            ..self.clean_up_directory()
+            remaining_directory: self.clean_up_directory().remaining_directory,
+            ..report
         }
     }
 
@@ -152,15 +109,14 @@ impl DownloadRecords {
     }
 }
 
-/// Returns what `decode` makes of `document`, or else the message of its error. Only an absent or
-/// wrong passphrase is a failure, since the caller can ask for that.
-fn decode_document<D, T>(
-    document: &Result<D, Error>,
-    decode: impl FnOnce(&D) -> Result<T, Error>,
-) -> Result<Result<T, String>, Error> {
-    match document.as_ref().map(decode) {
-        Ok(Err(error)) if error.kind() == ErrorKind::Passphrase => Err(error),
-        Ok(result) => Ok(result.map_err(|error| error.to_string())),
-        Err(error) => Ok(Err(error.to_string())),
+impl WipeReport {
+    fn add_result(&mut self, file: &InventoryFile, result: Result<bool, Error>) {
+        match result {
+            Ok(is_deleted) => self.deleted_count += u64::from(is_deleted),
+            Err(error) => self.remaining_files.push(RemainingFile {
+                path: file.path.display().to_string(),
+                reason: vesna_node::Error::from(error).reason,
+            }),
+        }
     }
 }

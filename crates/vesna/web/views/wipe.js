@@ -8,7 +8,7 @@ import { createGate } from "./gate.js";
 import { createPathList } from "./path-list.js";
 
 /** The reasons of remaining files that have a list of their own. */
-const LISTED_REASONS = ["download_disk_absent", "hidden_by_mount"];
+const LISTED_REASONS = ["download_disk_absent", "download_origin_unknown", "hidden_by_mount"];
 
 /**
  * @typedef {object} WipeReport
@@ -22,6 +22,13 @@ const LISTED_REASONS = ["download_disk_absent", "hidden_by_mount"];
 /** @param {{ canDeleteDownloads: boolean }} options A locked node cannot read their records. */
 export function openWipeDialog({ canDeleteDownloads }) {
   const deleteDownloads = createInput({ type: "checkbox" });
+  const deleteUnproven = createInput({ type: "checkbox" });
+  const unprovenFiles = createElement("div", { hidden: true });
+  deleteDownloads.addEventListener("change", () => {
+    unprovenFiles.hidden = !deleteDownloads.checked;
+  });
+  // The wipe never waits for this list. Without it, those files are kept and named.
+  if (canDeleteDownloads) showUnprovenFiles(unprovenFiles, deleteUnproven).catch(() => {});
   const dialog = new Dialog(translate("wipe.title"));
   dialog.show(
     createForm({
@@ -30,13 +37,17 @@ export function openWipeDialog({ canDeleteDownloads }) {
         canDeleteDownloads
           ? createField("wipe.downloads", deleteDownloads)
           : createElement("p", {}, translate("recovery.wipeText")),
+        unprovenFiles,
       ],
       submitLabel: "wipe.confirm",
       variant: "danger",
       async onSubmit() {
         // The node stops before it answers, which must not hide a failure in this dialog.
         dialog.keepOpenWhenStopped();
-        const body = { delete_downloads: deleteDownloads.checked };
+        const body = {
+          delete_downloads: deleteDownloads.checked,
+          delete_unproven: deleteUnproven.checked,
+        };
         const report = await sendRequest("POST", "/api/wipe", body);
         logOutOtherTabs();
         setChildren(document.body, createReport(report, deleteDownloads.checked));
@@ -44,6 +55,20 @@ export function openWipeDialog({ canDeleteDownloads }) {
       onCancel: () => dialog.close(),
     }),
   );
+}
+
+/**
+ * Fills `container` with the downloads that may be the user's own files, if there are any.
+ * @param {HTMLElement} container
+ * @param {HTMLInputElement} checkbox
+ */
+async function showUnprovenFiles(container, checkbox) {
+  /** @type {{ files: { path: unknown, record: { origin: string } }[] }} */
+  const { files } = await sendRequest("GET", "/api/wipe");
+  const unproven = files.filter(({ record }) => record.origin === "unproven");
+  const paths = unproven.map(({ path }) => (typeof path === "string" ? path : "\ufffd"));
+  const list = createPathList("wipe.unprovenFiles", paths);
+  if (list) setChildren(container, list, createField("wipe.unproven", checkbox));
 }
 
 /**
@@ -61,6 +86,7 @@ function createReport(
   const lists = [
     createPathList("wipe.absentFiles", listPaths("download_disk_absent")),
     createPathList("wipe.hiddenFiles", listPaths("hidden_by_mount")),
+    createPathList("wipe.unprovenFiles", listPaths("download_origin_unknown")),
     createPathList("wipe.undeletedFiles", listPaths(undefined)),
     createPathList("wipe.ownFiles", own_files),
     createPathList("wipe.remainingDirectory", remaining_directory ? [remaining_directory] : []),

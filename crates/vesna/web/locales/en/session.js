@@ -46,6 +46,8 @@ export const SESSION = {
   "wipe.text":
     "This cannot be undone. Unfinished downloads, the mirror and the settings go too. Your own files stay.",
   "wipe.downloads": "Also delete the recordings that I downloaded, even those in my shared folders",
+  "wipe.unprovenFiles": "Nothing proves that Vesna has saved these files. They may be your own:",
+  "wipe.unproven": "Delete these files too",
   "wipe.incomplete": "Your keys are destroyed, but files remain",
   "wipe.keptDownloads": "The recordings that you downloaded were not deleted.",
   "wipe.absentFiles":
