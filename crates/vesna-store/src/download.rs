@@ -16,6 +16,7 @@ use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use vesna_downloads::{Deletion, Recovery, SavedFile, Target};
 use vesna_proto::{ContentHash, WriteError, WriteStatus};
@@ -41,6 +42,9 @@ use crate::{Collection, CopyStore, DataDirectory, Error, Event, JobQueue};
 /// Enough that flushing a large file does not hold up the small ones.
 const MAX_THREAD_COUNT: usize = 4;
 
+/// How often a check looks for missing downloads that have returned, as from the trash.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(3600);
+
 pub(crate) struct DownloadStore {
     operations: Arc<Operations>,
     /// Where a target without an output path is saved.
@@ -50,8 +54,8 @@ pub(crate) struct DownloadStore {
     probes: JobQueue,
     /// The checks of the completed files.
     checks: JobQueue,
-    /// Whether a check has searched for the downloads that were missing at the start.
-    has_checked: bool,
+    /// When a check has last searched for all missing downloads.
+    searched_at: Option<Instant>,
     jobs: Arc<JobQueue<ContentHash>>,
     flusher: Flusher,
 }
@@ -122,7 +126,7 @@ impl DownloadStore {
             writer,
             probes: JobQueue::new("probe", 1),
             checks: JobQueue::new("check", 1),
-            has_checked: false,
+            searched_at: None,
             jobs: JobQueue::new("download", MAX_THREAD_COUNT).into(),
             flusher,
         })
@@ -174,8 +178,11 @@ impl DownloadStore {
 
     pub(crate) fn check_files(&mut self) {
         let operations = self.operations.clone();
-        let scope = if self.has_checked { CheckScope::Recent } else { CheckScope::Missing };
-        self.has_checked = true;
+        let mut scope = CheckScope::Recent;
+        if self.searched_at.is_none_or(|time| time.elapsed() >= SEARCH_INTERVAL) {
+            self.searched_at = Some(Instant::now());
+            scope = CheckScope::Missing;
+        }
         self.checks.submit((), move || {
             operations.records.check_files(scope);
             operations.report(DownloadEvent::Checked);

@@ -80,32 +80,24 @@ impl Destination {
     /// Creates the directory, unless the disk that it was requested on is no longer mounted.
     pub(super) fn create_directory(&self, directories: &Directories) -> Result<(), Error> {
         check_mount_point(self.mount_point.as_deref(), &self.directory)?;
-        if let Some(output_directory) = self.directory.ancestors().nth(self.directory_count) {
+        if let Some(output_directory) = self.get_output_directory() {
             directories.claim_output_directory(output_directory);
         }
         platform::create_durable_directory(&self.directory).add_context("create", &self.directory)
     }
 
-    /// Returns how many directories above the file, which has no name yet, the node has created.
-    /// One that the request names counts as created if it has no file.
-    pub(super) fn count_created_directories(
-        &self,
-        directories: &Directories,
-        records: &DownloadRecords,
-    ) -> usize {
-        let mut count = 0;
-        for (index, path) in self.directory.ancestors().take(self.directory_count + 1).enumerate() {
-            // The disk is read first, since a file has its record before its name.
-            let is_new = if index < self.directory_count {
-                !has_visible_file(path)
-            } else {
-                directories.is_claimed(path)
-            };
-            if is_new || records.is_created_directory(path) {
-                count = index + 1;
-            }
-        }
-        count
+    /// Returns the directory that the user chose.
+    pub(super) fn get_output_directory(&self) -> Option<&Path> {
+        self.directory.ancestors().nth(self.directory_count)
+    }
+
+    /// Returns how many of the directories that the request names the node has created. One that
+    /// has no file counts as created, so the file must not have its name yet.
+    pub(super) fn count_created_directories(&self, records: &DownloadRecords) -> usize {
+        let directories = Vec::from_iter(self.directory.ancestors().take(self.directory_count));
+        // The disk is read first, since a file has its record before its name.
+        let is_created = |path: &&Path| !has_visible_file(path) || records.is_created_directory(path);
+        directories.iter().rposition(is_created).map_or(0, |index| index + 1)
     }
 
     /// Describes the file of `size` bytes at `path`, which is one of [`Self::iter_paths`].

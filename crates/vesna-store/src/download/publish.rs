@@ -110,9 +110,11 @@ impl SaveAttempt<'_> {
 
     /// Durably renames `source` to the first of the destination's paths that is free.
     fn rename_to_destination(&self, source: &Path) -> Result<PathBuf, Error> {
-        let created_directory_count =
-            self.destination.count_created_directories(self.directories, self.records);
-        let new_file = NewFile { source, hash: self.hash, created_directory_count };
+        let is_output_created = self.destination.get_output_directory().is_some_and(|path| {
+            self.directories.is_claimed(path) || self.records.is_created_directory(path)
+        });
+        let created_directory_count = self.destination.count_created_directories(self.records);
+        let new_file = NewFile { source, hash: self.hash, created_directory_count, is_output_created };
         let mut last_path = PathBuf::new();
         for path in self.destination.iter_paths() {
             let file = self.destination.to_saved_file(path.clone(), self.size.unwrap_or(0));

@@ -25,8 +25,10 @@ pub struct DownloadRecord {
     pub origin: DownloadOrigin,
     /// The number of directories above the file that are below the one that the user chose.
     pub directory_count: usize,
-    /// The number of directories above the file that the node created. At most one more.
+    /// How many of those the node created.
     pub created_directory_count: usize,
+    /// Whether the node created the directory that the user chose.
+    pub is_output_created: bool,
     /// When the file was created, by the clock of its file system, in nanoseconds since the Unix
     /// epoch. An older file is the user's own.
     pub created_ns: u64,
@@ -96,6 +98,7 @@ impl DownloadRecord {
             origin,
             directory_count: file.directory_count,
             created_directory_count: 0,
+            is_output_created: false,
             created_ns: state.created_ns,
             saved_at_unix_s: get_unix_time(),
             verified_stat: None,
@@ -154,7 +157,7 @@ impl DownloadRecord {
         path.ancestors().take(2 + self.directory_count).last().unwrap_or(path)
     }
 
-    /// Returns the topmost directory that the node created for the download at `path`.
+    /// Returns the topmost directory below that one which the node created for `path`.
     pub(super) fn get_created_directory<'a>(&self, path: &'a Path) -> Option<&'a Path> {
         path.ancestors().skip(1).take(self.created_directory_count).last()
     }

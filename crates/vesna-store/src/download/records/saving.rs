@@ -29,6 +29,7 @@ pub(in crate::download) struct NewFile<'a> {
     pub(in crate::download) hash: ContentHash,
     /// See [`DownloadRecord::created_directory_count`].
     pub(in crate::download) created_directory_count: usize,
+    pub(in crate::download) is_output_created: bool,
 }
 
 impl DownloadRecords {
@@ -46,6 +47,7 @@ impl DownloadRecords {
         let state = read_regular_file(new.source)?;
         let record = DownloadRecord {
             created_directory_count: new.created_directory_count,
+            is_output_created: new.is_output_created,
             verified_stat: None,
             ..DownloadRecord::new(file, new.hash, DownloadOrigin::Pending, state)
         };

@@ -239,6 +239,9 @@ impl State {
         if let Some(directory) = record.get_created_directory(path) {
             self.created_directories.add(directory.to_owned(), step);
         }
+        if record.is_output_created {
+            self.created_directories.add(record.get_output_directory(path).to_owned(), step);
+        }
     }
 
     fn count_tombstone(&mut self, tombstone: &Tombstone, step: i32) {

@@ -61,8 +61,10 @@ pub struct TombstoneLocation {
     pub directory_count: usize,
     /// Of the file's canonical path.
     pub path: SaltedHash,
-    /// Of the canonical path of the topmost directory that the node created for it.
+    /// Of the canonical path of the topmost directory that the node created in `output_directory`.
     pub created_directory: Option<SaltedHash>,
+    /// See [`DownloadRecord::is_output_created`].
+    pub is_output_created: bool,
     /// See [`DownloadRecord::created_ns`].
     pub created_ns: u64,
     /// Whether the record had [`DownloadOrigin::Unproven`].
@@ -90,6 +92,7 @@ impl Tombstone {
             directory_count: record.directory_count,
             path: hash_path(path),
             created_directory: record.get_created_directory(path).map(hash_path),
+            is_output_created: record.is_output_created,
             created_ns: record.created_ns,
             is_unproven: record.origin == DownloadOrigin::Unproven,
         };
@@ -115,12 +118,17 @@ impl Tombstone {
     }
 
     /// Returns whether the file in `state` at the canonical `path` is this download, if it has the
-    /// content: it is at the recorded path, or in the created directory and not older.
+    /// content. Users keep files of their own in an output directory, so a copy there is not.
     pub(super) fn describes_path(&self, path: &Path, state: FileState) -> bool {
-        let is_newer = |location: &TombstoneLocation| !state.is_older_than(location.created_ns);
+        let Some(location) = &self.location else { return false };
         self.has_path(path)
-            || (self.count_created_directories(path) > 0
-                && self.location.as_ref().is_some_and(is_newer))
+            || (self.count_created_directories(path) > 0 && !state.is_older_than(location.created_ns))
+            || (self.is_in_created_output(path) && self.describes_moved_file(state))
+    }
+
+    fn is_in_created_output(&self, path: &Path) -> bool {
+        (self.location.as_ref())
+            .is_some_and(|found| found.is_output_created && path.starts_with(&found.output_directory))
     }
 
     /// Returns whether the file in `state` is the very one that was saved, wherever it is now.
@@ -136,9 +144,12 @@ impl Tombstone {
         state: FileState,
     ) -> DownloadRecord {
         let mut record = DownloadRecord::new(file, hash, DownloadOrigin::Created, state);
-        let created_count =
-            self.count_created_directories(record.canonical_path.as_deref().unwrap_or(&file.path));
-        record.created_directory_count = created_count.min(file.directory_count + 1);
+        let path = record.canonical_path.clone().unwrap_or_else(|| file.path.clone());
+        record.created_directory_count =
+            self.count_created_directories(&path).min(file.directory_count);
+        record.is_output_created = self.location.as_ref().is_some_and(|location| {
+            location.is_output_created && location.output_directory == record.get_output_directory(&path)
+        });
         record.saved_at_unix_s = state.stat.modified_ns / 1_000_000_000;
         if (self.location.as_ref())
             .is_none_or(|location| location.is_unproven || state.is_older_than(location.created_ns))
@@ -200,7 +211,8 @@ struct Search<'a> {
 impl<'a> Search<'a> {
     fn add(&mut self, tombstone: &'a Tombstone, location: &TombstoneLocation) {
         self.by_size.entry(tombstone.size).or_default().push(tombstone);
-        self.max_directory_count = self.max_directory_count.max(location.directory_count);
+        let depth = if location.is_output_created { usize::MAX } else { location.directory_count };
+        self.max_directory_count = self.max_directory_count.max(depth);
         let directories = self.created_directories.entry(tombstone.salt).or_default();
         directories.extend(location.created_directory);
     }
