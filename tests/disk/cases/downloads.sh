@@ -5,10 +5,12 @@
 tests+=(reported_bytes_survive_a_power_loss download_is_not_saved_below_an_unmounted_disk
     full_destination_blocks_no_other encrypted_downloads_leave_space_for_their_copies
     import_from_a_deposit_waits_for_space directory_that_was_copied_back_to_exfat_is_wiped
-    newer_original_that_has_replaced_a_download_on_exfat_is_kept wipe_names_an_unmounted_subdirectory
+    original_that_has_replaced_a_download_on_exfat_is_kept wipe_names_an_unmounted_subdirectory
     original_with_the_inode_of_a_download_is_kept wipe_names_an_unmounted_bind_mount
     wipe_names_a_mount_point_that_was_used_without_its_disk restore_keeps_the_mount_markers
     wipe_names_a_directory_that_had_files_before_its_first_mount
+    long_names_are_shortened_on_encfs download_inherits_the_group_and_the_acl_of_its_directory
+    completed_download_keeps_its_record_through_a_power_loss
     wipe_names_a_disk_that_was_mounted_before_the_upgrade wipe_succeeds_with_a_link_to_a_disk
     wipe_names_a_linked_mount_point_that_was_used_without_its_disk start_refuses_a_set_up_below_a_listed_mount_point)
 
@@ -134,13 +136,65 @@ test_directory_that_was_copied_back_to_exfat_is_wiped() {
     umount recopied-disk
 }
 
-test_newer_original_that_has_replaced_a_download_on_exfat_is_kept() {
+test_original_that_has_replaced_a_download_on_exfat_is_kept() {
+    echo overwritten >overwritten.ogg && touch --date '1 minute ago' overwritten.ogg
     fetch_to_exfat overwritten
-    echo overwritten >overwritten-disk/own.ogg
-    mv overwritten-disk/own.ogg overwritten-disk/radio/a.ogg
+    mv overwritten.ogg overwritten-disk/radio/a.ogg
     expect_incomplete_wipe overwritten "a.ogg (it may be your own file)"
     [[ -e overwritten-disk/radio/a.ogg ]] || fail "the original is deleted"
     umount overwritten-disk
+}
+
+test_long_names_are_shortened_on_encfs() {
+    mkdir encfs-store encfs-disk
+    encfs --standard --extpass 'echo passphrase' "$root/encfs-store" "$root/encfs-disk" >/dev/null
+    create_downloader shortened
+    local name link
+    name=$(printf 'я%.0s' {1..120})
+    mkdir -p "shortened-share/$name" && echo shortened >"shortened-share/$name/$name.ogg"
+    run_quietly source share add shortened-share
+    link=$(run_command source collection create shortened-share --title "${name:0:100}" 2>/dev/null)
+    for _ in 1 2; do
+        run_quietly shortened get --wait "$link" --output "$root/encfs-disk/" || fail "$(<output)"
+    done
+    [[ $(cat encfs-disk/*/*/*.ogg) == shortened ]] || fail "the file is not saved exactly once"
+    run_quietly source share remove shortened-share
+    kill_node shortened
+    umount encfs-disk
+}
+
+test_download_inherits_the_group_and_the_acl_of_its_directory() {
+    mount_image inheriting 128M
+    create_downloader inheriting
+    mkdir inheriting/{group,acl}
+    chgrp 100 inheriting/group && chmod g+s inheriting/group
+    setfacl --default --modify user:1000:r inheriting/acl
+    for directory in inheriting/{group,acl}; do
+        run_quietly inheriting get --wait "$hash" --output "$root/$directory/a.ogg"
+        touch $directory/new.ogg
+        [[ $(getfacl $directory/a.ogg | tail -n +2) == "$(getfacl $directory/new.ogg | tail -n +2)" ]] ||
+            fail "the download in $directory has other access than a new file"
+        run_quietly inheriting download delete "$(get_last_id inheriting)"
+    done
+    kill_node inheriting
+    umount inheriting && rm inheriting.image
+}
+
+get_last_id() { run_command "$1" download list --json | grep -oP '"id":\K\d+' | tail -n 1; }
+
+test_completed_download_keeps_its_record_through_a_power_loss() {
+    mount_image recorded 128M
+    create_downloader recorded
+    sync --file-system recorded
+    run_quietly recorded get --wait "$hash" --output "$root/recorded/saved/"
+    cut_power recorded
+    expect_completion recorded recorded/saved/*
+    run_quietly recorded download delete "$(get_last_id recorded)" || fail "$(<output)"
+    cut_power recorded
+    [[ -z $(ls -A recorded/saved) ]] || fail "the deleted file has returned"
+    run_quietly recorded wipe --yes --downloads || fail "a record has returned: $(<output)"
+    kill_node recorded
+    umount recorded && rm recorded.image
 }
 
 test_wipe_names_an_unmounted_subdirectory() {

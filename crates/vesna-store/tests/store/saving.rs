@@ -2,8 +2,11 @@
 
 use std::fs;
 
-use vesna_downloads::{Recovery, Target};
+use vesna_downloads::{Deletion, Presence, Recovery, Target};
 use vesna_proto::CHUNK_LEN;
+use vesna_store::{
+    Changeset, CheckScope, DOWNLOADS, DataDirectory, DownloadEvent, DownloadOrigin, Event,
+};
 
 use crate::fixture::{Fixture, Recording, list_files};
 
@@ -64,33 +67,100 @@ fn directory_from_a_source_enters_no_link_or_data_directory() {
         let file = fixture.publish_target(target, 100).unwrap();
         assert_eq!(file.path, fixture.get_path(expected).join("01.mp3"));
 
-        vesna_store::RecordedFile::examine(file, recording.info.hash, true)
-            .delete(|| false)
-            .unwrap();
+        fixture.store.remove_download(1, recording.info.hash, Some(file), Some(Deletion::Checked));
+        fixture.wait_for_event(|event| match event {
+            Event::Download(DownloadEvent::Removed { result, .. }) => Some(result.unwrap()),
+            _ => None,
+        });
         let top_directory = expected.split('/').next().unwrap();
         assert!(!fixture.get_path(top_directory).exists(), "{top_directory} is left");
     }
+}
+
+/// Stops the store with its one record as it is until the rename is durable, and calls `change`.
+fn restart_with_pending_record(fixture: Fixture, change: impl FnOnce()) -> Fixture {
+    fixture.restart(|root| {
+        let directory = DataDirectory::open(&root.join("data"), None).unwrap();
+        let (path, mut record) = directory.load_rows(DOWNLOADS).unwrap().remove(0);
+        (record.origin, record.verified_stat) = (DownloadOrigin::Pending, None);
+        let mut changes = Changeset::default();
+        changes.put(DOWNLOADS, &path, &record);
+        directory.commit(changes).unwrap();
+        change();
+    })
 }
 
 #[test]
 fn crash_after_the_rename_of_a_file_without_a_name_loses_nothing() {
     let mut fixture = Fixture::new();
     let recording = Recording::new("", 100 * CHUNK_LEN);
-    let name = format!("{}.mp3", &recording.info.hash.to_string()[..16]);
-    fixture.write_chunks(&recording, 0..100);
-    let mut fixture = fixture.restart(|root| {
-        fs::rename(&list_files(&root.join("data/partial"))[0], root.join("share").join(&name))
-            .unwrap();
-    });
-    let target = recording.to_target(fixture.get_path("share"));
-    let size = recording.info.size;
+    let path = fixture.download(&recording);
+    let mut fixture = restart_with_pending_record(fixture, || {});
+    let download = fixture.store.download_records().get_download(&path).unwrap();
+    assert!(!download.is_own && !download.is_unproven);
+
+    let (target, size) = (recording.to_target(fixture.get_path("downloads/")), recording.info.size);
+    let name = path.file_name().unwrap().to_str().unwrap().to_owned();
     assert_eq!(
         fixture.recover_target(target.clone()),
         Recovery::Complete { name: name.clone(), directory: String::new(), size }
     );
     fixture.publish_target(Target { name, ..target }, size).unwrap();
-    assert_eq!(list_files(&fixture.get_path("share")).len(), 1);
-    assert_eq!(fixture.serve(&recording), Ok(()));
+    assert_eq!(list_files(&fixture.get_path("downloads")), [path]);
+}
+
+#[test]
+fn crash_before_the_rename_leaves_no_record() {
+    for own_content in [None, Some(Recording::new("a.ogg", 100).content)] {
+        let mut fixture = Fixture::new();
+        let own_path = fixture.get_path("own.ogg");
+        own_content.iter().for_each(|content| fs::write(&own_path, content).unwrap());
+        // The clock of a file system ticks every few milliseconds.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        let path = fixture.download(&Recording::new("a.ogg", 100));
+        let fixture = restart_with_pending_record(fixture, || {
+            fs::remove_file(&path).unwrap();
+            let _ = fs::rename(&own_path, &path);
+        });
+        assert!(fixture.store.download_records().export_inventory().is_empty());
+    }
+}
+
+#[test]
+fn download_that_is_renamed_during_checks_keeps_one_record() {
+    let mut fixture = Fixture::new();
+    fixture.download(&Recording::new("0.ogg", 100));
+    let (records, directory) = (fixture.store.download_records(), fixture.get_path("downloads"));
+    let get_path = |round: u64| directory.join(format!("{round}.ogg"));
+    for round in 0..100 {
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                std::thread::sleep(std::time::Duration::from_micros(10 * round));
+                fs::rename(get_path(round), get_path(round + 1)).unwrap();
+            });
+            records.check_files(CheckScope::Recent);
+        });
+        records.check_files(CheckScope::Recent);
+        let downloads = records.list_downloads().into_iter();
+        let found = Vec::from_iter(downloads.map(|saved| (saved.file.path, saved.presence)));
+        assert_eq!(found, [(get_path(round + 1), Presence::Present)]);
+    }
+}
+
+#[test]
+fn downloads_inside_the_data_directory_move_with_it() {
+    let mut fixture = Fixture::new();
+    let recording = Recording::new("a.ogg", 100);
+    fixture.write_chunks(&recording, [0]);
+    fixture.publish(&recording, fixture.get_path("data/downloads/")).unwrap();
+    fixture.restart(|root| {
+        let [old_path, path] = ["data", "moved"].map(|name| root.join(name));
+        fs::rename(&old_path, &path).unwrap();
+        let store = vesna_store::Store::open(DataDirectory::open(&path, None).unwrap(), false, || {});
+        let downloads = store.unwrap().download_records().list_downloads();
+        assert_eq!(downloads[0].file.path, path.canonicalize().unwrap().join("downloads/a.ogg"));
+        fs::rename(path, old_path).unwrap();
+    });
 }
 
 #[test]
@@ -101,146 +171,4 @@ fn no_file_is_saved_once_a_wipe_has_begun() {
     vesna_store::destroy_keys(&fixture.get_path("data")).unwrap();
     assert!(fixture.publish(&recording, fixture.get_path("downloads/")).is_err());
     assert!(list_files(&fixture.get_path("downloads")).is_empty());
-}
-
-/// Imports an own file as a download of an earlier release, calls `prepare`, deletes the download,
-/// and returns whether the file still exists.
-fn is_imported_file_kept(prepare: impl FnOnce(&Fixture, &std::path::Path)) -> bool {
-    use vesna_downloads::{Deletion, SavedFile};
-    use vesna_store::{DownloadEvent, Event};
-
-    let mut fixture = Fixture::new();
-    let hash = fixture.write_recording("private/own.ogg", 100).info.hash;
-    let path = fixture.get_path("private/own.ogg");
-    let file = SavedFile { path: path.clone(), size: 100, directory_count: 0 };
-    fixture.store.check_downloads(vec![(file.clone(), hash)]);
-    fixture.wait_for_event(|event| {
-        matches!(event, Event::Download(DownloadEvent::Checked)).then_some(())
-    });
-    prepare(&fixture, &path);
-    fixture.store.remove_download(1, hash, Some(file), Some(Deletion::Checked));
-    fixture.wait_for_event(|event| matches!(event, Event::Download(_)).then_some(()));
-    path.exists()
-}
-
-#[test]
-fn own_file_that_an_earlier_release_has_listed_as_found_is_kept() {
-    assert!(is_imported_file_kept(|fixture, path| {
-        let create_list = |has_new_file: bool| {
-            let request = serde_json::json!({
-                "id": 1, "hash": "ab".repeat(32), "state": "completed", "verified_bytes": 100,
-                "label": { "name": "own.ogg", "directory": "", "size": 100 },
-                "file": { "path": path, "size": 100, "directory_count": 0 },
-                "completion_count": 1, "has_new_file": has_new_file,
-            });
-            let list = serde_json::json!({ "last_id": 1, "requests": [request] });
-            serde_json::from_value::<vesna_downloads::StoredRequests>(list).unwrap()
-        };
-        assert!(create_list(true).list_found_paths().is_empty());
-        fixture.store.library().record_found_files(&create_list(false).list_found_paths()).unwrap();
-    }));
-}
-
-#[test]
-fn imported_file_that_predates_every_release_is_kept() {
-    assert!(is_imported_file_kept(|_, path| {
-        let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(1 << 30);
-        fs::File::options().write(true).open(path).unwrap().set_modified(time).unwrap();
-    }));
-}
-
-/// 12702c6 has listed the recent file without recording whether it created it.
-#[test]
-fn recent_own_file_that_only_the_list_of_12702c6_has_is_kept() {
-    let is_kept = is_imported_file_kept(|_, _| {});
-    assert!(is_kept, "a recent own file that 12702c6 found is deleted");
-}
-
-#[test]
-fn downloads_that_are_swapped_during_a_check_keep_their_records() {
-    let mut fixture = Fixture::new();
-    let mut hashes = [("a.ogg", 100), ("b.ogg", 200)].map(|(name, size)| {
-        let recording = Recording::new(name, size);
-        fixture.write_chunks(&recording, [0]);
-        fixture.publish(&recording, fixture.get_path("downloads/")).unwrap();
-        recording.info.hash
-    });
-    let (library, directory) = (fixture.store.library().clone(), fixture.get_path("downloads"));
-    // They make a search of the directory outlast a rename.
-    (0..200).for_each(|number| fs::write(directory.join(number.to_string()), b"").unwrap());
-    for round in 0..300 {
-        std::thread::scope(|scope| {
-            let swap = scope.spawn(|| {
-                for (old_name, name) in [("a.ogg", "x"), ("b.ogg", "a.ogg"), ("x", "b.ogg")] {
-                    std::thread::sleep(std::time::Duration::from_micros(10 * round));
-                    fs::rename(directory.join(old_name), directory.join(name)).unwrap();
-                }
-            });
-            while !swap.is_finished() {
-                library.check_downloads();
-            }
-        });
-        library.check_downloads();
-        hashes.reverse();
-        for (name, hash) in ["a.ogg", "b.ogg"].into_iter().zip(hashes) {
-            let saved = library.get_download(&directory.join(name));
-            let is_recorded = saved.as_ref().is_some_and(|saved| {
-                saved.content.matches_hash(hash)
-                    && saved.presence == vesna_downloads::Presence::Present
-            });
-            assert!(is_recorded, "round {round}, {name}: {:?}", library.list_downloads());
-        }
-    }
-}
-
-#[test]
-fn check_during_a_stop_marks_no_swapped_download_as_altered() {
-    let mut fixture = Fixture::new();
-    for (name, size) in [("a.ogg", 100), ("b.ogg", 200)] {
-        let recording = Recording::new(name, size);
-        fixture.write_chunks(&recording, [0]);
-        fixture.publish(&recording, fixture.get_path("downloads/")).unwrap();
-    }
-    let (library, directory) = (fixture.store.library().clone(), fixture.get_path("downloads"));
-    drop(fixture.store);
-    for (old_name, name) in [("a.ogg", "x"), ("b.ogg", "a.ogg"), ("x", "b.ogg")] {
-        fs::rename(directory.join(old_name), directory.join(name)).unwrap();
-    }
-    library.check_downloads();
-    let presences = Vec::from_iter(library.list_downloads().iter().map(|saved| saved.presence));
-    assert_eq!(presences, [vesna_downloads::Presence::Present; 2]);
-}
-
-#[test]
-fn downloads_have_their_records_at_every_moment_of_repeated_swaps() {
-    let mut fixture = Fixture::new();
-    let hashes = [("a.ogg", 100), ("b.ogg", 200)].map(|(name, size)| {
-        let recording = Recording::new(name, size);
-        fixture.write_chunks(&recording, [0]);
-        fixture.publish(&recording, fixture.get_path("downloads/")).unwrap();
-        recording.info.hash
-    });
-    let (library, directory) = (fixture.store.library().clone(), fixture.get_path("downloads"));
-    let swaps = std::thread::spawn(move || {
-        for round in 0..2000 {
-            std::thread::sleep(std::time::Duration::from_micros(round));
-            for (old_name, name) in [("a.ogg", "x"), ("b.ogg", "a.ogg"), ("x", "b.ogg")] {
-                fs::rename(directory.join(old_name), directory.join(name)).unwrap();
-            }
-        }
-    });
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            while !swaps.is_finished() {
-                library.check_downloads();
-            }
-        });
-        while !swaps.is_finished() {
-            let find_files = library.index_completions();
-            assert_eq!(hashes.map(|hash| find_files(hash).len()), [1, 1]);
-        }
-    });
-    library.check_downloads();
-    let presences = Vec::from_iter(library.list_downloads().iter().map(|saved| saved.presence));
-    assert_eq!(presences, [vesna_downloads::Presence::Present; 2]);
 }

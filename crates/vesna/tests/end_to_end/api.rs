@@ -265,6 +265,32 @@ fn content_is_seekable_and_cannot_run() {
 }
 
 #[test]
+fn range_in_an_unknown_unit_is_ignored() {
+    let node = TestNode::start();
+    let request = format!("GET /api/content/{}", node.share_file("talk.mp3", b"0123456789"));
+    for (range, expected) in [("items=2-4", (200, "0123456789")), ("BYTES=2-4", (206, "234"))] {
+        let response = send_as_owner(&node, &request, &[&format!("Range: {range}")], "");
+        assert_eq!((response.status, response.body.as_str()), expected, "{range}");
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn head_request_reads_no_content() {
+    const SIZE: usize = 20_000_000;
+    let node = TestNode::start();
+    let request = format!("HEAD /api/content/{}", node.share_file("talk.mp3", &vec![1; SIZE]));
+    let count_read_bytes = || {
+        let counters = std::fs::read_to_string(format!("/proc/{}/io", node.get_process_id()));
+        counters.unwrap().split_whitespace().nth(1).unwrap().parse::<usize>().unwrap()
+    };
+    let initial_bytes = count_read_bytes();
+    let response = send_as_owner(&node, &request, &[], "");
+    assert!(response.status == 200 && response.head.contains(&format!("content-length: {SIZE}")));
+    assert!(count_read_bytes() - initial_bytes < SIZE / 10);
+}
+
+#[test]
 fn download_that_has_changed_on_disk_is_not_served_and_is_fetched_again() {
     for (len, headers) in [(1000, &[][..]), (3_000_000, &[]), (3_000_000, &["Range: bytes=0-"])] {
         let [downloader, source] = &crate::harness::start_line();

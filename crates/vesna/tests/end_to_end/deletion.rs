@@ -4,19 +4,14 @@ use std::fs;
 use std::path::Path;
 use std::time::SystemTime;
 
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::catalogs::{create_catalog, start_mirror, wait_for_mirror};
 use crate::deposits::{start_deposit, wait_for_deposit};
-use crate::downloads::{connect_client, list_downloads, share_downloads};
+use crate::download_identity::{read_directory, run_command};
+use crate::downloads::{connect_client, has_trace, list_downloads, share_downloads};
 use crate::harness::{TestNode, start_line, wait_until};
 use crate::mirror::get_mirror_status;
-
-/// Runs a command, and returns its exit status and its stderr.
-fn run_command(node: &TestNode, arguments: &[&str]) -> (Option<i32>, String) {
-    let output = node.build_command(arguments).output().unwrap();
-    (output.status.code(), String::from_utf8(output.stderr).unwrap())
-}
 
 /// Returns a node that has downloaded `usb/a.mp3` and `usb/b.mp3`, with the IDs 1 and 2.
 fn download_two_files() -> TestNode {
@@ -48,6 +43,52 @@ fn wipe_deletes_downloads_that_have_left_the_list() {
         node.expect_success(&["wipe", "--yes", "--downloads"]);
         assert_eq!(fs::read_dir(node.resolve_path("usb")).unwrap().count(), 0);
     }
+}
+
+#[test]
+fn download_that_has_left_the_list_is_found_and_deleted() {
+    let mut node = download_two_files();
+    node.expect_success(&["download", "cancel", "1", "2"]);
+    restart_node(&mut node);
+    let found = node.query_json(&["download", "list", "--all", "a.mp3"]);
+    assert_eq!(Vec::from_iter(found.iter().map(|download| &download["name"])), ["a.mp3"]);
+    node.expect_success(&["download", "delete", &found[0]["id"].to_string()]);
+    assert!(!node.resolve_path("usb/a.mp3").exists() && node.resolve_path("usb/b.mp3").exists());
+}
+
+#[test]
+fn copy_in_the_directory_of_a_collection_is_a_download_unless_it_is_older_or_accepted() {
+    for is_wiped in [false, true] {
+        let [node, source] = start_line();
+        node.write_file("older.mp3", b"episode");
+        source.share_file("01.mp3", b"episode");
+        let link = source.expect_success(&["collection", "create", "radio", "--title", "Series"]);
+        node.expect_success(&["get", link.trim_end(), "--output", "usb/"]);
+        rename_path(&node, "older.mp3", "usb/Series/older.mp3");
+        for name in ["copy.mp3", "accepted.mp3"] {
+            node.write_file(&format!("usb/Series/{name}"), b"episode");
+        }
+        node.expect_success(&["share", "add", "usb/Series/accepted.mp3"]);
+        if is_wiped {
+            let (status, stderr) = run_command(&node, &["wipe", "--yes", "--downloads"]);
+            assert!(status == Some(1) && stderr.contains("accepted.mp3 (it may be"), "{stderr}");
+        } else {
+            node.expect_success(&["download", "delete", "1", "--all-copies"]);
+        }
+        let names = read_directory(node.resolve_path("usb/Series")).into_keys();
+        assert_eq!(Vec::from_iter(names), ["accepted.mp3", "older.mp3"]);
+    }
+}
+
+#[test]
+fn renamed_download_is_not_followed_in_a_directory_of_the_users() {
+    let [node, source] = start_line();
+    node.write_file("music/note.txt", b"note");
+    node.expect_success(&["get", &source.share_file("a.mp3", b"talk"), "--output", "music/a.mp3"]);
+    rename_path(&node, "music/a.mp3", "music/b.mp3");
+    let (status, stderr) = run_command(&node, &["wipe", "--yes", "--downloads"]);
+    assert!(status == Some(1) && stderr.contains("Not found: 1 download "), "{stderr}");
+    assert_eq!(node.read_file("music/b.mp3"), b"talk");
 }
 
 #[test]
@@ -225,42 +266,6 @@ fn filter_does_not_match_the_suffix_of_a_name_that_was_taken() {
     assert_eq!(Vec::from_iter(found.iter().map(|download| &download["name"])), ["Episode 2.mp3"]);
 }
 
-/// Returns a node that has saved `usb/a.mp3`, and was killed before its list had the completion.
-fn lose_completion() -> TestNode {
-    let [mut node, source] = start_line();
-    let link = format!("vesna:{}?name=a.mp3", blake3::hash(b"episode"));
-    let request = json!({ "hash": link, "output": node.resolve_path("usb/") });
-    connect_client(&node).post::<Value>("downloads", &request).unwrap();
-    let outdated_list = node.read_file("data/requests.vesna");
-    source.share_file("a.mp3", b"episode");
-    wait_until(|| list_downloads(&node)[0]["state"] == "completed");
-    node.kill();
-    node.write_file("data/requests.vesna", &outdated_list);
-    node
-}
-
-#[test]
-fn completion_that_a_crash_kept_from_the_list_keeps_its_changed_file() {
-    let changes: [(fn(&TestNode), _, _); 3] = [
-        (|node| rename_path(node, "usb/a.mp3", "usb/b.mp3"), "usb/b.mp3", "present"),
-        (|node| node.write_file("usb/a.mp3", b"ID3 episode"), "usb/a.mp3", "altered"),
-        (|node| rename_path(node, "usb/a.mp3", "trash.mp3"), "usb/a.mp3", "gone"),
-    ];
-    for (change_file, expected_path, expected_presence) in changes {
-        let mut node = lose_completion();
-        change_file(&node);
-        node.run(&[]);
-        wait_until(|| {
-            let download = list_downloads(&node).remove(0);
-            assert_ne!(download["state"], "running");
-            download["path"] == json!(node.resolve_path(expected_path))
-                && download["presence"] == expected_presence
-        });
-        node.expect_success(&["download", "delete", "1", "--force"]);
-        assert_eq!(fs::read_dir(node.resolve_path("usb")).unwrap().count(), 0);
-    }
-}
-
 #[test]
 fn delete_names_a_retagged_copy_that_has_left_the_list() {
     let node = download_two_files();
@@ -283,11 +288,9 @@ fn wipe_deletes_a_download_that_is_restored_after_its_name_was_erased() {
         node.write_file("usb/own.mp3", b"episode");
         rename_path(&node, "usb/Series", "trash");
         wait_until(|| list_downloads(&node)[1]["presence"] == "gone");
+        node.expect_success(&["download", "cancel", "1"]);
         restart_node(&mut node);
-        wait_until(|| {
-            let content = node.read_file("data/restrictions.vesna");
-            !["Series", "trial"].iter().any(|name| String::from_utf8_lossy(&content).contains(name))
-        });
+        wait_until(|| !has_trace(&node.resolve_path("data"), "trial"));
         if !is_running {
             node.kill();
         }

@@ -1,4 +1,4 @@
-//! A download is deleted, moved and reported by its content, never by a path or a size alone.
+//! A download is deleted and reported by its content, never by a path or a size alone.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -123,20 +123,12 @@ const SWAP: &[(&str, &str)] = &[("1.mp3", "x"), ("2.mp3", "1.mp3"), ("x", "2.mp3
 const RENUMBERING: &[(&str, &str)] = &[("3.mp3", "4.mp3"), ("2.mp3", "3.mp3"), ("1.mp3", "2.mp3")];
 
 #[test]
-fn delete_follows_downloads_that_take_the_names_of_others() {
+fn delete_refuses_a_download_that_has_taken_the_name_of_another() {
     for renames in [SWAP, RENUMBERING] {
         let node = download_three_files();
         rename_files(&node, renames);
-        for number in 1..=3 {
-            node.expect_success(&["download", "delete", &number.to_string()]);
-            let mut contents =
-                Vec::from_iter(read_directory(node.resolve_path("usb")).into_values());
-            contents.sort();
-            assert_eq!(
-                contents,
-                Vec::from_iter((number + 1..=3).map(|other| format!("take {other}")))
-            );
-        }
+        node.expect_failure(&["download", "delete", "2"], "has changed");
+        assert_eq!(read_directory(node.resolve_path("usb")).len(), 3);
     }
 }
 
@@ -155,7 +147,7 @@ fn wipe_of_a_stopped_node_finds_downloads_that_take_the_names_of_others() {
 fn download_that_was_overwritten_by_another_deletes_nothing() {
     let node = download_three_files();
     rename_files(&node, &[("2.mp3", "1.mp3")]);
-    run_command(&node, &["download", "delete", "1", "--force"]);
+    node.expect_failure(&["download", "delete", "1"], "has changed");
     assert_eq!(node.read_file("usb/1.mp3"), b"take 2");
 }
 
@@ -171,13 +163,12 @@ fn wipe_finds_a_restored_download_whose_name_another_has_taken() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the wipe leaves a download outside its output directory")]
-fn known_issue_wipe_leaves_a_download_that_was_moved_to_another_directory() {
+fn wipe_counts_a_download_that_was_moved_to_another_directory() {
     let node = download_three_files();
     fs::rename(node.resolve_path("usb/1.mp3"), node.resolve_path("elsewhere.mp3")).unwrap();
-    assert_eq!(run_command(&node, &["wipe", "--yes", "--downloads"]).0, Some(1));
-    let is_deleted = !node.resolve_path("elsewhere.mp3").exists();
-    assert!(is_deleted, "known issue: the wipe leaves a download outside its output directory");
+    let (status, stderr) = run_command(&node, &["wipe", "--yes", "--downloads"]);
+    assert!(status == Some(1) && stderr.contains("Not found: 1 download "), "{stderr}");
+    assert_eq!(node.read_file("elsewhere.mp3"), b"take 1");
 }
 
 #[test]

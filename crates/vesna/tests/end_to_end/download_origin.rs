@@ -199,6 +199,31 @@ fn unshared_original_that_has_replaced_a_download_is_named_and_kept() {
 }
 
 #[test]
+fn file_that_may_be_the_users_own_is_deleted_once_that_is_confirmed() {
+    for is_wiped in [false, true] {
+        let [node, source] = start_line();
+        node.write_file("original.mp3", b"talk");
+        source.share_file("talk.mp3", b"talk");
+        node.expect_success(&["get", &create_link("talk.mp3", b"talk"), "-o", "usb/"]);
+        let client = connect_client(&node);
+        let get_plan = || client.post::<Value>("downloads/copies", &json!({ "ids": [1] })).unwrap();
+        let delete_files = |plan: Value| {
+            client.post::<Value>("downloads/delete", &json!({ "ids": [1], "files": plan["files"] }))
+        };
+        let outdated_plan = get_plan();
+        move_file(&node, "original.mp3", "usb/talk.mp3");
+        assert!(delete_files(outdated_plan).is_err() && node.resolve_path("usb/talk.mp3").exists());
+        assert_eq!(get_plan()["files"][0]["is_unproven"], true);
+        if is_wiped {
+            node.expect_success(&[WIPE, &["--unproven"]].concat());
+        } else {
+            delete_files(get_plan()).unwrap();
+        }
+        assert!(!node.resolve_path("usb/talk.mp3").exists());
+    }
+}
+
+#[test]
 fn download_that_was_backdated_or_restored_from_a_copy_is_wiped() {
     let [node, source] = &start_line();
     for name in ["backdated.mp3", "restored.mp3"] {
@@ -221,6 +246,7 @@ fn download_that_was_backdated_or_restored_from_a_copy_is_wiped() {
 #[test]
 fn copied_directory_is_wiped_except_for_a_file_that_was_moved_into_it() {
     let [mut node, source] = start_line();
+    node.write_file("private/moved.mp3", b"moved.mp3");
     for name in ["copied.mp3", "moved.mp3"] {
         source.share_file(name, name.as_bytes());
         node.expect_success(&["get", &create_link(name, name.as_bytes()), "-o", "usb/"]);
@@ -228,8 +254,6 @@ fn copied_directory_is_wiped_except_for_a_file_that_was_moved_into_it() {
     node.stop_process();
     let time = node.resolve_path("usb/copied.mp3").metadata().unwrap().modified().unwrap();
     fs::remove_dir_all(node.resolve_path("usb")).unwrap();
-    node.write_file("private/moved.mp3", b"moved.mp3");
-    std::thread::sleep(Duration::from_secs(3));
     node.write_file("usb/copied.mp3", b"copied.mp3");
     set_modified_time(&node, "usb/copied.mp3", time);
     move_file(&node, "private/moved.mp3", "usb/moved.mp3");
@@ -239,32 +263,15 @@ fn copied_directory_is_wiped_except_for_a_file_that_was_moved_into_it() {
 }
 
 #[test]
-fn newer_unshared_original_that_has_replaced_a_download_is_kept() {
-    let [node, source] = &start_line();
-    source.share_file("talk.mp3", b"talk");
-    node.expect_success(&["get", &create_link("talk.mp3", b"talk"), "-o", "usb/"]);
-    node.write_file("private/talk.mp3", b"talk");
-    move_file(node, "private/talk.mp3", "usb/talk.mp3");
-    run_command(node, WIPE);
-    let is_kept = node.resolve_path("usb/talk.mp3").exists();
-    assert!(is_kept, "a newer original that replaces a download is deleted");
-}
-
-/// The file has the metadata of an original whose directory has replaced that of the download.
-#[test]
-#[should_panic(expected = "known issue: the wipe keeps a restored download")]
-fn known_issue_wipe_keeps_a_download_that_was_restored_without_its_times() {
+fn download_that_was_restored_without_its_times_is_wiped() {
     let [mut node, source] = start_line();
     source.share_file("talk.mp3", b"talk");
     node.expect_success(&["get", &create_link("talk.mp3", b"talk"), "-o", "usb/"]);
     node.stop_process();
     fs::remove_dir_all(node.resolve_path("usb")).unwrap();
-    std::thread::sleep(Duration::from_secs(3));
     node.write_file("usb/talk.mp3", b"talk");
-    let path = node.resolve_path("usb/talk.mp3");
-    let (status, stderr) = run_command(&node, WIPE);
-    assert!(status == Some(1) && stderr.contains("talk.mp3 (it may be your own file)"), "{stderr}");
-    assert!(!path.exists(), "known issue: the wipe keeps a restored download");
+    node.expect_success(WIPE);
+    assert!(!node.resolve_path("usb/talk.mp3").exists());
 }
 
 #[test]

@@ -12,6 +12,8 @@ mod commands;
 mod concurrent_gets;
 mod connections;
 mod deletion;
+#[cfg(target_os = "linux")]
+mod deletion_model;
 mod demo;
 mod deposit_commands;
 mod deposit_faults;

@@ -1,9 +1,7 @@
 //! The wipe after a restore, an upgrade or an interruption, and with an absent disk.
 
-use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Write};
-use std::net::TcpListener;
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::process::Command;
 use std::thread;
@@ -86,17 +84,6 @@ fn wipe_fails_after_the_page_has_restored_a_backup_without_records() {
 }
 
 #[test]
-fn wipe_fails_with_empty_records_and_lost_shares() {
-    let [mut node, holder] = start_line();
-    download_file(&node, &holder, "a.mp3");
-    node.expect_success(&["download", "cancel", "1"]);
-    node.stop_process();
-    node.write_file("data/restrictions.vesna", b"");
-    fs::remove_file(node.resolve_path("data/shares.vesna")).unwrap();
-    expect_incomplete_wipe(&node, "restrictions.vesna");
-}
-
-#[test]
 fn restored_download_that_joins_the_library_is_wiped() {
     let [node, holder] = start_line();
     download_file(&node, &holder, "a.mp3");
@@ -150,19 +137,19 @@ fn lost_records_fail_the_export_and_the_wipe() {
         download_file(&node, &holder, "a.mp3");
         node.expect_success(&["download", "cancel", "1"]);
         node.stop_process();
-        node.write_file("data/restrictions.vesna", b"");
+        node.write_file("data/state.vesna", b"");
         node.write_file(PASSPHRASE[1], b"five words of a passphrase");
         let export = ["backup", "export", "backup", "--backup-passphrase-file", PASSPHRASE[1]];
-        node.expect_failure(&export, "restrictions.vesna");
+        node.expect_failure(&export, "state.vesna");
         if is_deleted {
-            for path in ["data/restrictions.vesna", "data/restrictions.required.vesna"] {
+            for path in ["data/state.vesna", "data/state.required.vesna"] {
                 fs::remove_file(node.resolve_path(path)).unwrap();
             }
         }
         if is_restarted {
             node.run(&[]);
         }
-        expect_incomplete_wipe(&node, "restrictions.vesna");
+        expect_incomplete_wipe(&node, "state.vesna");
     }
 }
 
@@ -172,24 +159,8 @@ fn wipe_fails_with_the_empty_records_of_a_node_without_shares() {
     download_file(&node, &holder, "a.mp3");
     node.expect_success(&["download", "cancel", "1"]);
     node.stop_process();
-    node.write_file("data/restrictions.vesna", b"");
-    expect_incomplete_wipe(&node, "restrictions.vesna");
-}
-
-#[test]
-fn wipe_deletes_or_names_the_downloads_that_the_intact_document_has() {
-    for (name, expected_message, expected_count) in
-        [("requests", "requests.vesna", 0), ("restrictions", "a.mp3 (it may be your own file)", 1)]
-    {
-        let [mut node, holder] = start_line();
-        node.write_file("saved/own.mp3", b"own.mp3");
-        ["own.mp3", "a.mp3"].iter().for_each(|name| download_file(&node, &holder, name));
-        node.stop_process();
-        node.write_file(&format!("data/{name}.vesna"), b"");
-        expect_incomplete_wipe(&node, expected_message);
-        assert!(node.resolve_path("saved/own.mp3").exists());
-        assert_eq!(list_saved_names(&node).len(), 1 + expected_count);
-    }
+    node.write_file("data/state.vesna", b"");
+    expect_incomplete_wipe(&node, "state.vesna");
 }
 
 #[test]
@@ -203,8 +174,7 @@ fn wipe_names_the_target_of_a_linked_configuration() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the later download remains")]
-fn known_issue_wipe_misses_later_downloads_after_a_restore_of_a_stopped_node() {
+fn wipe_warns_of_later_downloads_after_a_restore_of_a_stopped_node() {
     let [mut node, holder] = start_line();
     download_file(&node, &holder, "earlier.mp3");
     export_to_new_home(&node);
@@ -214,18 +184,15 @@ fn known_issue_wipe_misses_later_downloads_after_a_restore_of_a_stopped_node() {
     import_and_run(&mut node);
     node.wait_for_indexing();
     expect_incomplete_wipe(&node, "unrecorded downloads may remain");
-    assert!(!node.resolve_path("saved/earlier.mp3").exists());
-    assert_eq!(list_saved_names(&node), [""; 0], "known issue: the later download remains");
+    assert_eq!(list_saved_names(&node), ["later.mp3"]);
 }
 
 #[test]
-fn own_file_in_a_newer_directory_that_replaces_a_download_is_kept() {
+fn own_file_in_a_directory_that_replaces_a_download_is_kept() {
     let [mut node, holder] = start_line();
+    node.write_file("private/a.mp3", b"a.mp3");
     download_file(&node, &holder, "a.mp3");
     node.stop_process();
-    // The delay exceeds the rounding of timestamps that the comparison allows.
-    thread::sleep(std::time::Duration::from_secs(3));
-    node.write_file("private/a.mp3", b"a.mp3");
     fs::remove_dir_all(node.resolve_path("saved")).unwrap();
     fs::rename(node.resolve_path("private"), node.resolve_path("saved")).unwrap();
     expect_incomplete_wipe(&node, "a.mp3 (it may be your own file)");
@@ -257,14 +224,13 @@ fn create_node_with_passphrase_pipe() -> (TestNode, PathBuf) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the download remains")]
-fn known_issue_wipe_during_the_start_of_an_encrypted_node_deletes_no_download() {
+fn wipe_during_the_start_of_an_encrypted_node_fails_without_the_passphrase() {
     let (node, _) = create_node_with_passphrase_pipe();
     let mut process = node.build_command(&["run"]).args(PASSPHRASE).spawn().unwrap();
     wait_until(|| Endpoint::read(&node.resolve_path("data")).is_ok());
     expect_incomplete_wipe(&node, "no download is deleted");
     process.wait().unwrap();
-    assert_eq!(list_saved_names(&node), [""; 0], "known issue: the download remains");
+    assert_eq!(list_saved_names(&node), ["a.mp3"]);
 }
 
 #[test]
@@ -280,48 +246,4 @@ fn wipe_outlasts_one_interruption_and_its_terminal() {
     thread::spawn(move || fs::write(pipe_path, passphrase));
     assert!(process.wait().unwrap().success());
     assert_eq!(list_saved_names(&node), [""; 0]);
-}
-
-/// A server gives the responses of release 0.2.0.
-#[test]
-#[should_panic(expected = "known issue: the download remains")]
-fn known_issue_wipe_beside_a_running_0_2_0_deletes_no_download() {
-    let mut node = export_to_new_home(&TestNode::start());
-    import_and_run(&mut node);
-    node.share_file("private.mp3", b"private");
-    node.expect_success(&["share", "remove", "radio/private.mp3"]);
-    node.stop_process();
-    let (mut files, mut downloads) = (Vec::new(), Vec::new());
-    for (name, age_s) in [("saved/created.mp3", 0), ("saved/found.mp3", 2)] {
-        node.write_file(name, b"talk");
-        let (path, hash) = (node.resolve_path(name), blake3::hash(b"talk").to_string());
-        let time = path.metadata().unwrap().ctime() + age_s;
-        files.push(
-            json!({ "path": path, "size": 4, "directory_count": 0, "is_disk_absent": false }),
-        );
-        downloads.push(json!({ "path": path, "hash": hash, "saved_at_unix_s": time }));
-    }
-    let body = json!({ "files": files, "downloads": downloads });
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let endpoint = json!({ "version": 1, "address": listener.local_addr().unwrap(), "token": "0" });
-    node.write_file("data/api.json", endpoint.to_string().as_bytes());
-    let lock_files =
-        ["data/api.json", "data/run.lock"].map(|path| File::open(node.resolve_path(path)).unwrap());
-    lock_files.iter().for_each(|file| file.lock_shared().unwrap());
-    let server = thread::spawn(move || {
-        for mut stream in listener.incoming().flatten() {
-            let lines = BufReader::new(&stream).lines().map(Result::unwrap);
-            let head: String = lines.take_while(|line| !line.is_empty()).collect();
-            let response = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{body}");
-            stream.write_all(response.as_bytes()).unwrap();
-            if head.starts_with("POST /api/shutdown") {
-                return lock_files.iter().for_each(|file| file.unlock().unwrap());
-            }
-        }
-    });
-    expect_incomplete_wipe(&node, "wiped, but");
-    server.join().unwrap();
-    let names = list_saved_names(&node);
-    assert!(names.iter().any(|name| name == "found.mp3"));
-    assert_eq!(names, ["found.mp3"], "known issue: the download remains");
 }
