@@ -404,9 +404,13 @@ impl Downloads {
             .map(|(other, earlier)| (other.id, earlier.directory.clone()))
     }
 
-    /// Returns whether `directory` has neither a download nor a collection's directory.
-    pub fn is_directory_unused(&self, directory: &Path) -> bool {
-        self.entries.iter_below(directory).all(|entry| !entry.has_file())
+    /// Returns whether the collection `id` may move to `directory`, which then has no other download.
+    pub fn can_move_collection(&self, id: u64, directory: &Path) -> bool {
+        let Some(collection) = self.get_collection(id) else { return false };
+        let hashes: HashSet<ContentHash> =
+            collection.listing.files.iter().map(|file| file.hash).collect();
+        let mut files = self.entries.iter_below(directory).filter(|entry| entry.has_file());
+        files.all(|entry| matches!(entry.role, Role::Unrequested) && hashes.contains(&entry.hash))
             && self.iter_collections().all(|(_, other)| !other.directory.starts_with(directory))
     }
 

@@ -23,20 +23,17 @@ const RETRY_DELAY: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Document {
     Friends,
-    Downloads,
     UplinkRate,
     Usage,
     Mirror,
 }
 
 impl Document {
-    const ALL: [Self; 5] =
-        [Self::Friends, Self::Downloads, Self::UplinkRate, Self::Usage, Self::Mirror];
+    const ALL: [Self; 4] = [Self::Friends, Self::UplinkRate, Self::Usage, Self::Mirror];
 
     pub(crate) fn get_format(self) -> DocumentFormat {
         match self {
             Self::Friends => crate::friends::format::FORMAT,
-            Self::Downloads => crate::REQUESTS,
             Self::UplinkRate => "uplink".into(),
             Self::Mirror => vesna_store::MIRROR_CATALOG.into(),
             Self::Usage => "usage".into(),

@@ -3,29 +3,31 @@
 mod actions;
 mod collections;
 mod destination;
-mod format;
 mod jobs;
+mod links;
 mod lookups;
 mod queries;
 mod removal;
+mod renamed_directory;
+mod storage;
 
 use std::collections::HashSet;
-use std::path::Path;
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use vesna_downloads::{EditionFallback, EditionRank, Environment, StoredRequests};
+use vesna_downloads::StoredRequests;
 use vesna_proto::{ContentHash, DownloadStatus, FileInfo, StallReason, Time};
-use vesna_store::{Offer, Relocation};
+use vesna_store::DataDirectory;
 
-pub use self::format::REQUESTS;
 use self::jobs::Jobs;
+use self::links::LinkLookups;
 use self::lookups::Lookups;
 use self::queries::Queries;
 use self::removal::PendingRemoval;
 pub use self::removal::{CopyKind, DeleteOptions, DeletionPlan, OtherCopy, PlannedFile};
+use self::storage::RequestStorage;
+use crate::channel::Responder;
 use crate::context::Context;
-use crate::documents::Document;
 use crate::editions::FetchedCollections;
 use crate::{Download, DownloadState, Error};
 
@@ -37,9 +39,10 @@ const COPY_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 
 pub(crate) struct DownloadDriver {
     machine: vesna_downloads::Downloads,
-    environment: Environment,
+    storage: RequestStorage,
     fetched_collections: FetchedCollections,
     lookups: Lookups,
+    link_lookups: LinkLookups,
     queries: Queries,
     jobs: Jobs,
     removals: Vec<PendingRemoval>,
@@ -56,54 +59,25 @@ impl DownloadDriver {
     /// Restarts the requests that were running when the node stopped.
     pub(crate) fn load(
         context: &mut Context,
-        mut stored: StoredRequests,
-        data_directory: &Path,
+        stored: StoredRequests,
+        directory: DataDirectory,
         waker: Waker,
     ) -> Self {
-        let stored_environment = stored.environment.clone();
-        let mut environment = Environment {
-            data_directory: Some(data_directory.to_owned()),
-            has_lost_requests: stored.environment.has_lost_requests || stored.is_unused(),
-        };
-        let old_directory = stored_environment.data_directory.as_deref();
-        if let Some(relocation) = Relocation::from_requests(&stored, data_directory) {
-            stored.replace_paths(|path| relocation.find_new_path(path));
-            if context.protocol.storage().library().relocate_downloads(&relocation).is_err() {
-                // The next start repeats the relocation.
-                environment.data_directory = old_directory.map(Into::into);
-            }
-        }
-        if context
-            .protocol
-            .storage()
-            .library()
-            .record_found_files(&stored.list_found_paths())
-            .is_err()
-        {
-            // The next start repeats it.
-            environment.data_directory = None;
-        }
-        let is_unused = stored.is_unused();
-        stored.reserve_ids(context.protocol.storage().library().find_last_request_id());
-        let find_files = context.protocol.storage().library().index_completions();
-        let is_gone = context.protocol.storage().library().index_gone_completions();
-        let machine =
-            vesna_downloads::Downloads::restore(context.time, stored, find_files, is_gone);
+        let has_requests = stored.last_id > 0;
         let store = context.protocol.storage_mut();
-        environment.has_lost_requests &=
-            store.has_downloads_except(machine.iter_unfinished_hashes());
-        if !environment.has_lost_requests {
+        let records = store.download_records().list_downloads().into_iter().map(queries::to_record);
+        let machine = vesna_downloads::Downloads::restore(context.time, stored, records.collect());
+        // The partial downloads of a lost database wait for the user to repeat their requests.
+        if has_requests {
             store.discard_downloads_except(machine.iter_unfinished_hashes());
-        }
-        if environment != stored_environment && !is_unused {
-            context.documents.save_later(context.now, Document::Downloads);
         }
         let fetched_collections = FetchedCollections::new();
         // A crash may have come between the saves of the list and of the collections.
         fetched_collections.retain_directories(context, machine.list_collection_directories());
         let mut downloads = Self {
             machine,
-            environment,
+            storage: RequestStorage::new(directory, waker.clone()),
+            link_lookups: LinkLookups::new(),
             fetched_collections,
             lookups: Lookups::new(),
             queries: Queries::new(context.now),
@@ -115,14 +89,27 @@ impl DownloadDriver {
             removed_hashes: HashSet::new(),
         };
         downloads.restore_lookups(context);
-        downloads.reconcile_files(context);
         downloads
     }
 
-    pub(crate) fn to_stored(&self) -> StoredRequests {
-        let mut stored = self.machine.to_stored();
-        stored.environment = self.environment.clone();
-        stored
+    /// Blocks until every change is stored, for a shutdown.
+    pub(crate) fn commit_all(&mut self, now: Instant) {
+        self.machine.mark_progress_unstored();
+        self.storage.commit_all(now, &mut self.machine);
+    }
+
+    /// Sends a successful `result` when the requests would survive a power loss, and an error at once.
+    pub(crate) fn reply_after_commit<T: Send + 'static>(
+        &mut self,
+        context: &Context,
+        responder: Responder<T>,
+        result: Result<T, Error>,
+    ) {
+        if result.is_err() {
+            return responder.send(result);
+        }
+        self.storage
+            .run_after_commit(context.now, |committed| responder.send(committed.and(result)));
     }
 
     pub(crate) fn count_running(&self) -> usize {
@@ -153,47 +140,6 @@ impl DownloadDriver {
         self.get_downloads(context, ids)
     }
 
-    pub(crate) fn add_fallback(
-        &mut self,
-        context: &Context,
-        id: u64,
-        fallback: EditionFallback,
-    ) -> bool {
-        let hash = self.machine.get_download(id).ok().map(|download| download.hash);
-        let rank = hash.and_then(|hash| context.resolver.find_recent_rank(hash, &fallback.link));
-        let is_new = self.machine.add_fallback(id, fallback);
-        if let Some(rank) = rank {
-            self.machine.set_edition_rank(id, rank);
-        }
-        is_new
-    }
-
-    pub(crate) fn is_older_edition(
-        &self,
-        context: &Context,
-        id: u64,
-        hash: ContentHash,
-        link: &str,
-    ) -> bool {
-        let rank = context.resolver.find_recent_rank(hash, link);
-        rank.is_some_and(|rank| self.machine.is_older_edition(id, &rank))
-    }
-
-    pub(crate) fn list_fallbacks(&self) -> Vec<(u64, EditionFallback)> {
-        self.machine.list_fallbacks()
-    }
-
-    pub(crate) fn replace_hash(
-        &mut self,
-        context: &mut Context,
-        id: u64,
-        hash: ContentHash,
-        rank: EditionRank,
-    ) {
-        self.machine.replace_hash(context.time, id, hash, rank);
-        self.run_actions(context);
-    }
-
     pub(crate) fn get_download(&self, context: &Context, id: u64) -> Result<Download, Error> {
         Ok(self.annotate_download(context, self.machine.get_download(id)?))
     }
@@ -203,7 +149,12 @@ impl DownloadDriver {
         downloads.map(|download| self.annotate_download(context, download)).collect()
     }
 
-    /// Adds what the library and the protocol know of `download`.
+    pub(crate) fn list_cleared_downloads(&self, context: &Context) -> Vec<Download> {
+        let downloads = self.machine.list_cleared_downloads().into_iter();
+        downloads.map(|download| self.annotate_download(context, download)).collect()
+    }
+
+    /// Adds what the store and the protocol know of `download`.
     fn annotate_download(&self, context: &Context, mut download: Download) -> Download {
         // The protocol reports the latest break, but the user can act only on the missing entry.
         if let Some(StallReason::Broken(_)) = download.stall
@@ -213,15 +164,16 @@ impl DownloadDriver {
         }
         self.annotate_edition(context, &mut download);
         if download.state != DownloadState::Running {
-            let library = context.protocol.storage().library();
+            let store = context.protocol.storage();
             let paths = self.machine.iter_saved_paths(download.id);
-            for saved in paths.filter_map(|path| library.get_download(path)) {
+            for saved in paths.filter_map(|path| store.download_records().get_download(path)) {
                 download.saved_at_unix_s =
                     download.saved_at_unix_s.max(Some(saved.saved_at_unix_s));
-                download.is_in_library |= saved.offer == Offer::ByName;
-                if let Offer::ByHash { until_unix_s } = saved.offer {
+                if store.is_in_library(&saved) {
+                    download.is_in_library = true;
+                } else {
                     download.offered_until_unix_s =
-                        download.offered_until_unix_s.max(Some(until_unix_s));
+                        download.offered_until_unix_s.max(saved.offered_until_unix_s);
                 }
             }
             download.is_in_library &= download.offered_until_unix_s.is_none();
@@ -261,6 +213,7 @@ impl DownloadDriver {
             continuation(self, context);
         }
         self.advance_lookups(context);
+        self.advance_link_lookups(context);
         if self.library_check_time.take_if(|time| *time <= context.now).is_some() {
             let store = context.protocol.storage();
             self.machine
@@ -279,12 +232,15 @@ impl DownloadDriver {
         self.machine.handle_timeout(context.time, |hash| get_durable_status(context, hash));
         self.run_actions(context);
         self.run_due_queries(context);
+        self.storage.handle_timeout(context.now, &mut self.machine);
     }
 
     /// Returns the next timeouts on the monotonic clock and on the protocol's.
     pub(crate) fn poll_timeouts(&self) -> (Option<Instant>, Option<Time>) {
         let times = self.machine.poll_timeout().into_iter().chain(self.poll_lookup_timeout());
-        (self.queries.poll_timeout().into_iter().chain(self.library_check_time).min(), times.min())
+        let instants =
+            [self.queries.poll_timeout(), self.storage.poll_timeout(), self.library_check_time];
+        (instants.into_iter().flatten().min(), times.min())
     }
 }
 

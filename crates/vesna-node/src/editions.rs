@@ -20,7 +20,7 @@ pub use self::resolver::Resolved;
 pub(crate) use self::resolver::Resolver;
 use crate::channel::Responder;
 use crate::context::Context;
-use crate::{Announcement, Cause, EditionRank, Error, ErrorKind, Resolution, StableLink};
+use crate::{Announcement, Cause, Error, ErrorKind, Resolution, StableLink};
 
 /// The time in which the slowest lines fetch the largest collection.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(180);
@@ -159,20 +159,7 @@ impl Fetch {
     }
 }
 
-pub(crate) fn to_edition_rank(resolution: &Resolution) -> EditionRank {
-    EditionRank {
-        link: resolution.link.to_string(),
-        statement_serials: resolution.statements.iter().map(|statement| statement.serial).collect(),
-        serial: resolution.edition.as_ref().map_or(0, |edition| edition.serial),
-    }
-}
-
 impl Resolved {
-    /// Returns the rank of this result among the lookups of its link.
-    pub fn to_edition_rank(&self) -> EditionRank {
-        to_edition_rank(&self.resolution)
-    }
-
     /// Returns the newest edition, or why there is none.
     pub fn require_edition(&self) -> Result<&Announcement, Error> {
         let Self { resolution, is_online, .. } = self;

@@ -42,7 +42,7 @@ pub use config::{Config, DEFAULT_PORT};
 pub use content_link::{ContentLink, Link, LinkError};
 pub use context::get_unix_time;
 pub use deposits::{DepositPage, DepositStatus, OwnDeposit, StoredDeposit};
-pub use downloads::{CopyKind, DeleteOptions, DeletionPlan, OtherCopy, PlannedFile, REQUESTS};
+pub use downloads::{CopyKind, DeleteOptions, DeletionPlan, OtherCopy, PlannedFile};
 pub use editions::{EditionListing, FollowStatus, ListedFile, Resolved};
 pub use error::{Cause, Error, ErrorKind};
 pub use event::{CircuitBreak, Event, ShareProgress};
@@ -59,9 +59,8 @@ pub use searches::{
 pub use series::{Gap, NextEpisode, find_next_episode};
 pub use status::{PortMapping, Status, TrafficSample};
 pub use vesna_downloads::{
-    CollectionSummary, Download, DownloadFailure, DownloadState, EditionFallback, EditionRank,
-    FailureCause, FallbackSelection, Label, Membership, NewRequest, Presence, Removal, Selection,
-    StoredRequests,
+    CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Label, Membership,
+    NewRequest, Presence, Removal, Selection,
 };
 pub use vesna_link::Transport;
 pub use vesna_proto::deposit::{

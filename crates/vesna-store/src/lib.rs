@@ -21,6 +21,7 @@ mod lru;
 mod mirror;
 mod panic;
 mod platform;
+mod requests;
 mod store;
 mod tree_file;
 

@@ -24,6 +24,7 @@ pub(crate) struct Client {
     fetches: BTreeMap<Id, FetchState>,
     /// The node's own state machine. Its list counts as stored after every change.
     downloads: Downloads,
+    stored_requests: StoredRequests,
     next_timeout: Duration,
 }
 
@@ -52,7 +53,8 @@ impl Client {
             op_by_search: HashMap::default(),
             seen_results: HashSet::default(),
             fetches: BTreeMap::new(),
-            downloads: Downloads::new(Time::ZERO, StoredRequests::default()),
+            downloads: Downloads::default(),
+            stored_requests: StoredRequests::default(),
             next_timeout: Duration::MAX,
         }
     }
@@ -104,13 +106,17 @@ impl Client {
     /// Resumes the downloads, as a node does from its disk when it starts.
     pub(crate) fn handle_restart(&mut self, session: &mut Session) {
         self.op_by_search.clear();
-        self.downloads = Downloads::new(session.uptime, self.downloads.to_stored());
+        self.stored_requests.apply_changes(self.downloads.take_changes());
+        // No scenario asks about a completed download again, so none needs its record.
+        self.downloads =
+            Downloads::restore(session.uptime, self.stored_requests.clone(), Vec::new());
         self.run_actions(session);
     }
 
     /// Fails the downloads, of which a wiped node knows nothing.
     pub(crate) fn handle_wipe(&mut self, now: Duration) {
-        self.downloads = Downloads::new(Time::ZERO, StoredRequests::default());
+        self.downloads = Downloads::default();
+        self.stored_requests = StoredRequests::default();
         for op in self.list_ops(|fetch| fetch.search_time.is_none()) {
             self.record_failure(now, op, "the node was wiped");
         }

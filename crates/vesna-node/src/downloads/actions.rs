@@ -4,9 +4,9 @@ use vesna_downloads::{Action, Change, DownloadFailure, FailureCause, SaveError};
 use vesna_proto::ContentHash;
 use vesna_store::DownloadEvent;
 
+use super::storage::LAZY_COMMIT_DELAY;
 use super::{DownloadDriver, get_durable_status};
 use crate::context::Context;
-use crate::documents::Document;
 use crate::{Download, Error, Event};
 
 impl DownloadDriver {
@@ -37,15 +37,15 @@ impl DownloadDriver {
                 self.copy_status(context, hash);
                 context.protocol.stop_download(context.time, &hash);
             }
-            Action::Publish { target, size, needs_stored_list: false } => {
+            Action::Publish { target, size, needs_stored_request: false } => {
                 store.publish_download(target, size);
             }
-            Action::Publish { target, size, needs_stored_list: true } => {
-                // If the list cannot be stored, the file is still saved.
+            Action::Publish { target, size, needs_stored_request: true } => {
+                // If the request cannot be stored, the file is still saved.
                 let publish = self.jobs.create_callback(move |_, context, _| {
                     context.protocol.storage_mut().publish_download(target, size);
                 });
-                context.documents.run_after_save(context.now, Document::Downloads, publish);
+                self.storage.run_after_commit(context.now, publish);
             }
             Action::DiscardPartial(hash) => {
                 self.imported_hashes.remove(&hash);
@@ -54,18 +54,16 @@ impl DownloadDriver {
             Action::Remove { id, hash, file, deletion } => {
                 store.remove_download(id, hash, file, deletion);
             }
-            Action::MoveFiles(moves) => store.move_downloads(moves),
-            Action::CheckNames(check) => store.check_signed_names(check),
             Action::ReserveDirectory(path) => store.reserve_directory(path),
             Action::ReleaseDirectory(path) => self.release_directory(context, &path),
             Action::StoreEdition(id) => {
                 let start_members = self.jobs.create_callback(move |downloads, context, _| {
                     downloads.machine.handle_edition_stored(context.time, id);
                 });
-                context.documents.run_after_save(context.now, Document::Downloads, start_members);
+                self.storage.run_after_commit(context.now, start_members);
             }
-            Action::StoreList { extra_delay } => {
-                context.documents.save_later(context.now + extra_delay, Document::Downloads);
+            Action::StoreRequests { extra_delay } => {
+                self.storage.schedule_commit(context.now + LAZY_COMMIT_DELAY + extra_delay);
             }
             Action::Notify(change, download) => {
                 if change == Change::Removed {
@@ -93,19 +91,10 @@ impl DownloadDriver {
                 self.machine.handle_published(context.time, id, result.map_err(to_save_error));
             }
             DownloadEvent::CollectionRead { id, collection, content, vacant_directory } => {
-                self.open_collection(context, id, collection, content, vacant_directory);
+                self.handle_collection_read(context, id, collection, content, vacant_directory);
             }
-            DownloadEvent::Moved(results) => {
-                let to_failure = |error| DownloadFailure::SaveFailed(to_failure_cause(error));
-                let results = results.into_iter();
-                let results =
-                    results.map(|(file_move, result)| (file_move, result.map_err(to_failure)));
-                self.machine.handle_moved(context.time, results.collect());
-            }
-            DownloadEvent::Checked => self.finish_check(context),
-            DownloadEvent::NamesChecked(check, conflicting_path) => {
-                self.machine.handle_names_checked(context.time, check, conflicting_path);
-            }
+            DownloadEvent::RecordsChanged(changes) => self.handle_record_changes(context, changes),
+            DownloadEvent::Checked => self.queries.finish_check(),
             DownloadEvent::Removed { id, result } => {
                 self.handle_removed(context, id, result.map_err(Error::from));
             }

@@ -1,30 +1,31 @@
 //! Passes collections from the store to the state machine.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use vesna_downloads::{CollectionListing, CollectionOrigin, Label, Member, Target, TargetKind};
+use vesna_downloads::{CollectionOrigin, Listing, NewEdition, Target, TargetKind};
 use vesna_proto::{ContentHash, FileInfo, StallReason};
-use vesna_store::{Collection, CollectionMember, sanitize_path};
+use vesna_store::Collection;
 
 use super::DownloadDriver;
 use super::actions::to_failure_cause;
 use super::lookups::Lookup;
 use crate::context::Context;
-use crate::editions::to_edition_rank;
 use crate::{Download, EditionStatus, Resolution};
 
 /// The content of the request `id`, which the state machine has not been given yet.
 pub(super) struct ReadCollection {
     pub(super) id: u64,
+    pub(super) hash: ContentHash,
     collection: Collection,
+    listing: Arc<Listing>,
     content: Vec<u8>,
-    pub(super) vacant_directory: PathBuf,
+    vacant_directory: PathBuf,
 }
 
 impl DownloadDriver {
-    /// Requests the members of `collection`, the content of `id`. An edition that would replace
-    /// another, opened or only requested, waits for the lookup of its link.
-    pub(super) fn open_collection(
+    /// Opens `collection`, the content of `id`, once the files of its earlier editions are checked.
+    pub(super) fn handle_collection_read(
         &mut self,
         context: &mut Context,
         id: u64,
@@ -32,20 +33,30 @@ impl DownloadDriver {
         content: Vec<u8>,
         vacant_directory: PathBuf,
     ) {
-        let (hash, link) = (ContentHash::from_content(&content), collection.to_stable_link());
-        let read = ReadCollection { id, collection, content, vacant_directory };
-        let Some(link) = link else { return self.accept_collection(context, read, None) };
-        let replaces_request = !self.machine.list_replaceable_ids(id, &link.to_string()).is_empty();
-        // The edition of that request may be newer than a recent result.
-        let recent = context.resolver.find_recent(&hash, &link).filter(|_| !replaces_request);
-        if let Some(resolution) = recent.cloned() {
+        let (hash, listing) = (ContentHash::from_content(&content), collection.to_listing().into());
+        let read = ReadCollection { id, hash, collection, listing, content, vacant_directory };
+        self.run_query(context, None, |downloads, context| {
+            downloads.adopt_renamed_directory(context, read);
+            downloads.run_actions(context);
+        });
+    }
+
+    /// Opens `read`. An edition that would take over another's directory waits for the lookup of its link.
+    pub(super) fn open_collection(&mut self, context: &mut Context, read: ReadCollection) {
+        let hash = read.hash;
+        let Some(link) = read.collection.to_stable_link() else {
+            return self.accept_collection(context, read, None);
+        };
+        if let Some(resolution) = context.resolver.find_recent(&hash, &link).cloned() {
             self.accept_collection(context, read, Some(&resolution));
             return self.save_lookup(context, hash, resolution);
         }
-        let listing = self.build_listing(context, &read, None);
-        if listing.origin != CollectionOrigin::Local
-            && (replaces_request
-                || self.machine.replaces_edition(id, &listing, &read.vacant_directory))
+        let edition = self.build_edition(context, &read, None);
+        let earlier = self.machine.find_earlier_edition(read.id, &edition);
+        let earlier_hash =
+            earlier.and_then(|id| self.machine.find_listing(id)).map(|(hash, _)| hash);
+        if edition.origin != CollectionOrigin::Local
+            && earlier_hash.is_some_and(|earlier| earlier != hash)
         {
             return self.start_lookup(context, (hash, link), Some(read));
         }
@@ -60,60 +71,31 @@ impl DownloadDriver {
         read: ReadCollection,
         resolution: Option<&Resolution>,
     ) {
-        let listing = self.build_listing(context, &read, resolution);
-        let ReadCollection { id, collection, content, vacant_directory } = read;
-        let hash = ContentHash::from_content(&content);
-        if let Some(resolution @ Resolution { link, edition: Some(newest), .. }) = resolution
-            && newest.hash == hash
-        {
-            for waiting_id in self.machine.list_replaceable_ids(id, &link.to_string()) {
-                self.machine.replace_hash(
-                    context.time,
-                    waiting_id,
-                    hash,
-                    to_edition_rank(resolution),
-                );
-            }
-        }
-        let is_reloaded = self.machine.find_edition(id).is_some();
-        let directory = self.machine.handle_collection(context.time, id, listing, vacant_directory);
-        if let Some(directory) = directory {
-            if let Some(link) = collection.to_stable_link().filter(|_| !is_reloaded) {
-                self.machine.discard_fallbacks(id, &link.to_string());
-            }
-            self.machine.set_needs_lookup(hash, collection.publisher_key.is_some());
-            self.fetched_collections.keep_collection(context, directory, content);
+        let edition = self.build_edition(context, &read, resolution);
+        if let Some(directory) = self.machine.handle_collection(context.time, read.id, edition) {
+            self.fetched_collections.keep_collection(context, directory, read.content);
         }
     }
 
-    fn build_listing(
+    pub(super) fn build_edition(
         &self,
         context: &Context,
-        ReadCollection { id, collection, .. }: &ReadCollection,
+        read: &ReadCollection,
         resolution: Option<&Resolution>,
-    ) -> CollectionListing {
+    ) -> NewEdition {
+        let collection = &read.collection;
         let is_key_retired = collection.to_stable_link().is_some_and(|link| {
             context.protocol.storage().library().is_key_retired(&link, collection.serial)
                 || resolution.is_some_and(|resolution| resolution.is_key_retired(link.key))
         });
-        let members = Vec::from_iter(collection.members.iter().cloned().map(to_member));
-        let sanitized_files = (members.iter().zip(&collection.members))
-            .map(|(Member { label, .. }, listed)| {
-                (sanitize_path(&label.directory, &label.name), listed)
-            })
-            .filter_map(|(path, listed)| (path != listed.path).then_some((path, listed.hash)))
-            .collect();
-        CollectionListing {
-            origin: match self.find_origin(context, *id, collection) {
+        NewEdition {
+            listing: read.listing.clone(),
+            origin: match find_origin(context, read) {
                 CollectionOrigin::KnownPublisher if is_key_retired => CollectionOrigin::Stranger,
                 origin => origin,
             },
-            title: collection.title.clone(),
-            publisher_key: collection.publisher_key.map(|key| key.to_string()),
-            serial: collection.serial,
             is_key_retired,
-            members,
-            sanitized_files,
+            vacant_directory: read.vacant_directory.clone(),
         }
     }
 
@@ -122,21 +104,6 @@ impl DownloadDriver {
         context.protocol.storage().release_directory(directory);
         self.fetched_collections
             .retain_directories(context, self.machine.list_collection_directories());
-    }
-
-    fn find_origin(&self, context: &Context, id: u64, collection: &Collection) -> CollectionOrigin {
-        let store = context.protocol.storage();
-        let is_known = |key| store.library().find_publisher_name(key).is_some();
-        let hash = self.machine.get_download(id).ok().map(|download| download.hash);
-        if hash.is_some_and(|hash| store.library().is_own_collection(&hash)) {
-            CollectionOrigin::Local
-        } else if let Some(origin) = hash.and_then(|hash| find_copy_origin(context, hash)) {
-            origin
-        } else if collection.publisher_key.is_some_and(is_known) {
-            CollectionOrigin::KnownPublisher
-        } else {
-            CollectionOrigin::Stranger
-        }
     }
 
     /// Discards the hits for `hash` if only another's collection requests it. Without a locator, its
@@ -171,12 +138,11 @@ impl DownloadDriver {
             download.stall =
                 Some(if is_online { StallReason::Searching } else { StallReason::Offline });
         }
-        let id = download.member_of.map_or(download.id, |membership| membership.id);
-        let (hash, link, serial) = self.find_edition(id)?;
+        let (hash, link, serial) = self.find_edition(download.id)?;
         let library = context.protocol.storage().library();
         match library.get_edition_status(&link, serial) {
+            EditionStatus::Current if !self.machine.is_in_newest_edition(download.id) => {}
             EditionStatus::Current => {
-                self.machine.find_publisher_key(download.id)?;
                 let name = library.find_publisher_name(link.key)?;
                 if self.machine.needs_lookup(hash) {
                     let summary = download.collection.as_mut()?;
@@ -206,10 +172,16 @@ pub(super) fn find_copy_origin(context: &Context, hash: ContentHash) -> Option<C
     }
 }
 
-fn to_member(CollectionMember { path, size, hash }: CollectionMember) -> Member {
-    let (directory, name) = path.rsplit_once('/').unwrap_or(("", &path));
-    Member {
-        hash,
-        label: Label { name: name.into(), directory: directory.into(), size: Some(size) },
+fn find_origin(context: &Context, read: &ReadCollection) -> CollectionOrigin {
+    let library = context.protocol.storage().library();
+    let is_known = |key| library.find_publisher_name(key).is_some();
+    if library.is_own_collection(&read.hash) {
+        CollectionOrigin::Local
+    } else if let Some(origin) = find_copy_origin(context, read.hash) {
+        origin
+    } else if read.collection.publisher_key.is_some_and(is_known) {
+        CollectionOrigin::KnownPublisher
+    } else {
+        CollectionOrigin::Stranger
     }
 }

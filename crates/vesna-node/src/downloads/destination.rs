@@ -11,7 +11,6 @@ use super::DownloadDriver;
 use super::jobs::JobKind;
 use crate::channel::Responder;
 use crate::context::Context;
-use crate::documents::Document;
 use crate::error::check_path;
 use crate::error::downloads::DownloadCommandError;
 use crate::{Download, Error};
@@ -24,9 +23,10 @@ impl DownloadDriver {
     pub(crate) fn start_downloads(
         &mut self,
         context: &Context,
-        requests: Vec<NewRequest>,
+        mut requests: Vec<NewRequest>,
         responder: Responder<Vec<Download>>,
     ) {
+        requests.iter_mut().for_each(|request| self.resolve_collection_directory(request));
         let repetition_flags =
             Vec::from_iter(requests.iter().map(|request| self.machine.is_requested(request)));
         let store = context.protocol.storage();
@@ -37,17 +37,18 @@ impl DownloadDriver {
                 Ok(checked) => checked,
                 Err(error) => return responder.send(Err(error)),
             };
-            // A repeated request and a new edition depend on what has become of the saved files.
-            downloads.run_query(context, None, |downloads, context| {
+            let is_repeated =
+                requests.iter().any(|request| downloads.machine.is_requested(request));
+            let add_requests = |downloads: &mut Self, context: &mut Context| {
                 let result = downloads.add_requests(context, requests, files);
-                context.documents.reply_after_save(
-                    context.now,
-                    Document::Downloads,
-                    responder,
-                    result,
-                );
-            });
-            downloads.run_due_queries(context);
+                downloads.reply_after_commit(context, responder, result);
+            };
+            // The work of a repeated request depends on what has become of its files.
+            if is_repeated {
+                downloads.run_query(context, None, add_requests);
+            } else {
+                add_requests(downloads, context);
+            }
         });
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Anyone can pass on the hash link of an edition that is superseded, or that a seized key has
 //! signed. So until a lookup has succeeded, an edition takes over no files of an earlier one, and
-//! until its result is stored, the edition is not verified. The list of downloads stores that a
+//! until its result is stored, the edition is not verified. Its request stores that a
 //! lookup is due, so a restart or a failure only postpones it.
 
 use std::collections::HashMap;
@@ -62,10 +62,11 @@ impl DownloadDriver {
         }
     }
 
-    /// Returns the hash, the stable link and the serial of the signed collection `id`.
+    /// Returns the hash, the stable link and the serial of the signed collection that `id` is or belongs to.
     pub(super) fn find_edition(&self, id: u64) -> Option<(ContentHash, StableLink, u64)> {
-        let (hash, key, title, serial) = self.machine.find_edition(id)?;
-        Some((hash, StableLink::new(PublisherKey::from_stored(key)?, title), serial))
+        let (hash, listing) = self.machine.find_listing(id)?;
+        let key = PublisherKey::from_stored(listing.publisher_key.as_ref()?)?;
+        Some((hash, StableLink::new(key, &listing.title), listing.serial))
     }
 
     /// Looks up `link`, the stable link of the collection `hash`, and then opens `waiting`.
@@ -104,7 +105,7 @@ impl DownloadDriver {
                 }
                 (Stage::Saving, true, None) => {
                     downloads.lookups.remove(&hash);
-                    downloads.machine.set_needs_lookup(hash, false);
+                    downloads.machine.handle_lookup_stored(hash);
                 }
                 _ => {}
             }
@@ -134,8 +135,10 @@ impl DownloadDriver {
             self.machine.list_targets(hash).iter().all(|target| target.id != waiting.id)
         };
         if let Some(stopped) = lookup.waiting.take_if(is_stopped) {
-            self.machine.skip_collection(context.time, hash, stopped.vacant_directory);
+            // This only releases its directory.
+            self.accept_collection(context, stopped, None);
         }
+        let Some(lookup) = self.lookups.get_mut(&hash) else { return };
         let Context { resolver, protocol, time: now, .. } = context;
         match lookup.stage {
             Stage::Due(_) if lookup.waiting.is_none() && !self.machine.needs_lookup(hash) => {

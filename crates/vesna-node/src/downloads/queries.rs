@@ -1,16 +1,15 @@
 //! Answers questions about downloads only when the answer is true of the disk.
 //!
-//! A query waits for the library to check the completed files, which the user may have deleted.
+//! A query waits for the store to check the completed files, which the user may have deleted.
 //! After a start it also waits for the stored chunks to be counted: the figures that a crash has
 //! left in the list are older than those that clients saw before it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use vesna_downloads::{FileChange, Presence, SavedFile};
-use vesna_proto::ContentHash;
+use vesna_downloads::FileRecord;
 use vesna_proto::terms::{Query as SearchQuery, Rank};
-use vesna_store::{DownloadChange, Output, RecordedFileList, SavedDownload};
+use vesna_store::{DownloadChange, RecordedFileList, SavedDownload};
 
 use super::DownloadDriver;
 use super::jobs::JobKind;
@@ -22,6 +21,9 @@ use crate::context::Context;
 /// answer is better than none.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// How often the files are checked without a query, so that the record of a deleted one is erased.
+const CHECK_INTERVAL: Duration = Duration::from_secs(30);
+
 type Answer = Box<dyn FnOnce(&mut DownloadDriver, &mut Context)>;
 
 pub(super) struct Queries {
@@ -29,6 +31,7 @@ pub(super) struct Queries {
     started_check_count: u64,
     ended_check_count: u64,
     start_time: Instant,
+    next_check_time: Instant,
 }
 
 struct Query {
@@ -40,11 +43,26 @@ struct Query {
 
 impl Queries {
     pub(super) fn new(start_time: Instant) -> Self {
-        Self { waiting: VecDeque::new(), started_check_count: 0, ended_check_count: 0, start_time }
+        Self {
+            waiting: VecDeque::new(),
+            started_check_count: 0,
+            ended_check_count: 0,
+            start_time,
+            next_check_time: start_time,
+        }
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
-        self.waiting.front().map(|query| query.deadline)
+        let check_time = Some(self.next_check_time).filter(|_| !self.is_checking());
+        self.waiting.front().map(|query| query.deadline).into_iter().chain(check_time).min()
+    }
+
+    pub(super) fn finish_check(&mut self) {
+        self.ended_check_count += 1;
+    }
+
+    fn is_checking(&self) -> bool {
+        self.started_check_count > self.ended_check_count
     }
 }
 
@@ -64,14 +82,15 @@ impl DownloadDriver {
     }
 
     pub(super) fn run_due_queries(&mut self, context: &mut Context) {
-        let Queries { started_check_count, ended_check_count, start_time, .. } = self.queries;
-        if started_check_count == ended_check_count
-            && self.queries.waiting.iter().any(|query| query.check_count > ended_check_count)
-        {
-            self.queries.started_check_count += 1;
-            context.protocol.storage().check_downloads(Vec::new());
-        }
+        let Queries { ended_check_count, start_time, next_check_time, .. } = self.queries;
         let now = context.now;
+        let is_awaited =
+            self.queries.waiting.iter().any(|query| query.check_count > ended_check_count);
+        if !self.queries.is_checking() && (is_awaited || next_check_time <= now) {
+            self.queries.started_check_count += 1;
+            self.queries.next_check_time = now + CHECK_INTERVAL;
+            context.protocol.storage().check_downloads();
+        }
         let is_recovering = now < start_time + QUERY_TIMEOUT && self.machine.is_recovering();
         let is_due = |query: &mut Query| {
             query.deadline <= now || (query.check_count <= ended_check_count && !is_recovering)
@@ -81,109 +100,17 @@ impl DownloadDriver {
         }
     }
 
-    /// Ends a check of the files, once the directories of the collections are checked too.
-    pub(super) fn finish_check(&mut self, context: &Context) {
-        let mut directories = self.machine.list_retaining_directories();
-        let mut renames = self.machine.list_directory_renames();
-        let mut checks = self.machine.list_directory_checks();
-        if directories.is_empty() && renames.is_empty() && checks.is_empty() {
-            self.machine.set_absent_directories(&BTreeSet::new());
-            return self.queries.ended_check_count += 1;
-        }
-        let library = context.protocol.storage().library().clone();
-        let check_directories = move || {
-            checks.retain(|check| {
-                Output::is_directory_absent(&check.directory, check.mount_point.as_deref())
-                    && library.has_download_disk(&check.member_path)
-            });
-            directories.retain(|(_, path, mount_point)| {
-                Output::is_directory_deleted(path, mount_point.as_deref())
-            });
-            renames.retain(Output::is_directory_renamed);
-            (directories, renames, BTreeSet::from_iter(checks.iter().map(|check| check.id)))
-        };
-        self.jobs.submit(
-            JobKind::Directories,
-            check_directories,
-            |downloads, context, (deleted, renames, absent_ids)| {
-                downloads.machine.set_absent_directories(&absent_ids);
-                for rename in renames {
-                    if downloads.machine.handle_directory_rename(&rename) {
-                        downloads.fetched_collections.move_collection(
-                            context,
-                            rename.old_directory,
-                            rename.directory,
-                        );
-                    }
-                }
-                for (id, ..) in deleted {
-                    downloads.machine.handle_directory_deletion(context.time, id);
-                }
-                downloads.queries.ended_check_count += 1;
-                downloads.run_actions(context);
-            },
-        );
-    }
-
-    /// Makes the stored list and the library's records agree, after a crash or an upgrade.
-    pub(super) fn reconcile_files(&mut self, context: &Context) {
-        let store = context.protocol.storage();
-        let listed_files = self.machine.list_saved_files();
-        let to_change = |(file, hash): &(SavedFile, ContentHash)| {
-            let (hash, saved) = (*hash, store.library().get_download(&file.path));
-            let presence = saved.map_or(Presence::Present, |saved| {
-                if saved.content.matches_hash(hash) { saved.presence } else { Presence::Gone }
-            });
-            let matches_hash = Box::new(move |other| other == hash);
-            let (old_path, file) = (file.path.clone(), file.clone());
-            FileChange {
-                old_path,
-                file,
-                presence,
-                has_directory: false,
-                matches_latest_hash: matches_hash.clone(),
-                matches_hash,
-            }
-        };
-        let changes = Vec::from_iter(listed_files.iter().map(to_change));
-        self.machine.handle_file_changes(context.time, &changes);
-        self.queries.started_check_count += 1;
-        store.check_downloads(listed_files);
-    }
-
-    /// Handles [`vesna_store::Event::DownloadsChanged`].
-    pub(crate) fn handle_file_changes(
+    pub(super) fn handle_record_changes(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         changes: Vec<DownloadChange>,
     ) {
-        let mut file_changes = Vec::new();
-        for DownloadChange { path: old_path, download, has_directory } in changes {
-            match download {
-                Some(SavedDownload { file, presence, content, .. }) => {
-                    let matches_hash = Box::new(move |hash| content.matches_hash(hash));
-                    let latest = context.protocol.storage().library().get_download(&file.path);
-                    let latest_content = latest.map(|latest| latest.content);
-                    let matches_latest_hash = Box::new(move |hash| {
-                        latest_content.is_some_and(|latest| latest.matches_hash(hash))
-                    });
-                    file_changes.push(FileChange {
-                        old_path,
-                        file,
-                        presence,
-                        has_directory,
-                        matches_hash,
-                        matches_latest_hash,
-                    });
-                }
-                None => self.machine.handle_file_expiry(context.time, &old_path),
-            }
-        }
-        self.machine.handle_file_changes(context.time, &file_changes);
-        self.run_actions(context);
+        let changes =
+            changes.into_iter().map(|change| (change.path, change.download.map(to_record)));
+        self.machine.handle_record_changes(context.time, changes.collect());
     }
 
-    /// Replies with the requests that a search for `text` would find, oldest first.
+    /// Replies with the entries that a search for `text` would find, cleared or not, oldest first.
     pub(crate) fn find_downloads(&self, text: String, responder: Responder<Vec<Download>>) {
         let mut descriptions = self.machine.list_descriptions();
         let find_matches = move || {
@@ -210,4 +137,8 @@ impl DownloadDriver {
         let list_files = move || library.list_recorded_files();
         self.jobs.submit(JobKind::Wipe, list_files, |_, _, files| responder.send(Ok(files)));
     }
+}
+
+pub(super) fn to_record(SavedDownload { file, hash, presence, .. }: SavedDownload) -> FileRecord {
+    FileRecord { file, hash, presence }
 }

@@ -42,18 +42,6 @@ impl FetchedCollections {
         });
     }
 
-    /// Records that the user has renamed `old_directory`, which has a collection, to `directory`.
-    pub(crate) fn move_collection(
-        &self,
-        context: &Context,
-        old_directory: PathBuf,
-        directory: PathBuf,
-    ) {
-        self.submit_job(context, move |library| {
-            library.move_fetched_collection(&old_directory, &directory)
-        });
-    }
-
     /// Erases the collections that are in none of `directories`, unless their files are shared.
     pub(crate) fn retain_directories(&self, context: &Context, directories: Vec<PathBuf>) {
         self.submit_job(context, move |library| library.retain_fetched_collections(&directories));

@@ -10,9 +10,6 @@ use std::time::Duration;
 use vesna_proto::{ContentHash, FileInfo, LinkId, Protocol, SearchId, SearchState, Time};
 use vesna_store::{Announcement, Resolution, StableLink, Store};
 
-use super::to_edition_rank;
-use crate::EditionRank;
-
 /// With half of the network offline, 95% of the hits take less than 5.5 s.
 const ROUND_DURATION: Duration = Duration::from_secs(8);
 
@@ -113,14 +110,6 @@ impl Resolver {
             |found: &Announcement| found.hash == *hash && found.to_stable_link() == *link;
         let mut results = self.recent.iter().map(|(_, resolution)| resolution);
         results.rfind(|result| result.edition.as_ref().is_some_and(is_match))
-    }
-
-    /// Returns the rank of the latest recent lookup of `link` that has found the edition `hash`.
-    pub(crate) fn find_recent_rank(&self, hash: ContentHash, link: &str) -> Option<EditionRank> {
-        let results = self.recent.iter().rev().map(|(_, resolution)| resolution);
-        (results.filter(|result| result.edition.as_ref().is_some_and(|found| found.hash == hash)))
-            .map(to_edition_rank)
-            .find(|rank| rank.link == link)
     }
 
     pub(crate) fn handle_search_result(&mut self, id: SearchId, file: &FileInfo) {

@@ -36,6 +36,7 @@ impl Cause for RequestError {
     fn kind(&self) -> ErrorKind {
         match self {
             Self::TooManyDownloads { .. } => ErrorKind::Busy,
+            Self::RetractedFile { .. } => ErrorKind::Conflict,
             Self::UnknownDownload { .. } | Self::UnknownMember { .. } => ErrorKind::NotFound,
         }
     }

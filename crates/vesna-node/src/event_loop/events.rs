@@ -119,9 +119,6 @@ impl EventLoop {
         let context = &mut self.context;
         while let Some(event) = context.protocol.storage_mut().poll_event() {
             match event {
-                StoreEvent::DownloadsChanged(changes) => {
-                    self.downloads.handle_file_changes(context, changes);
-                }
                 StoreEvent::LibraryChanged => {
                     self.deposits.handle_library_change();
                     self.downloads.handle_library_change(context.now);

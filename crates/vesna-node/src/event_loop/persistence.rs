@@ -50,7 +50,7 @@ impl EventLoop {
             vesna_store::Error::NotInitialized { path: directory.path().to_owned() }
         })?;
         let friends = directory.load(Document::Friends.get_format())?.unwrap_or_default();
-        let requests = directory.load(Document::Downloads.get_format())?.unwrap_or_default();
+        let requests = directory.load_requests()?;
         // The rate is a hint, and lost route keys cost routes only, so neither stops the node.
         let uplink_rate: Option<u64> =
             directory.load(Document::UplinkRate.get_format()).ok().flatten();
@@ -78,7 +78,7 @@ impl EventLoop {
         let mut context = Context { now, time, rng, protocol, resolver, links, documents, events };
         let mirror = Mirror::new(&mut context, subscription);
         let downloads =
-            DownloadDriver::load(&mut context, requests, directory.path(), waker.clone());
+            DownloadDriver::load(&mut context, requests, directory.clone(), waker.clone());
 
         let mut node = Self {
             context,
@@ -122,9 +122,7 @@ impl EventLoop {
         self.count_traffic();
         self.context.save_later(Document::Usage);
         self.friends.save_presence(&mut self.context);
-        if self.downloads.count_running() > 0 {
-            self.context.save_later(Document::Downloads);
-        }
+        self.downloads.commit_all(self.context.now);
         for document in self.context.documents.list_unsaved() {
             self.start_save(document);
         }
@@ -164,7 +162,6 @@ impl EventLoop {
         let Context { documents, links, .. } = &mut self.context;
         match document {
             Document::Friends => documents.write_snapshot(document, self.friends.to_document()),
-            Document::Downloads => documents.write_snapshot(document, self.downloads.to_stored()),
             Document::Mirror => documents.write_snapshot(document, self.mirror.to_document()),
             Document::Usage => documents.write_snapshot(document, self.quota.to_document()),
             Document::UplinkRate => {

@@ -8,12 +8,11 @@ use vesna_store::RecordedFileList;
 use crate::channel::Responder;
 use crate::command::Command;
 use crate::context::Context;
-use crate::documents::Document;
 use crate::downloads::DownloadDriver;
 use crate::error::downloads::DownloadCommandError;
 use crate::{
-    ContentReader, DeleteOptions, DeletionPlan, Download, EditionFallback, EditionRank, Error,
-    Handle, NewRequest, OtherCopy, Removal, Reply,
+    ContentReader, DeleteOptions, DeletionPlan, Download, Error, Handle, NewRequest, OtherCopy,
+    Removal, Reply,
 };
 
 impl Handle {
@@ -58,7 +57,14 @@ impl Handle {
         self.query_downloads(None, |downloads, context| Ok(downloads.list_downloads(context)))
     }
 
-    /// Returns the requests that a search for `text` would find, oldest first.
+    /// Returns the saved files that have been taken off the list.
+    pub fn list_cleared_downloads(&self) -> Reply<Vec<Download>> {
+        self.query_downloads(None, |downloads, context| {
+            Ok(downloads.list_cleared_downloads(context))
+        })
+    }
+
+    /// Returns the downloads that a search for `text` would find, cleared or not, oldest first.
     pub fn find_downloads(&self, text: String) -> Reply<Vec<Download>> {
         self.run_when_current(None, |downloads, _, responder| {
             downloads.find_downloads(text, responder)
@@ -67,45 +73,11 @@ impl Handle {
 
     /// Pauses the requests `ids`, and returns them.
     pub fn pause_downloads(&self, ids: Vec<u64>) -> Reply<Vec<Download>> {
-        self.call_and_save(Command::Downloads, Document::Downloads, move |downloads, context| {
-            downloads.pause_downloads(context, &ids)
-        })
-    }
-
-    /// Stores `fallback` until the collection of the request `id` arrives. Returns whether it is new.
-    pub fn add_edition_fallback(&self, id: u64, fallback: EditionFallback) -> Reply<bool> {
-        self.call_and_save(Command::Downloads, Document::Downloads, move |downloads, context| {
-            Ok(downloads.add_fallback(context, id, fallback))
-        })
-    }
-
-    /// Returns whether `hash`, a recent result for `link`, is older than the edition that `id` waits for.
-    pub fn is_older_edition(&self, id: u64, hash: ContentHash, link: String) -> Reply<bool> {
         self.request(|responder| {
-            Command::Downloads(Box::new(move |driver, context| {
-                responder.send(Ok(driver.is_older_edition(context, id, hash, &link)))
+            Command::Downloads(Box::new(move |downloads, context| {
+                let result = downloads.pause_downloads(context, &ids);
+                downloads.reply_after_commit(context, responder, result);
             }))
-        })
-    }
-
-    /// Returns each stored fallback with the ID of its request.
-    pub fn list_edition_fallbacks(&self) -> Reply<Vec<(u64, EditionFallback)>> {
-        self.request(|responder| {
-            Command::Downloads(Box::new(|driver, _| responder.send(Ok(driver.list_fallbacks()))))
-        })
-    }
-
-    /// Makes `id` a request for the edition `hash`, if it still waits for its collection and
-    /// `rank` is not that of an older edition.
-    pub fn replace_requested_edition(
-        &self,
-        id: u64,
-        hash: ContentHash,
-        rank: EditionRank,
-    ) -> Reply<()> {
-        self.call_and_save(Command::Downloads, Document::Downloads, move |downloads, context| {
-            downloads.replace_hash(context, id, hash, rank);
-            Ok(())
         })
     }
 
@@ -113,7 +85,7 @@ impl Handle {
     pub fn resume_downloads(&self, ids: Vec<u64>) -> Reply<Vec<Download>> {
         self.run_when_current(None, move |downloads, context, responder| {
             let result = downloads.resume_downloads(context, &ids);
-            context.documents.reply_after_save(context.now, Document::Downloads, responder, result);
+            downloads.reply_after_commit(context, responder, result);
         })
     }
 

@@ -10,13 +10,12 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use vesna_node::{
-    ContentLink, CopyKind, DeleteOptions, DeletionPlan, Download, Label, NewRequest, OtherCopy,
-    Removal, Selection,
+    ContentLink, CopyKind, DeleteOptions, DeletionPlan, Download, Label, Link, NewRequest,
+    OtherCopy, Removal, Selection,
 };
 
 use super::error::ApiError;
 use super::follows::resolve_stable_links;
-use super::replacement::start_with_fallbacks;
 use super::routes::{
     App, AppRouter, Input, JsonResult, LIST_BODY_LIMIT, resolve_path, stream_list,
 };
@@ -52,6 +51,8 @@ pub struct DownloadItem {
     pub directory: Option<String>,
     pub size: Option<u64>,
     pub members: Option<Selection>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stable_link: Option<String>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_default_name: bool,
     #[serde(flatten, skip_serializing, deserialize_with = "check_other_fields")]
@@ -117,7 +118,6 @@ pub struct OtherCopyList {
 
 pub(super) fn build_router() -> AppRouter {
     let batch_routes = Router::new()
-        .route("/api/downloads/replace-edition", post(super::replacement::replace_edition))
         .route("/api/downloads/batch", post(start_downloads))
         .route("/api/downloads/pause", post(pause_downloads))
         .route("/api/downloads/resume", post(resume_downloads))
@@ -128,6 +128,7 @@ pub(super) fn build_router() -> AppRouter {
         .layer(DefaultBodyLimit::max(MAX_BATCH_BODY_LEN));
     Router::new()
         .route("/api/downloads", get(list_downloads).post(start_download).layer(LIST_BODY_LIMIT))
+        .route("/api/downloads/cleared", get(list_cleared_downloads))
         .route("/api/downloads/find", post(find_downloads))
         .route("/api/downloads/{id}", get(get_download).delete(cancel_download))
         .route("/api/downloads/{id}/pause", post(pause_download))
@@ -152,7 +153,16 @@ impl DownloadItem {
         let label = name.map(|name| Label { name, directory, size: self.size });
         let (label, default_label) =
             if self.is_default_name { (None, label) } else { (label, None) };
-        Ok(NewRequest { output_path, label, default_label, selection: self.members, ..hash.into() })
+        let stable_link = self.stable_link.map(|link| link.parse().and_then(Link::into_stable));
+        let stable_link = stable_link.transpose()?.map(|link| link.to_string());
+        Ok(NewRequest {
+            output_path,
+            label,
+            default_label,
+            selection: self.members,
+            stable_link,
+            ..hash.into()
+        })
     }
 }
 
@@ -162,6 +172,10 @@ fn resolve_output(output: Option<PathBuf>) -> Result<Option<PathBuf>, ApiError> 
 
 async fn list_downloads(app: App) -> Result<DownloadList, ApiError> {
     Ok(DownloadList { downloads: app.node.list_downloads().await? })
+}
+
+async fn list_cleared_downloads(app: App) -> Result<DownloadList, ApiError> {
+    Ok(DownloadList { downloads: app.node.list_cleared_downloads().await? })
 }
 
 async fn find_downloads(
@@ -179,9 +193,9 @@ async fn start_download(
     app: App,
     Input(mut request): Input<DownloadRequest>,
 ) -> JsonResult<Download> {
-    let ranks = resolve_stable_links(&app, std::slice::from_mut(&mut request.item)).await?;
+    resolve_stable_links(&app, std::slice::from_mut(&mut request.item)).await?;
     let request = request.item.into_request(resolve_output(request.output)?)?;
-    Ok(Json(start_with_fallbacks(&app, vec![request], ranks).await?.remove(0)))
+    Ok(Json(app.node.start_downloads(vec![request]).await?.remove(0)))
 }
 
 /// The `output` of several items is a directory, whether it exists or not.
@@ -189,12 +203,12 @@ async fn start_downloads(
     app: App,
     Input(mut batch): Input<DownloadBatch>,
 ) -> Result<DownloadList, ApiError> {
-    let ranks = resolve_stable_links(&app, &mut batch.items).await?;
+    resolve_stable_links(&app, &mut batch.items).await?;
     let has_several_items = batch.items.len() > 1;
     let output_path = resolve_output(batch.output)?
         .map(|path| if has_several_items { path.join("") } else { path });
     let requests = batch.items.into_iter().map(|item| item.into_request(output_path.clone()));
-    let downloads = start_with_fallbacks(&app, requests.collect::<Result<_, _>>()?, ranks).await?;
+    let downloads = app.node.start_downloads(requests.collect::<Result<_, _>>()?).await?;
     Ok(DownloadList { downloads })
 }
 

@@ -4,7 +4,7 @@
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::{EditionListing, EditionRank, FollowStatus, Link, LinkError, StableLink};
+use vesna_node::{EditionListing, FollowStatus, Link, LinkError, StableLink};
 
 use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult};
@@ -40,27 +40,27 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/follows/remove", post(remove_follow))
 }
 
-/// Replaces each stable link in `items` by the link of its newest edition, and returns the rank
-/// of each such edition, which has the stable link.
+/// Replaces each stable link in `items` by the hash of its newest edition, and keeps it in
+/// `stable_link`.
 pub(super) async fn resolve_stable_links(
     app: &App,
     items: &mut [DownloadItem],
-) -> Result<Vec<Option<Box<EditionRank>>>, ApiError> {
-    let (mut resolutions, mut ranks) = (Vec::new(), vec![None; items.len()]);
-    for (index, item) in items.iter_mut().enumerate() {
+) -> Result<(), ApiError> {
+    let mut resolutions = Vec::new();
+    for item in items {
         if let Link::Stable(link) = item.hash.parse()? {
-            resolutions.push((index, item, app.node.resolve_link(link)));
+            item.stable_link = Some(link.to_string());
+            resolutions.push((item, app.node.resolve_link(link)));
         }
     }
-    for (index, item, resolution) in resolutions {
-        let resolved = resolution.await?;
-        let file = resolved.require_checked_collection()?.to_file_info();
-        ranks[index] = Some(resolved.to_edition_rank().into());
-        (item.hash, item.name) = (file.hash.to_string(), Some(file.name));
-        // Repeating the link must restore no file that the user has deleted.
+    for (item, resolution) in resolutions {
+        let file = resolution.await?.require_checked_collection()?.to_file_info();
+        item.hash = file.hash.to_string();
+        item.name = Some(file.name);
+        // A script may repeat the link every night, and must not hash all of its files each time.
         item.members.get_or_insert(vesna_node::Selection::Added);
     }
-    Ok(ranks)
+    Ok(())
 }
 
 fn parse_stable_link(text: &str) -> Result<StableLink, LinkError> {

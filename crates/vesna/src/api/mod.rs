@@ -19,7 +19,6 @@ mod friends;
 mod guard;
 mod login;
 mod mirror;
-mod replacement;
 mod routes;
 mod search;
 mod secrets;

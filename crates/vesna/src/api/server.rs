@@ -78,9 +78,6 @@ impl Server {
             successor: Mutex::default(),
             guard: Arc::clone(&self.guard),
         });
-        tokio::spawn(super::replacement::resume_replacements(axum::extract::State(Arc::clone(
-            &state,
-        ))));
         let router = build_router(Arc::clone(&state));
         let mut connections = self.accept_until(router, state.node.wait_until_stopped()).await?;
         // The request that has stopped the node may still be working on its directory.

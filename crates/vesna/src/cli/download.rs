@@ -16,7 +16,10 @@ use crate::api::types::{DeleteRequest, DownloadFilter, DownloadIds, DownloadList
 pub(super) enum DownloadCommand {
     /// List the downloads
     List {
-        /// List only the downloads that a search for these words would find
+        /// Also list the saved files that you have taken off the list
+        #[arg(long)]
+        all: bool,
+        /// List only the downloads that a search for these words would find, also those taken off the list
         #[arg(value_name = "WORD")]
         words: Vec<String>,
     },
@@ -50,8 +53,14 @@ pub(super) struct IdArguments {
 pub(super) fn run_command(client: &Client, command: DownloadCommand, format: Format) -> Result<()> {
     let to_body = |IdArguments { ids }| DownloadIds { ids };
     let DownloadList { downloads } = match command {
-        DownloadCommand::List { words } if words.is_empty() => client.get("downloads")?,
-        DownloadCommand::List { words } => {
+        DownloadCommand::List { all, words } if words.is_empty() => {
+            let mut list: DownloadList = client.get("downloads")?;
+            if all {
+                list.downloads.extend(client.get::<DownloadList>("downloads/cleared")?.downloads);
+            }
+            list
+        }
+        DownloadCommand::List { words, .. } => {
             client.post("downloads/find", &DownloadFilter { filter: words.join(" ") })?
         }
         DownloadCommand::Pause(ids) => client.post("downloads/pause", &to_body(ids))?,
@@ -102,7 +111,8 @@ fn print_download(download: &Download, format: Format) -> Result<()> {
     let (amount, state) = (describe_amount(download), describe_state(download));
     let signature = describe_signature(download).map_or(String::new(), |text| format!(", {text}"));
     let date = download.saved_at_unix_s.and_then(format_date).unwrap_or_default();
-    let text = format_args!("{id:>4}  {label}  {date}{amount}, {state}{signature}");
+    let cleared = if download.is_cleared { ", taken off the list" } else { "" };
+    let text = format_args!("{id:>4}  {label}  {date}{amount}, {state}{signature}{cleared}");
     format.print_result(download, text)
 }
 
@@ -130,7 +140,7 @@ pub(super) fn describe_signature(download: &Download) -> Option<String> {
     })
 }
 
-/// Says which files of the completed collection `download` are not in its directory.
+/// Says how the directory of the completed collection `download` differs from its list.
 pub(super) fn list_edition_notices(download: &Download) -> impl Iterator<Item = String> {
     let collection = download.collection.clone().unwrap_or_default();
     let notices = [
@@ -140,7 +150,11 @@ pub(super) fn list_edition_notices(download: &Download) -> impl Iterator<Item = 
         ),
         (
             collection.retracted_file_count,
-            "retracted by a later edition. `download list` shows where each is kept",
+            "in the directory that this edition does not have, as retracted or edited. `download list` shows which",
+        ),
+        (
+            collection.renamed_file_count,
+            "under another name than this edition lists. `download list` shows the names",
         ),
     ];
     let notices = notices.into_iter().filter(|&(count, _)| count > 0);
@@ -159,7 +173,7 @@ pub(super) fn describe_name(download: &Download) -> String {
 pub(super) fn describe_amount(download: &Download) -> String {
     let bytes = describe_bytes(download.verified_bytes, download.size.unwrap_or(0));
     let Some(collection) = &download.collection else { return bytes };
-    let files = format_count(collection.file_count as u64, "file");
+    let files = format_count(collection.requested_file_count as u64, "file");
     format!("{} of {files}, {bytes}", collection.completed_file_count)
 }
 

@@ -32,13 +32,13 @@ pub(super) struct GetArguments {
     /// Download all results of a search for these words, and fail if its list is incomplete
     #[arg(long, value_name = "WORD", num_args = 1.., conflicts_with = "hashes")]
     search: Vec<String>,
-    /// A new file, or a directory [default: the download directory]
+    /// A new file, a directory, or the renamed directory of a collection [default: the download directory]
     #[arg(long, short, value_name = "PATH")]
     output: Option<PathBuf>,
     /// Of a collection, fetch only the files with these paths in it, or below them
     #[arg(long, value_name = "PATH", num_args = 1..)]
     only: Vec<String>,
-    /// Of a new edition of a collection, fetch all files and not only the added ones
+    /// Of a collection, also fetch the files that you have deleted or left out
     #[arg(long, conflicts_with = "only")]
     all: bool,
     /// Wait for as long as no holder is online, instead of giving up
@@ -73,15 +73,6 @@ pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) 
     while let Some((download, result)) = watcher.wait_for_next()? {
         offered_until_unix_s = offered_until_unix_s.max(download.offered_until_unix_s);
         match (result, &download.path) {
-            (Ok(()), _) if is_directory_removed(&download) => {
-                let download = Download { path: None, ..download };
-                if format == Format::Json {
-                    watcher.suspend_progress(|| format.print_result(&download, ""))?;
-                }
-                let name = describe_name(&download);
-                watcher.print_notice(format_args!("{name}: no file of this edition is saved."));
-                list_edition_notices(&download).for_each(|notice| watcher.print_notice(notice));
-            }
             (Ok(()), path) => {
                 let path = path.as_deref().context("the node reported no path")?;
                 watcher.suspend_progress(|| format.print_result(&download, path.display()))?;
@@ -123,12 +114,6 @@ pub(crate) fn fetch_file(client: &Client, hash: ContentHash) -> Result<Download>
     let outcome = Watcher::start(client, &batch, false)?.wait_for_next()?;
     let (download, result) = outcome.context("the node reported no download")?;
     result.map(|()| download)
-}
-
-/// Returns whether `download` is a collection whose directory went with its last retracted file.
-fn is_directory_removed(download: &Download) -> bool {
-    download.collection.as_ref().is_some_and(|summary| summary.requested_file_count == 0)
-        && download.path.as_deref().is_some_and(|path| !path.is_dir())
 }
 
 fn check_argument(text: &str) -> Result<String> {

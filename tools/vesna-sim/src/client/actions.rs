@@ -29,13 +29,9 @@ pub(super) fn execute_action(
         }
         Action::Remove { id, .. } => downloads.handle_removed(now, id, true),
         // No scenario cancels a download, and publishing has consumed the partial one.
-        Action::DiscardPartial(_) | Action::StoreList { .. } => {}
+        Action::DiscardPartial(_) | Action::StoreRequests { .. } => {}
         // No scenario has a collection.
-        Action::MoveFiles(_)
-        | Action::CheckNames(_)
-        | Action::StoreEdition(_)
-        | Action::ReserveDirectory(_)
-        | Action::ReleaseDirectory(_) => {}
+        Action::StoreEdition(_) | Action::ReserveDirectory(_) | Action::ReleaseDirectory(_) => {}
         Action::Notify(change, download) => return Some((change, *download)),
     }
     None

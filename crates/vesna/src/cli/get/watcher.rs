@@ -139,17 +139,13 @@ impl<'a> Watcher<'a> {
                 && !download.is_retracted
         });
         let (selected, others): (Vec<_>, Vec<_>) =
-            members.partition(|member| selection.contains(&get_label(member)));
+            members.partition(|member| selection.names_file(&get_path(member), member.hash));
         let has_same_state =
             |member: &&Download| member.state == parent.state && member.failure == parent.failure;
-        if watched.is_removed
-            || selected.is_empty()
-            || selected.iter().any(|member| member.state != DownloadState::Completed)
-            || !others.iter().any(has_same_state)
-        {
-            return Ok(false);
-        }
-        Ok(!selected.iter().any(|member| has_name_conflict(parent, member)))
+        Ok(!watched.is_removed
+            && !selected.is_empty()
+            && selected.iter().all(|member| member.state == DownloadState::Completed)
+            && others.iter().any(has_same_state))
     }
 
     /// Fails if the collection `id` has no completed file for one of the paths of `selection`.
@@ -160,8 +156,8 @@ impl<'a> Watcher<'a> {
                 && download.state == DownloadState::Completed
                 && !download.is_retracted
         });
-        let labels = Vec::from_iter(members.map(|member| get_label(&member)));
-        selection.find_unmatched_path(labels.iter()).map_or(Ok(()), |path| {
+        let files = Vec::from_iter(members.map(|member| (get_path(&member), member.hash)));
+        selection.find_unmatched_path(files.iter().map(|(path, hash)| (path.as_str(), *hash))).map_or(Ok(()), |path| {
             Err(anyhow!("{path:?} was not saved: the newest opened edition does not list it, or its download was removed"))
         })
     }
@@ -230,7 +226,16 @@ impl<'a> Watcher<'a> {
 
     /// Applies the changes that have preceded the subscription.
     fn read_list(&mut self) -> Result<()> {
-        let DownloadList { downloads } = self.client.get("downloads")?;
+        let downloads = match Vec::from_iter(self.downloads.keys())[..] {
+            // The whole list may be long, and makes the node check every saved file.
+            [id] => match self.client.get(&format!("downloads/{id}")) {
+                Err(ClientError::Rejected(error)) if error.reason == "unknown_download" => {
+                    Vec::new()
+                }
+                result => Vec::from_iter(Some(result?).filter(|own: &Download| !own.is_cleared)),
+            },
+            _ => self.client.get::<DownloadList>("downloads")?.downloads,
+        };
         self.downloads.values_mut().for_each(|watched| watched.is_removed = true);
         downloads.into_iter().for_each(|download| self.update_download(download, false));
         Ok(())
@@ -329,18 +334,10 @@ fn request_batch(
     }
 }
 
-fn get_label(Download { name, directory, size, .. }: &Download) -> Label {
-    Label { name: name.clone().unwrap_or_default(), directory: directory.clone(), size: *size }
-}
-
-/// Returns whether `parent` is signed, and another file has the path that it lists for `member`.
-/// The node checks that only when the whole collection is completed.
-fn has_name_conflict(parent: &Download, member: &Download) -> bool {
-    let Label { name, directory, .. } = get_label(member);
-    let listed_path = parent.path.as_ref().map(|path| path.join(directory).join(name));
-    parent.collection.as_ref().is_some_and(|summary| summary.publisher_key.is_some())
-        && listed_path != member.path
-        && listed_path.is_some_and(|path| path.symlink_metadata().is_ok())
+/// Returns the path that its collection lists for `member`.
+fn get_path(member: &Download) -> String {
+    let name = member.name.clone().unwrap_or_default();
+    Label { name, directory: member.directory.clone(), size: None }.to_path()
 }
 
 fn is_resolving(download: &Download) -> bool {

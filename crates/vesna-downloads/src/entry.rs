@@ -1,0 +1,215 @@
+//! One entry of the list, as it is in memory.
+
+use std::path::Path;
+
+use vesna_proto::{ContentHash, StallReason, Tags};
+
+use crate::collection::Collection;
+use crate::removal::RemovalStage;
+use crate::{
+    DownloadFailure, DownloadState, FileRecord, Label, Membership, Pending, Presence, Request,
+    SavedFile,
+};
+
+/// The larger fields that a waiting entry lacks are boxed, since 20,000 may wait.
+pub(crate) struct Entry {
+    pub(crate) id: u64,
+    pub(crate) hash: ContentHash,
+    /// `label.name` is empty until somebody has given one.
+    pub(crate) label: Label,
+    pub(crate) role: Role,
+    pub(crate) state: DownloadState,
+    pub(crate) verified_bytes: u64,
+    pub(crate) failure: Option<Box<DownloadFailure>>,
+    /// The file of its record, which stays while a completed entry is verified again.
+    pub(crate) file: Option<Box<SavedFile>>,
+    pub(crate) presence: Presence,
+    pub(crate) activity: Activity,
+    /// Whether the last completion created `file`, and did not find it there.
+    pub(crate) has_new_file: bool,
+    /// Whether the source has given `label` since the request was last known to be stored.
+    pub(crate) has_unstored_label: bool,
+    pub(crate) removal: Option<RemovalStage>,
+}
+
+/// Why an entry exists.
+pub(crate) enum Role {
+    /// A request for a file, or for a collection that has not arrived.
+    Request(Request),
+    /// A request whose collection has arrived. Its state and its figures are those of its members.
+    Collection(Box<Collection>),
+    /// A selected or saved file that a collection lists.
+    Member { membership: Membership, is_renamed: bool },
+    /// A record in the directory of a collection that is none of its listed files.
+    Retracted(Membership),
+    /// Any other record.
+    Unrequested,
+}
+
+/// What describes a running entry, and is cleared with every change of state.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Activity {
+    pub(crate) bytes_per_s: u64,
+    pub(crate) circuit_count: usize,
+    pub(crate) stall: Option<StallReason>,
+    /// Whether the transfer's circuits have kept breaking for longer than a new route would take.
+    pub(crate) is_blocked: bool,
+    /// Whether this member waits for earlier members, and has no transfer.
+    pub(crate) is_deferred: bool,
+    /// Whether all chunks have arrived, and are being verified, flushed and saved.
+    pub(crate) is_saving: bool,
+}
+
+impl Activity {
+    pub(crate) const DEFERRED: Self = Self {
+        bytes_per_s: 0,
+        circuit_count: 0,
+        stall: Some(StallReason::Queued),
+        is_blocked: false,
+        is_deferred: true,
+        is_saving: false,
+    };
+}
+
+impl Entry {
+    /// Returns a paused entry.
+    pub(crate) fn new(id: u64, hash: ContentHash, label: Label, role: Role) -> Self {
+        Self {
+            id,
+            hash,
+            label,
+            role,
+            state: DownloadState::Paused,
+            verified_bytes: 0,
+            failure: None,
+            file: None,
+            presence: Presence::Present,
+            activity: Activity::default(),
+            has_new_file: false,
+            has_unstored_label: false,
+            removal: None,
+        }
+    }
+
+    pub(crate) fn get_request(&self) -> Option<&Request> {
+        match &self.role {
+            Role::Request(request) => Some(request),
+            Role::Collection(collection) => Some(&collection.request),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn get_collection(&self) -> Option<&Collection> {
+        match &self.role {
+            Role::Collection(collection) => Some(collection),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn get_membership(&self) -> Option<Membership> {
+        match self.role {
+            Role::Member { membership, .. } | Role::Retracted(membership) => Some(membership),
+            _ => None,
+        }
+    }
+
+    /// Returns the request, if its content is neither saved nor opened as a collection.
+    pub(crate) fn get_waiting_request(&self) -> Option<&Request> {
+        match &self.role {
+            Role::Request(request) if self.file.is_none() && self.removal.is_none() => {
+                Some(request)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns whether the entry is only a record, for which nothing can be fetched.
+    pub(crate) fn is_record_only(&self) -> bool {
+        matches!(self.role, Role::Retracted(_) | Role::Unrequested)
+    }
+
+    /// Returns whether the entry has a use for a partial download, now or later.
+    pub(crate) fn needs_content(&self) -> bool {
+        matches!(self.state, DownloadState::Running | DownloadState::Paused | DownloadState::Failed)
+            && matches!(self.role, Role::Request(_) | Role::Member { .. })
+            && self.removal.is_none()
+            && !matches!(
+                self.failure.as_deref(),
+                Some(
+                    DownloadFailure::FalseSize { .. }
+                        | DownloadFailure::RepeatedFile { .. }
+                        | DownloadFailure::InvalidCollection(_)
+                )
+            )
+    }
+
+    /// Returns whether the entry needs a transfer now.
+    pub(crate) fn is_active(&self) -> bool {
+        self.state == DownloadState::Running && !self.activity.is_deferred && self.needs_content()
+    }
+
+    /// Changes the state, and clears what described the earlier one. A running member is deferred.
+    pub(crate) fn set_state(&mut self, state: DownloadState) {
+        self.state = state;
+        self.failure = None;
+        self.activity = match (state, &self.role) {
+            (DownloadState::Running, Role::Member { .. }) => Activity::DEFERRED,
+            _ => Activity::default(),
+        };
+    }
+
+    pub(crate) fn to_pending(&self) -> Option<Pending> {
+        if self.state.is_finished() {
+            return None;
+        }
+        let failure = self.failure.clone();
+        Some(Pending { state: self.state, verified_bytes: self.verified_bytes, failure })
+    }
+
+    pub(crate) fn set_pending(&mut self, pending: Pending) {
+        self.set_state(pending.state);
+        self.verified_bytes = pending.verified_bytes;
+        self.failure = pending.failure;
+    }
+
+    pub(crate) fn to_record(&self) -> Option<FileRecord> {
+        let file = self.file.as_deref()?.clone();
+        Some(FileRecord { file, hash: self.hash, presence: self.presence })
+    }
+
+    /// Makes the entry a finished one with the file of `record`.
+    pub(crate) fn set_record(&mut self, record: FileRecord) {
+        self.set_state(record.presence.to_state());
+        self.verified_bytes = record.file.size;
+        self.presence = record.presence;
+        self.file = Some(record.file.into());
+    }
+
+    /// Takes `tags`, if this is a request that has none.
+    pub(crate) fn set_default_tags(&mut self, tags: &Tags) {
+        if let Role::Request(request) = &mut self.role
+            && request.tags.is_none()
+            && *tags != Tags::default()
+        {
+            request.tags = Some(tags.clone().into());
+        }
+    }
+
+    pub(crate) fn count_remaining_bytes(&self) -> Option<u64> {
+        Some(self.label.size?.saturating_sub(self.verified_bytes))
+    }
+
+    pub(crate) fn get_saved_path(&self) -> Option<&Path> {
+        self.file.as_ref().map(|file| file.path.as_path())
+    }
+
+    /// Returns whether `file` is believed to exist, with any content.
+    pub(crate) fn has_file(&self) -> bool {
+        self.file.is_some() && self.presence != Presence::Gone
+    }
+
+    /// Returns whether `file` is believed to have the content.
+    pub(crate) fn is_saved(&self) -> bool {
+        self.file.is_some() && self.presence == Presence::Present
+    }
+}

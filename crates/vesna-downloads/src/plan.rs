@@ -1,0 +1,188 @@
+//! The rule of a collection, as pure functions: its work is *listed ∩ selected − saved − declined*.
+//!
+//! Files are identified by their index in the [`Listing`].
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::ContentHash;
+
+use crate::{DownloadFailure, DownloadState, FileRecord, Label, Presence, Selection};
+
+/// The content of a valid collection. Its text is untrusted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    /// The title.
+    pub title: String,
+    /// The key whose signature is valid, if the collection is signed.
+    pub publisher_key: Option<String>,
+    /// Orders the editions that have one key and one title.
+    pub serial: u64,
+    /// The files, in order.
+    pub files: Vec<ListedFile>,
+    /// The number of further files, if the list was imported without the collection's content.
+    #[serde(default)]
+    pub unknown_file_count: usize,
+}
+
+/// One file of a [`Listing`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedFile {
+    /// The content.
+    pub hash: ContentHash,
+    /// The path in the collection, joined by `/`.
+    pub path: String,
+    /// The size in bytes.
+    pub size: u64,
+    /// The path under which it is saved, if `path` is not valid on every system.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sanitized_path: Option<String>,
+}
+
+/// Work that was asked for and is not done.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pending {
+    /// Running, paused, cancelled or failed.
+    pub state: DownloadState,
+    /// What is displayed until a transfer has counted the stored chunks.
+    pub verified_bytes: u64,
+    /// Why it has failed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failure: Option<Box<DownloadFailure>>,
+}
+
+/// What commands have decided about the files of a [`Listing`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Choices {
+    /// The files that a command has selected. One leaves when it is saved, so that only another
+    /// command fetches a file that was deleted by hand.
+    pub selected: BTreeMap<usize, Pending>,
+    /// The files that a command has deleted, cancelled or left out.
+    pub declined: BTreeSet<usize>,
+}
+
+impl Listing {
+    pub(crate) fn find_unmatched_path<'a>(&self, selection: &'a Selection) -> Option<&'a str> {
+        selection.find_unmatched_path(self.files.iter().map(|file| (&*file.path, file.hash)))
+    }
+
+    /// Returns the index of the file that each of `records`, all below `directory`, is the copy of.
+    ///
+    /// A file is saved if a record has its hash. Paths decide only between files with one hash.
+    pub(crate) fn match_records(
+        &self,
+        directory: &Path,
+        records: &[FileRecord],
+    ) -> Vec<Option<usize>> {
+        let mut unsaved_indexes: HashMap<ContentHash, Vec<usize>> = HashMap::new();
+        for (index, file) in self.files.iter().enumerate() {
+            unsaved_indexes.entry(file.hash).or_default().push(index);
+        }
+        let mut matches = vec![None; records.len()];
+        for (is_present, needs_path) in [(true, true), (true, false), (false, true), (false, false)]
+        {
+            for (record, matched_index) in records.iter().zip(&mut matches) {
+                if matched_index.is_some() || (record.presence == Presence::Present) != is_present {
+                    continue;
+                }
+                let Some(indexes) = unsaved_indexes.get_mut(&record.hash) else { continue };
+                let position = indexes.iter().position(|&index| {
+                    !needs_path || self.files[index].is_saved_as(directory, &record.file.path)
+                });
+                *matched_index = position.map(|position| indexes.remove(position));
+            }
+        }
+        matches
+    }
+
+    /// Returns, for each file, the index of the file of `earlier` that it repeats, renames or corrects.
+    ///
+    /// The author of an unsigned collection must not learn from corrections what was declined.
+    fn find_predecessors(&self, earlier: &Self, declined: &BTreeSet<usize>) -> Vec<Option<usize>> {
+        let hashes: HashSet<ContentHash> = self.files.iter().map(|file| file.hash).collect();
+        let (mut indexes_by_path, mut indexes_by_hash) = (HashMap::new(), HashMap::new());
+        for (index, file) in earlier.files.iter().enumerate() {
+            indexes_by_path.insert(&file.path, index);
+            // Content is declined only if each of its copies is.
+            if !declined.contains(&index) || !indexes_by_hash.contains_key(&file.hash) {
+                indexes_by_hash.insert(file.hash, index);
+            }
+        }
+        let find_predecessor = |file: &ListedFile| {
+            let same_path = indexes_by_path.get(&file.path).copied();
+            let repeated = same_path.filter(|&index| earlier.files[index].hash == file.hash);
+            let renamed = indexes_by_hash.get(&file.hash).copied();
+            let corrected = same_path.filter(|&index| {
+                self.publisher_key.is_some() && !hashes.contains(&earlier.files[index].hash)
+            });
+            repeated.or(renamed).or(corrected)
+        };
+        self.files.iter().map(find_predecessor).collect()
+    }
+}
+
+impl ListedFile {
+    pub(crate) fn to_label(&self) -> Label {
+        let (directory, name) = self.path.rsplit_once('/').unwrap_or(("", &self.path));
+        Label { name: name.into(), directory: directory.into(), size: Some(self.size) }
+    }
+
+    /// Returns whether `path` is the path that the file has in the collection's `directory`.
+    pub fn is_saved_as(&self, directory: &Path, path: &Path) -> bool {
+        path.strip_prefix(directory) == Ok(self.get_relative_path())
+    }
+
+    /// Returns the path of the file relative to the collection's directory.
+    pub fn get_relative_path(&self) -> &Path {
+        Path::new(self.sanitized_path.as_ref().unwrap_or(&self.path))
+    }
+}
+
+impl Choices {
+    /// Returns the choices for `listing` before `selections` are applied. A file keeps the choice of
+    /// its predecessor in the `earlier` edition. A new file is declined if all `selections` are paths.
+    pub(crate) fn for_edition(
+        listing: &Listing,
+        earlier: Option<(&Listing, &Self)>,
+        selections: &[Selection],
+    ) -> Self {
+        let mut choices = Self::default();
+        let mut new_indexes = BTreeSet::from_iter(0..listing.files.len());
+        if let Some((earlier, earlier_choices)) = earlier {
+            let predecessors = listing.find_predecessors(earlier, &earlier_choices.declined);
+            for (index, predecessor) in predecessors.into_iter().enumerate() {
+                let Some(predecessor) = predecessor else { continue };
+                new_indexes.remove(&index);
+                if earlier_choices.declined.contains(&predecessor) {
+                    choices.declined.insert(index);
+                } else if let Some(mut pending) =
+                    earlier_choices.selected.get(&predecessor).cloned()
+                {
+                    if earlier.files[predecessor].hash != listing.files[index].hash {
+                        pending.verified_bytes = 0;
+                    }
+                    choices.selected.insert(index, pending);
+                }
+            }
+        }
+        if selections.iter().all(|selection| matches!(selection, Selection::Paths(_))) {
+            choices.declined.append(&mut new_indexes);
+        }
+        choices
+    }
+}
+
+/// Returns the files of `listing` that `selection` fetches or verifies. None of them stays declined.
+pub(crate) fn list_selected_files(
+    listing: &Listing,
+    selection: &Selection,
+    declined: &BTreeSet<usize>,
+    is_saved: impl Fn(usize) -> bool,
+) -> Vec<usize> {
+    let is_selected = |&index: &usize| match selection {
+        Selection::Added => !declined.contains(&index) && !is_saved(index),
+        _ => selection.names_file(&listing.files[index].path, listing.files[index].hash),
+    };
+    (0..listing.files.len()).filter(is_selected).collect()
+}

@@ -1,0 +1,237 @@
+//! The rows in which requests are stored, and the list that is computed from them at a start.
+
+use std::collections::BTreeMap;
+use std::ops::Not;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::{ContentHash, Time};
+
+use crate::collection::Collection;
+use crate::entry::{Entry, Role};
+use crate::{
+    Action, Choices, CollectionOrigin, Downloads, FileRecord, Label, Listing, Pending, Presence,
+    Request,
+};
+
+/// All that [`Downloads::restore`] needs beside the records of the saved files.
+#[derive(Clone, Default)]
+pub struct StoredRequests {
+    /// The highest ID that was ever given out.
+    pub last_id: u64,
+    /// The requests, by ID.
+    pub rows: BTreeMap<u64, RequestRow>,
+    /// The lists of the collections, by the ID of their request. They never change.
+    pub listings: BTreeMap<u64, Arc<Listing>>,
+}
+
+/// What has changed since the last [`Downloads::take_changes`]. It is stored as one transaction.
+#[derive(Clone, Default)]
+pub struct RequestChanges {
+    /// See [`StoredRequests::last_id`].
+    pub last_id: u64,
+    /// The new rows. `None` erases the row and the listing of that ID.
+    pub rows: Vec<(u64, Option<RequestRow>)>,
+    /// The new listings.
+    pub listings: Vec<(u64, Arc<Listing>)>,
+}
+
+/// One stored request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RequestRow {
+    /// The content.
+    pub hash: ContentHash,
+    /// Its name.
+    pub label: Label,
+    /// What was asked.
+    pub request: Request,
+    /// What is known of the content.
+    pub content: RowContent,
+}
+
+/// See [`RequestRow::content`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RowContent {
+    /// A file, or a collection that has not arrived.
+    File {
+        /// Absent once the request is completed.
+        pending: Option<Pending>,
+        /// The key of the record of its file. A completed request ends with that record.
+        #[serde(with = "crate::path_format::optional")]
+        record_path: Option<PathBuf>,
+    },
+    /// A collection that has a [`Listing`].
+    Collection(Box<SavedCollection>),
+}
+
+/// What the request for a collection stores once the collection has arrived.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SavedCollection {
+    /// Where its files are saved.
+    #[serde(with = "crate::path_format")]
+    pub directory: PathBuf,
+    /// The ID of the first listed file. The others follow.
+    pub first_member_id: u64,
+    /// Who has chosen the files.
+    pub origin: CollectionOrigin,
+    /// The selected and the declined files.
+    pub choices: Choices,
+    /// Whether the node has opened an edition with a higher serial.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub is_superseded: bool,
+    /// Whether no lookup of its stable link has been completed and stored since it was opened.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub needs_lookup: bool,
+    /// Whether the user has taken it off the list. It stays while one of its files does.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub is_cleared: bool,
+}
+
+impl StoredRequests {
+    /// Applies `changes`, as a database would.
+    pub fn apply_changes(&mut self, changes: RequestChanges) {
+        self.last_id = changes.last_id;
+        self.listings.extend(changes.listings);
+        for (id, row) in changes.rows {
+            if let Some(row) = row {
+                self.rows.insert(id, row);
+            } else {
+                self.rows.remove(&id);
+                self.listings.remove(&id);
+            }
+        }
+    }
+}
+
+impl RequestRow {
+    /// Replaces each path with what `convert_path` returns for it. A trailing separator stays.
+    pub fn replace_paths(&mut self, convert_path: impl Fn(&Path) -> PathBuf) {
+        let content_path = match &mut self.content {
+            RowContent::File { record_path, .. } => record_path.as_mut(),
+            RowContent::Collection(collection) => Some(&mut collection.directory),
+        };
+        for path in self.request.output_path.iter_mut().chain(content_path) {
+            let is_directory = path.to_string_lossy().ends_with(std::path::is_separator);
+            *path = convert_path(path);
+            if is_directory {
+                path.push("");
+            }
+        }
+    }
+}
+
+impl Downloads {
+    /// Computes the list from the requests and the `records`, and starts its work.
+    pub fn restore(now: Time, mut stored: StoredRequests, records: Vec<FileRecord>) -> Self {
+        let mut downloads = Self { last_id: stored.last_id, ..Self::default() };
+        records.into_iter().for_each(|record| downloads.apply_record(now, record));
+        let mut collections = Vec::new();
+        for (id, RequestRow { hash, label, request, content }) in stored.rows {
+            match (content, stored.listings.remove(&id)) {
+                (RowContent::File { pending, record_path }, _) => {
+                    let entry = Entry::new(id, hash, label, Role::Request(request));
+                    downloads.restore_file_request(now, entry, pending, record_path);
+                }
+                (RowContent::Collection(saved), Some(listing)) => {
+                    let (collection, selected) = Collection::from_saved(request, *saved, listing);
+                    let entry = Entry::new(id, hash, label, Role::Collection(collection.into()));
+                    collections.push((entry, selected));
+                }
+                (RowContent::Collection(_), None) => downloads.mark_unstored(id, Duration::ZERO),
+            }
+        }
+        for (entry, selected) in collections {
+            let id = entry.id;
+            let directory = entry.get_collection().map(|collection| collection.directory.clone());
+            downloads.actions.extend(directory.map(Action::ReserveDirectory));
+            downloads.entries.insert(entry);
+            downloads.create_members(id, selected);
+        }
+        downloads.refresh_collections(now);
+        downloads.actions.retain(|action| !matches!(action, Action::Notify(..)));
+        downloads
+    }
+
+    fn restore_file_request(
+        &mut self,
+        now: Time,
+        entry: Entry,
+        pending: Option<Pending>,
+        record_path: Option<PathBuf>,
+    ) {
+        let (id, hash) = (entry.id, entry.hash);
+        let recorded = record_path.and_then(|path| self.entries.iter_by_path(&path).next());
+        let record = recorded.and_then(Entry::to_record).filter(|record| record.hash == hash);
+        if record.is_none() && pending.is_none() {
+            return self.mark_unstored(id, Duration::ZERO);
+        }
+        self.entries.insert(entry);
+        if let Some(record) = record {
+            self.assign_file(now, id, record);
+        }
+        if let Some(pending) = pending {
+            self.entries.update(id, |entry| entry.set_pending(pending));
+            self.advance_transfer(now, hash);
+        }
+    }
+
+    /// Returns the rows that have changed since the last call.
+    pub fn take_changes(&mut self) -> RequestChanges {
+        let ids = std::mem::take(&mut self.unstored_ids).into_iter();
+        let rows = ids.map(|id| (id, self.entries.get(id).and_then(|entry| self.build_row(entry))));
+        let rows = rows.collect();
+        let listing_ids = std::mem::take(&mut self.unstored_listing_ids).into_iter();
+        let listings =
+            listing_ids.filter_map(|id| Some((id, self.get_collection(id)?.listing.clone())));
+        RequestChanges { last_id: self.last_id, rows, listings: listings.collect() }
+    }
+
+    /// Makes the next [`Self::take_changes`] return the rows of `changes`, which were not stored.
+    pub fn handle_store_failure(&mut self, changes: &RequestChanges) {
+        self.unstored_ids.extend(changes.rows.iter().map(|(id, _)| id));
+        self.unstored_listing_ids.extend(changes.listings.iter().map(|(id, _)| id));
+    }
+
+    /// Makes the next [`Self::take_changes`] return the progress of the running transfers.
+    pub fn mark_progress_unstored(&mut self) {
+        for hash in Vec::from_iter(self.transfers.keys().copied()) {
+            for id in self.entries.list_ids(hash, Entry::is_active) {
+                self.mark_unstored(id, Duration::ZERO);
+            }
+        }
+    }
+
+    /// Has the row of the request that `id` is or belongs to stored, or erased if `id` is unknown.
+    pub(crate) fn mark_unstored(&mut self, id: u64, extra_delay: Duration) {
+        let request_id = match self.entries.get(id).map(|entry| &entry.role) {
+            Some(Role::Retracted(_) | Role::Unrequested) => return,
+            Some(Role::Member { membership, .. }) => membership.id,
+            _ => id,
+        };
+        self.unstored_ids.insert(request_id);
+        let action = Action::StoreRequests { extra_delay };
+        if self.actions.back() != Some(&action) {
+            self.actions.push_back(action);
+        }
+    }
+
+    fn build_row(&self, entry: &Entry) -> Option<RequestRow> {
+        let content = match entry.get_collection() {
+            Some(collection) => {
+                RowContent::Collection(collection.to_saved(self.get_choices(entry.id)).into())
+            }
+            // The name of a file that the user has deleted is not kept.
+            None if entry.state.is_finished() && entry.presence == Presence::Gone => return None,
+            None => RowContent::File {
+                pending: entry.to_pending(),
+                record_path: entry.get_saved_path().map(Into::into),
+            },
+        };
+        let request = entry.get_request()?.clone();
+        Some(RequestRow { hash: entry.hash, label: entry.label.clone(), request, content })
+    }
+}

@@ -1,0 +1,69 @@
+//! The tables of the download requests.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use vesna_downloads::{ListedFile, Listing, RequestChanges, RequestRow, StoredRequests};
+
+use crate::{Changeset, Collection, CollectionMember, DataDirectory, Error, Table, sanitize_path};
+
+const LAST_ID: Table<(), u64> = Table::new("last_request_id");
+const REQUESTS: Table<u64, RequestRow> = Table::new("requests");
+const LISTINGS: Table<u64, Arc<Listing>> = Table::new("request_listings");
+
+impl DataDirectory {
+    /// Reads the download requests.
+    pub fn load_requests(&self) -> Result<StoredRequests, Error> {
+        let mut stored = StoredRequests {
+            last_id: self.get_row(LAST_ID, &())?.unwrap_or(0),
+            listings: self.load_rows(LISTINGS)?.into_iter().collect(),
+            ..StoredRequests::default()
+        };
+        self.visit_rows(REQUESTS, |id, mut row| {
+            row.replace_paths(|path| self.to_actual_path(path));
+            stored.rows.insert(id, row);
+        })?;
+        Ok(stored)
+    }
+
+    /// Returns the rows that store `changes`. Paths inside the data directory move with it.
+    pub fn encode_request_changes(&self, changes: &RequestChanges) -> Changeset {
+        let mut changeset = Changeset::default();
+        changeset.put(LAST_ID, &(), &changes.last_id);
+        for (id, listing) in &changes.listings {
+            changeset.put(LISTINGS, id, listing);
+        }
+        for (id, row) in &changes.rows {
+            if let Some(mut row) = row.clone() {
+                row.replace_paths(|path: &Path| self.to_stored_path(path));
+                changeset.put(REQUESTS, id, &row);
+            } else {
+                changeset.delete(REQUESTS, id);
+                changeset.delete(LISTINGS, id);
+            }
+        }
+        changeset
+    }
+}
+
+impl Collection {
+    /// Returns what a request stores of the collection.
+    pub fn to_listing(&self) -> Listing {
+        Listing {
+            title: self.title.clone(),
+            publisher_key: self.publisher_key.map(|key| key.to_string()),
+            serial: self.serial,
+            files: self.members.iter().map(CollectionMember::to_listed_file).collect(),
+            unknown_file_count: 0,
+        }
+    }
+}
+
+impl CollectionMember {
+    /// Returns the member with the path under which a download saves it.
+    pub fn to_listed_file(&self) -> ListedFile {
+        let (directory, name) = self.path.rsplit_once('/').unwrap_or(("", &self.path));
+        let sanitized_path = Some(sanitize_path(directory, name)).filter(|path| *path != self.path);
+        ListedFile { hash: self.hash, path: self.path.clone(), size: self.size, sanitized_path }
+    }
+}
