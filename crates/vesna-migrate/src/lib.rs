@@ -3,13 +3,15 @@
 //! Only this crate reads those formats. Each module is frozen: it reads files that no release
 //! writes any more, and changes nothing but the [`Changeset`] that it is given.
 
+mod requests;
+
 use vesna_store::{Changeset, DataDirectory, Error, Table};
 
 /// Has a row from the transaction of the import on, so that leftover files are not read again.
 const IMPORTED: Table<(), ()> = Table::new("imported");
 
 /// The names of the files that each module replaces, without `.vesna`.
-const REPLACED_FILES: &[&[&str]] = &[];
+const REPLACED_FILES: &[&[&str]] = &[requests::REPLACED_FILES];
 
 /// Imports the old files of `directory` in one transaction, and then erases them. After an error
 /// or a kill, either the old files or the new rows are whole, and the next call goes on.
@@ -21,6 +23,7 @@ pub fn import(directory: &DataDirectory) -> Result<(), Error> {
     }
     if directory.get_row(IMPORTED, &())?.is_none() {
         let mut changes = Changeset::default();
+        requests::import(directory, &mut changes)?;
         changes.put(IMPORTED, &(), &());
         directory.commit(changes)?;
     }

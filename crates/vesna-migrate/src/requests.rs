@@ -37,7 +37,9 @@ pub(crate) fn import(directory: &DataDirectory, changeset: &mut Changeset) -> Re
         return Ok(());
     }
     let contents: Vec<StoredCollection> = directory.load(COLLECTIONS)?.unwrap_or_default();
-    let contents = contents.into_iter().map(|stored| (ContentHash::from_content(&stored.content), stored.content));
+    let contents = contents
+        .into_iter()
+        .map(|stored| (ContentHash::from_content(&stored.content), stored.content));
     let changes = convert_requests(document.last_id, &document.requests, &contents.collect());
     changeset.append(directory.encode_request_changes(&changes));
     Ok(())
@@ -70,8 +72,10 @@ fn convert_requests(
             },
             Some(collection) if ids_by_directory[&collection.directory] != old.id => continue,
             Some(collection) => {
-                let members = Vec::from_iter(members.remove(&old.id).unwrap_or_default().into_values());
-                let parsed = contents.get(&old.hash).and_then(|content| Collection::parse(content).ok());
+                let members =
+                    Vec::from_iter(members.remove(&old.id).unwrap_or_default().into_values());
+                let parsed =
+                    contents.get(&old.hash).and_then(|content| Collection::parse(content).ok());
                 let listing = match parsed {
                     Some(parsed) => parsed.to_listing(),
                     None => list_members(old, collection, &members),
@@ -111,7 +115,10 @@ fn convert_request(old: &OldRequest) -> Request {
 
 /// A request that has failed for a reason that now only delays one is paused.
 fn convert_state(old: &OldRequest) -> Option<Pending> {
-    let failure = old.failure.clone().and_then(|failure| serde_json::from_value::<DownloadFailure>(failure).ok());
+    let failure = old
+        .failure
+        .clone()
+        .and_then(|failure| serde_json::from_value::<DownloadFailure>(failure).ok());
     let state = match old.state {
         DownloadState::Completed | DownloadState::Missing => return None,
         DownloadState::Failed if failure.is_none() => DownloadState::Paused,
@@ -154,17 +161,28 @@ fn convert_choices(
     members: &[&OldRequest],
     selections: &[Selection],
 ) -> Choices {
-    let members: HashMap<String, &OldRequest> = members.iter().map(|member| (member.label.to_path(), *member)).collect();
-    let undeclined: HashSet<u64> = collection.lost_paths.union(&collection.cancelled_fingerprints).copied().collect();
+    let members: HashMap<String, &OldRequest> =
+        members.iter().map(|member| (member.label.to_path(), *member)).collect();
+    let undeclined: HashSet<u64> =
+        collection.lost_paths.union(&collection.cancelled_fingerprints).copied().collect();
     let declines_others = !collection.is_directory_deleted && !collection.lacks_only_lost_files;
     let mut choices = Choices::default();
     for (index, file) in listing.files.iter().enumerate() {
-        let is_named = collection.is_reloading && selections.iter().any(|own| own.names_file(&file.path, file.hash));
+        let is_named = collection.is_reloading
+            && selections.iter().any(|own| own.names_file(&file.path, file.hash));
         match members.get(&file.path) {
-            Some(member) if member.is_hidden && !old.is_hidden => _ = choices.declined.insert(index),
-            Some(member) => choices.selected.extend(convert_state(member).map(|pending| (index, pending))),
-            None if is_named && matches!(old.state, DownloadState::Running | DownloadState::Paused) => {
-                choices.selected.insert(index, Pending { state: old.state, verified_bytes: 0, failure: None });
+            Some(member) if member.is_hidden && !old.is_hidden => {
+                _ = choices.declined.insert(index)
+            }
+            Some(member) => {
+                choices.selected.extend(convert_state(member).map(|pending| (index, pending)))
+            }
+            None if is_named
+                && matches!(old.state, DownloadState::Running | DownloadState::Paused) =>
+            {
+                choices
+                    .selected
+                    .insert(index, Pending { state: old.state, verified_bytes: 0, failure: None });
             }
             None if declines_others && !undeclined.contains(&compute_fingerprint(&file.path)) => {
                 choices.declined.insert(index);
@@ -214,13 +232,15 @@ mod tests {
         let paths = ["saved", "paused", "deleted", "lost", "named"];
         let members = paths.map(|path| parse_request(0, path, "completed", json!({})));
         let listing = list_members(&members[0], &OldCollection::default(), &members.each_ref());
-        let collection = json!({ "lost_paths": [compute_fingerprint("lost")], "is_reloading": true });
+        let collection =
+            json!({ "lost_paths": [compute_fingerprint("lost")], "is_reloading": true });
         let old = parse_request(1, "News", "running", json!({ "collection": collection }));
         let paused = parse_request(3, "paused", "paused", json!({}));
         let selections = [Selection::Paths(["named".to_owned()].into())];
 
         let collection = old.collection.as_ref().unwrap();
-        let choices = convert_choices(&old, collection, &listing, &[&members[0], &paused], &selections);
+        let choices =
+            convert_choices(&old, collection, &listing, &[&members[0], &paused], &selections);
 
         let states = choices.selected.iter().map(|(&index, pending)| (paths[index], pending.state));
         assert!(states.eq([("paused", DownloadState::Paused), ("named", DownloadState::Running)]));

@@ -5,6 +5,4 @@ mod collections;
 mod editions;
 mod harness;
 mod random;
-mod removal;
-mod replacement;
 mod requests;

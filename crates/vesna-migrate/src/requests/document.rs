@@ -105,13 +105,19 @@ impl OldRequests {
         if self.environment.data_directory.is_some() {
             return self.environment.data_directory.clone();
         }
-        let mut paths = self.requests.iter().filter_map(|request| Some(&request.file.as_ref()?.path));
-        if paths.clone().any(|path| path.canonicalize().is_ok_and(|path| path.starts_with(directory))) {
+        let mut paths =
+            self.requests.iter().filter_map(|request| Some(&request.file.as_ref()?.path));
+        if paths
+            .clone()
+            .any(|path| path.canonicalize().is_ok_and(|path| path.starts_with(directory)))
+        {
             return None;
         }
         paths.find_map(|path| {
             let mut absent_directories = path.ancestors().skip(2).take_while(|old| !old.exists());
-            let has_moved = |old: &&Path| path.strip_prefix(old).is_ok_and(|rest| directory.join(rest).is_file());
+            let has_moved = |old: &&Path| {
+                path.strip_prefix(old).is_ok_and(|rest| directory.join(rest).is_file())
+            };
             absent_directories.find(has_moved).map(Into::into)
         })
     }

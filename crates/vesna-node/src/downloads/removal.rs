@@ -275,7 +275,8 @@ impl DownloadDriver {
         let (deleted, remaining): (Vec<_>, _) =
             copies.into_iter().partition(|copy| copy.kind == CopyKind::Download);
         for copy in deleted {
-            let saved = context.protocol.storage().download_records().get_download(&copy.exact_path);
+            let saved =
+                context.protocol.storage().download_records().get_download(&copy.exact_path);
             // `force` also erases a copy on an absent disk, and confirms an unproven one.
             let is_forced = removal == Removal::ForceDelete
                 && saved.is_some_and(|saved| saved.presence != Presence::Altered);
@@ -393,8 +394,9 @@ impl DownloadDriver {
 /// one is only deleted if it has its downloaded content, and a running collection keeps adding them.
 fn is_confirmed(plan: &DeletionPlan, shown: &[PlannedFile]) -> bool {
     let shown: HashSet<_> = shown.iter().collect();
-    (plan.files.iter())
-        .all(|file| (file.presence == Presence::Present && !file.is_unproven) || shown.contains(file))
+    (plan.files.iter()).all(|file| {
+        (file.presence == Presence::Present && !file.is_unproven) || shown.contains(file)
+    })
 }
 
 /// Takes the mirror's copies out of `copies` and purges them, unless the mirror is still loading.

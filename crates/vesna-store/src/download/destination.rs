@@ -96,7 +96,8 @@ impl Destination {
     pub(super) fn count_created_directories(&self, records: &DownloadRecords) -> usize {
         let directories = Vec::from_iter(self.directory.ancestors().take(self.directory_count));
         // The disk is read first, since a file has its record before its name.
-        let is_created = |path: &&Path| !has_visible_file(path) || records.is_created_directory(path);
+        let is_created =
+            |path: &&Path| !has_visible_file(path) || records.is_created_directory(path);
         directories.iter().rposition(is_created).map_or(0, |index| index + 1)
     }
 
@@ -162,9 +163,7 @@ pub(crate) fn check_disk_presence(records: &DownloadRecords, path: &Path) -> Res
         |path: &Path| fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_none());
     match path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok()) {
         Some(path)
-            if is_empty(&path)
-                && !is_mount_point(&path)
-                && records.has_mount_point(&path) =>
+            if is_empty(&path) && !is_mount_point(&path) && records.has_mount_point(&path) =>
         {
             Err(Error::OutputDiskAbsent { path })
         }

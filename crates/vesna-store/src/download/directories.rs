@@ -71,7 +71,12 @@ impl Directories {
 
     /// Returns the directory below `parent` that stands for the sanitized `components`. No
     /// collection gets it, or one above it, while the result exists.
-    pub(super) fn choose_directory(&self, parent: &Path, components: Vec<String>, limit: NameLimit) -> Arc<Path> {
+    pub(super) fn choose_directory(
+        &self,
+        parent: &Path,
+        components: Vec<String>,
+        limit: NameLimit,
+    ) -> Arc<Path> {
         let mut in_use = self.in_use.lock();
         let directory = components.into_iter().fold(parent.to_owned(), |parent, component| {
             self.iter_candidates(&parent, component, limit).next().unwrap_or_default()
@@ -126,7 +131,12 @@ impl Directories {
     }
 
     /// Returns the directories in `parent` that may stand for the sanitized `name`, the best first.
-    fn iter_candidates(&self, parent: &Path, name: String, limit: NameLimit) -> impl Iterator<Item = PathBuf> {
+    fn iter_candidates(
+        &self,
+        parent: &Path,
+        name: String,
+        limit: NameLimit,
+    ) -> impl Iterator<Item = PathBuf> {
         let is_usable = move |path: &PathBuf| {
             let is_managed = |path: PathBuf| self.data_directory.is_managed_directory(&path);
             // If the path cannot be examined, creating it reports why.

@@ -118,7 +118,10 @@ pub fn sanitize_path(directory: &str, name: &str) -> String {
 }
 
 /// Like [`iter_candidates`], but a directory's name has no extension.
-pub(super) fn iter_directory_candidates(name: String, limit: NameLimit) -> impl Iterator<Item = String> {
+pub(super) fn iter_directory_candidates(
+    name: String,
+    limit: NameLimit,
+) -> impl Iterator<Item = String> {
     iter_suffixes().map(move |suffix| {
         let stem = &name[..name.floor_char_boundary(limit.0 - suffix.len())];
         format!("{}{suffix}", trim_name(stem))

@@ -108,7 +108,9 @@ impl Operations {
         if let Some((path, size)) = attempt.find_saved_copy() {
             return describe_copy(&path, size);
         }
-        attempt.iter_existing_paths().for_each(|path| self.records.verify_file(&path, &target.hash));
+        attempt
+            .iter_existing_paths()
+            .for_each(|path| self.records.verify_file(&path, &target.hash));
         let download_paths = uses_library.then(|| self.list_download_paths(&target.hash));
         let mut source_paths = target.sibling_path.iter().chain(download_paths.iter().flatten());
         if let Some(path) = source_paths.find(|path| attempt.has_content(path))

@@ -70,7 +70,11 @@ async fn send_content(
 ) -> Result<Response, ApiError> {
     let media_type = media_type.unwrap_or("application/octet-stream");
     // RFC 9110, section 14.2: a server ignores a range in a unit that it does not know.
-    let range = match headers.get(header::RANGE).and_then(strip_byte_unit).map(|ranges| parse_range(ranges, size)) {
+    let range = match headers
+        .get(header::RANGE)
+        .and_then(strip_byte_unit)
+        .map(|ranges| parse_range(ranges, size))
+    {
         Some(None) => {
             let headers = [(header::CONTENT_RANGE, format!("bytes */{size}"))];
             return Ok((StatusCode::RANGE_NOT_SATISFIABLE, headers).into_response());

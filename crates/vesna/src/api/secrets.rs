@@ -102,8 +102,9 @@ async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<W
         let _ = vesna_store::destroy_keys(&directory);
         let files = request.delete_downloads.then(|| app.node.export_downloads().wait());
         app.node.shut_down().wait()?;
-        let report =
-            files.transpose().map(|files| records.delete_files(&files.unwrap_or_default(), |_| request.delete_unproven));
+        let report = files.transpose().map(|files| {
+            records.delete_files(&files.unwrap_or_default(), |_| request.delete_unproven)
+        });
         let unreachable_files = wipe::delete_directory(&directory)
             .map_err(|error| ApiError::io(format!("{error:#}")))?;
         let mut report = report?;

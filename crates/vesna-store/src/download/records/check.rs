@@ -221,7 +221,8 @@ impl DownloadRecords {
         scope: CheckScope<'_>,
     ) -> (HashSet<Tombstone>, HashMap<Tombstone, PathBuf>) {
         let state = self.state.read();
-        let to_tombstone = |path, entry: &Entry| Tombstone::from_record(state.salt, path, &entry.record);
+        let to_tombstone =
+            |path, entry: &Entry| Tombstone::from_record(state.salt, path, &entry.record);
         let gone_paths: HashMap<_, _> = (state.iter_entries())
             .filter(|(_, entry)| entry.erased_at.is_some())
             .filter_map(|(path, entry)| Some((to_tombstone(path, entry)?, path.to_owned())))
@@ -268,7 +269,8 @@ impl DownloadRecords {
                 let mut entry = entry.clone();
                 entry.record.absence = absence.flatten();
                 edits.push(Edit::Put(path.to_owned(), entry));
-            } else if entry.offer_end_unix_s.is_some_and(|end| end <= self.library.get_unix_time()) {
+            } else if entry.offer_end_unix_s.is_some_and(|end| end <= self.library.get_unix_time())
+            {
                 edits.push(Edit::EndOffer(path.to_owned()));
             }
         }

@@ -34,7 +34,8 @@ impl DownloadRecord {
             (Ok(state), _) if state.stat.size == self.size => state,
             _ => return Err(Error::DownloadChanged { path: path.to_owned() }),
         };
-        let is_verified = self.verified_stat == Some(state.stat) && state.stat.detects_every_write();
+        let is_verified =
+            self.verified_stat == Some(state.stat) && state.stat.detects_every_write();
         if !is_verified
             && state.compute_hash(path, is_cancelled).add_context("read", path)? != Some(self.hash)
         {
@@ -75,11 +76,13 @@ impl DownloadRecords {
         let record = &entry.record;
         // Another file may have taken the path of one that is gone.
         let has_file = entry.erased_at.is_none()
-            && record.check_deletion(path, deletion, || self.is_stopping()).inspect_err(|error| {
-                if matches!(error, Error::DownloadChanged { .. }) {
-                    self.verify_file(path, hash);
-                }
-            })?;
+            && record.check_deletion(path, deletion, || self.is_stopping()).inspect_err(
+                |error| {
+                    if matches!(error, Error::DownloadChanged { .. }) {
+                        self.verify_file(path, hash);
+                    }
+                },
+            )?;
         let canonical_path = record.canonical_path.clone().unwrap_or_else(|| resolve_parent(path));
         let writer = self.writer.lock();
         if self.get_entry(path).is_none_or(|current| current.record.hash != *hash) {

@@ -57,7 +57,10 @@ impl DownloadRecords {
         let entries = state.iter_entries().filter(|(_, entry)| entry.erased_at.is_none());
         DownloadInventory {
             files: entries
-                .map(|(path, entry)| InventoryFile { path: path.into(), record: entry.record.clone() })
+                .map(|(path, entry)| InventoryFile {
+                    path: path.into(),
+                    record: entry.record.clone(),
+                })
                 .collect(),
             tombstones: state.iter_tombstones().map(|(found, age)| (found.clone(), age)).collect(),
             share_paths,
@@ -86,7 +89,8 @@ impl DownloadInventory {
     pub fn erase_names(self) -> Result<Self, Error> {
         let (salt, mut tombstones) = (self.choose_salt()?, self.tombstones);
         let files = self.files.iter().filter(|file| !file.record.is_pending());
-        let converted = files.filter_map(|file| Tombstone::from_record(salt, &file.path, &file.record));
+        let converted =
+            files.filter_map(|file| Tombstone::from_record(salt, &file.path, &file.record));
         tombstones.extend(converted.map(|tombstone| (tombstone, DayCount::new(0))));
         // Another operating system could not read a path that is not Unicode.
         for location in tombstones.iter_mut().filter_map(|(found, _)| found.location.as_mut()) {
@@ -158,7 +162,9 @@ impl DownloadInventory {
             missing.remove(tombstone);
         }
         let found_files = found_files.into_iter();
-        files.extend(found_files.map(|found| InventoryFile { path: found.path, record: found.record }));
+        files.extend(
+            found_files.map(|found| InventoryFile { path: found.path, record: found.record }),
+        );
         files.sort_by_key(|file| file.record.size);
         InventoryFiles { files, missing_count: missing.len() as u64 }
     }

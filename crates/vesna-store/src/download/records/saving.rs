@@ -129,7 +129,10 @@ impl DownloadRecords {
             self.report_erasure(&path, old.record.hash);
         }
         let offer_end_unix_s = entry.offer_end_unix_s;
-        if self.library.hold_verified_file(&canonical_path, hash, offer_end_unix_s, tree_path).is_err()
+        if self
+            .library
+            .hold_verified_file(&canonical_path, hash, offer_end_unix_s, tree_path)
+            .is_err()
         {
             self.library.hold_file(&canonical_path, hash, offer_end_unix_s);
         }
@@ -158,7 +161,8 @@ impl DownloadRecords {
             {
                 self.erase_missing_records(old_directory, &hash)?;
                 let file = SavedFile { path, size: state.stat.size, directory_count };
-                downloads.extend(self.get_download(&self.complete_file(&file, hash, None, false)?.path));
+                downloads
+                    .extend(self.get_download(&self.complete_file(&file, hash, None, false)?.path));
             }
         }
         Ok(downloads)
@@ -216,7 +220,10 @@ impl DownloadRecords {
         hash: &ContentHash,
     ) -> Option<PathBuf> {
         let paths = self.state.read().list_paths(hash);
-        paths.iter().find(|path| resolve_parent(path) == canonical_path).map(|path| path.to_path_buf())
+        paths
+            .iter()
+            .find(|path| resolve_parent(path) == canonical_path)
+            .map(|path| path.to_path_buf())
     }
 
     fn report_erasure(&self, path: &Path, hash: ContentHash) {

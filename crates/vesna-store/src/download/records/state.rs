@@ -127,7 +127,9 @@ impl State {
     }
 
     pub(super) fn get_canonical_path<'a>(&'a self, path: &'a Path) -> &'a Path {
-        self.get_entry(path).and_then(|entry| entry.record.canonical_path.as_deref()).unwrap_or(path)
+        self.get_entry(path)
+            .and_then(|entry| entry.record.canonical_path.as_deref())
+            .unwrap_or(path)
     }
 
     /// Returns whether a stored record has the canonical `path`.
@@ -163,7 +165,8 @@ impl State {
             self.get_entry(path).is_some_and(|entry| entry.record.origin != DownloadOrigin::Found)
         };
         if let Some(hash) = hash {
-            if let Some(content) = self.find_salted_hash(|salt| SaltedHash::from_content(salt, hash))
+            if let Some(content) =
+                self.find_salted_hash(|salt| SaltedHash::from_content(salt, hash))
             {
                 self.seen_contents.lock().insert(content);
                 return true;
@@ -233,7 +236,8 @@ impl State {
 
     fn count_entry(&mut self, path: &Path, Entry { record, erased_at, .. }: &Entry, step: i32) {
         self.sizes.add(record.size, step);
-        if let Some(canonical_path) = record.canonical_path.clone().filter(|_| erased_at.is_none()) {
+        if let Some(canonical_path) = record.canonical_path.clone().filter(|_| erased_at.is_none())
+        {
             self.linked_paths.add(canonical_path, step);
         }
         if let Some(directory) = record.get_created_directory(path) {

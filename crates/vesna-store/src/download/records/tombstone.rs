@@ -111,9 +111,8 @@ impl Tombstone {
 
     /// Returns whether the canonical `path` is the recorded one.
     pub(super) fn has_path(&self, path: &Path) -> bool {
-        let has_path = |location: &TombstoneLocation| {
-            location.path == SaltedHash::from_path(&self.salt, path)
-        };
+        let has_path =
+            |location: &TombstoneLocation| location.path == SaltedHash::from_path(&self.salt, path);
         self.location.as_ref().is_some_and(has_path)
     }
 
@@ -122,13 +121,15 @@ impl Tombstone {
     pub(super) fn describes_path(&self, path: &Path, state: FileState) -> bool {
         let Some(location) = &self.location else { return false };
         self.has_path(path)
-            || (self.count_created_directories(path) > 0 && !state.is_older_than(location.created_ns))
+            || (self.count_created_directories(path) > 0
+                && !state.is_older_than(location.created_ns))
             || (self.is_in_created_output(path) && self.describes_moved_file(state))
     }
 
     fn is_in_created_output(&self, path: &Path) -> bool {
-        (self.location.as_ref())
-            .is_some_and(|found| found.is_output_created && path.starts_with(&found.output_directory))
+        (self.location.as_ref()).is_some_and(|found| {
+            found.is_output_created && path.starts_with(&found.output_directory)
+        })
     }
 
     /// Returns whether the file in `state` is the very one that was saved, wherever it is now.
@@ -148,7 +149,8 @@ impl Tombstone {
         record.created_directory_count =
             self.count_created_directories(&path).min(file.directory_count);
         record.is_output_created = self.location.as_ref().is_some_and(|location| {
-            location.is_output_created && location.output_directory == record.get_output_directory(&path)
+            location.is_output_created
+                && location.output_directory == record.get_output_directory(&path)
         });
         record.saved_at_unix_s = state.stat.modified_ns / 1_000_000_000;
         if (self.location.as_ref())
@@ -244,7 +246,8 @@ impl<'a> Search<'a> {
         let hash = state.compute_hash(&path, is_cancelled).ok()??;
         let mut tombstones = candidates.clone();
         tombstones.retain(|other| other.has_content(&hash) && other.describes_path(&path, state));
-        tombstones.sort_by_key(|other| (!other.describes_moved_file(state), !other.has_path(&path)));
+        tombstones
+            .sort_by_key(|other| (!other.describes_moved_file(state), !other.has_path(&path)));
         let directory_count = path.strip_prefix(directory).ok()?.iter().count() - 1;
         let file = SavedFile { path, size: state.stat.size, directory_count };
         let record = tombstones.first()?.to_record(&file, hash, state);
