@@ -4,6 +4,7 @@
 //! writes any more, and changes nothing but the [`Changeset`] that it is given.
 
 mod collections;
+mod requests;
 
 use vesna_store::{Changeset, DataDirectory, Error, Table};
 
@@ -11,7 +12,7 @@ use vesna_store::{Changeset, DataDirectory, Error, Table};
 const IMPORTED: Table<(), ()> = Table::new("imported");
 
 /// The names of the files that each module replaces, without `.vesna`.
-const REPLACED_FILES: &[&[&str]] = &[collections::FILES];
+const REPLACED_FILES: &[&[&str]] = &[collections::FILES, requests::REPLACED_FILES];
 
 /// Imports the old files of `directory` in one transaction, and then erases them. After an error
 /// or a kill, either the old files or the new rows are whole, and the next call goes on.
@@ -24,6 +25,7 @@ pub fn import(directory: &DataDirectory) -> Result<(), Error> {
     if directory.get_row(IMPORTED, &())?.is_none() {
         let mut changes = Changeset::default();
         collections::import(directory, &mut changes)?;
+        requests::import(directory, &mut changes)?;
         changes.put(IMPORTED, &(), &());
         directory.commit(changes)?;
     }
