@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use serde::Serialize;
 use vesna_proto::deposit::{
     Absence, AbsentFile, Accounts, Choice, Custodian, CustodianStorage, DepositId, Deposits,
-    FileKind, FileOrigin, Ledger, LibraryFile, Member, MemberPathState, Publisher,
+    FileKind, FileOrigin, Ledger, LibraryFile, Member, Publisher,
     PublisherStorage, Removal, StoredFile,
 };
 use vesna_proto::mirror::{CopyState, ShardSource};
@@ -52,13 +52,17 @@ const RESERVED_SPACE: u64 = 256 << 20;
 pub struct DepositStore {
     directory: DataDirectory,
     sources: Arc<Sources>,
+    removals: Arc<library::deposit::Removals>,
     /// The directory from which the copies of each open deposit were loaded.
     loaded_kinds: BTreeMap<DepositId, DirectoryKind>,
 }
 
 impl DepositStore {
     pub(crate) fn new(directory: DataDirectory, sources: Arc<Sources>) -> Self {
-        Self { directory, sources, loaded_kinds: BTreeMap::new() }
+        let removals = Arc::<library::deposit::Removals>::default();
+        let listener = Arc::downgrade(&removals);
+        sources.library.add_listener(listener);
+        Self { directory, sources, removals, loaded_kinds: BTreeMap::new() }
     }
 
     /// Loads the state of both sides. `seed` must be secret and random.
@@ -306,46 +310,29 @@ impl PublisherStorage for DepositStore {
     }
 
     fn take_removals(&mut self) -> Vec<Removal> {
-        self.sources.library.take_removals()
+        std::mem::take(&mut self.removals.0.lock())
     }
 
     fn is_withdrawn(&self, hash: &ContentHash) -> bool {
-        self.sources.library.has_content_withdrawal(hash)
+        self.sources.library.is_content_withdrawn(hash)
     }
 
     fn explain_absences(&self, files: &[AbsentFile]) -> Vec<Absence> {
-        self.sources.library.explain_absences(files)
+        files.iter().map(|file| self.sources.library.explain_absence(file)).collect()
     }
 
     fn get_directory_depth(&self, path: &Path) -> Option<usize> {
-        self.sources.library.find_directory_depth(path)
+        let library = &self.sources.library;
+        library.find_share(path).map(|_| library.get_directory_depth(path).into())
     }
 
     fn has_hidden_directory(&self, path: &Path) -> bool {
         self.sources.library.has_hidden_directory(path)
     }
 
-    fn examine_members<'a>(
-        &self,
-        directory: Option<&Path>,
-        content: &[u8],
-        get_last_path: impl Fn(&ContentHash) -> Option<&'a Path>,
-    ) -> Option<Vec<(ContentHash, MemberPathState)>> {
-        self.sources.library.examine_members(directory, content, get_last_path)
-    }
-
     fn parse_members(&self, content: &[u8]) -> Option<Vec<Member>> {
         let members = Collection::parse(content).ok()?.members;
         Some(members.iter().map(|member| Member::new(member.hash, &member.path)).collect())
-    }
-
-    fn verify_member_paths(
-        &self,
-        directory: Option<&Path>,
-        content: &[u8],
-        is_deleted: impl Fn(&ContentHash) -> bool,
-    ) -> bool {
-        self.sources.library.verify_member_paths(directory, content, is_deleted)
     }
 
     fn is_successor(

@@ -51,11 +51,11 @@ pub use error::{Error, ErrorKind};
 pub use event::{Event, EventQueue, IndexProgress};
 pub use jobs::JobQueue;
 pub use library::{
-    CollectionState, ContentReader, DetachedDownloads, Disclosure, DisclosureKind, DownloadChange,
-    ExpectedContent, Follow, Library, LibraryBackup, LocalFile, Offer, Omission, OmissionPage,
-    OmissionReason, OwnCollection, Page, Presence, Preview, PreviewFile, PreviewItem,
-    RECORDING_EXTENSIONS, SavedDownload, Share, ShareOptions, ShareRemoval, Totals, UnsketchedFile,
-    provision_shares,
+    Acceptance, CollectionCause, CollectionState, CommandEffect, CommandListener, ContentReader,
+    Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, Library, LibraryEntry, LocalFile,
+    Offer, Omission, OmissionPage, OmissionReason, OwnCollection, Page, Preview, PreviewFile,
+    PreviewItem, RECORDING_EXTENSIONS, Share, ShareOptions, ShareRemoval, ShareRule, Totals,
+    provision_shares, state as library_state,
 };
 pub use mirror::{MIRROR_PURGES, has_mirror, read_mirror_purges};
 pub use panic::install_panic_hook;

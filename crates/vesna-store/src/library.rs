@@ -19,6 +19,7 @@ mod auto;
 mod cache;
 mod collections;
 mod content;
+pub(crate) mod deposit;
 mod entries;
 mod file_table;
 mod fingerprint;

@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::task::Poll;
-use std::thread::JoinHandle;
 use std::time::Instant;
 
 use vesna_downloads::{CollectionOrigin, Deletion, FileMove, SavedFile, Target, TargetKind};
@@ -39,7 +38,6 @@ pub struct Store {
     key_jobs: JobQueue,
     key_results: Arc<EventQueue<io::Result<()>>>,
     events: Arc<EventQueue>,
-    indexer: Option<JoinHandle<()>>,
 }
 
 impl Store {
@@ -53,7 +51,7 @@ impl Store {
     ) -> Result<Self, Error> {
         let choice = load_choice(&directory)?;
         let events = Arc::new(EventQueue::new(wake));
-        let (library, indexer) = Library::open(directory.clone(), share_downloads, events.clone())?;
+        let library = Library::open(directory.clone(), share_downloads, events.clone())?;
         let catalogs = Arc::new(Catalogs::open(directory.clone(), library.clone())?);
         let deposits = Arc::new(OpenDeposits::default());
         let mirror = Mirror::new(directory.clone(), catalogs.clone(), deposits.clone());
@@ -65,6 +63,7 @@ impl Store {
             &choice,
         ));
         let downloads = DownloadStore::new(directory.clone(), library.clone(), events.clone());
+        library.start_indexer()?;
         let source = sources.clone();
         let read_chunk =
             move |hash: &_, index, output: &mut _| source.read_chunk(hash, index, output);
@@ -79,7 +78,6 @@ impl Store {
             key_jobs: JobQueue::new("keys", 1),
             key_results: EventQueue::new(move || key_events.wake_loop()).into(),
             events,
-            indexer: Some(indexer),
         })
     }
 
@@ -418,9 +416,6 @@ impl Drop for Store {
     fn drop(&mut self) {
         self.sources.catalogs.stop_loading();
         self.library.stop_indexer();
-        if let Some(indexer) = self.indexer.take() {
-            let _ = indexer.join();
-        }
     }
 }
 

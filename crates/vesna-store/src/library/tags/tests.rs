@@ -499,22 +499,6 @@ fn tag_with_too_many_frames_is_unchecked() {
     check_flag(&build_mp3(&frames), DisclosureKind::Unchecked, "ID3");
 }
 
-#[test]
-fn audio_range_excludes_an_ape_tag_and_its_header() {
-    let (mp3, tag) = (build_mp3(&[]), build_ape_tag("REPLAYGAIN_TRACK_GAIN", "-1.2 dB"));
-    let (item, footer) = tag.split_at(tag.len() - 32);
-    let [header, flagged_footer] =
-        [0xa0, 0x80].map(|flags| [&footer[..23], &[flags], &footer[24..]].concat());
-    for tag in [&tag, &[&header, item, &flagged_footer].concat()] {
-        for id3v1 in [Vec::new(), build_id3v1(b"Radio")] {
-            let (mut file, content) =
-                (tempfile::tempfile().unwrap(), [&mp3[..], tag, &id3v1].concat());
-            file.write_all(&content).unwrap();
-            assert_eq!(find_audio_range(&file, content.len() as u64), 10..mp3.len() as u64);
-        }
-    }
-}
-
 #[cfg(target_os = "linux")]
 #[test]
 fn aac_file_is_read_a_bounded_number_of_times() {

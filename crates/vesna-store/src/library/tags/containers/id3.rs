@@ -4,7 +4,7 @@ use std::fs::File;
 
 use positioned_io::ReadAt;
 
-use super::audio_range::read_array;
+use super::offsets::read_array;
 use super::{
     Element, RIFF_HEADER_LEN, convert_bytes, parse_aiff_header, parse_big_endian, parse_riff_header,
 };

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 
-use super::audio_range::{find_id3_end, read_array};
+use super::offsets::{find_id3_end, read_array};
 use super::id3::{HEADER_LEN, ID3V1_LEN, parse_tag_header};
 use super::{
     ASF_SIGNATURE, Element, MATROSKA_SEGMENT, MATROSKA_SIGNATURE, iter_asf_objects, iter_ogg_pages,

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 
-use super::audio_range::{find_id3_end, read_array};
+use super::offsets::{find_id3_end, read_array};
 use super::{
     Element, MAX_ELEMENT_LEN, collect_fields, convert_bytes, convert_text, iter_ogg_pages,
     parse_flac_header, take_integer,
