@@ -16,6 +16,7 @@
 
 mod acceptance;
 mod auto;
+mod backup;
 mod cache;
 mod collections;
 mod content;
@@ -67,6 +68,7 @@ use std::time::SystemTime;
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 pub use self::acceptance::Acceptance;
+pub use self::backup::LibraryBackup;
 use self::cache::{Record, ScanCache};
 use self::collections::Collections;
 pub(crate) use self::collections::is_successor;
@@ -82,7 +84,7 @@ pub use self::listing::{LocalFile, Page};
 use self::log::MAX_BATCH_LEN;
 pub use self::names::RECORDING_EXTENSIONS;
 pub use self::omission::{Omission, OmissionPage, OmissionReason};
-use self::plan::PreviewedFiles;
+use self::plan::{PlannedFile, PreviewedFiles, SharePlan};
 pub use self::preview::{Preview, PreviewFile, PreviewItem};
 pub use self::provision::provision_shares;
 use self::reader::OpenFile;

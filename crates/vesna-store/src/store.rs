@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Instant;
 
-use vesna_downloads::{CollectionOrigin, Deletion, FileMove, SavedFile, Target, TargetKind};
+use vesna_downloads::{CollectionOrigin, Deletion, SavedFile, Target, TargetKind};
 use vesna_proto::mirror::MirrorStorage;
 use vesna_proto::{
     ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError, WriteStatus,
@@ -15,7 +15,7 @@ use vesna_proto::{
 
 use crate::chunk_io::ChunkReader;
 use crate::deposit::{DepositStore, OpenDeposits, Sources, load_choice};
-use crate::download::DownloadStore;
+use crate::download::{DownloadRecords, DownloadStore};
 use crate::event::EventQueue;
 use crate::library::Library;
 use crate::mirror::Mirror;
@@ -62,7 +62,7 @@ impl Store {
             deposits,
             &choice,
         ));
-        let downloads = DownloadStore::new(directory.clone(), library.clone(), events.clone());
+        let downloads = DownloadStore::new(directory.clone(), library.clone(), events.clone())?;
         library.start_indexer()?;
         let source = sources.clone();
         let read_chunk =
@@ -189,6 +189,11 @@ impl Store {
         self.mirror.get_load_failure()
     }
 
+    /// Returns the failed write because of which the mirror offers nothing.
+    pub fn get_mirror_write_failure(&self) -> Option<String> {
+        self.mirror.get_write_failure()
+    }
+
     /// Returns whether the mirror has a copy of `hash`, complete or not.
     pub fn has_mirror_copy(&self, hash: &ContentHash) -> bool {
         self.mirror.get_state(hash).is_some()
@@ -227,10 +232,14 @@ impl Store {
         self.downloads.create_output_check()
     }
 
-    /// Has the library record `listed_files` and look at the file of every download. Answers
-    /// with [`crate::DownloadEvent::Checked`].
-    pub fn check_downloads(&self, listed_files: Vec<(SavedFile, ContentHash)>) {
-        self.downloads.check_files(listed_files);
+    /// Returns the records of the saved downloads.
+    pub fn download_records(&self) -> &Arc<DownloadRecords> {
+        self.downloads.records()
+    }
+
+    /// Looks at the file of every download, and answers with [`crate::DownloadEvent::Checked`].
+    pub fn check_downloads(&mut self) {
+        self.downloads.check_files();
     }
 
     /// Finds what is stored of a download, and answers with [`crate::DownloadEvent::Recovered`].
@@ -282,16 +291,6 @@ impl Store {
     /// Ends the reservation of the directory `path`.
     pub fn release_directory(&self, path: &Path) {
         self.downloads.release_directory(path);
-    }
-
-    /// Makes one or more `moves`, and answers with [`crate::DownloadEvent::Moved`].
-    pub fn move_downloads(&mut self, moves: Vec<FileMove>) {
-        self.downloads.move_files(moves);
-    }
-
-    /// Executes [`vesna_downloads::Action::CheckNames`].
-    pub fn check_signed_names(&self, check: vesna_downloads::NameCheck) {
-        self.downloads.check_names(check);
     }
 
     /// Deletes `file` and its records, or ends its offer, after all earlier operations on `hash`.

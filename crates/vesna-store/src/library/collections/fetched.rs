@@ -11,7 +11,7 @@ use super::record::{Origin, Record, StoredEdition};
 use super::storage::Ending;
 use crate::collection::describe_unsigned;
 use crate::library::Library;
-use crate::{Announcement, Collection, Error, Relocation};
+use crate::{Announcement, Collection, Error};
 
 impl Library {
     /// Stores the collection `content`, whose files are being saved in `directory`. It is offered
@@ -50,23 +50,6 @@ impl Library {
             }
             record.origin = Origin::Fetched { is_in_downloads: true, is_removed };
             offerings.push(Offering::new(record));
-            Ok(())
-        })
-    }
-
-    /// Durably moves the fetched collections whose directories have moved with the data directory.
-    pub(crate) fn relocate_fetched_collections(
-        &self,
-        relocation: &Relocation,
-    ) -> Result<(), Error> {
-        self.update_offerings(Ending::Replaced, |offerings| {
-            for offering in offerings.iter_mut().filter(|offering| !offering.is_own()) {
-                if let Some(path) = offering.path().and_then(|path| relocation.find_new_path(path))
-                {
-                    *offering =
-                        Offering::new(Record { path: Some(path), ..offering.record.clone() });
-                }
-            }
             Ok(())
         })
     }

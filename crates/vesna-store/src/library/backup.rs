@@ -1,0 +1,38 @@
+//! The part of a backup that keeps a restored node from offering or trusting more than before.
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use super::collections::StatementBackup;
+use super::state::BACKUP_TABLES;
+use crate::{DataDirectory, Error, SealedSnapshot, Snapshot};
+
+/// What the user has left out, and the redirects and revocations that the node knows or offers.
+#[derive(Default, Serialize, Deserialize)]
+pub struct LibraryBackup {
+    /// The rows of [`BACKUP_TABLES`].
+    #[serde(default)]
+    rows: Snapshot,
+    /// What releases before 0.3.0 stored in place of those rows. The caller imports it.
+    #[serde(default, skip_serializing)]
+    pub restrictions: Option<serde_json::Value>,
+    statements: StatementBackup,
+}
+
+impl LibraryBackup {
+    /// Reads it from `data_directory`, whose node may be running.
+    pub fn read(data_directory: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
+        Ok(Self {
+            rows: SealedSnapshot::read(data_directory, &BACKUP_TABLES)?.open(passphrase)?,
+            restrictions: None,
+            statements: StatementBackup::read(data_directory, passphrase)?,
+        })
+    }
+
+    /// Stores it durably in `directory`, which has no library yet.
+    pub fn restore(self, directory: &DataDirectory) -> Result<(), Error> {
+        directory.commit(self.rows.into())?;
+        self.statements.restore(directory)
+    }
+}
