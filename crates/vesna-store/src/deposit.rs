@@ -18,8 +18,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use serde::Serialize;
 use vesna_proto::deposit::{
     Absence, AbsentFile, Accounts, Choice, Custodian, CustodianStorage, DepositId, Deposits,
-    FileKind, FileOrigin, Ledger, LibraryFile, Member, Publisher,
-    PublisherStorage, Removal, StoredFile,
+    FileKind, FileOrigin, Ledger, LibraryFile, Member, Publisher, PublisherStorage, Removal,
+    StoredFile,
 };
 use vesna_proto::mirror::{CopyState, ShardSource};
 use vesna_proto::{CHUNK_LEN, ChunkSet, ContentHash, FileInfo};

@@ -45,20 +45,20 @@ pub use directory::{
     seal_archive, unseal_archive, wipe,
 };
 pub use download::{
-    CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange, DownloadEvent,
-    DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat, InventoryFile,
-    InventoryFiles, Output, OutputKind, SaltedHash, SavedDownload, StoredPath, Tombstone, TombstoneLocation,
-    check_download_directory, expects_collection, sanitize_path,
+    CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange,
+    DownloadEvent, DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat,
+    InventoryFile, InventoryFiles, Output, OutputKind, SaltedHash, SavedDownload, StoredPath,
+    Tombstone, TombstoneLocation, check_download_directory, expects_collection, sanitize_path,
 };
 pub use error::{Error, ErrorKind};
 pub use event::{Event, EventQueue, IndexProgress};
 pub use jobs::JobQueue;
 pub use library::{
     Acceptance, CollectionCause, CollectionState, CommandEffect, CommandListener, ContentReader,
-    Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, Library, LibraryBackup, LibraryEntry, LocalFile,
-    Offer, Omission, OmissionPage, OmissionReason, OwnCollection, Page, Preview, PreviewFile,
-    PreviewItem, RECORDING_EXTENSIONS, Share, ShareOptions, ShareRemoval, ShareRule, Totals,
-    provision_shares, state as library_state,
+    Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, Library, LibraryBackup,
+    LibraryEntry, LocalFile, Offer, Omission, OmissionPage, OmissionReason, OwnCollection, Page,
+    Preview, PreviewFile, PreviewItem, RECORDING_EXTENSIONS, Share, ShareOptions, ShareRemoval,
+    ShareRule, Totals, provision_shares, state as library_state,
 };
 pub use mirror::{MIRROR_PENDING_HIDES, MIRROR_PURGES, has_mirror, read_mirror_purges};
 pub use panic::install_panic_hook;

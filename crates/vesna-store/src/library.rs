@@ -198,7 +198,8 @@ impl Library {
         });
         // The log has those files already.
         self.table.write().take_unsaved_records();
-        let bodies: [(&str, fn(&Self)); 2] = [("scan", Self::run_scanner), ("index", Self::run_hasher)];
+        let bodies: [(&str, fn(&Self)); 2] =
+            [("scan", Self::run_scanner), ("index", Self::run_hasher)];
         for (name, run) in bodies {
             let library = self.clone();
             match thread::Builder::new().name(name.into()).spawn(move || run(&library)) {
@@ -262,7 +263,9 @@ impl Library {
     /// Lets the collections store what has changed. After a failure, the next call tries again.
     fn maintain_collections(&self) {
         let revision = self.get_revision();
-        if self.pruned_revision.load(Ordering::Relaxed) != revision && self.prune_collections().is_ok() {
+        if self.pruned_revision.load(Ordering::Relaxed) != revision
+            && self.prune_collections().is_ok()
+        {
             self.pruned_revision.store(revision, Ordering::Relaxed);
         }
         let _ = self.save_resolutions();
@@ -317,8 +320,10 @@ impl Library {
         let mut last_path: Arc<OsStr> = prefix.as_os_str().into();
         let batches = std::iter::from_fn(move || {
             let table = self.table.read();
-            let is_below = |slot: &&Slot| slot.path.as_encoded_bytes().starts_with(prefix.as_encoded_bytes());
-            let slots: Vec<&Slot> = table.iter_after(&last_path).take_while(is_below).take(MAX_BATCH_LEN).collect();
+            let is_below =
+                |slot: &&Slot| slot.path.as_encoded_bytes().starts_with(prefix.as_encoded_bytes());
+            let slots: Vec<&Slot> =
+                table.iter_after(&last_path).take_while(is_below).take(MAX_BATCH_LEN).collect();
             last_path = slots.last()?.path.clone();
             Some(Vec::from_iter(slots.into_iter().filter_map(|slot| convert(&table, slot))))
         });

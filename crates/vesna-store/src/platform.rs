@@ -81,15 +81,6 @@ fn run_if_absent(destination: &Path, rename: impl FnOnce() -> io::Result<()>) ->
     }
 }
 
-/// Returns whether `metadata` is known to be that of a regular file with several paths.
-pub(crate) fn has_hard_links(metadata: &Metadata) -> bool {
-    let link_count = cfg_select! {
-        unix => std::os::unix::fs::MetadataExt::nlink(metadata),
-        _ => 1,
-    };
-    metadata.is_file() && link_count > 1
-}
-
 /// Returns the device and the inode number of a file, or zeros where there are none.
 pub(crate) fn get_device_and_inode(metadata: &Metadata) -> (u64, u64) {
     cfg_select! {

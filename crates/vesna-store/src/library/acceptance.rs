@@ -53,7 +53,12 @@ pub(super) struct HashedFile {
 
 impl From<&ScannedFile> for HashedFile {
     fn from(file: &ScannedFile) -> Self {
-        Self { path: file.path.clone(), hash: file.hash(), stamp: file.stamp, is_flagged: file.needs_review }
+        Self {
+            path: file.path.clone(),
+            hash: file.hash(),
+            stamp: file.stamp,
+            is_flagged: file.needs_review,
+        }
     }
 }
 
@@ -96,7 +101,11 @@ impl Library {
         self.run_request(request, &Progress::new(report_progress))
     }
 
-    fn run_request(&self, mut request: Request, progress: &Progress<'_>) -> Result<Acceptance, Error> {
+    fn run_request(
+        &self,
+        mut request: Request,
+        progress: &Progress<'_>,
+    ) -> Result<Acceptance, Error> {
         let root = request.root.clone();
         let shown_files = request.options.preview_id.map(|_| self.previewed_files.lock().clone());
         if shown_files.as_ref().map(|files| files.id) != request.options.preview_id {
@@ -123,7 +132,9 @@ impl Library {
             excluded_files = shown_files.find_moved_files(&root, &request.options.exclude);
         }
         for path in &request.options.exclude {
-            excluded_files.extend(self.list_unread_files(path, &mut read_states).map(|file| (path.clone(), file)));
+            excluded_files.extend(
+                self.list_unread_files(path, &mut read_states).map(|file| (path.clone(), file)),
+            );
         }
         self.exclude_unread_files(excluded_files, || self.schedule.is_stopping());
         self.maintain_collections();
@@ -133,11 +144,16 @@ impl Library {
         let files = self.iter_slots(Some(&root), |slot| {
             let is_current = slot.facts.observation == Observation::Current;
             let file = slot.facts.scanned.as_ref().filter(|_| is_current)?;
-            let is_unchanged = slot.facts.entry.is_some_and(|entry| entry.modified_ns == file.stamp.modified_ns);
-            (slot.status.offer != Offer::ByName || !is_unchanged || request.is_named(slot.path())).then(|| HashedFile::from(file))
+            let is_unchanged =
+                slot.facts.entry.is_some_and(|entry| entry.modified_ns == file.stamp.modified_ns);
+            (slot.status.offer != Offer::ByName || !is_unchanged || request.is_named(slot.path()))
+                .then(|| HashedFile::from(file))
         });
-        let is_shown =
-            |file: &HashedFile| shown_files.as_ref().is_none_or(|shown| shown.contains(Path::new(&file.path), file.stamp));
+        let is_shown = |file: &HashedFile| {
+            shown_files
+                .as_ref()
+                .is_none_or(|shown| shown.contains(Path::new(&file.path), file.stamp))
+        };
         let (mut accepted, mut devices) = (Totals::default(), ShareDevices::default());
         for file in files.filter(is_shown) {
             if transaction.accept_candidate(&request, &file, &mut devices) {
@@ -189,7 +205,8 @@ impl Library {
         let paths: Vec<PathBuf> = self
             .iter_slots(Some(root), |slot| {
                 let (entry, file) = slot.facts.entry.zip(slot.facts.get_content())?;
-                (entry.hash == file.hash() && !file.describes(&entry)).then(|| slot.path().to_owned())
+                (entry.hash == file.hash() && !file.describes(&entry))
+                    .then(|| slot.path().to_owned())
             })
             .collect();
         if !paths.is_empty() {
@@ -227,11 +244,14 @@ impl Library {
         self.index_path(path, &Progress::new(&|_| {}))?;
         let mut transaction = self.begin_transaction();
         let table = self.table.read();
-        let content = table.find_by_path(path.as_os_str()).and_then(|slot| slot.facts.get_content());
+        let content =
+            table.find_by_path(path.as_os_str()).and_then(|slot| slot.facts.get_content());
         let file = content.filter(|file| file.hash() == hash).map(HashedFile::from);
         drop(table);
-        let is_taken = transaction.rules.find_share(path).is_some_and(|share| share.takes_path(path));
-        let Some(file) = file.filter(|_| is_taken && transaction.find_exclusion(&hash).is_none()) else {
+        let is_taken =
+            transaction.rules.find_share(path).is_some_and(|share| share.takes_path(path));
+        let Some(file) = file.filter(|_| is_taken && transaction.find_exclusion(&hash).is_none())
+        else {
             return Ok(false);
         };
         transaction.insert_entry(&file, &mut ShareDevices::default());
@@ -245,13 +265,19 @@ impl Library {
 impl ShareRule {
     /// Returns whether a command on a directory takes the file at `path`, going by names alone.
     pub(super) fn takes_path(&self, path: &Path) -> bool {
-        names::is_visible_below(&self.path, path) && names::check_file_name(path, self.all_files).is_ok()
+        names::is_visible_below(&self.path, path)
+            && names::check_file_name(path, self.all_files).is_ok()
     }
 }
 
 impl Transaction<'_> {
     /// Accepts `file` if `request` does, and returns whether that offers it anew.
-    fn accept_candidate(&mut self, request: &Request, file: &HashedFile, devices: &mut ShareDevices) -> bool {
+    fn accept_candidate(
+        &mut self,
+        request: &Request,
+        file: &HashedFile,
+        devices: &mut ShareDevices,
+    ) -> bool {
         let path = Path::new(&file.path);
         let Some(share) = self.rules.find_share(path) else { return false };
         let table = self.library.table.read();
@@ -275,7 +301,9 @@ impl Transaction<'_> {
         if let Some(old) = &candidate.exclusion {
             let new = request.reduce_exclusion(path, old);
             // Only an accepted file ends the last part of an exclusion.
-            let new = new.or_else(|| result.is_err().then(|| Exclusion { paths: Vec::new(), ..old.clone() }));
+            let new = new.or_else(|| {
+                result.is_err().then(|| Exclusion { paths: Vec::new(), ..old.clone() })
+            });
             if new.as_ref() != Some(old) {
                 self.exclusions.insert(file.hash, new);
             }
@@ -287,7 +315,8 @@ impl Transaction<'_> {
             self.effect.named.push(file.hash);
         }
         self.insert_entry(file, devices);
-        let is_new = entry.is_none_or(|entry| entry.hash != file.hash) || candidate.exclusion.is_some();
+        let is_new =
+            entry.is_none_or(|entry| entry.hash != file.hash) || candidate.exclusion.is_some();
         is_new && !was_offered
     }
 
@@ -319,10 +348,13 @@ impl Transaction<'_> {
         drop(table);
         for (other_path, other_entry) in other_entries {
             let old_path = Path::new(&other_path);
-            let is_absent = old_path.symlink_metadata().is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound);
+            let is_absent = old_path
+                .symlink_metadata()
+                .is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound);
             if is_absent
                 && let Some(share) = self.rules.find_share(old_path)
-                && let Absence::Deleted = classify_absence(old_path, other_entry.as_ref(), devices.get_device(share))
+                && let Absence::Deleted =
+                    classify_absence(old_path, other_entry.as_ref(), devices.get_device(share))
             {
                 self.entries.push((other_path, None));
             }
@@ -332,7 +364,9 @@ impl Transaction<'_> {
 
     /// Makes the entries at and below `root` agree with the options that have changed there.
     fn apply_share_options(&mut self, root: &Path, old_rules: &Rules) {
-        let entries = self.library.iter_slots(Some(root), |slot| Some((slot.path.clone(), slot.facts.entry?)));
+        let entries = self
+            .library
+            .iter_slots(Some(root), |slot| Some((slot.path.clone(), slot.facts.entry?)));
         let mut dropped_entries = Vec::new();
         for (key, entry) in entries {
             let path = Path::new(&key);

@@ -134,8 +134,8 @@ impl ScanCache {
             Ok(file) => {
                 let mut reader = BufReader::new(file);
                 let mut header = [0; HEADER_LEN];
-                let is_current =
-                    reader.read_exact(&mut header).is_ok() && header == Format::INDEX.build_header();
+                let is_current = reader.read_exact(&mut header).is_ok()
+                    && header == Format::INDEX.build_header();
                 is_current.then(|| read_batches(reader, INDEX, directory.cipher(), apply))
             }
             Err(_) => Some(Extent::default()),

@@ -17,7 +17,8 @@ pub(crate) struct Removals(pub(crate) Mutex<Vec<Removal>>);
 impl CommandListener for Removals {
     fn apply(&self, effect: &CommandEffect) {
         for path in &effect.withdrawn_paths {
-            let removal = Removal { path: path.clone(), hashes: effect.intact.clone(), has_files: true };
+            let removal =
+                Removal { path: path.clone(), hashes: effect.intact.clone(), has_files: true };
             self.0.lock().push(removal);
         }
     }
@@ -39,7 +40,8 @@ impl Library {
     pub(crate) fn list_deposit_editions(&self) -> Vec<(LibraryFile, Vec<ContentHash>)> {
         let lists = self.list_deposit_lists().into_iter();
         let editions = lists.filter(|list| list.state == ListState::Complete).map(|list| {
-            let origin = FileOrigin::from_collection(list.file.name.clone(), list.directory.as_deref());
+            let origin =
+                FileOrigin::from_collection(list.file.name.clone(), list.directory.as_deref());
             let mut file = LibraryFile::new(list.file, origin);
             let mut shards = Vec::new();
             if list.directory.is_none() {
@@ -47,7 +49,8 @@ impl Library {
                 shards = list.members;
             } else if let Ok(listed) = Collection::parse(&list.content) {
                 let members = listed.members.iter().take(list.members.len());
-                file.members = members.map(|member| Member::new(member.hash, &member.path)).collect();
+                file.members =
+                    members.map(|member| Member::new(member.hash, &member.path)).collect();
             }
             file.content = Some(list.content);
             (file, shards)
@@ -61,7 +64,9 @@ impl Library {
             return Absence::Withdrawn;
         }
         match self.find_entry(&file.hash) {
-            Some(entry) if entry.state == EntryState::Missing && entry.path.exists() => Absence::Overwritten,
+            Some(entry) if entry.state == EntryState::Missing && entry.path.exists() => {
+                Absence::Overwritten
+            }
             Some(entry) if entry.state == EntryState::Missing => Absence::Deleted,
             Some(_) => Absence::Unknown,
             None => match file.path.as_deref() {

@@ -25,7 +25,8 @@ impl LibraryEntry {
     fn from_slot(slot: &Slot) -> Option<Self> {
         let (entry, state) = slot.facts.entry.zip(slot.status.entry_state)?;
         let mut file = describe_path(slot.path(), entry.directory_depth, entry.hash, entry.size);
-        if let Some(scanned) = slot.facts.scanned.as_ref().filter(|file| file.hash() == entry.hash) {
+        if let Some(scanned) = slot.facts.scanned.as_ref().filter(|file| file.hash() == entry.hash)
+        {
             file.tags = scanned.tags.as_deref().cloned().unwrap_or_default();
         }
         Some(Self { file, path: slot.path().to_owned(), state })
@@ -57,7 +58,11 @@ impl Library {
 
     /// Passes the path and the directory depth of each offered file with `hash` to `visit`, which
     /// must not use the library.
-    pub(super) fn visit_offered_paths(&self, hash: &ContentHash, mut visit: impl FnMut(&Path, u16)) {
+    pub(super) fn visit_offered_paths(
+        &self,
+        hash: &ContentHash,
+        mut visit: impl FnMut(&Path, u16),
+    ) {
         for slot in self.table.read().find_entries(hash) {
             if let Some(entry) = slot.facts.entry.filter(|_| slot.status.offer == Offer::ByName) {
                 visit(slot.path(), entry.directory_depth);

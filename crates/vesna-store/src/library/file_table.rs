@@ -181,7 +181,8 @@ impl FileTable {
             share_id: None,
         });
         self.count_slot(&slot, -1);
-        let (old_entry, old_status, old_hashes) = (slot.facts.entry, slot.status, slot.list_hashes());
+        let (old_entry, old_status, old_hashes) =
+            (slot.facts.entry, slot.status, slot.list_hashes());
         let old_content = slot.facts.scanned.as_ref().map(|file| (file.hash(), file.stamp));
 
         change(&mut slot.facts);

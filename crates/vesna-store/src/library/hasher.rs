@@ -59,7 +59,9 @@ impl Library {
                 self.collect_garbage();
                 continue;
             }
-            paths.retain(|path| !self.schedule.has_command(|root| Path::new(path).starts_with(root)));
+            paths.retain(|path| {
+                !self.schedule.has_command(|root| Path::new(path).starts_with(root))
+            });
             let now = Instant::now();
             let is_ready = |path: &&Arc<OsStr>| {
                 let table = self.table.read();

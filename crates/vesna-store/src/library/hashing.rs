@@ -110,7 +110,8 @@ impl Library {
     /// Reads those of `paths` that are unread, and returns when that is done or the library stops.
     pub(super) fn read_files(&self, paths: Vec<Arc<OsStr>>, progress: &Progress<'_>) {
         let jobs = paths.iter().filter_map(|path| self.create_job(path));
-        let total_bytes: u64 = jobs.filter(|job| job.previous.is_none()).map(|job| job.stamp.size).sum();
+        let total_bytes: u64 =
+            jobs.filter(|job| job.previous.is_none()).map(|job| job.stamp.size).sum();
         if paths.is_empty() {
             return;
         }
@@ -181,7 +182,8 @@ impl Library {
     /// Returns why the file at `path` is left out after `error`, and schedules any retry.
     fn classify_error(&self, path: &Path, error: &io::Error) -> OmissionReason {
         tracing::debug!(cause = %error.kind(), "cannot index a file");
-        let has_changed = matches!(error.kind(), io::ErrorKind::ResourceBusy | io::ErrorKind::NotFound);
+        let has_changed =
+            matches!(error.kind(), io::ErrorKind::ResourceBusy | io::ErrorKind::NotFound);
         if has_changed || is_transient(error) {
             self.schedule.request_retry(path);
         }
@@ -218,12 +220,18 @@ impl Library {
         self.announce_changes();
     }
 
-    fn run_job(&self, job: &Job, buffer: &mut Vec<u8>, progress: &Progress<'_>) -> io::Result<JobResult> {
+    fn run_job(
+        &self,
+        job: &Job,
+        buffer: &mut Vec<u8>,
+        progress: &Progress<'_>,
+    ) -> io::Result<JobResult> {
         let content = open_regular_file(job.path())?;
         job.check_stamp(&content)?;
         let is_intact = |previous: &ScannedFile| {
             (previous.stamp.state() == job.stamp.state() && previous.has_current_tags())
-                || OpenFile::open(previous.clone(), &self.cache).is_ok_and(|mut open| open.verify_sample())
+                || OpenFile::open(previous.clone(), &self.cache)
+                    .is_ok_and(|mut open| open.verify_sample())
         };
         let mut file = match job.previous.clone().filter(is_intact) {
             Some(previous) => ScannedFile { stamp: job.stamp, ..previous },

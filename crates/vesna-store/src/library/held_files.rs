@@ -5,7 +5,7 @@
 
 use std::ffi::OsStr;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, Weak};
 
 use vesna_proto::ContentHash;
@@ -89,8 +89,12 @@ impl Library {
         }
         let mut table = self.table.write();
         let facts = table.find_by_path(path.as_os_str()).map(|slot| &slot.facts);
-        let cached = facts.and_then(|facts| facts.scanned.clone()).filter(|file| file.hash() == hash);
-        let file = ScannedFile { stamp, ..cached.unwrap_or_else(|| ScannedFile::new(path.as_os_str().into(), hash, stamp)) };
+        let cached =
+            facts.and_then(|facts| facts.scanned.clone()).filter(|file| file.hash() == hash);
+        let file = ScannedFile {
+            stamp,
+            ..cached.unwrap_or_else(|| ScannedFile::new(path.as_os_str().into(), hash, stamp))
+        };
         let terms = file.extract_terms();
         table.insert_scanned_file(file, terms, |facts| {
             facts.held = Some(Box::new(HeldFile { hash, offered_until_unix_s }));
@@ -106,7 +110,8 @@ impl Library {
     /// Holds the file that has moved from `old_path` to `new_path` under its new path.
     pub fn move_held_file(&self, old_path: &Path, new_path: &Path) {
         let table = self.table.read();
-        let held = table.find_by_path(old_path.as_os_str()).and_then(|slot| slot.facts.held.clone());
+        let held =
+            table.find_by_path(old_path.as_os_str()).and_then(|slot| slot.facts.held.clone());
         drop(table);
         if let Some(held) = held {
             self.release_file(old_path);
@@ -129,16 +134,12 @@ impl Library {
     }
 
     pub(super) fn end_held_offer(&self, path: &Arc<OsStr>) {
-        let is_held = self.table.read().find_by_path(path).is_some_and(|slot| slot.facts.held.is_some());
+        let is_held =
+            self.table.read().find_by_path(path).is_some_and(|slot| slot.facts.held.is_some());
         if is_held {
             self.table.write().update_slot(path, |facts| {
                 facts.held.iter_mut().for_each(|held| held.offered_until_unix_s = None);
             });
         }
-    }
-
-    /// Returns the path at which the tree of `hash` is stored, if the library has such a file.
-    pub(crate) fn get_tree_path(&self, hash: &ContentHash) -> PathBuf {
-        self.cache.get_tree_path(hash)
     }
 }

@@ -68,11 +68,15 @@ impl Library {
         let files = self.iter_table(None, |table, slot| {
             let offer = self.resolve_offer(slot.status.offer);
             let file = slot.facts.scanned.as_ref().filter(|_| offer != Offer::None)?;
-            if !(fragments.is_empty() || table.has_terms(&slot.path, &terms) || contains_fragments(file)) {
+            if !(fragments.is_empty()
+                || table.has_terms(&slot.path, &terms)
+                || contains_fragments(file))
+            {
                 return None;
             }
             total_count += 1;
-            (total_count > offset && total_count - offset <= limit).then(|| LocalFile::new(file, offer))
+            (total_count > offset && total_count - offset <= limit)
+                .then(|| LocalFile::new(file, offer))
         });
         let files = files.collect();
         Page { total_count: total_count as u64, files }
@@ -81,7 +85,8 @@ impl Library {
     /// Returns the files that are offered by name at and below the canonical `root`, by path.
     pub fn list_offered_files(&self, root: &Path) -> Vec<LocalFile> {
         let files = self.iter_slots(Some(root), |slot| {
-            let file = slot.facts.scanned.as_ref().filter(|_| slot.status.offer == Offer::ByName)?;
+            let file =
+                slot.facts.scanned.as_ref().filter(|_| slot.status.offer == Offer::ByName)?;
             Some(LocalFile::new(file, Offer::ByName))
         });
         files.collect()
@@ -91,20 +96,24 @@ impl Library {
     pub fn list_omissions(&self, path: Option<&Path>, offset: usize, limit: usize) -> OmissionPage {
         if let Some(path) = path {
             let root = self.resolve_known_path(path);
-            let omissions = self.iter_slots(Some(&root), |slot| Some((slot.status.reason?, slot.path.clone())));
+            let omissions =
+                self.iter_slots(Some(&root), |slot| Some((slot.status.reason?, slot.path.clone())));
             let mut omissions: Vec<_> = omissions.collect();
             omissions.sort_by_key(|omission| omission.0);
             let page = omissions.iter().skip(offset).take(limit);
             return OmissionPage {
                 total_count: omissions.len() as u64,
-                omissions: page.map(|(reason, path)| Omission { reason: *reason, path: path.into() }).collect(),
+                omissions: page
+                    .map(|(reason, path)| Omission { reason: *reason, path: path.into() })
+                    .collect(),
             };
         }
         let total_count = self.table.read().counts().omitted.values().sum();
         let mut start = Bound::Unbounded;
         let batches = std::iter::from_fn(|| {
             let table = self.table.read();
-            let batch: Vec<_> = table.iter_omissions(start.clone()).take(MAX_BATCH_LEN).cloned().collect();
+            let batch: Vec<_> =
+                table.iter_omissions(start.clone()).take(MAX_BATCH_LEN).cloned().collect();
             start = Bound::Excluded(batch.last()?.clone());
             Some(batch)
         });

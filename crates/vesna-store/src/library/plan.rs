@@ -18,7 +18,9 @@ use super::rules::Rules;
 use super::stamp::{FileState, Stamp};
 use super::state::ShareRule;
 use super::walk::{Item, walk_tree};
-use super::{Disclosure, Library, Offer, OmissionReason, ShareOptions, compute_file_hash, names, tags};
+use super::{
+    Disclosure, Library, Offer, OmissionReason, ShareOptions, compute_file_hash, names, tags,
+};
 use crate::Error;
 use crate::directory::generate_bytes;
 use crate::error::IoResultExt;
@@ -37,7 +39,11 @@ impl PreviewedFiles {
 
     /// Returns the files below `root` that were shown below one of `excluded_paths` and have left
     /// it, each after that path.
-    pub(super) fn find_moved_files(&self, root: &Path, excluded_paths: &[PathBuf]) -> Vec<(PathBuf, PathBuf)> {
+    pub(super) fn find_moved_files(
+        &self,
+        root: &Path,
+        excluded_paths: &[PathBuf],
+    ) -> Vec<(PathBuf, PathBuf)> {
         if excluded_paths.is_empty() {
             return Vec::new();
         }
@@ -91,7 +97,11 @@ type ContentsBySize = HashMap<u64, Vec<(PathBuf, Option<ContentHash>)>>;
 
 impl Library {
     /// Prepares the preview of [`Self::add_share`], and refuses the paths that it refuses.
-    pub(super) fn preview_files(&self, path: &Path, options: ShareOptions) -> Result<SharePlan, Error> {
+    pub(super) fn preview_files(
+        &self,
+        path: &Path,
+        options: ShareOptions,
+    ) -> Result<SharePlan, Error> {
         let request = self.resolve_request(RequestKind::Share, path, options)?;
         let mut rules = Rules::clone(&self.get_rules());
         let mut share = request.update_rules(&mut rules)?;
@@ -115,25 +125,35 @@ impl Library {
     ) -> ControlFlow<()> {
         let mut excluded_contents = self.list_contents(&plan.request.options.exclude);
         let mut named_contents = self.list_contents(&plan.request.named_paths);
-        let is_requested = |path: &Path| plan.request.named_paths.contains(path) || self.is_requested_file(path);
+        let is_requested =
+            |path: &Path| plan.request.named_paths.contains(path) || self.is_requested_file(path);
         for item in walk_tree(&plan.rules, &plan.root, &is_requested) {
             let (path, reason, file) = match item {
                 Item::File(path, stamp) => match self.read_planned_content(plan, &path, stamp) {
                     Some(mut file) => {
-                        let result = self.check_planned_file(plan, &path, &mut file, &mut excluded_contents, &mut named_contents);
+                        let result = self.check_planned_file(
+                            plan,
+                            &path,
+                            &mut file,
+                            &mut excluded_contents,
+                            &mut named_contents,
+                        );
                         (path, result.err(), Some(file))
                     }
                     None => (path, Some(OmissionReason::Unreadable), None),
                 },
                 Item::Omitted(path, OmissionReason::Withdrawn) => {
-                    let file = Stamp::read(&path).and_then(|stamp| self.read_planned_content(plan, &path, stamp));
+                    let file = Stamp::read(&path)
+                        .and_then(|stamp| self.read_planned_content(plan, &path, stamp));
                     (path, Some(OmissionReason::Withdrawn), file)
                 }
                 Item::Omitted(path, reason) => (path, Some(reason), None),
                 Item::Unreadable(path, _) => (path, Some(OmissionReason::Unreadable), None),
             };
             let table = self.table.read();
-            let is_offered = table.find_by_path(path.as_os_str()).is_some_and(|slot| slot.status.offer == Offer::ByName);
+            let is_offered = table
+                .find_by_path(path.as_os_str())
+                .is_some_and(|slot| slot.status.offer == Offer::ByName);
             drop(table);
             visit(PlannedFile { path, reason, is_offered, file })?;
         }
@@ -152,7 +172,12 @@ impl Library {
         contents
     }
 
-    fn read_planned_content(&self, plan: &SharePlan, path: &Path, stamp: Stamp) -> Option<PlannedContent> {
+    fn read_planned_content(
+        &self,
+        plan: &SharePlan,
+        path: &Path,
+        stamp: Stamp,
+    ) -> Option<PlannedContent> {
         let (tags, disclosures) = tags::read_metadata(&open_regular_file(path).ok()?, path, true);
         let depth = plan.rules.get_directory_depth(path);
         let mut info = describe_path(path, depth, ContentHash([0; 32]), stamp.size);
@@ -175,11 +200,17 @@ impl Library {
         let facts = table.find_by_path(path.as_os_str()).map(|slot| &slot.facts);
         let entry = facts.and_then(|facts| facts.entry);
         let scanned = facts.and_then(|facts| facts.scanned.as_ref());
-        let mut hash = scanned.filter(|old| old.stamp.state() == file.stamp.state()).map(|old| old.hash());
+        let mut hash =
+            scanned.filter(|old| old.stamp.state() == file.stamp.state()).map(|old| old.hash());
         let accepted_content = table.find_known_path(path).and_then(|known| known.accepted_content);
-        let may_be_known = entry.is_some() || accepted_content.is_some() || table.has_excluded_size(size);
+        let may_be_known =
+            entry.is_some() || accepted_content.is_some() || table.has_excluded_size(size);
         drop(table);
-        if hash.is_none() && (may_be_known || excluded_contents.contains_key(&size) || self.has_download_size(size)) {
+        if hash.is_none()
+            && (may_be_known
+                || excluded_contents.contains_key(&size)
+                || self.has_download_size(size))
+        {
             hash = Some(self.hash_planned_file(path).ok_or(OmissionReason::Unreadable)?);
         }
         let mut exclusion = None;
@@ -197,8 +228,12 @@ impl Library {
             hash,
             entry,
             exclusion,
-            was_accepted: hash.is_some_and(|hash| accepted_content == Some(plan.rules.key.hash_content(&hash))),
-            has_shared_type: plan.rules.find_share(path).is_some_and(|share| share.takes_path(path)),
+            was_accepted: hash
+                .is_some_and(|hash| accepted_content == Some(plan.rules.key.hash_content(&hash))),
+            has_shared_type: plan
+                .rules
+                .find_share(path)
+                .is_some_and(|share| share.takes_path(path)),
             is_download: self.is_download(path, hash.as_ref()),
             is_flagged: file.disclosures.iter().any(Disclosure::needs_review),
         })

@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
+use super::compute_file_hash;
 use super::rules::Rules;
 use super::state::{ENTRIES, Entry, EntryPath, KEY, ShareRule};
 use super::walk::{Item, walk_tree};
-use super::compute_file_hash;
 use crate::error::IoResultExt;
 use crate::{Changeset, DataDirectory, Error};
 

@@ -5,8 +5,8 @@ use std::io::Read;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use vesna_proto::tree::{self, Tree};
 use vesna_proto::ReadError;
+use vesna_proto::tree::{self, Tree};
 
 use super::cache::{ScanCache, ScannedFile};
 use super::open::open_regular_file;
@@ -29,8 +29,7 @@ impl OpenFile {
     pub(super) fn open(scanned: ScannedFile, cache: &ScanCache) -> Result<Self, ReadError> {
         let file = open_regular_file(scanned.path()).map_err(|_| ReadError::Unavailable)?;
         let content = if scanned.stamp.has_stored_tree() {
-            let tree =
-                cache.open_tree(&scanned.hash());
+            let tree = cache.open_tree(&scanned.hash());
             Content::OnDisk(file, Box::new(tree.map_err(|_| ReadError::Corrupt)?))
         } else {
             let mut bytes = Vec::with_capacity(scanned.stamp.size as usize);

@@ -136,8 +136,9 @@ impl Request {
         rules.set_withdrawn(root, false);
         let is_file = root.is_file();
         let current = rules.find_share(root).cloned();
-        let has_options =
-            options.all_files.is_some() || options.directory_names.is_some() || options.auto.is_some();
+        let has_options = options.all_files.is_some()
+            || options.directory_names.is_some()
+            || options.auto.is_some();
         if let Some(outer) = current.as_ref().filter(|share| share.path != *root && !has_options)
             && names::is_visible_below(&outer.path, root)
             && find_walk_root(rules, root) == root
@@ -184,7 +185,11 @@ impl Request {
     pub(super) fn check_candidate(&self, file: &Candidate<'_>) -> Result<(), OmissionReason> {
         let has_entry = file.hash.is_some() && file.hash == file.entry.map(|entry| entry.hash);
         let is_known = has_entry || file.was_accepted;
-        if !(file.has_shared_type || is_known || file.entry.is_some() || self.named_paths.contains(file.path)) {
+        if !(file.has_shared_type
+            || is_known
+            || file.entry.is_some()
+            || self.named_paths.contains(file.path))
+        {
             return Err(OmissionReason::NotRecording);
         }
         if file.exclusion.as_ref().and_then(|old| self.reduce_exclusion(file.path, old)).is_some() {
@@ -193,7 +198,11 @@ impl Request {
         if is_known || self.is_named(file.path) {
             return Ok(());
         }
-        if file.entry.zip(file.hash).is_some_and(|(entry, hash)| entry.is_damaged_by(hash, file.stamp)) {
+        if file
+            .entry
+            .zip(file.hash)
+            .is_some_and(|(entry, hash)| entry.is_damaged_by(hash, file.stamp))
+        {
             return Err(OmissionReason::Changed);
         }
         if file.is_download {

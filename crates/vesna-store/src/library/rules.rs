@@ -43,8 +43,9 @@ impl Rules {
             rules.shares.insert(share.path.clone().into(), share);
         })?;
         directory.visit_rows(WITHDRAWN_PATHS, |path, ()| _ = rules.withdrawn_paths.insert(path))?;
-        directory
-            .visit_rows(UNNAMED_DIRECTORIES, |path, ()| _ = rules.unnamed_directories.insert(path))?;
+        directory.visit_rows(UNNAMED_DIRECTORIES, |path, ()| {
+            _ = rules.unnamed_directories.insert(path)
+        })?;
         Ok(rules)
     }
 

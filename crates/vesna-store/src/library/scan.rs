@@ -48,7 +48,8 @@ pub(super) fn classify_absence<'a>(
 ) -> Absence<'a> {
     let Some(share_device) = share_device else { return Absence::ShareAbsent };
     let mut ancestors = path.ancestors().skip(1);
-    let nearest = ancestors.find_map(|ancestor| Some((ancestor, fs::symlink_metadata(ancestor).ok()?)));
+    let nearest =
+        ancestors.find_map(|ancestor| Some((ancestor, fs::symlink_metadata(ancestor).ok()?)));
     match entry.zip(nearest) {
         Some((entry, (directory, metadata)))
             if entry.is_on_inner_disk != (Stamp::new(&metadata).device != share_device) =>
@@ -107,7 +108,9 @@ impl Library {
     /// Returns whether a scan takes the file at `path` although it is not a recording.
     pub(super) fn is_requested_file(&self, path: &Path) -> bool {
         let table = self.table.read();
-        let is_accepted = table.find_by_path(path.as_os_str()).is_some_and(|slot| slot.facts.entry.is_some())
+        let is_accepted = table
+            .find_by_path(path.as_os_str())
+            .is_some_and(|slot| slot.facts.entry.is_some())
             || table.find_known_path(path).is_some_and(|known| known.accepted_content.is_some());
         drop(table);
         is_accepted || self.schedule.is_named_by_command(path)
@@ -183,7 +186,8 @@ impl Scan<'_> {
             }
         };
         let table = self.library.table.read();
-        let is_held = table.find_by_path(path.as_os_str()).is_some_and(|slot| slot.facts.held.is_some());
+        let is_held =
+            table.find_by_path(path.as_os_str()).is_some_and(|slot| slot.facts.held.is_some());
         drop(table);
         let held_file = if is_held { self.read_held_file(&path) } else { None };
         (path.as_os_str().into(), held_file.unwrap_or(Finding::Other(Observation::Omitted(reason))))
@@ -198,7 +202,8 @@ impl Scan<'_> {
         let table = self.library.table.read();
         let facts = table.find_by_path(path.as_os_str()).map(|slot| &slot.facts);
         let scanned = facts.and_then(|facts| facts.scanned.as_ref());
-        let hash = scanned.filter(|file| file.stamp.state() == stamp.state()).map(ScannedFile::hash);
+        let hash =
+            scanned.filter(|file| file.stamp.state() == stamp.state()).map(ScannedFile::hash);
         let is_accepted = hash.is_some() && hash == facts.and_then(|facts| Some(facts.entry?.hash));
         drop(table);
         let is_download = !is_accepted && self.library.is_download(path, hash.as_ref());
@@ -218,7 +223,13 @@ impl Scan<'_> {
         });
     }
 
-    fn observe_file(&mut self, table: &mut FileTable, path: &Arc<OsStr>, stamp: Stamp, is_download: bool) {
+    fn observe_file(
+        &mut self,
+        table: &mut FileTable,
+        path: &Arc<OsStr>,
+        stamp: Stamp,
+        is_download: bool,
+    ) {
         let no_facts = PathFacts::default();
         let facts = table.find_by_path(path).map_or(&no_facts, |slot| &slot.facts);
         let is_current = facts.scanned.as_ref().is_some_and(|file| {
@@ -265,7 +276,12 @@ impl Scan<'_> {
         UnreadFile { stamp, ready_at: Instant::now() + QUIET_PERIOD, reason: Some(reason) }
     }
 
-    fn observe_other(&mut self, table: &mut FileTable, path: &Arc<OsStr>, observation: Observation) {
+    fn observe_other(
+        &mut self,
+        table: &mut FileTable,
+        path: &Arc<OsStr>,
+        observation: Observation,
+    ) {
         let facts = table.find_by_path(path).map(|slot| &slot.facts);
         if facts.is_some_and(|facts| facts.observation == observation) {
             return;
@@ -307,7 +323,11 @@ impl Scan<'_> {
             // this scan, and then has its own.
             let is_deleted = facts.entry.is_none()
                 && (facts.held.is_none() || path.parent().is_some_and(names::is_canonical));
-            return Finding::Other(if is_deleted { Observation::Absent } else { Observation::Unreachable });
+            return Finding::Other(if is_deleted {
+                Observation::Absent
+            } else {
+                Observation::Unreachable
+            });
         };
         if path.ancestors().any(|ancestor| self.unreadable_paths.contains(ancestor)) {
             return Finding::Other(Observation::Unreachable);

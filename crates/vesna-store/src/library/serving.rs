@@ -114,11 +114,14 @@ impl Library {
         while changed_paths.len() < MAX_CHANGED_FILE_COUNT {
             let table = self.table.read();
             let copies = table.find_by_locator(locator).filter_map(|slot| {
-                let file = slot.facts.get_content().filter(|file| file.hash().to_locator() == locator)?;
+                let file =
+                    slot.facts.get_content().filter(|file| file.hash().to_locator() == locator)?;
                 let offer = self.resolve_offer(slot.status.offer);
-                (is_eligible(slot, offer) && !changed_paths.contains(&file.path)).then_some((file, offer))
+                (is_eligible(slot, offer) && !changed_paths.contains(&file.path))
+                    .then_some((file, offer))
             });
-            let (file, offer) = copies.min_by_key(|&(_, offer)| (offer != Offer::ByName, offer == Offer::None))?;
+            let (file, offer) =
+                copies.min_by_key(|&(_, offer)| (offer != Offer::ByName, offer == Offer::None))?;
             let file = file.clone();
             drop(table);
             if is_unchanged(&file) {

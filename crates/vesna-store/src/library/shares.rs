@@ -41,7 +41,8 @@ impl Library {
         let mut shares: HashMap<u32, Share> = HashMap::new();
         for rule in rules.iter_shares() {
             let has_entries = self.table.read().get_share_counts(rule.id).entry_count > 0;
-            let overlaps = |root: &Path| root.starts_with(&rule.path) || rule.path.starts_with(root);
+            let overlaps =
+                |root: &Path| root.starts_with(&rule.path) || rule.path.starts_with(root);
             let share = Share {
                 path: rule.path.clone(),
                 all_files: rule.all_files,
@@ -119,7 +120,10 @@ impl Library {
         let literal: PathBuf = path.components().collect();
         let rules = self.get_rules();
         let mut entries = self.iter_slots(Some(&literal), |slot| slot.facts.entry);
-        if rules.get_share(&literal).is_some() || rules.is_withdrawn(&literal) || entries.next().is_some() {
+        if rules.get_share(&literal).is_some()
+            || rules.is_withdrawn(&literal)
+            || entries.next().is_some()
+        {
             drop(entries);
             return literal;
         }
@@ -130,8 +134,9 @@ impl Library {
     /// Returns the canonical `path` as the walk of the innermost share that has it spells it.
     pub(super) fn respell_path(&self, path: &Path) -> Option<PathBuf> {
         let rules = self.get_rules();
-        let spellings = (rules.iter_shares())
-            .filter_map(|share| Some((share.path.iter().count(), respell_below(&share.path, path)?)));
+        let spellings = (rules.iter_shares()).filter_map(|share| {
+            Some((share.path.iter().count(), respell_below(&share.path, path)?))
+        });
         spellings.max().map(|(_, path)| path)
     }
 }

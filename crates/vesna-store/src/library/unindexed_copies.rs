@@ -27,7 +27,8 @@ impl Library {
             for item in walk_tree(&rules, root, &|_| false).take_while(|_| !is_cancelled()) {
                 let Item::File(path, stamp) = item else { continue };
                 let table = self.table.read();
-                let cached = table.find_by_path(path.as_os_str()).and_then(|slot| slot.facts.get_content());
+                let cached =
+                    table.find_by_path(path.as_os_str()).and_then(|slot| slot.facts.get_content());
                 let is_cached = cached.is_some_and(|file| file.stamp.state() == stamp.state());
                 drop(table);
                 if sizes.contains(&stamp.size)

@@ -44,12 +44,14 @@ pub(super) fn walk_tree<'a>(
 pub(super) fn find_walk_root<'a>(rules: &Rules, path: &'a Path) -> &'a Path {
     let Some(share) = rules.iter_enclosing_shares(path).next() else { return path };
     let is_entered = |directory: &Path| {
-        let first = WalkDir::new(directory).follow_root_links(false).max_depth(0).into_iter().next();
+        let first =
+            WalkDir::new(directory).follow_root_links(false).max_depth(0).into_iter().next();
         first.and_then(Result::ok).is_some_and(|entry| {
             entry.file_type().is_dir() && check_entry(rules, share, &entry).is_ok()
         })
     };
-    let directories = path.ancestors().skip(1).take_while(|ancestor| ancestor.starts_with(&share.path));
+    let directories =
+        path.ancestors().skip(1).take_while(|ancestor| ancestor.starts_with(&share.path));
     directories.filter(|directory| !is_entered(directory)).last().unwrap_or(path)
 }
 

@@ -54,8 +54,10 @@ impl Watcher {
     /// Watches the shares of `rules`. Returns the paths that were not watched until now, and so
     /// have to be scanned.
     pub(super) fn update_watches(&mut self, rules: &Rules) -> Vec<PathBuf> {
-        let shares: BTreeMap<PathBuf, Location> =
-            rules.iter_shares().map(|share| (share.path.clone(), read_location(&share.path))).collect();
+        let shares: BTreeMap<PathBuf, Location> = rules
+            .iter_shares()
+            .map(|share| (share.path.clone(), read_location(&share.path)))
+            .collect();
         let moved_shares = (self.shares.iter())
             .filter(|(path, old)| shares.get(*path).is_some_and(|new| new != *old));
         let moved_mount_points =
@@ -66,7 +68,8 @@ impl Watcher {
         roots.dedup_by(|path, earlier| path.starts_with(earlier));
 
         let is_obsolete = |root: &PathBuf| {
-            roots.binary_search(&root).is_err() || moved_paths.iter().any(|path| path.starts_with(root))
+            roots.binary_search(&root).is_err()
+                || moved_paths.iter().any(|path| path.starts_with(root))
         };
         for root in self.watched_roots.extract_if(.., is_obsolete) {
             // The watch of a deleted directory has ended by itself.
@@ -94,7 +97,8 @@ impl Watcher {
                 Config::default().with_follow_symlinks(false).with_event_kinds(EventKindMask::CORE);
             self.watcher = RecommendedWatcher::new(self.build_handler(), config).ok();
         }
-        let result = self.watcher.as_mut().map(|watcher| watcher.watch(root, RecursiveMode::Recursive));
+        let result =
+            self.watcher.as_mut().map(|watcher| watcher.watch(root, RecursiveMode::Recursive));
         if !matches!(result, Some(Ok(()))) {
             tracing::debug!("cannot watch a share; changes are found by periodic scans");
             self.is_incomplete.store(true, Ordering::Relaxed);

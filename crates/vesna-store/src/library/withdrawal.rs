@@ -78,11 +78,17 @@ impl Library {
         {
             let mut directories = vec![root.to_owned()];
             for _ in root.iter().count()..displayed.iter().count() {
-                let name = displayed.iter().nth(directories.first().map_or(0, |path| path.iter().count()));
-                directories = directories.iter().flat_map(|directory| self.list_namesakes(directory, name)).collect();
+                let name =
+                    displayed.iter().nth(directories.first().map_or(0, |path| path.iter().count()));
+                directories = directories
+                    .iter()
+                    .flat_map(|directory| self.list_namesakes(directory, name))
+                    .collect();
             }
             for candidate in directories {
-                let mut paths = self.iter_slots(Some(&candidate), |slot| slot.facts.entry.map(|_| slot.path.clone()));
+                let mut paths = self.iter_slots(Some(&candidate), |slot| {
+                    slot.facts.entry.map(|_| slot.path.clone())
+                });
                 if paths.any(|path| decode_path(Path::new(&path)).starts_with(&displayed)) {
                     targets.insert(candidate.clone());
                 }
@@ -105,27 +111,46 @@ impl Library {
         let slots = table.find_entries(hash);
         // A path that has another content by now is not what the user has named.
         let (entries, paths): (Vec<_>, Vec<_>) = slots
-            .filter_map(|slot| Some((slot.path.clone(), slot.facts.entry?, slot.status.entry_state)))
+            .filter_map(|slot| {
+                Some((slot.path.clone(), slot.facts.entry?, slot.status.entry_state))
+            })
             .partition(|&(_, _, state)| state == Some(EntryState::Missing));
         drop(table);
-        let paths: Vec<PathBuf> = paths.into_iter().map(|(path, ..)| PathBuf::from(&*path)).collect();
+        let paths: Vec<PathBuf> =
+            paths.into_iter().map(|(path, ..)| PathBuf::from(&*path)).collect();
         let mut files = transaction.withdraw_paths(&paths);
         for (path, ..) in entries {
-            transaction.known_paths.push((transaction.rules.key.hash_path(Path::new(&path)), Some(KnownPath { accepted_content: None })));
+            transaction.known_paths.push((
+                transaction.rules.key.hash_path(Path::new(&path)),
+                Some(KnownPath { accepted_content: None }),
+            ));
             transaction.entries.push((path, None));
         }
         if !files.hashes.contains(hash) {
-            transaction.exclude_content(*hash, None, Some(transaction.rules.key.hash_content(hash)));
+            transaction.exclude_content(
+                *hash,
+                None,
+                Some(transaction.rules.key.hash_content(hash)),
+            );
             files.hashes.insert(*hash);
         }
         let is_saved = transaction.commit_withdrawal();
         self.request_purge();
         self.maintain_collections();
-        Ok(ShareRemoval { file_count: files.offered_count, hashes: files.hashes, is_saved, ..ShareRemoval::default() })
+        Ok(ShareRemoval {
+            file_count: files.offered_count,
+            hashes: files.hashes,
+            is_saved,
+            ..ShareRemoval::default()
+        })
     }
 
     /// Withdraws the canonical `targets`, which the user has named as `path`.
-    fn remove_known_paths(&self, path: &Path, mut targets: Vec<PathBuf>) -> Result<ShareRemoval, Error> {
+    fn remove_known_paths(
+        &self,
+        path: &Path,
+        mut targets: Vec<PathBuf>,
+    ) -> Result<ShareRemoval, Error> {
         targets.retain(|target| self.is_known_path(target));
         if targets.is_empty() {
             return Err(Error::NotShared { path: path.to_owned() });
@@ -141,7 +166,8 @@ impl Library {
     fn remove_paths(&self, targets: Vec<PathBuf>) -> ShareRemoval {
         let mut transaction = self.begin_transaction();
         let mut files = transaction.withdraw_paths(&targets);
-        let is_elsewhere = |copy: &LocalFile| !targets.iter().any(|target| copy.path.starts_with(target));
+        let is_elsewhere =
+            |copy: &LocalFile| !targets.iter().any(|target| copy.path.starts_with(target));
         let list_offered_copies = |hashes: &BTreeSet<ContentHash>| -> Vec<LocalFile> {
             let copies = hashes.iter().flat_map(|hash| self.list_copies(hash));
             copies.filter(|copy| copy.offer != Offer::None && is_elsewhere(copy)).collect()
@@ -212,14 +238,16 @@ impl Library {
         root: &Path,
         read_states: &'a mut HashSet<FileState>,
     ) -> impl Iterator<Item = PathBuf> + use<'a> {
-        let all_files = self.get_rules().iter_shares().any(|share| share.all_files && !share.is_file);
+        let all_files =
+            self.get_rules().iter_shares().any(|share| share.all_files && !share.is_file);
         let is_included = move |entry: &DirEntry| {
             if entry.file_type().is_dir() {
                 return !names::is_data_directory(entry.path());
             }
             entry.depth() == 0 || all_files || names::is_recording(entry.path())
         };
-        let entries = WalkDir::new(root).follow_root_links(false).into_iter().filter_entry(is_included);
+        let entries =
+            WalkDir::new(root).follow_root_links(false).into_iter().filter_entry(is_included);
         entries.flatten().map(DirEntry::into_path).filter(|path| {
             Stamp::read(path).is_some_and(|stamp| {
                 (1..=MAX_FILE_SIZE).contains(&stamp.size) && read_states.insert(stamp.state())
@@ -255,7 +283,8 @@ impl Library {
             }
         }
         let copies = removal.hashes.iter().flat_map(|hash| self.list_copies(hash));
-        removal.withdrawn_copy_count = copies.filter(|copy| copy.offer != Offer::None).count() as u64;
+        removal.withdrawn_copy_count =
+            copies.filter(|copy| copy.offer != Offer::None).count() as u64;
         transaction.effect.intact = transaction.effect.withdrawn.clone();
         removal.is_saved = transaction.commit_withdrawal();
         removal
@@ -272,7 +301,8 @@ impl Library {
             transaction.effect.replaced.push(entry.hash);
         }
         let is_obsolete = |root: &Path| {
-            let mut other_entries = self.iter_slots(Some(root), |slot| slot.facts.entry.filter(|_| slot.path != key));
+            let mut other_entries =
+                self.iter_slots(Some(root), |slot| slot.facts.entry.filter(|_| slot.path != key));
             path.starts_with(root) && !root.exists() && other_entries.next().is_none()
         };
         let roots = transaction.rules.iter_enclosing_shares(path).map(|share| share.path.clone());
@@ -296,7 +326,8 @@ impl Transaction<'_> {
         for root in paths {
             let is_shared_file = self.rules.get_share(root).is_some_and(|share| share.is_file);
             self.rules.remove_shares(|share| share.path.starts_with(root));
-            let is_withdrawal = is_shared_file || self.rules.iter_enclosing_shares(root).next().is_some();
+            let is_withdrawal =
+                is_shared_file || self.rules.iter_enclosing_shares(root).next().is_some();
             let fingerprint = self.rules.key.hash_path(root);
             if is_withdrawal {
                 self.rules.set_withdrawn(root, true);
@@ -314,8 +345,11 @@ impl Transaction<'_> {
                     files.read_states.insert(stamp.state());
                     intact_hashes.insert(hash);
                 }
-                let content = content.map(|(hash, stamp)| (hash, stamp.size)).filter(|&(_, size)| size > 0);
-                for (hash, size) in entry.map(|entry| (entry.hash, entry.size)).into_iter().chain(content) {
+                let content =
+                    content.map(|(hash, stamp)| (hash, stamp.size)).filter(|&(_, size)| size > 0);
+                for (hash, size) in
+                    entry.map(|entry| (entry.hash, entry.size)).into_iter().chain(content)
+                {
                     files.hashes.insert(hash);
                     if is_withdrawal {
                         self.exclude_content(hash, Some(size), Some(fingerprint));
@@ -343,7 +377,8 @@ impl Transaction<'_> {
     /// Removes `entries`. Each content that no other entry may offer is excluded until a command
     /// accepts it, so that neither `--auto` nor a custodian goes on offering it.
     pub(super) fn remove_entries(&mut self, entries: Vec<(Arc<OsStr>, Entry)>) {
-        let sizes: HashMap<ContentHash, u64> = entries.iter().map(|(_, entry)| (entry.hash, entry.size)).collect();
+        let sizes: HashMap<ContentHash, u64> =
+            entries.iter().map(|(_, entry)| (entry.hash, entry.size)).collect();
         let paths: HashSet<Arc<OsStr>> = entries.into_iter().map(|(path, _)| path).collect();
         for (hash, size) in sizes {
             let has_other_entry = self.library.table.read().find_entries(&hash).any(|slot| {
@@ -358,7 +393,12 @@ impl Transaction<'_> {
     }
 
     /// Excludes `hash`, for the withdrawal with the fingerprint `withdrawn_path`.
-    fn exclude_content(&mut self, hash: ContentHash, size: Option<u64>, withdrawn_path: Option<Fingerprint>) {
+    fn exclude_content(
+        &mut self,
+        hash: ContentHash,
+        size: Option<u64>,
+        withdrawn_path: Option<Fingerprint>,
+    ) {
         let mut exclusion = self.find_exclusion(&hash).unwrap_or_default();
         exclusion.paths.extend(withdrawn_path.filter(|path| !exclusion.paths.contains(path)));
         exclusion.size = size.map(|size| self.rules.key.hash_size(size)).or(exclusion.size);

@@ -156,7 +156,8 @@ fn downloads_inside_the_data_directory_move_with_it() {
     fixture.restart(|root| {
         let [old_path, path] = ["data", "moved"].map(|name| root.join(name));
         fs::rename(&old_path, &path).unwrap();
-        let store = vesna_store::Store::open(DataDirectory::open(&path, None).unwrap(), false, || {});
+        let store =
+            vesna_store::Store::open(DataDirectory::open(&path, None).unwrap(), false, || {});
         let downloads = store.unwrap().download_records().list_downloads();
         assert_eq!(downloads[0].file.path, path.canonicalize().unwrap().join("downloads/a.ogg"));
         fs::rename(path, old_path).unwrap();

@@ -2,8 +2,8 @@
 
 use std::fs::File;
 
-use super::offsets::{find_id3_end, read_array};
 use super::id3::{HEADER_LEN, ID3V1_LEN, parse_tag_header};
+use super::offsets::{find_id3_end, read_array};
 use super::{
     ASF_SIGNATURE, Element, MATROSKA_SEGMENT, MATROSKA_SIGNATURE, iter_asf_objects, iter_ogg_pages,
     parse_big_endian,
