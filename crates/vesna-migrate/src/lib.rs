@@ -4,9 +4,15 @@
 //! writes any more, and changes nothing but the [`Changeset`] that it is given.
 
 mod collections;
+mod downloads;
+mod inventory;
+mod old;
 mod requests;
 
 use vesna_store::{Changeset, DataDirectory, Error, Table};
+
+pub use self::downloads::read_backup_downloads;
+pub use self::inventory::SealedInventory;
 
 /// Has a row from the transaction of the import on, so that leftover files are not read again.
 const IMPORTED: Table<(), ()> = Table::new("imported");
@@ -25,6 +31,7 @@ pub fn import(directory: &DataDirectory) -> Result<(), Error> {
     if directory.get_row(IMPORTED, &())?.is_none() {
         let mut changes = Changeset::default();
         collections::import(directory, &mut changes)?;
+        downloads::import(directory, &mut changes)?;
         requests::import(directory, &mut changes)?;
         changes.put(IMPORTED, &(), &());
         directory.commit(changes)?;

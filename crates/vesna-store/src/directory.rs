@@ -4,6 +4,7 @@
 //! [`wipe()`] begins.
 
 mod cipher;
+mod detached_files;
 mod document;
 mod encrypt;
 mod format;
@@ -27,6 +28,7 @@ use vesna_proto::ContentHash;
 use zeroize::Zeroizing;
 
 pub(crate) use self::cipher::{Cipher, generate_bytes};
+pub use self::detached_files::{DetachedFiles, SealedFiles};
 pub use self::document::{DetachedDocument, DocumentFormat, Migration};
 pub use self::encrypt::add_passphrase;
 pub(crate) use self::format::{Format, HEADER_LEN};

@@ -9,7 +9,9 @@ use vesna_downloads::{
     CollectionOrigin, DownloadState, Label, Membership, SavedFile, Selection, path_format,
 };
 use vesna_proto::{ContentHash, Tags};
-use vesna_store::{DataDirectory, DocumentFormat, Error};
+use vesna_store::{DocumentFormat, Error};
+
+use crate::old::OldFiles;
 
 /// Version 3 only added fields to version 2.
 const FORMAT: DocumentFormat = DocumentFormat::new("requests", &[migrate_version_1, Some]);
@@ -86,7 +88,7 @@ pub(crate) struct OldCollection {
 }
 
 /// Reads the requests, with the paths that their files have now if the data directory has moved.
-pub(crate) fn read(directory: &DataDirectory) -> Result<OldRequests, Error> {
+pub(crate) fn read(directory: &impl OldFiles) -> Result<OldRequests, Error> {
     let mut document: OldRequests = directory.load(FORMAT)?.unwrap_or_default();
     if let Some(old_directory) = document.find_old_directory(directory.path()) {
         for request in &mut document.requests {
@@ -95,6 +97,7 @@ pub(crate) fn read(directory: &DataDirectory) -> Result<OldRequests, Error> {
                 .chain(request.collection.iter_mut().map(|collection| &mut collection.directory));
             paths.for_each(|path| relocate_path(path, &old_directory, directory.path()));
         }
+        document.environment.data_directory = Some(old_directory);
     }
     Ok(document)
 }
@@ -124,7 +127,7 @@ impl OldRequests {
 }
 
 /// Moves `path` from `old_directory` to `directory`, unless its file was left behind.
-fn relocate_path(path: &mut PathBuf, old_directory: &Path, directory: &Path) {
+pub(crate) fn relocate_path(path: &mut PathBuf, old_directory: &Path, directory: &Path) {
     let Ok(relative_path) = path.strip_prefix(old_directory) else { return };
     let mut new_path = directory.join(relative_path);
     if path.to_string_lossy().ends_with(std::path::is_separator) {

@@ -22,7 +22,7 @@ pub type Migration = fn(Value) -> Option<Value>;
 /// The name and the version history of a document.
 #[derive(Clone, Copy)]
 pub struct DocumentFormat {
-    name: &'static str,
+    pub(super) name: &'static str,
     migrations: &'static [Migration],
 }
 
@@ -38,7 +38,7 @@ impl DocumentFormat {
     }
 
     /// Decodes the `content` that was read from `path`.
-    fn decode_file<T: DeserializeOwned>(
+    pub(super) fn decode_file<T: DeserializeOwned>(
         self,
         content: &[u8],
         cipher: &Cipher,
