@@ -40,24 +40,27 @@ pub use directory::{
     ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat,
     FRIENDS, IDENTITY, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS, SHARES,
     WipeMarkers, add_passphrase, change_passphrase, check_passphrase, create_recorded_file,
-    destroy_keys, discard_volatile_state, has_passphrase, has_unrecorded_downloads, is_initialized,
-    list_covered_directories, list_unreachable_paths, seal_archive, unseal_archive, wipe,
+    destroy_keys, discard_volatile_state, has_old_file, has_passphrase, has_unrecorded_downloads,
+    is_initialized, list_covered_directories, list_unreachable_paths, may_have_only_copies,
+    seal_archive, unseal_archive, wipe,
 };
 pub use download::{
-    DownloadEvent, Output, OutputKind, RecordedFile, RecordedFileList, Relocation,
+    CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange, DownloadEvent,
+    DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat, InventoryFile,
+    InventoryFiles, Output, OutputKind, SaltedHash, SavedDownload, StoredPath, Tombstone, TombstoneLocation,
     check_download_directory, expects_collection, sanitize_path,
 };
 pub use error::{Error, ErrorKind};
 pub use event::{Event, EventQueue, IndexProgress};
 pub use jobs::JobQueue;
 pub use library::{
-    CollectionState, ContentReader, DetachedDownloads, Disclosure, DisclosureKind, DownloadChange,
-    ExpectedContent, Follow, Library, LibraryBackup, LocalFile, Offer, Omission, OmissionPage,
-    OmissionReason, OwnCollection, Page, Presence, Preview, PreviewFile, PreviewItem,
-    RECORDING_EXTENSIONS, SavedDownload, Share, ShareOptions, ShareRemoval, Totals, UnsketchedFile,
-    provision_shares,
+    Acceptance, CollectionCause, CollectionState, CommandEffect, CommandListener, ContentReader,
+    Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, Library, LibraryBackup, LibraryEntry, LocalFile,
+    Offer, Omission, OmissionPage, OmissionReason, OwnCollection, Page, Preview, PreviewFile,
+    PreviewItem, RECORDING_EXTENSIONS, Share, ShareOptions, ShareRemoval, ShareRule, Totals,
+    provision_shares, state as library_state,
 };
-pub use mirror::{MIRROR_PURGES, has_mirror, read_mirror_purges};
+pub use mirror::{MIRROR_PENDING_HIDES, MIRROR_PURGES, has_mirror, read_mirror_purges};
 pub use panic::install_panic_hook;
 pub use store::Store;
 pub use vesna_downloads::path_format;

@@ -26,14 +26,14 @@ use vesna_proto::tree;
 use vesna_proto::{ContentHash, FileInfo, Locator, ReadError, Term};
 
 pub(super) use self::backup::StatementBackup;
-pub(crate) use self::deposit::{DepositList, ListState, is_successor};
+pub(crate) use self::deposit::{ListState, is_successor};
 pub use self::following::Follow;
 use self::following::KnownEditions;
 use self::offering::{Offering, ServedFile};
 use self::record::Origin;
 pub use self::state::{CollectionCause, CollectionState};
 use self::storage::Ending;
-use super::{Library, Omission, OmissionReason, rules};
+use super::{Library, Omission, OmissionReason, names};
 use crate::{CollectionClaim, DataDirectory, Error, Publishers, Resolution};
 
 const MAX_OMISSION_COUNT: usize = 10;
@@ -227,7 +227,7 @@ impl Library {
         omissions.retain(|Omission { reason, path }| match reason {
             OmissionReason::Download => offering.is_own(),
             OmissionReason::SymbolicLink => {
-                offering.is_own() && rules::is_recording(path) && !self.is_internal_link(root, path)
+                offering.is_own() && names::is_recording(path) && !self.is_internal_link(root, path)
             }
             _ => *reason < OmissionReason::Withdrawn,
         });
