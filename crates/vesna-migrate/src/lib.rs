@@ -3,26 +3,39 @@
 //! Only this crate reads those formats. Each module is frozen: it reads files that no release
 //! writes any more, and changes nothing but the [`Changeset`] that it is given.
 
+mod collections;
+mod deposits;
+mod downloads;
+mod inventory;
+mod old;
+mod requests;
 mod housekeeping;
 
 use std::path::Path;
 
 use vesna_store::{Changeset, DataDirectory, Error, Table};
 
+pub use self::downloads::read_backup_downloads;
+pub use self::inventory::SealedInventory;
+
 /// Has a row from the transaction of the import on, so that leftover files are not read again.
 const IMPORTED: Table<(), ()> = Table::new("imported");
 
 /// The names of the files that each module replaces, without `.vesna`.
-const REPLACED_FILES: &[&[&str]] = &[housekeeping::FILES];
+const REPLACED_FILES: &[&[&str]] = &[collections::FILES, deposits::FILES, housekeeping::FILES, requests::REPLACED_FILES];
 
 /// Imports the old files of `directory` in one transaction, and then erases them. After an error
 /// or a kill, either the old files or the new rows are whole, and the next call goes on.
 pub fn import(directory: &DataDirectory) -> Result<(), Error> {
     if !has_old_files(directory.path()) {
-        return Ok(());
+        return deposits::import_returned_disks(directory);
     }
     if directory.get_row(IMPORTED, &())?.is_none() {
         let mut changes = Changeset::default();
+        collections::import(directory, &mut changes)?;
+        deposits::import(directory, &mut changes)?;
+        downloads::import(directory, &mut changes)?;
+        requests::import(directory, &mut changes)?;
         housekeeping::import(directory, &mut changes)?;
         changes.put(IMPORTED, &(), &());
         directory.commit(changes)?;

@@ -42,14 +42,15 @@ pub use config::{Config, DEFAULT_PORT};
 pub use content_link::{ContentLink, Link, LinkError};
 pub use context::get_unix_time;
 pub use deposits::{DepositPage, DepositStatus, OwnDeposit, StoredDeposit};
-pub use downloads::{CopyKind, DeleteOptions, DeletionPlan, OtherCopy, PlannedFile, REQUESTS};
+pub use downloads::{CopyKind, DeleteOptions, DeletionPlan, OtherCopy, PlannedFile};
 pub use editions::{EditionListing, FollowStatus, ListedFile, Resolved};
 pub use error::{Cause, Error, ErrorKind};
-pub use event::{CircuitBreak, Event, ShareProgress};
+pub use event::{CircuitBreak, Event};
 pub use friends::{
     ConnectionProblem, EntryList, Friend, FriendName, FriendSummary, Invite, find_named_friend,
 };
 pub use handle::{FetchedCollection, Handle};
+pub use library::ShareProgress;
 pub use mirror::{FollowedCatalog, MirrorStatus};
 pub use node::{Node, add_passphrase, check_listen_address, create_identity, init, wipe};
 pub use quota::QuotaState;
@@ -59,9 +60,8 @@ pub use searches::{
 pub use series::{Gap, NextEpisode, find_next_episode};
 pub use status::{ListenState, PortMapping, Status, TrafficSample};
 pub use vesna_downloads::{
-    CollectionSummary, Download, DownloadFailure, DownloadState, EditionFallback, EditionRank,
-    FailureCause, FallbackSelection, Label, Membership, NewRequest, Presence, Removal, Selection,
-    StoredRequests,
+    CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Label, Membership,
+    NewRequest, Presence, Removal, Selection,
 };
 pub use vesna_link::Transport;
 pub use vesna_deposit::{
@@ -75,8 +75,8 @@ pub use vesna_store::{
     Announcement, CatalogChange, CatalogUpdate, EditionStatus, OwnCatalog, Resolution, StableLink,
 };
 pub use vesna_store::{
-    CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind, KnownPublisher,
-    LocalFile as LibraryFile, Offer, Omission, OmissionPage, OmissionReason, OwnCollection,
-    Page as LibraryPage, Preview, PreviewFile, PreviewItem, PublisherKey, Share, ShareOptions,
-    ShareRemoval,
+    CollectionCause, CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind,
+    KnownPublisher, LocalFile as LibraryFile, Offer, Omission, OmissionPage, OmissionReason,
+    OwnCollection, Page as LibraryPage, Preview, PreviewFile, PreviewItem, PublisherKey, Share,
+    ShareOptions, ShareRemoval,
 };

@@ -5,11 +5,10 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::task::Poll;
-use std::thread::JoinHandle;
 use std::time::Instant;
 
 use vesna_deposit::{Deposits, ManifestSecret};
-use vesna_downloads::{CollectionOrigin, Deletion, FileMove, SavedFile, Target, TargetKind};
+use vesna_downloads::{CollectionOrigin, Deletion, SavedFile, Target, TargetKind};
 use vesna_proto::mirror::MirrorStorage;
 use vesna_proto::{
     ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError, WriteStatus,
@@ -17,7 +16,7 @@ use vesna_proto::{
 
 use crate::chunk_io::ChunkReader;
 use crate::deposit::{DepositStore, OpenDeposits, Sources, load_has_custodian};
-use crate::download::DownloadStore;
+use crate::download::{DownloadRecords, DownloadStore};
 use crate::event::EventQueue;
 use crate::library::Library;
 use crate::mirror::Mirror;
@@ -40,7 +39,6 @@ pub struct Store {
     key_jobs: JobQueue,
     key_results: Arc<EventQueue<io::Result<()>>>,
     events: Arc<EventQueue>,
-    indexer: Option<JoinHandle<()>>,
 }
 
 impl Store {
@@ -54,7 +52,7 @@ impl Store {
     ) -> Result<Self, Error> {
         let has_custodian = load_has_custodian(&directory)?;
         let events = Arc::new(EventQueue::new(wake));
-        let (library, indexer) = Library::open(directory.clone(), share_downloads, events.clone())?;
+        let library = Library::open(directory.clone(), share_downloads, events.clone())?;
         let catalogs = Arc::new(Catalogs::open(directory.clone(), library.clone())?);
         let deposits = Arc::new(OpenDeposits::default());
         let mirror = Mirror::new(directory.clone(), catalogs.clone(), deposits.clone());
@@ -65,7 +63,8 @@ impl Store {
             deposits,
             has_custodian,
         ));
-        let downloads = DownloadStore::new(directory.clone(), library.clone(), events.clone());
+        let downloads = DownloadStore::new(directory.clone(), library.clone(), events.clone())?;
+        library.start_indexer()?;
         let source = sources.clone();
         let read_chunk =
             move |hash: &_, index, output: &mut _| source.read_chunk(hash, index, output);
@@ -80,7 +79,6 @@ impl Store {
             key_jobs: JobQueue::new("keys", 1),
             key_results: EventQueue::new(move || key_events.wake_loop()).into(),
             events,
-            indexer: Some(indexer),
         })
     }
 
@@ -241,10 +239,14 @@ impl Store {
         self.downloads.create_output_check()
     }
 
-    /// Has the library record `listed_files` and look at the file of every download. Answers
-    /// with [`crate::DownloadEvent::Checked`].
-    pub fn check_downloads(&self, listed_files: Vec<(SavedFile, ContentHash)>) {
-        self.downloads.check_files(listed_files);
+    /// Returns the records of the saved downloads.
+    pub fn download_records(&self) -> &Arc<DownloadRecords> {
+        self.downloads.records()
+    }
+
+    /// Looks at the file of every download, and answers with [`crate::DownloadEvent::Checked`].
+    pub fn check_downloads(&mut self) {
+        self.downloads.check_files();
     }
 
     /// Finds what is stored of a download, and answers with [`crate::DownloadEvent::Recovered`].
@@ -296,16 +298,6 @@ impl Store {
     /// Ends the reservation of the directory `path`.
     pub fn release_directory(&self, path: &Path) {
         self.downloads.release_directory(path);
-    }
-
-    /// Makes one or more `moves`, and answers with [`crate::DownloadEvent::Moved`].
-    pub fn move_downloads(&mut self, moves: Vec<FileMove>) {
-        self.downloads.move_files(moves);
-    }
-
-    /// Executes [`vesna_downloads::Action::CheckNames`].
-    pub fn check_signed_names(&self, check: vesna_downloads::NameCheck) {
-        self.downloads.check_names(check);
     }
 
     /// Deletes `file` and its records, or ends its offer, after all earlier operations on `hash`.
@@ -430,9 +422,6 @@ impl Drop for Store {
     fn drop(&mut self) {
         self.sources.catalogs.stop_loading();
         self.library.stop_indexer();
-        if let Some(indexer) = self.indexer.take() {
-            let _ = indexer.join();
-        }
     }
 }
 

@@ -15,7 +15,7 @@ use vesna_proto::{ContentHash, FileInfo, LinkId};
 use vesna_store::deposit_tables::{
     DEPOSITOR, RECORDS, RETAINED_LISTS, RETRACTED_FILES, RetainedList,
 };
-use vesna_store::{Changeset, DataDirectory, DepositLocation, Error, IDENTITY};
+use vesna_store::{Changeset, Collection, DataDirectory, DepositLocation, Error, IDENTITY};
 
 use super::load_duplicated;
 
@@ -210,24 +210,40 @@ impl Ledger {
             file: record.file.clone(),
             kind,
             location: self.locate_file(record),
-            members: record.list_members(),
+            members: self.list_members(record),
             is_urgent: false,
         };
         ImportedFile { file, state, was_released, is_pinned }
     }
 
-    fn locate_file(&self, record: &Record) -> Vec<u8> {
-        let directory = match &record.origin {
-            None | Some(Origin::Collection { directory: None }) => return Vec::new(),
-            Some(Origin::Path(path)) => return DepositLocation::encode(path.as_ref(), [&record.file]),
-            Some(Origin::RawPath(path)) => {
-                return DepositLocation::encode(path.as_ref(), [&record.file]);
-            }
-            Some(Origin::Collection { directory: Some(directory) }) => Path::new(directory),
-            Some(Origin::RawCollection { directory }) => Path::new(directory),
+    /// A collection whose content is unknown may name any earlier recording of its directory.
+    fn list_members(&self, list: &Record) -> Vec<ContentHash> {
+        if let Some(members) = &list.members {
+            return members.iter().map(|member| member.hash).collect();
+        }
+        if FileKind::from_name(&list.file.name) != FileKind::Collection {
+            return Vec::new();
+        }
+        if let Ok(collection) = Collection::parse(&list.content) {
+            return collection.members.iter().map(|member| member.hash).collect();
+        }
+        let directory = list.origin.as_ref().and_then(Origin::get_path);
+        let may_be_member = |record: &&Record| {
+            let path = record.origin.as_ref().and_then(Origin::get_path);
+            FileKind::from_name(&record.file.name) == FileKind::Recording
+                && record.get_release_serial().is_some_and(|serial| Some(serial) < list.serial)
+                && path.zip(directory).is_none_or(|(path, directory)| path.starts_with(directory))
         };
-        let members = record.list_members().into_iter().filter_map(|hash| self.records.get(&hash));
-        DepositLocation::encode(directory, members.map(|member| &member.file))
+        self.records.values().filter(may_be_member).map(|record| record.file.hash).collect()
+    }
+
+    fn locate_file(&self, record: &Record) -> Vec<u8> {
+        let Some(path) = record.origin.as_ref().and_then(Origin::get_path) else {
+            return Vec::new();
+        };
+        let members = self.list_members(record).into_iter();
+        let files = members.filter_map(|hash| self.records.get(&hash)).chain([record]);
+        DepositLocation::encode(path, files.map(|record| &record.file))
     }
 
     /// Keeps the superseded editions, which are served until their successors are released.
@@ -238,10 +254,21 @@ impl Ledger {
                     file: record.file.clone(),
                     content: record.content.clone(),
                     location: self.locate_file(record),
-                    members: record.list_members(),
+                    members: self.list_members(record),
                 };
                 changes.put(RETAINED_LISTS, hash, &list);
             }
+        }
+    }
+}
+
+impl Origin {
+    /// Returns the path of a recording, or the directory of a collection.
+    fn get_path(&self) -> Option<&Path> {
+        match self {
+            Self::Path(path) => Some(path.as_ref()),
+            Self::Collection { directory } => directory.as_ref().map(Path::new),
+            Self::RawPath(path) | Self::RawCollection { directory: path } => Some(path.as_ref()),
         }
     }
 }
@@ -257,9 +284,5 @@ impl Record {
             || self.is_hidden
             || self.names_withdrawn_file
             || self.serial == Some(WITHHELD_SERIAL)
-    }
-
-    fn list_members(&self) -> Vec<ContentHash> {
-        self.members.iter().flatten().map(|member| member.hash).collect()
     }
 }

@@ -100,12 +100,9 @@ impl DepositWorker {
         result.or(Err(DepositError::WithdrawalNotSaved.into()))
     }
 
-    /// Hides the deposited files from `path` and below of which the library has no entries.
-    /// Returns their number.
-    pub(crate) fn hide_unlisted_files(&mut self, path: PathBuf) -> Result<usize, Error> {
-        let count = self.store.hide_unlisted_files(&mut self.deposits.depositor, &[path]);
-        self.deposits.depositor.save(&mut self.store).or(Err(DepositError::WithdrawalNotSaved))?;
-        Ok(count)
+    /// Counts the deposited files from `path` and below of which the library has no entries.
+    pub(crate) fn count_unlisted_files(&self, path: PathBuf) -> usize {
+        self.store.list_unlisted_files(&self.deposits.depositor, &[path]).len()
     }
 
     pub(crate) fn remove_waiting_catalogs(&mut self, title: &str) -> Result<(), Error> {

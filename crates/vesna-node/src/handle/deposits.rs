@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::command::Command;
 use crate::deposits::{DepositFriend, DepositWorker};
 use crate::error::deposits::DepositError;
-use crate::{ContentHash, DepositPage, DepositStatus, Error, Handle, ReleaseSchedule, Reply};
+use crate::{ContentHash, DepositPage, DepositStatus, Error, Handle, ReleaseSchedule, Reply, ShareRemoval};
 
 /// For how long a command waits for a scan.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -135,11 +135,16 @@ impl Handle {
         self.change_deposits(move |worker, _| worker.resume_releases(&id))
     }
 
-    /// Hides the deposited files from `path` and below that the library does not know, as after a
-    /// restore. Returns their number.
-    pub async fn hide_deposited_path(&self, path: PathBuf) -> Result<usize, Error> {
+    /// Like [`Self::remove_share`], for a `path` that only the deposit has files from, as after a
+    /// restore. Returns `None` if it has none.
+    pub async fn remove_deposited_path(&self, path: PathBuf) -> Result<Option<ShareRemoval>, Error> {
         let path = self.query_library(move |library| Ok(library.resolve_known_path(&path))).await?;
-        self.call_deposits(move |worker, _| worker.hide_unlisted_files(path)).await
+        let deposited_path = path.clone();
+        let count = self.call_deposits(|worker, _| Ok(worker.count_unlisted_files(deposited_path)));
+        if count.await? == 0 {
+            return Ok(None);
+        }
+        self.query_library(move |library| Ok(Some(library.remove_unknown_path(&path)))).await
     }
 
     /// Returns when the manifest has each earlier [`Self::remove_share`] and

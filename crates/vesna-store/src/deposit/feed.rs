@@ -69,6 +69,9 @@ impl DepositStore {
             self.prune_lists(depositor);
             self.erase_retractions(depositor);
         }
+        if self.feed.collections_revision.is_none() {
+            self.return_retained_editions(depositor);
+        }
         let commands = self.commands.take_commands();
         let library = self.sources.library.clone();
         let (revision, changed_hashes) = library.list_changes(self.feed.library_revision);
@@ -133,21 +136,24 @@ impl DepositStore {
         }
     }
 
-    /// Hides the deposited files from `paths` and below that the library has no entries of, and
-    /// returns their number.
-    pub fn hide_unlisted_files(&mut self, depositor: &mut Depositor, paths: &[PathBuf]) -> usize {
+    /// Returns the deposited files from `paths` and below of which the library has no entries.
+    pub fn list_unlisted_files(&self, depositor: &Depositor, paths: &[PathBuf]) -> Vec<ContentHash> {
         let is_below = |path: &Path| paths.iter().any(|root| path.starts_with(root));
         let mut hashes: Vec<_> = self.feed.unlisted_hashes.borrow().iter().copied().collect();
         hashes.retain(|hash| {
             let location = depositor.get_location(hash).and_then(|bytes| Location::decode(&bytes));
             location.is_some_and(|location| is_below(&location.path))
         });
+        hashes
+    }
+
+    fn hide_unlisted_files(&mut self, depositor: &mut Depositor, paths: &[PathBuf]) {
+        let hashes = self.list_unlisted_files(depositor, paths);
         // A hidden file stays hidden while its state is unknown, so the set may forget it.
         let retracted_hashes = self.feed.excluded_hashes.clone();
         self.feed.excluded_hashes.extend(&hashes);
         depositor.update_files(self, &hashes);
         self.feed.excluded_hashes = retracted_hashes;
-        hashes.len()
     }
 
     /// A failed save leaves the change in `depositor`, which repeats the save.

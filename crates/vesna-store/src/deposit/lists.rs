@@ -180,6 +180,20 @@ impl DepositStore {
         })
     }
 
+    /// Gives the library the user's earlier collections that an import has retained, so that a
+    /// withdrawal signs them again.
+    pub(super) fn return_retained_editions(&self, depositor: &Depositor) {
+        for (hash, list) in &self.lists.retained {
+            if let Some(Location { path, .. }) = Location::decode(&list.location)
+                && !list.members.is_empty()
+                && depositor.get_file(hash).is_some()
+            {
+                // The next start tries again.
+                let _ = self.sources.library.adopt_edition(&path, list.file.clone(), &list.content);
+            }
+        }
+    }
+
     /// Erases the lists and the shards that the deposit no longer needs.
     pub(super) fn prune_lists(&mut self, depositor: &Depositor) {
         let is_released = |hash| {
