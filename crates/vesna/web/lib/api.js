@@ -95,6 +95,7 @@
  * @property {number} shared_file_count
  * @property {import("../views/deposits/state.js").DepositState | null} deposit_state
  * @property {number} deposit_request_count
+ * @property {number} unavailable_deposit_count
  * @property {number} active_download_count
  * @property {number} new_episode_count
  * @property {number} sent_bytes

@@ -77,6 +77,9 @@ pub(in crate::cli) fn describe_state(state: DepositState) -> &'static str {
             DepositRefusal::NotAccepted => {
                 "has not accepted the deposit, so nobody serves your library"
             }
+            DepositRefusal::Declined => {
+                "has declined, so nobody serves your library; `vesna deposit request` asks again"
+            }
             DepositRefusal::QuotaExceeded => "has no quota left for the queued files; ask for more",
             DepositRefusal::DiskFull => "has a full disk",
             DepositRefusal::DiskError => "has an absent or failing disk",

@@ -12,10 +12,11 @@ export function createDepositAlerts() {
   const element = createBox("stack alerts");
   element.hidden = true;
   let shownText = "";
-  status.subscribe(({ deposit_state: state, deposit_request_count }) => {
+  status.subscribe(({ deposit_state: state, deposit_request_count, unavailable_deposit_count }) => {
     const texts = [];
     if (state && !NORMAL_STATES.includes(state)) texts.push(translate(`deposit.state.${state}`));
     if (deposit_request_count > 0) texts.push(translate("custody.alert"));
+    if (unavailable_deposit_count > 0) texts.push(translate("custody.offAlert"));
     if (texts.join() === shownText) return;
     shownText = texts.join();
     const createLink = () => createElement("a", { href: "#library" }, translate("deposit.details"));

@@ -20,7 +20,7 @@ import { createCopyLinkButton } from "../file.js";
 import { changeDeposits, deposits } from "./state.js";
 
 /** @import { FileInfo } from "../../lib/api.js" */
-/** @typedef {FileInfo & { state: "queued" | "waiting" | "withheld" | "released", is_missing: boolean }} DepositedFile */
+/** @typedef {FileInfo & { state: "withdrawn" | "queued" | "waiting" | "withheld" | "released", is_missing: boolean, is_pinned: boolean }} DepositedFile */
 
 const MINUTE_MS = 60_000;
 const DAY_MINUTES = 24 * 60;
@@ -119,6 +119,7 @@ export async function openFilesDialog() {
 function createFileRow(file, reload) {
   const facts = [formatSize(file.size), translate(`deposit.file.${file.state}`)];
   if (file.is_missing) facts.push(translate("deposit.file.missing"));
+  if (file.is_pinned) facts.push(translate("deposit.file.pinned"));
   const lines = [
     createElement(
       "p",
@@ -134,8 +135,21 @@ function createFileRow(file, reload) {
       submitLabel: "deposit.file.withdraw",
       onConfirm: () => changeDeposits("DELETE", `own/missing/${file.hash}`).then(reload),
     });
+  const pinPath = `own/pins/${file.hash}`;
+  const confirmPin = () =>
+    confirmAction({
+      title: sanitizeText(file.name),
+      text: "deposit.file.pinText",
+      submitLabel: "deposit.file.pin",
+      onConfirm: () => changeDeposits("PUT", pinPath).then(reload),
+    });
+  const unpinFile = () => changeDeposits("DELETE", pinPath).then(reload);
+  const canPin = Boolean(deposits.value?.own) && !["withdrawn", "queued"].includes(file.state);
   return createRowElement(undefined, lines, [
     createCopyLinkButton(() => file),
+    file.is_pinned
+      ? createButton("deposit.file.unpin", unpinFile)
+      : canPin && createButton("deposit.file.pin", confirmPin),
     file.is_missing &&
       file.state !== "queued" &&
       createButton("deposit.file.recover", () => recoverFile(file)),

@@ -21,8 +21,9 @@ export class DepositCard {
   #requestButton = createButton("deposit.request", openRequestDialog);
   #withdrawButton = createButton("deposit.withdraw", confirmMissingFilesWithdrawal);
   #releaseButton = createConfirmedButton("release", "POST", "own/release");
+  #askAgainButton = createButton("deposit.askAgain", askAgain, { variant: "primary" });
+  #filesButton = createButton("deposit.files", openFilesDialog);
   #depositButtons = [
-    createButton("deposit.files", openFilesDialog),
     createButton("deposit.schedule", openScheduleDialog),
     createConfirmedButton("stop", "DELETE", "own"),
   ];
@@ -34,9 +35,11 @@ export class DepositCard {
     this.#facts,
     createBox(
       "cluster",
+      this.#askAgainButton,
       this.#releaseButton,
       this.#withdrawButton,
       this.#requestButton,
+      this.#filesButton,
       ...this.#depositButtons,
     ),
   );
@@ -55,6 +58,10 @@ export class DepositCard {
       ...status.former_custodians_with_unknown_files.map((name) =>
         translate("deposit.formerUnknown", { name: sanitizeText(name) }),
       ),
+      ...(status.removed_former_custodian_count > 0 ? [translate("deposit.formerRemoved")] : []),
+      ...status.outdated_friends.map((name) =>
+        translate("deposit.outdated", { name: sanitizeText(name) }),
+      ),
     ];
     this.element.hidden = !own && candidates.length + facts.length === 0;
     setText(this.#summary, own ? describeState(own) : describeRisk(status));
@@ -65,6 +72,8 @@ export class DepositCard {
     this.#requestButton.hidden = candidates.every((name) => name === own?.custodian);
     this.#withdrawButton.hidden = !own?.missing.file_count && !own?.is_list_lost;
     this.#releaseButton.hidden = !own?.waiting.file_count;
+    this.#askAgainButton.hidden = !own?.custodian || !["deleted", "declined"].includes(own.state);
+    this.#filesButton.hidden = !own && status.former_custodians_with_unknown_files.length === 0;
     for (const button of this.#depositButtons) button.hidden = !own;
   }
 }
@@ -86,6 +95,10 @@ export function createServingNotice(signal) {
   }, signal);
   deposits.refresh();
   return element;
+}
+
+function askAgain() {
+  return changeDeposits("PUT", "own", { name: deposits.value?.own?.custodian });
 }
 
 /**
@@ -139,5 +152,7 @@ function listFacts(own) {
     own.is_list_lost && translate("deposit.listLost"),
     own.missing.file_count > 0 && translate("deposit.missing", toParameters(own.missing)),
     own.withheld.file_count > 0 && translate("deposit.withheld", toParameters(own.withheld)),
+    own.withdrawn.file_count > 0 && translate("deposit.refused", toParameters(own.withdrawn)),
+    ...own.catalog_blocking_hashes.map((hash) => translate("deposit.catalogBlocked", { hash })),
   ];
 }

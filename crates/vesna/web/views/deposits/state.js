@@ -4,9 +4,9 @@ import { sendRequest } from "../../lib/api.js";
 import { Resource, status } from "../../lib/resources.js";
 
 /**
- * @typedef {"not_entry" | "offline" | "unanswered" | "sending" | "complete" | "no_mirror"
- *   | "not_accepted" | "deleted" | "quota_exceeded" | "disk_full" | "disk_error"
- *   | "invalid_request"} DepositState
+ * @typedef {"not_entry" | "offline" | "outdated" | "unanswered" | "sending" | "complete"
+ *   | "no_mirror" | "not_accepted" | "declined" | "deleted" | "quota_exceeded" | "disk_full"
+ *   | "disk_error" | "invalid_request"} DepositState
  * @typedef {{ file_count: number, size: number }} FileTotals
  * @typedef {{ daily_minute_utc: number | null, max_file_count: number }} Schedule
  */
@@ -21,6 +21,8 @@ import { Resource, status } from "../../lib/resources.js";
  * @property {FileTotals} released
  * @property {FileTotals} missing
  * @property {FileTotals} withheld
+ * @property {FileTotals} withdrawn
+ * @property {string[]} catalog_blocking_hashes
  * @property {number} sent_bytes
  * @property {number} withdrawal_count
  * @property {number} pending_change_count
@@ -39,6 +41,8 @@ import { Resource, status } from "../../lib/resources.js";
  * @property {number} quota_bytes
  * @property {number} used_bytes
  * @property {number} file_count
+ * @property {boolean} is_paused
+ * @property {boolean} is_available
  */
 
 /**
@@ -47,7 +51,10 @@ import { Resource, status } from "../../lib/resources.js";
  * @property {string[]} candidates
  * @property {string[]} former_custodians
  * @property {string[]} former_custodians_with_unknown_files
+ * @property {number} removed_former_custodian_count
+ * @property {string[]} outdated_friends
  * @property {string[]} requests
+ * @property {string[]} declined
  * @property {StoredDeposit[]} stored
  */
 

@@ -24,6 +24,7 @@ const SHORT_ID_LENGTH = 8;
 /** The custodian's part of the library view. */
 export class StoredDeposits {
   #requests = new KeyedList((name) => name, createRequestRow);
+  #declined = new KeyedList((name) => name, createDeclinedRow);
   #deposits = new KeyedList(({ id, friend }) => `${id} ${friend}`, createDepositRow);
   element = createElement(
     "section",
@@ -31,14 +32,16 @@ export class StoredDeposits {
     createElement("h2", {}, translate("custody.title")),
     this.#requests.element,
     this.#deposits.element,
+    this.#declined.element,
   );
 
   /** @param {AbortSignal} signal */
   activate(signal) {
-    deposits.subscribe(({ requests, stored }) => {
+    deposits.subscribe(({ requests, declined, stored }) => {
       this.#requests.setItems(requests);
+      this.#declined.setItems(declined);
       this.#deposits.setItems(stored);
-      this.element.hidden = requests.length + stored.length === 0;
+      this.element.hidden = requests.length + declined.length + stored.length === 0;
     }, signal);
   }
 }
@@ -49,7 +52,21 @@ export class StoredDeposits {
  */
 function createRequestRow(name) {
   const title = translate("custody.request", { name: sanitizeText(name) });
-  const button = createButton("custody.accept", () => openQuotaDialog(name));
+  const actions = [
+    createButton("custody.accept", () => openQuotaDialog(name)),
+    createButton("custody.decline", () => changeDeposits("POST", "declined", { name })),
+  ];
+  const lines = [createElement("p", { className: "row-title" }, title)];
+  return { element: createRowElement(undefined, lines, actions), update() {} };
+}
+
+/**
+ * @param {string} name
+ * @returns {Row<string>}
+ */
+function createDeclinedRow(name) {
+  const title = translate("custody.declined", { name: sanitizeText(name) });
+  const button = createButton("custody.restart", () => openQuotaDialog(name));
   const lines = [createElement("p", { className: "row-title" }, title)];
   return { element: createRowElement(undefined, lines, [button]), update() {} };
 }
@@ -63,7 +80,18 @@ function createDepositRow({ id, friend }) {
     ? sanitizeText(friend)
     : translate("custody.unnamed", { id: id.slice(0, SHORT_ID_LENGTH) });
   const usage = createElement("p", { className: "muted" });
+  const offNotice = createNotice(translate("custody.off"));
+  const pausedNotice = createNotice(translate("custody.paused"));
+  const resumeButton = createButton("custody.resume", () =>
+    confirmAction({
+      title,
+      text: "custody.resumeText",
+      submitLabel: "custody.resume",
+      onConfirm: () => changeDeposits("POST", `stored/${id}/resume`),
+    }),
+  );
   const actions = [
+    resumeButton,
     friend && createButton("custody.change", () => openQuotaDialog(friend)),
     createButton("custody.delete", () =>
       confirmAction({
@@ -74,10 +102,13 @@ function createDepositRow({ id, friend }) {
       }),
     ),
   ];
-  const lines = [createElement("p", { className: "row-title" }, title), usage];
+  const lines = [createElement("p", { className: "row-title" }, title), usage, offNotice, pausedNotice];
   return {
     element: createRowElement(undefined, lines, actions),
-    update({ file_count: count, used_bytes, quota_bytes }) {
+    update({ file_count: count, used_bytes, quota_bytes, is_available, is_paused }) {
+      offNotice.hidden = is_available;
+      pausedNotice.hidden = !is_paused;
+      resumeButton.hidden = !is_paused;
       const sizes = { used: formatSize(used_bytes), quota: formatSize(quota_bytes) };
       setText(usage, translate("custody.usage", { count, ...sizes }));
     },
