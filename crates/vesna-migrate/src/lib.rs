@@ -6,6 +6,7 @@
 mod collections;
 mod downloads;
 mod inventory;
+mod library;
 mod old;
 mod requests;
 mod housekeeping;
@@ -16,12 +17,13 @@ use vesna_store::{Changeset, DataDirectory, Error, Table};
 
 pub use self::downloads::read_backup_downloads;
 pub use self::inventory::SealedInventory;
+pub use self::library::import_backup_exclusions;
 
 /// Has a row from the transaction of the import on, so that leftover files are not read again.
 const IMPORTED: Table<(), ()> = Table::new("imported");
 
 /// The names of the files that each module replaces, without `.vesna`.
-const REPLACED_FILES: &[&[&str]] = &[collections::FILES, housekeeping::FILES, requests::REPLACED_FILES];
+const REPLACED_FILES: &[&[&str]] = &[collections::FILES, housekeeping::FILES, library::FILES, requests::REPLACED_FILES];
 
 /// Imports the old files of `directory` in one transaction, and then erases them. After an error
 /// or a kill, either the old files or the new rows are whole, and the next call goes on.
@@ -33,6 +35,7 @@ pub fn import(directory: &DataDirectory) -> Result<(), Error> {
         let mut changes = Changeset::default();
         collections::import(directory, &mut changes)?;
         downloads::import(directory, &mut changes)?;
+        library::import(directory, &mut changes)?;
         requests::import(directory, &mut changes)?;
         housekeeping::import(directory, &mut changes)?;
         changes.put(IMPORTED, &(), &());

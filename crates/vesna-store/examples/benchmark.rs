@@ -54,12 +54,8 @@ impl Node {
     /// Returns the time to index `share` and the number of bytes that were hashed.
     fn index_share(&mut self, share: &Path) -> Result<(Duration, u64)> {
         let started_at = Instant::now();
-        let path = self.store.library().add_share(share, Default::default())?;
-        let (sender, receiver) = mpsc::channel();
-        let observer = move |progress, is_done: bool| !is_done || sender.send(progress).is_ok();
-        self.store.library().observe_share(&path, observer);
-        let hashed_bytes = receiver.recv()?.hashed_bytes;
-        Ok((started_at.elapsed(), hashed_bytes))
+        let result = self.store.library().add_share(share, Default::default())?;
+        Ok((started_at.elapsed(), result.progress.hashed_bytes))
     }
 }
 
@@ -206,7 +202,6 @@ fn measure_large_files(root: &Path) -> Result {
     let file = source.store.library().list_files("", 0, 1).files.remove(0).file;
     let mut downloader = Node::open(&root.join("downloader"))?;
     let target = Target {
-        completion_count: 0,
         id: 0,
         hash: file.hash,
         output_path: Some(root.join("downloads/")),
@@ -214,7 +209,6 @@ fn measure_large_files(root: &Path) -> Result {
         name: file.name,
         kind: TargetKind::Unknown,
         mount_point: None,
-        is_signed: false,
         sibling_path: None,
         saved_file: None,
     };

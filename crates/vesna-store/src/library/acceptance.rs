@@ -21,7 +21,7 @@ use super::stamp::Stamp;
 use super::state::{Entry, Exclusion, ShareRule};
 use super::status::{Observation, Offer};
 use super::transaction::Transaction;
-use super::{Library, OmissionReason, ShareOptions, Totals, names};
+use super::{Library, OmissionReason, ShareOptions, Totals};
 use crate::{Error, IndexProgress};
 
 /// The result of [`Library::add_share`] and [`Library::accept_files`].
@@ -259,14 +259,6 @@ impl Library {
         transaction.commit()?;
         self.describe_accepted_files(path);
         Ok(true)
-    }
-}
-
-impl ShareRule {
-    /// Returns whether a command on a directory takes the file at `path`, going by names alone.
-    pub(super) fn takes_path(&self, path: &Path) -> bool {
-        names::is_visible_below(&self.path, path)
-            && names::check_file_name(path, self.all_files).is_ok()
     }
 }
 

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use super::fingerprint::{Fingerprint, FingerprintKey};
 use super::names;
+use super::stamp::Stamp;
 use super::state::{KEY, SHARES, ShareRule, UNNAMED_DIRECTORIES, WITHDRAWN_PATHS};
 use crate::error::IoResultExt;
 use crate::{Changeset, DataDirectory, Error};
@@ -174,6 +175,17 @@ impl Rules {
 }
 
 impl ShareRule {
+    /// Returns whether a command on a directory takes the file at `path`, going by names alone.
+    pub fn takes_path(&self, path: &Path) -> bool {
+        names::is_visible_below(&self.path, path)
+            && names::check_file_name(path, self.all_files).is_ok()
+    }
+
+    /// Returns whether the file at `path` is on another disk than the share, if both are present.
+    pub fn is_on_inner_disk(&self, path: &Path) -> Option<bool> {
+        Some(Stamp::read(path)?.device != Stamp::new(&self.path.metadata().ok()?).device)
+    }
+
     /// Returns whether the path still leads to what was shared.
     pub(super) fn is_present(&self) -> bool {
         names::is_canonical(&self.path) && !(self.is_file && self.path.is_dir())

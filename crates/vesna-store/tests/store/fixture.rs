@@ -41,7 +41,6 @@ impl Recording {
     pub(crate) fn to_target(&self, output_path: PathBuf) -> Target {
         let FileInfo { hash, name, directory, .. } = self.info.clone();
         Target {
-            completion_count: 0,
             id: 1,
             hash,
             output_path: Some(output_path),
@@ -49,7 +48,6 @@ impl Recording {
             name,
             kind: TargetKind::Unknown,
             mount_point: None,
-            is_signed: false,
             sibling_path: None,
             saved_file: None,
         }
@@ -142,13 +140,6 @@ impl Fixture {
         }
     }
 
-    pub(crate) fn wait_for_share(&mut self, expected_path: &Path) -> IndexProgress {
-        let (sender, receiver) = mpsc::channel();
-        let observer = move |progress, is_done: bool| !is_done || sender.send(progress).is_ok();
-        self.library().observe_share(expected_path, observer);
-        receiver.recv_timeout(EVENT_TIMEOUT).unwrap()
-    }
-
     pub(crate) fn index_share(&mut self, relative_path: &str) -> IndexProgress {
         self.index_share_with(relative_path, ShareOptions::default())
     }
@@ -158,8 +149,7 @@ impl Fixture {
         relative_path: &str,
         options: ShareOptions,
     ) -> IndexProgress {
-        let path = self.library().add_share(&self.get_path(relative_path), options).unwrap();
-        self.wait_for_share(&path)
+        self.library().add_share(&self.get_path(relative_path), options).unwrap().progress
     }
 
     /// Returns the sorted names of the files that match `query`.

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 
 use vesna_proto::{CHUNK_LEN, MAX_FILE_SIZE, ReadError, Storage, Tags, terms};
-use vesna_store::{ErrorKind, ShareOptions, Totals};
+use vesna_store::{ErrorKind, OmissionReason, ShareOptions, Totals};
 
 use crate::fixture::{Fixture, LARGE_SIZE, damage_file, flip_middle_byte, list_files};
 
@@ -150,39 +150,35 @@ fn file_that_crashes_the_tag_parser_is_shared_without_tags() {
 }
 
 #[test]
-fn restart_and_moves_hash_nothing_again() {
+fn restart_and_renamed_directory_hash_nothing_again() {
     let mut fixture = Fixture::new();
-    let recordings = ["a", "b", "c", "d"]
-        .map(|name| fixture.write_recording(&format!("share/x/{name}.ogg"), LARGE_SIZE));
+    let recordings = ["a", "b"].map(|name| fixture.write_recording(&format!("share/x/{name}.ogg"), LARGE_SIZE));
     fixture.index_share("share");
-    let mut fixture = fixture.restart(|root| {
-        let share = root.join("share");
-        fs::rename(share.join("x"), share.join("y")).unwrap();
-        for (source, destination) in [("a", "t"), ("b", "a"), ("t", "b"), ("c", "renamed")] {
-            let build_path = |name| share.join(format!("y/{name}.ogg"));
+    let mut fixture = fixture.restart(|_| {});
+    assert_eq!(fixture.index_share("share").total_bytes, 0);
+    fixture.rename("share/x", "share/y");
+    assert_eq!(fixture.index_share("share").total_bytes, 0);
+    let mut fixture = fixture.restart_and_scan(|_| {});
+    for recording in &recordings {
+        assert_eq!(fixture.store.find_file(&recording.info.hash).unwrap().file.directory, "y");
+        assert_eq!(fixture.serve(recording), Ok(()));
+    }
+}
+
+#[test]
+fn swapped_files_are_not_offered_under_each_others_names() {
+    let mut fixture = Fixture::new();
+    let recordings = ["a", "b"].map(|name| fixture.write_recording(&format!("share/{name}.ogg"), LARGE_SIZE));
+    fixture.index_share("share");
+    let mut fixture = fixture.restart_and_scan(|root| {
+        for (source, destination) in [("a", "t"), ("b", "a"), ("t", "b")] {
+            let build_path = |name| root.join(format!("share/{name}.ogg"));
             fs::rename(build_path(source), build_path(destination)).unwrap();
         }
-        // A move between file systems keeps the name and the time, but not the inode.
-        fs::copy(share.join("y/d.ogg"), share.join("d.ogg")).unwrap();
-        let modified = share.join("y/d.ogg").metadata().unwrap().modified().unwrap();
-        File::options()
-            .write(true)
-            .open(share.join("d.ogg"))
-            .unwrap()
-            .set_modified(modified)
-            .unwrap();
-        fs::remove_file(share.join("y/d.ogg")).unwrap();
     });
-    for _ in 0..2 {
-        let progress = fixture.wait_for_share(&fixture.get_path("share"));
-        assert_eq!((progress.indexed_file_count, progress.total_bytes), (4, 0));
-        assert_eq!(fixture.search("ogg"), ["a.ogg", "b.ogg", "d.ogg", "renamed.ogg"]);
-        assert_eq!(fixture.store.find_file(&recordings[0].info.hash).unwrap().file.name, "b.ogg");
-        for recording in &recordings {
-            assert_eq!(fixture.serve(recording), Ok(()));
-        }
-        fixture = fixture.restart(|_| {});
-    }
+    assert_eq!(fixture.search("ogg"), NO_NAMES);
+    fixture.index_share("share/b.ogg");
+    assert_eq!(fixture.store.find_file(&recordings[0].info.hash).unwrap().file.name, "b.ogg");
 }
 
 #[test]
@@ -194,8 +190,10 @@ fn changes_are_noticed_without_a_command() {
     fs::remove_file(fixture.get_path("share/deleted.ogg")).unwrap();
     let new = fixture.write_recording("share/changed.ogg", LARGE_SIZE + 1);
     fixture.write_recording("share/new/added.ogg", 10);
-    let expected = Totals { file_count: 2, size: LARGE_SIZE as u64 + 11 };
-    fixture.wait_until(|fixture| fixture.store.get_totals() == expected);
+    fixture.wait_for_omission(OmissionReason::Pending, "new/added.ogg");
+    fixture.wait_until(|fixture| fixture.store.get_totals() == Totals::default());
+    assert_eq!([&old, &new].map(|file| fixture.serve(file)), [Err(ReadError::Unavailable); 2]);
+    fixture.index_share("share");
     assert_eq!(fixture.search("ogg"), ["added.ogg", "changed.ogg"]);
     assert_eq!((fixture.serve(&old), fixture.serve(&new)), (Err(ReadError::Unavailable), Ok(())));
     fixture.restart(|root| assert_eq!(list_files(&root.join("data/trees")).len(), 1));
@@ -210,8 +208,7 @@ fn absent_share_is_withdrawn_and_returns_without_hashing() {
     assert_eq!(fixture.search("ogg"), NO_NAMES);
     assert!(fixture.library().list_shares()[0].is_missing);
 
-    let mut fixture = fixture.restart(|root| fs::create_dir(root.join("share")).unwrap());
-    fixture.wait_for_share(&fixture.get_path("share"));
+    let mut fixture = fixture.restart_and_scan(|root| fs::create_dir(root.join("share")).unwrap());
     assert_eq!(fixture.store.get_totals(), Totals::default());
     fs::remove_dir(fixture.get_path("share")).unwrap();
     fixture.rename("unplugged", "share");
@@ -249,7 +246,7 @@ fn damaged_index_or_tree_is_rebuilt() {
         fixture = fixture.restart(|root| damage_file(&list_files(&root.join(target))[0], damage));
         fixture.wait_until(|fixture| fixture.serve(&recording).is_ok());
         fixture = fixture.restart(|_| {});
-        assert_eq!(fixture.wait_for_share(&fixture.get_path("share")).total_bytes, 0);
+        assert_eq!(fixture.index_share("share").total_bytes, 0);
     }
 }
 

@@ -1,6 +1,8 @@
 //! Tests of the store through its public interface, on a real file system.
 #![allow(clippy::unwrap_used, reason = "the fixture is test code too")]
 
+mod acceptance;
+mod auto;
 mod collections;
 mod copy_faults;
 mod copy_store;
@@ -10,6 +12,5 @@ mod fixture;
 mod library;
 mod mirror;
 mod preview;
-mod restrictions;
 mod saving;
 mod sharing;

@@ -21,7 +21,7 @@ fn preview_share(
         match item {
             PreviewItem::File(file) => files.push(file),
             PreviewItem::Omission { omission, .. } => omissions.push(omission),
-            PreviewItem::Start { .. } | PreviewItem::End => {}
+            PreviewItem::Start { .. } | PreviewItem::Copies { .. } | PreviewItem::End => {}
         }
         ControlFlow::Continue(())
     });
@@ -36,7 +36,7 @@ fn comments_locations_encoders_and_pictures_are_flagged() {
     for entry in fs::read_dir(SAMPLE_DIRECTORY).unwrap().map(Result::unwrap) {
         fs::copy(entry.path(), fixture.get_path("share").join(entry.file_name())).unwrap();
     }
-    let options = ShareOptions { all_files: Some(true), ..ShareOptions::default() };
+    let options = ShareOptions { all_files: Some(true), accepts_flagged: true, ..ShareOptions::default() };
     let (files, _) = preview_share(&fixture, "share", options);
     let (location, comment, encoder) =
         ((Location, "+55.755"), (Comment, "Записал Иван"), (Encoder, "Lav"));

@@ -19,12 +19,14 @@ const ALL_FILES: ShareOptions = ShareOptions {
     exclude: Vec::new(),
     include: Vec::new(),
     downloads: false,
-    previewed: false,
+    auto: None,
+    accepts_flagged: false,
+    preview_id: None,
 };
 
 impl Fixture {
     /// Returns the omissions, with their paths below `share`.
-    fn list_omissions(&self) -> Vec<(OmissionReason, String)> {
+    pub(crate) fn list_omissions(&self) -> Vec<(OmissionReason, String)> {
         let root = self.get_path("share");
         (self.library().list_omissions(None, 0, 1000).omissions.into_iter())
             .map(|omission| {
@@ -114,7 +116,8 @@ fn only_recordings_are_offered_unless_all_files_are_asked_for() {
     assert!(matches!(result, Err(Error::ShareInRecycleBin { .. })));
 
     fixture.index_share_with("share", ShareOptions { all_files: Some(false), ..ALL_FILES });
-    assert_eq!(fixture.index_share("share/scan.jpg").total_bytes, 0);
+    assert_eq!(list_offered(&mut fixture), ["a.MP3"]);
+    fixture.index_share("share/scan.jpg");
     assert_eq!(list_offered(&mut fixture), ["a.MP3", "scan.jpg"]);
 }
 
@@ -175,14 +178,17 @@ fn any_file_or_directory_can_be_withdrawn_and_offered_again() {
         fs::rename(root.join("share/directory"), root.join("share/moved")).unwrap();
     });
     assert_eq!(list_offers(&mut fixture), [true, false, false, false]);
+    fixture.index_share("share");
+    assert_eq!(list_offers(&mut fixture), [true, false, false, false]);
     fixture.assert_omissions(&[
-        (Withdrawn, "moved"),
+        (WithdrawnCopy, "moved/a.ogg"),
+        (WithdrawnCopy, "renamed.ogg"),
         (Withdrawn, "nested"),
-        (Withdrawn, "renamed.ogg"),
     ]);
 
     fixture.index_share("share/renamed.ogg");
-    fixture.index_share("share/moved");
+    let include = vec![fixture.get_path("share/moved")];
+    fixture.index_share_with("share", ShareOptions { include, ..ShareOptions::default() });
     assert_eq!(list_offers(&mut fixture), [true, true, true, false]);
     let shares = fixture.library().list_shares();
     assert_eq!((shares.len(), shares[0].file_count), (1, 3));
@@ -272,15 +278,12 @@ fn damaged_file_is_withheld_until_it_is_restored_or_accepted() {
         assert!(fixture.is_offered(&recording));
 
         let mut fixture = fixture.restart_and_scan(|_| damage_file(&path, flip_middle_byte));
-        fixture.rename("share/a.ogg", "share/b.ogg");
         fixture.index_share("share");
         assert_eq!(fixture.search("ogg"), NO_NAMES);
-        fixture.assert_omissions(&[(Changed, "b.ogg")]);
-        let share = fixture.library().accept_changes(&fixture.get_path("share/b.ogg")).unwrap();
-        fixture.wait_for_share(&share);
-        assert_eq!(fixture.search("ogg"), ["b.ogg"]);
+        fixture.assert_omissions(&[(Changed, "a.ogg")]);
+        fixture.library().accept_files(&path, ShareOptions::default(), &|_| {}).unwrap();
+        assert_eq!(fixture.search("ogg"), ["a.ogg"]);
         assert!(!fixture.is_offered(&recording));
-        assert!(matches!(fixture.library().accept_changes(&share), Err(Error::NotWithheld { .. })));
     }
 }
 
@@ -326,7 +329,7 @@ fn file_that_is_open_for_writing_is_not_offered() {
 fn file_that_grows_in_steps_is_offered_only_after_a_quiet_period() {
     let mut fixture = Fixture::new();
     let recording = Recording::new("a.ogg", LARGE_SIZE);
-    fixture.index_share("share");
+    fixture.index_share_with("share", ShareOptions { auto: Some(true), ..ShareOptions::default() });
     fs::write(fixture.get_path("share/a.ogg"), &recording.content[..1000]).unwrap();
     fixture.wait_for_omission(BeingWritten, "a.ogg");
     fs::write(fixture.get_path("share/a.ogg"), &recording.content).unwrap();
@@ -346,7 +349,8 @@ fn share_that_appears_after_the_start_is_offered_without_a_command() {
     assert!(fixture.library().list_shares()[0].is_missing);
     let mut fixture = fixture.restart_and_scan(|root| fs::remove_dir(root.join("share")).unwrap());
     fixture.rename("disk", "share");
-    fixture.wait_until(|fixture| !fixture.library().list_shares()[0].is_missing);
+    fixture.wait_until(|fixture| fixture.store.get_totals().file_count == 1);
+    assert!(!fixture.library().list_shares()[0].is_missing);
     assert!(fixture.is_offered(&recording));
 }
 
@@ -362,9 +366,7 @@ fn directory_names_below_the_share_are_sent_if_the_share_allows_it() {
     assert_eq!(get_directory(&mut fixture).unwrap(), "Автор/Книга");
 
     let options = ShareOptions { directory_names: Some(false), ..ShareOptions::default() };
-    let share = fixture.library().add_share(&fixture.get_path("share"), options).unwrap();
-    assert_eq!(get_directory(&mut fixture).unwrap_or_default(), "");
-    assert_eq!(fixture.wait_for_share(&share).total_bytes, 0);
+    assert_eq!(fixture.index_share_with("share", options).total_bytes, 0);
     assert_eq!(get_directory(&mut fixture).unwrap(), "");
     assert_eq!(fixture.search("Автор"), NO_NAMES);
 }
@@ -381,7 +383,7 @@ fn download_is_offered_by_hash_only_and_for_at_most_an_hour() {
     let path = fixture.publish(&recording, fixture.get_path("share/")).unwrap();
 
     let mut fixture = fixture.restart_and_scan(|_| {});
-    let Offer::ByHash { until_unix_s } = fixture.library().get_download(&path).unwrap().offer
+    let Offer::ByHash { until_unix_s } = fixture.store.find_file(&recording.info.hash).unwrap().offer
     else {
         panic!()
     };

@@ -1,0 +1,100 @@
+//! `--auto` accepts only finished, unflagged recordings at new, unexcluded paths.
+
+use std::fs;
+
+use vesna_store::OmissionReason::*;
+use vesna_store::ShareOptions;
+
+use crate::acceptance::TAGGED_MP3;
+use crate::fixture::Fixture;
+
+fn set_auto(fixture: &mut Fixture, auto: bool) {
+    let options = ShareOptions { auto: Some(auto), all_files: Some(true), ..ShareOptions::default() };
+    fixture.index_share_with("share", options);
+}
+
+/// Returns once `--auto` has decided on every file that was written before the call.
+fn wait_for_decisions(fixture: &mut Fixture, marker_name: &str) {
+    assert!(fixture.library().refresh_index(std::time::Duration::from_secs(120)));
+    fixture.write_recording(&format!("share/{marker_name}"), 10);
+    fixture.wait_until(|fixture| fixture.list_names().iter().any(|name| name == marker_name));
+}
+
+#[test]
+fn only_new_unflagged_recordings_are_accepted_and_never_an_edit() {
+    let mut fixture = Fixture::new();
+    fixture.store.set_share_downloads(false);
+    for path in ["share/edited.ogg", "share/private/memo.ogg", "other/removed.ogg"] {
+        fixture.write_recording(path, 100);
+    }
+    set_auto(&mut fixture, true);
+    fixture.index_share("other");
+    fixture.remove_share("share/private");
+    fixture.remove_share("other");
+
+    fixture.write_recording("share/edited.ogg", 101);
+    fixture.write_recording("share/private/new.ogg", 100);
+    fixture.write_recording("share/notes.txt", 100);
+    fixture.write_recording("share/d/new.ogg", 50);
+    fs::write(fixture.get_path("share/empty.ogg"), "").unwrap();
+    fs::write(fixture.get_path("share/flagged.mp3"), TAGGED_MP3).unwrap();
+    fixture.copy_file("share/private/memo.ogg", "share/copy.ogg");
+    fixture.copy_file("other/removed.ogg", "share/removed.ogg");
+    fixture.download_into("share/", "download.ogg");
+    fixture.copy_file("share/download.ogg", "share/download copy.ogg");
+    wait_for_decisions(&mut fixture, "1.ogg");
+    assert_eq!(fixture.list_names(), ["1.ogg", "new.ogg"]);
+    fixture.assert_omissions(&[
+        (Unreviewed, "flagged.mp3"),
+        (Pending, "edited.ogg"),
+        (Pending, "empty.ogg"),
+        (Pending, "notes.txt"),
+        (Pending, "removed.ogg"),
+        (WithdrawnCopy, "copy.ogg"),
+        (Withdrawn, "private"),
+        (Download, "download copy.ogg"),
+        (Download, "download.ogg"),
+    ]);
+
+    // A declined path is not new, even without the cache. That of an empty file is.
+    let mut fixture = fixture.restart(|root| fs::remove_file(root.join("data/index.vesna")).unwrap());
+    for name in ["flagged.mp3", "copy.ogg", "download.ogg", "download copy.ogg", "empty.ogg"] {
+        fixture.write_recording(&format!("share/{name}"), 300);
+    }
+    wait_for_decisions(&mut fixture, "2.ogg");
+    assert_eq!(fixture.list_names(), ["1.ogg", "2.ogg", "empty.ogg", "new.ogg"]);
+}
+
+#[test]
+fn choice_applies_to_one_share_until_it_is_ended() {
+    let mut fixture = Fixture::new();
+    fixture.write_recording("other/a.ogg", 10);
+    fixture.index_share("other");
+    set_auto(&mut fixture, true);
+    fixture.index_share("share");
+    fixture.write_recording("other/b.ogg", 10);
+    wait_for_decisions(&mut fixture, "1.ogg");
+    assert_eq!(fixture.list_names(), ["1.ogg", "a.ogg"]);
+
+    set_auto(&mut fixture, false);
+    let shares = fixture.restart(|_| {}).library().list_shares();
+    assert!(shares.iter().all(|share| !share.auto));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn file_is_accepted_only_when_it_is_finished() {
+    use std::io::Write;
+
+    let mut fixture = Fixture::new();
+    set_auto(&mut fixture, true);
+    let recording = crate::fixture::Recording::new("a.ogg", 2000);
+    let mut file = fs::File::create(fixture.get_path("share/a.ogg")).unwrap();
+    file.write_all(&recording.content[..1000]).unwrap();
+    wait_for_decisions(&mut fixture, "1.ogg");
+    fixture.assert_omissions(&[(BeingWritten, "a.ogg")]);
+    file.write_all(&recording.content[1000..]).unwrap();
+    drop(file);
+    fixture.wait_until(|fixture| fixture.store.get_totals().file_count == 2);
+    assert!(fixture.is_offered(&recording));
+}
