@@ -15,7 +15,7 @@ use crate::old::restrictions::{self, Restrictions};
 use crate::requests::document;
 
 /// The old shares, of which only the version matters: 0.2.0 removed their member `withdrawals`.
-const OLD_SHARES: DocumentFormat = DocumentFormat::new("shares", &[Some, Some, Some, Some, Some]);
+const OLD_SHARES: DocumentFormat = DocumentFormat::new("shares", &[Some, Some]);
 
 /// The records of the downloads in memory, to be opened after a wipe has destroyed their files.
 pub struct SealedInventory {

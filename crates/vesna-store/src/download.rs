@@ -22,7 +22,7 @@ use vesna_downloads::{Deletion, Recovery, SavedFile, Target};
 use vesna_proto::{ContentHash, WriteError, WriteStatus};
 
 pub use self::collection::expects_collection;
-pub use self::destination::{Output, OutputKind, check_download_directory};
+pub use self::destination::{Output, OutputKind, check_download_directory, find_mount_point};
 use self::directories::Directories;
 use self::flusher::Flusher;
 pub use self::name::sanitize_path;
@@ -31,7 +31,7 @@ use self::partial::{OpenPartials, PartialPaths};
 pub use self::records::{
     CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange,
     DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat, InventoryFile,
-    InventoryFiles, SaltedHash, SavedDownload, StoredPath, Tombstone, TombstoneLocation,
+    InventoryFiles, SavedDownload, StoredPath, Tombstone, TombstoneLocation,
 };
 use crate::chunk_io::ChunkWriter;
 use crate::directory::{PARTIAL_DIRECTORY, list_content_files};

@@ -37,7 +37,7 @@ pub use copy_store::{CopyDescription, CopyStore, CopyUsage};
 pub use database::{Changeset, SealedSnapshot, Snapshot, Table};
 pub use deposit::{DepositStore, read_custodian_choice};
 pub use directory::{
-    ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat,
+    ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DetachedFiles, DocumentFormat, SealedFiles,
     FRIENDS, IDENTITY, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS, SHARES,
     WipeMarkers, add_passphrase, change_passphrase, check_passphrase, create_recorded_file,
     destroy_keys, discard_volatile_state, has_old_file, has_passphrase, has_unrecorded_downloads,
@@ -47,8 +47,8 @@ pub use directory::{
 pub use download::{
     CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange, DownloadEvent,
     DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat, InventoryFile,
-    InventoryFiles, Output, OutputKind, SaltedHash, SavedDownload, StoredPath, Tombstone, TombstoneLocation,
-    check_download_directory, expects_collection, sanitize_path,
+    InventoryFiles, Output, OutputKind, SavedDownload, StoredPath, Tombstone, TombstoneLocation,
+    check_download_directory, expects_collection, find_mount_point, sanitize_path,
 };
 pub use error::{Error, ErrorKind};
 pub use event::{Event, EventQueue, IndexProgress};

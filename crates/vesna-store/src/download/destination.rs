@@ -143,7 +143,7 @@ pub(crate) fn check_output_path(
 }
 
 /// Returns where the disk of the canonical `path` is mounted, unless that is the root.
-pub(super) fn find_mount_point(path: &Path) -> Option<PathBuf> {
+pub fn find_mount_point(path: &Path) -> Option<PathBuf> {
     path.ancestors().find(|path| is_mount_point(path)).map(Into::into)
 }
 

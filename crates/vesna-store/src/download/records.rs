@@ -32,7 +32,7 @@ pub use self::inventory::{DownloadInventory, InventoryFile, InventoryFiles};
 pub use self::record::{DayCount, DownloadOrigin, DownloadRecord};
 pub(super) use self::saving::NewFile;
 use self::state::{Edit, Entry, State};
-pub use self::tombstone::{SaltedHash, Tombstone, TombstoneLocation};
+pub use self::tombstone::{Tombstone, TombstoneLocation};
 use crate::event::EventQueue;
 use crate::library::{CommandEffect, CommandListener, DownloadLookup, Library};
 use crate::{Changeset, DataDirectory, DownloadEvent, Error, Event, Table};
@@ -110,8 +110,8 @@ impl DownloadRecords {
             state.apply_edit(Edit::Put(directory.to_actual_path(&path), entry));
         })?;
         directory.visit_rows(DOWNLOAD_TOMBSTONES, |tombstone, age| {
-            // Each further salt would slow every lookup.
-            state.salt = tombstone.salt;
+            // Each further key would slow every lookup.
+            state.key = tombstone.key;
             state.apply_edit(Edit::PutTombstone(tombstone, age));
         })?;
         let (state, writer, checker) = (state.into(), Mutex::new(()), Mutex::new(()));
@@ -248,6 +248,17 @@ impl DownloadLookup for DownloadRecords {
 
     fn has_download_size(&self, size: u64) -> bool {
         self.state.read().has_size(size)
+    }
+
+    fn is_download_directory(&self, directory: &Path) -> bool {
+        self.state.read().iter_entries().any(|(path, Entry { record, .. })| {
+            let count = match record.origin {
+                DownloadOrigin::Unproven => record.directory_count,
+                _ => record.created_directory_count,
+            };
+            let path = record.canonical_path.as_deref().unwrap_or(path);
+            path.ancestors().skip(1).take(count).any(|ancestor| ancestor == directory)
+        })
     }
 }
 

@@ -13,7 +13,7 @@ use crate::directory::generate_bytes;
 pub struct Fingerprint(#[serde(with = "hex")] pub [u8; 15]);
 
 /// The random key of one node's fingerprints.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FingerprintKey(#[serde(with = "hex")] pub [u8; 32]);
 
 impl FingerprintKey {

@@ -141,7 +141,7 @@ impl DownloadRecords {
         if !entry.is_saved() {
             return None;
         }
-        let tombstone = Tombstone::from_record(self.state.read().salt, path, &entry.record)?;
+        let tombstone = Tombstone::from_record(self.state.read().key, path, &entry.record)?;
         Some(Edit::PutTombstone(tombstone, DayCount::new(0)))
     }
 
@@ -222,7 +222,7 @@ impl DownloadRecords {
     ) -> (HashSet<Tombstone>, HashMap<Tombstone, PathBuf>) {
         let state = self.state.read();
         let to_tombstone =
-            |path, entry: &Entry| Tombstone::from_record(state.salt, path, &entry.record);
+            |path, entry: &Entry| Tombstone::from_record(state.key, path, &entry.record);
         let gone_paths: HashMap<_, _> = (state.iter_entries())
             .filter(|(_, entry)| entry.erased_at.is_some())
             .filter_map(|(path, entry)| Some((to_tombstone(path, entry)?, path.to_owned())))

@@ -103,9 +103,9 @@ impl DownloadRecords {
 
     /// Returns the edits that leave nothing of `entry`, unless a share has a copy of its content.
     fn list_erasures(&self, path: &Path, canonical_path: &Path, entry: &Entry) -> Vec<Edit> {
-        let (salt, record) = (self.state.read().salt, &entry.record);
+        let (key, record) = (self.state.read().key, &entry.record);
         let mut edits = vec![Edit::Remove(path.to_owned())];
-        let Some(tombstone) = Tombstone::from_record(salt, path, record) else { return edits };
+        let Some(tombstone) = Tombstone::from_record(key, path, record) else { return edits };
         edits.push(Edit::RemoveTombstone(tombstone));
         let has_pending_copy = self.library.list_scanned_paths(&record.hash).iter().any(|copy| {
             copy != canonical_path
@@ -113,7 +113,7 @@ impl DownloadRecords {
                 && !self.is_accepted(copy, &record.hash)
         });
         if has_pending_copy {
-            edits.push(Edit::PutTombstone(Tombstone::from_content(salt, record), DayCount::new(0)));
+            edits.push(Edit::PutTombstone(Tombstone::from_content(key, record), DayCount::new(0)));
         }
         edits
     }

@@ -9,17 +9,17 @@ use vesna_downloads::{Deletion, Presence};
 
 use super::record::resolve_parent;
 use super::state::Edit;
-use super::tombstone::{Salt, assign_tombstones, find_files};
+use super::tombstone::{assign_tombstones, find_files};
 use super::{
     DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadOrigin, DownloadRecord, DownloadRecords,
     StoredPath, Tombstone,
 };
-use crate::directory::generate_bytes;
 use crate::error::IoResultExt;
+use crate::library_state::FingerprintKey;
 use crate::{Changeset, DataDirectory, Error, Snapshot};
 
 /// All that a node knows of its downloads.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct DownloadInventory {
     /// Each record, with its absolute path.
     pub files: Vec<InventoryFile>,
@@ -87,10 +87,10 @@ impl DownloadInventory {
 
     /// Returns it as a backup holds it: with a tombstone for each record, and so without names.
     pub fn erase_names(self) -> Result<Self, Error> {
-        let (salt, mut tombstones) = (self.choose_salt()?, self.tombstones);
+        let (key, mut tombstones) = (self.choose_key()?, self.tombstones);
         let files = self.files.iter().filter(|file| !file.record.is_pending());
         let converted =
-            files.filter_map(|file| Tombstone::from_record(salt, &file.path, &file.record));
+            files.filter_map(|file| Tombstone::from_record(key, &file.path, &file.record));
         tombstones.extend(converted.map(|tombstone| (tombstone, DayCount::new(0))));
         // Another operating system could not read a path that is not Unicode.
         for location in tombstones.iter_mut().filter_map(|(found, _)| found.location.as_mut()) {
@@ -116,7 +116,7 @@ impl DownloadInventory {
 
     /// Searches the disks for every file that is a download, or is at the path of one.
     pub fn find_files(&self) -> InventoryFiles {
-        let salt = self.choose_salt().unwrap_or_default();
+        let key = self.choose_key().unwrap_or_default();
         let mut files = Vec::new();
         let mut kept_paths = HashSet::new();
         let mut tombstones = Vec::from_iter(self.tombstones.iter().map(|(found, _)| found.clone()));
@@ -124,7 +124,7 @@ impl DownloadInventory {
             tombstones.iter().filter(|found| found.location.is_some()).cloned().collect();
         let mut altered_files = Vec::new();
         for file @ InventoryFile { path, record } in &self.files {
-            let tombstone = Tombstone::from_record(salt, path, record);
+            let tombstone = Tombstone::from_record(key, path, record);
             match record.read_state(path) {
                 Err(Presence::Gone) if record.is_pending() => continue,
                 Err(Presence::Gone) => missing.extend(tombstone.clone()),
@@ -144,7 +144,7 @@ impl DownloadInventory {
         let found_paths: HashSet<_> = found_files.iter().map(|found| &found.path).collect();
         for file in altered_files {
             if found_paths.contains(&resolve_parent(&file.path)) {
-                missing.extend(Tombstone::from_record(salt, &file.path, &file.record));
+                missing.extend(Tombstone::from_record(key, &file.path, &file.record));
             } else {
                 files.push(file.clone());
             }
@@ -169,10 +169,10 @@ impl DownloadInventory {
         InventoryFiles { files, missing_count: missing.len() as u64 }
     }
 
-    fn choose_salt(&self) -> Result<Salt, Error> {
+    fn choose_key(&self) -> Result<FingerprintKey, Error> {
         match self.tombstones.first() {
-            Some((tombstone, _)) => Ok(tombstone.salt),
-            None => generate_bytes().add_context("generate a salt for", Path::new("downloads")),
+            Some((tombstone, _)) => Ok(tombstone.key),
+            None => FingerprintKey::generate().add_context("generate a key for", Path::new("downloads")),
         }
     }
 }

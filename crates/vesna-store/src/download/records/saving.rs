@@ -196,7 +196,7 @@ impl DownloadRecords {
         let mut tombstones = records.list_tombstones(&hash);
         tombstones.extend(records.list_paths(&hash).iter().filter_map(|path| {
             let entry = records.get_entry(path).filter(|entry| entry.is_saved())?;
-            Tombstone::from_record(records.salt, path, &entry.record)
+            Tombstone::from_record(records.key, path, &entry.record)
         }));
         drop(records);
         tombstones.sort_by_key(|tombstone| !tombstone.describes_moved_file(state));

@@ -11,13 +11,12 @@ use parking_lot::Mutex;
 use vesna_downloads::Presence;
 use vesna_proto::ContentHash;
 
-use super::tombstone::Salt;
 use super::{
     DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadOrigin, DownloadRecord,
-    FileStat, SaltedHash, StoredPath, Tombstone,
+    FileStat, StoredPath, Tombstone,
 };
-use crate::directory::generate_bytes;
 use crate::error::IoResultExt;
+use crate::library_state::{Fingerprint, FingerprintKey};
 use crate::{Changeset, DataDirectory, Error};
 
 /// A record, and what this run of the node knows of its file.
@@ -84,8 +83,8 @@ impl Edit {
 }
 
 pub(super) struct State {
-    /// The salt of new tombstones.
-    pub(super) salt: Salt,
+    /// The key of new tombstones.
+    pub(super) key: FingerprintKey,
     entries: BTreeMap<Arc<Path>, Entry>,
     paths_by_hash: HashMap<ContentHash, Vec<Arc<Path>>>,
     /// The [`DownloadRecord::canonical_path`] of each download that has one.
@@ -93,23 +92,23 @@ pub(super) struct State {
     created_directories: Counter<PathBuf>,
     sizes: Counter<u64>,
     tombstones: HashMap<Tombstone, DayCount>,
-    /// The hashes in `tombstones`.
-    salted_hashes: HashMap<Salt, Counter<SaltedHash>>,
+    /// The fingerprints in `tombstones`.
+    fingerprints: HashMap<FingerprintKey, Counter<Fingerprint>>,
     /// The contents of tombstones that the library has found in a share. Those do not age.
-    seen_contents: Mutex<HashSet<SaltedHash>>,
+    seen_contents: Mutex<HashSet<Fingerprint>>,
 }
 
 impl State {
     pub(super) fn new() -> Result<Self, Error> {
         Ok(Self {
-            salt: generate_bytes().add_context("generate a salt for", Path::new("downloads"))?,
+            key: FingerprintKey::generate().add_context("generate a key for", Path::new("downloads"))?,
             entries: BTreeMap::new(),
             paths_by_hash: HashMap::new(),
             linked_paths: Counter::default(),
             created_directories: Counter::default(),
             sizes: Counter::default(),
             tombstones: HashMap::new(),
-            salted_hashes: HashMap::new(),
+            fingerprints: HashMap::new(),
             seen_contents: Mutex::default(),
         })
     }
@@ -148,7 +147,7 @@ impl State {
 
     /// Returns the tombstones with the content `hash`.
     pub(super) fn list_tombstones(&self, hash: &ContentHash) -> Vec<Tombstone> {
-        if self.find_salted_hash(|salt| SaltedHash::from_content(salt, hash)).is_none() {
+        if self.find_fingerprint(|key| key.hash_content(hash)).is_none() {
             return Vec::new();
         }
         self.tombstones.keys().filter(|tombstone| tombstone.has_content(hash)).cloned().collect()
@@ -166,7 +165,7 @@ impl State {
         };
         if let Some(hash) = hash {
             if let Some(content) =
-                self.find_salted_hash(|salt| SaltedHash::from_content(salt, hash))
+                self.find_fingerprint(|key| key.hash_content(hash))
             {
                 self.seen_contents.lock().insert(content);
                 return true;
@@ -177,7 +176,7 @@ impl State {
         }
         is_downloaded(path)
             || self.linked_paths.contains(path)
-            || self.find_salted_hash(|salt| SaltedHash::from_path(salt, path)).is_some()
+            || self.find_fingerprint(|key| key.hash_path(path)).is_some()
     }
 
     pub(super) fn has_size(&self, size: u64) -> bool {
@@ -188,10 +187,10 @@ impl State {
         self.created_directories.contains(directory)
     }
 
-    /// Returns the result of `compute_hash` that a tombstone has.
-    fn find_salted_hash(&self, compute_hash: impl Fn(&Salt) -> SaltedHash) -> Option<SaltedHash> {
-        self.salted_hashes.iter().find_map(|(salt, hashes)| {
-            Some(compute_hash(salt)).filter(|salted_hash| hashes.contains(salted_hash))
+    /// Returns the result of `compute_fingerprint` that a tombstone has.
+    fn find_fingerprint(&self, compute_fingerprint: impl Fn(&FingerprintKey) -> Fingerprint) -> Option<Fingerprint> {
+        self.fingerprints.iter().find_map(|(key, hashes)| {
+            Some(compute_fingerprint(key)).filter(|fingerprint| hashes.contains(fingerprint))
         })
     }
 
@@ -250,7 +249,7 @@ impl State {
 
     fn count_tombstone(&mut self, tombstone: &Tombstone, step: i32) {
         self.sizes.add(tombstone.size, step);
-        let hashes = self.salted_hashes.entry(tombstone.salt).or_default();
+        let hashes = self.fingerprints.entry(tombstone.key).or_default();
         hashes.add(tombstone.content, step);
         if let Some(location) = &tombstone.location {
             hashes.add(location.path, step);

@@ -13,37 +13,15 @@ use walkdir::WalkDir;
 
 use super::file_stat::FileState;
 use super::{DownloadOrigin, DownloadRecord};
-
-/// The key of a [`SaltedHash`].
-pub(super) type Salt = [u8; 32];
-
-/// The first 120 bits of a keyed BLAKE3 hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SaltedHash(#[serde(with = "hex")] pub [u8; 15]);
-
-impl SaltedHash {
-    pub(super) fn from_content(salt: &Salt, hash: &ContentHash) -> Self {
-        Self::from_bytes(salt, &hash.0)
-    }
-
-    pub(super) fn from_path(salt: &Salt, path: &Path) -> Self {
-        Self::from_bytes(salt, path.as_os_str().as_encoded_bytes())
-    }
-
-    fn from_bytes(salt: &Salt, bytes: &[u8]) -> Self {
-        let digest = blake3::keyed_hash(salt, bytes);
-        Self(std::array::from_fn(|index| digest.as_bytes()[index]))
-    }
-}
+use crate::library_state::{Fingerprint, FingerprintKey};
 
 /// The key of [`super::DOWNLOAD_TOMBSTONES`].
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tombstone {
-    /// The key of its hashes.
-    #[serde(with = "hex")]
-    pub salt: [u8; 32],
+    /// The key of its fingerprints. A restore brings tombstones with other keys.
+    pub key: FingerprintKey,
     /// Of the content's hash.
-    pub content: SaltedHash,
+    pub content: Fingerprint,
     /// In bytes.
     pub size: u64,
     /// Where the file was. A download that was deleted has none: its tombstone only keeps a copy
@@ -60,9 +38,9 @@ pub struct TombstoneLocation {
     /// See [`DownloadRecord::directory_count`].
     pub directory_count: usize,
     /// Of the file's canonical path.
-    pub path: SaltedHash,
+    pub path: Fingerprint,
     /// Of the canonical path of the topmost directory that the node created in `output_directory`.
-    pub created_directory: Option<SaltedHash>,
+    pub created_directory: Option<Fingerprint>,
     /// See [`DownloadRecord::is_output_created`].
     pub is_output_created: bool,
     /// See [`DownloadRecord::created_ns`].
@@ -81,12 +59,12 @@ pub(super) struct FoundFile<'a> {
 
 impl Tombstone {
     /// Describes the download at `path`, unless it is the user's own file.
-    pub(super) fn from_record(salt: Salt, path: &Path, record: &DownloadRecord) -> Option<Self> {
+    pub(super) fn from_record(key: FingerprintKey, path: &Path, record: &DownloadRecord) -> Option<Self> {
         if record.origin == DownloadOrigin::Found {
             return None;
         }
         let path = record.canonical_path.as_deref().unwrap_or(path);
-        let hash_path = |path| SaltedHash::from_path(&salt, path);
+        let hash_path = |path| key.hash_path(path);
         let location = TombstoneLocation {
             output_directory: record.get_output_directory(path).to_owned(),
             directory_count: record.directory_count,
@@ -96,23 +74,23 @@ impl Tombstone {
             created_ns: record.created_ns,
             is_unproven: record.origin == DownloadOrigin::Unproven,
         };
-        Some(Self { location: Some(location), ..Self::from_content(salt, record) })
+        Some(Self { location: Some(location), ..Self::from_content(key, record) })
     }
 
     /// Describes only the content of `record`.
-    pub(super) fn from_content(salt: Salt, record: &DownloadRecord) -> Self {
-        let content = SaltedHash::from_content(&salt, &record.hash);
-        Self { salt, content, size: record.size, location: None }
+    pub(super) fn from_content(key: FingerprintKey, record: &DownloadRecord) -> Self {
+        let content = key.hash_content(&record.hash);
+        Self { key, content, size: record.size, location: None }
     }
 
     pub(super) fn has_content(&self, hash: &ContentHash) -> bool {
-        self.content == SaltedHash::from_content(&self.salt, hash)
+        self.content == self.key.hash_content(hash)
     }
 
     /// Returns whether the canonical `path` is the recorded one.
     pub(super) fn has_path(&self, path: &Path) -> bool {
         let has_path =
-            |location: &TombstoneLocation| location.path == SaltedHash::from_path(&self.salt, path);
+            |location: &TombstoneLocation| location.path == self.key.hash_path(path);
         self.location.as_ref().is_some_and(has_path)
     }
 
@@ -164,7 +142,7 @@ impl Tombstone {
     /// Returns the number of directories above the canonical `path`, up to the created one, or 0.
     fn count_created_directories(&self, path: &Path) -> usize {
         let created = self.location.as_ref().and_then(|location| location.created_directory);
-        let is_created = |directory| Some(SaltedHash::from_path(&self.salt, directory)) == created;
+        let is_created = |directory| Some(self.key.hash_path(directory)) == created;
         path.ancestors().skip(1).position(is_created).map_or(0, |index| index + 1)
     }
 }
@@ -207,7 +185,7 @@ pub(super) fn find_files<'a>(
 struct Search<'a> {
     by_size: HashMap<u64, Vec<&'a Tombstone>>,
     max_directory_count: usize,
-    created_directories: HashMap<Salt, HashSet<SaltedHash>>,
+    created_directories: HashMap<FingerprintKey, HashSet<Fingerprint>>,
 }
 
 impl<'a> Search<'a> {
@@ -215,14 +193,14 @@ impl<'a> Search<'a> {
         self.by_size.entry(tombstone.size).or_default().push(tombstone);
         let depth = if location.is_output_created { usize::MAX } else { location.directory_count };
         self.max_directory_count = self.max_directory_count.max(depth);
-        let directories = self.created_directories.entry(tombstone.salt).or_default();
+        let directories = self.created_directories.entry(tombstone.key).or_default();
         directories.extend(location.created_directory);
     }
 
     fn iter_paths(&self, directory: &Path) -> impl Iterator<Item = PathBuf> {
         let is_created = |path: &Path| {
             (self.created_directories.iter())
-                .any(|(salt, hashes)| hashes.contains(&SaltedHash::from_path(salt, path)))
+                .any(|(key, hashes)| hashes.contains(&key.hash_path(path)))
         };
         let entries = WalkDir::new(directory).into_iter().filter_entry(move |entry| {
             !entry.file_type().is_dir()
