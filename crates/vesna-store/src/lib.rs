@@ -55,10 +55,10 @@ pub use event::{Event, EventQueue, IndexProgress};
 pub use jobs::JobQueue;
 pub use library::{
     Acceptance, CollectionCause, CollectionState, CommandEffect, CommandListener, ContentReader,
-    Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, Library, LibraryBackup, LibraryEntry, LocalFile,
-    Offer, Omission, OmissionPage, OmissionReason, OwnCollection, Page, Preview, PreviewFile,
-    PreviewItem, RECORDING_EXTENSIONS, Share, ShareOptions, ShareRemoval, ShareRule, Totals,
-    provision_shares, state as library_state,
+    Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, Library, LibraryBackup,
+    LibraryEntry, LocalFile, Offer, Omission, OmissionPage, OmissionReason, OwnCollection, Page,
+    Preview, PreviewFile, PreviewItem, RECORDING_EXTENSIONS, Share, ShareOptions, ShareRemoval,
+    ShareRule, Totals, provision_shares, state as library_state,
 };
 pub use mirror::{MIRROR_PENDING_HIDES, MIRROR_PURGES, has_mirror, read_mirror_purges};
 pub use panic::install_panic_hook;
