@@ -41,9 +41,9 @@ pub(crate) fn import(directory: &DataDirectory, changes: &mut Changeset) -> Resu
     Ok(())
 }
 
-/// Returns the downloads in the member `library` of a backup of a release up to 0.2.1.
-pub fn read_backup_downloads(library: &serde_json::Value) -> DownloadInventory {
-    let restrictions = Restrictions::from_backup(&library["restrictions"]).unwrap_or_default();
+/// Returns the downloads in the member `library.restrictions` of a backup of a release up to 0.2.1.
+pub fn read_backup_downloads(value: &serde_json::Value) -> DownloadInventory {
+    let restrictions = Restrictions::from_backup(value).unwrap_or_default();
     let (index, requests) = Default::default();
     Sources::new(Path::new(""), &restrictions, &index, &requests).build_inventory()
 }

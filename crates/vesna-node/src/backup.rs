@@ -10,11 +10,12 @@ use vesna_link::Identity;
 use vesna_proto::deposit::{Accounts, Choice};
 use vesna_proto::mirror::MirrorState;
 use vesna_store::{
-    ACCOUNTS, CUSTODIAN, DataDirectory, DetachedDocument, IDENTITY, LibraryBackup, PUBLISHERS,
+    ACCOUNTS, CUSTODIAN, DataDirectory, DetachedDocument, DownloadInventory, IDENTITY, LibraryBackup, PUBLISHERS,
     SealedSnapshot,
 };
 use zeroize::Zeroizing;
 
+use crate::command::Command;
 use crate::context::get_unix_time;
 use crate::documents::Document;
 use crate::error::system::SystemError;
@@ -45,6 +46,12 @@ struct Backup {
     /// Without it, a restored node would offer what was withdrawn, and trust revoked keys.
     #[serde(default)]
     library: LibraryBackup,
+    /// The downloads without their names, so that a later wipe finds them.
+    #[serde(default)]
+    downloads: DownloadInventory,
+    /// Whether `downloads` has every download until the restore, and not only until the backup.
+    #[serde(skip)]
+    has_all_downloads: bool,
 }
 
 /// A decrypted backup.
@@ -69,7 +76,8 @@ pub fn export_backup(
     let accounts = DetachedDocument::load(data_directory, ACCOUNTS, passphrase)?;
     let mirror_catalog =
         DetachedDocument::load(data_directory, Document::Mirror.get_format(), passphrase)?;
-    let snapshot = SealedSnapshot::read(data_directory, &[USAGE.name()])?.open(passphrase)?;
+    let table_names = [&[USAGE.name()][..], &DownloadInventory::TABLE_NAMES];
+    let snapshot = SealedSnapshot::read(data_directory, &table_names.concat())?.open(passphrase)?;
     let ((), mut usage) = snapshot.load_rows(USAGE)?.pop().unwrap_or_default();
     usage.updated_at_unix_s = get_unix_time();
     let json = serde_json::to_vec(&Backup {
@@ -83,6 +91,8 @@ pub fn export_backup(
         settings,
         usage,
         library: LibraryBackup::read(data_directory, passphrase)?,
+        downloads: DownloadInventory::from_snapshot(&snapshot, data_directory)?.erase_names()?,
+        has_all_downloads: false,
     })
     .map_err(|error| SystemError::from_failure("encode the backup", error))?;
     Ok(vesna_store::seal_archive(&Zeroizing::new(json), backup_passphrase, data_directory)?)
@@ -96,14 +106,24 @@ impl Handle {
             Ok(library.publishers().has_only_key_copy(document.as_ref()))
         })
     }
+
+    /// Returns whether `backup` has the identity of this node.
+    pub fn is_own_backup(&self, backup: &OpenedBackup) -> Reply<bool> {
+        let fingerprint = backup.0.identity.get_fingerprint();
+        self.call(Command::Friends, move |friends, _| Ok(friends.get_own_fingerprint() == fingerprint))
+    }
 }
 
 impl OpenedBackup {
     /// Decrypts the backup `content`, which was read from `path`.
     pub fn open(content: &[u8], path: &Path, passphrase: &str) -> Result<Self, Error> {
         let json = vesna_store::unseal_archive(content, passphrase, path)?;
-        let damaged = |_| vesna_store::Error::Damaged { path: path.to_owned() }.into();
-        serde_json::from_slice(&json).map(Self).map_err(damaged)
+        let damaged = |_| vesna_store::Error::Damaged { path: path.to_owned() };
+        let mut backup: Backup = serde_json::from_slice(&json).map_err(damaged)?;
+        if let Some(restrictions) = &backup.library.restrictions {
+            backup.downloads = vesna_migrate::read_backup_downloads(restrictions);
+        }
+        Ok(Self(backup))
     }
 
     /// Returns the `settings` that were passed to [`export_backup`], for the caller to store.
@@ -116,9 +136,14 @@ impl OpenedBackup {
         self.0.mirror_catalog = None;
     }
 
-    /// Takes the downloads of `current`, which describes the node that the restore replaces.
-    pub fn merge_downloads(&mut self, current: LibraryBackup) {
-        self.0.library.merge_downloads(current);
+    /// Takes the downloads `current` of the node that the restore replaces. With `is_own_backup`,
+    /// they include all that the backup knows.
+    pub fn merge_downloads(&mut self, mut current: DownloadInventory, is_own_backup: bool) {
+        if !is_own_backup {
+            current.tombstones.append(&mut self.0.downloads.tombstones);
+        }
+        self.0.downloads = current;
+        self.0.has_all_downloads = is_own_backup;
     }
 
     /// Saves all but the settings in the newly created `directory`, with the identity last.
@@ -135,6 +160,8 @@ impl OpenedBackup {
             settings: _,
             usage,
             library,
+            downloads,
+            has_all_downloads,
         } = self.0;
         friends.records.iter_mut().for_each(|record| record.link.expire_invite());
         friends.records.retain(|record| record.link.has_secret());
@@ -157,7 +184,12 @@ impl OpenedBackup {
             .map_or(Ok(()), |document| directory.save(Document::Mirror.get_format(), &document))?;
         mirror_purges
             .map_or(Ok(()), |purges| directory.save(vesna_store::MIRROR_PURGES, &purges))?;
-        directory.commit(usage.to_changes())?;
+        let mut changes = usage.to_changes();
+        downloads.add_changes(directory, &mut changes);
+        directory.commit(changes)?;
+        if !has_all_downloads {
+            directory.mark_unrecorded_downloads()?;
+        }
         library.restore(directory)?;
         directory.save(IDENTITY, &identity)?;
         Ok(friends.records.len())

@@ -145,6 +145,10 @@ impl Friends {
         }
     }
 
+    pub(crate) fn get_own_fingerprint(&self) -> Fingerprint {
+        self.identity.get_fingerprint()
+    }
+
     pub(crate) fn poll_action(&mut self) -> Option<FriendAction> {
         self.actions.pop_front()
     }

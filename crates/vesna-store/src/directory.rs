@@ -166,6 +166,9 @@ impl DataDirectory {
         encrypt::resolve_interrupted(path)?;
         let directory = Self::new(path, passphrase::unlock(path, passphrase)?, lock_file)?;
         directory.verify_database()?;
+        if wipe_markers::has_lost_state(path) {
+            directory.mark_unrecorded_downloads()?;
+        }
         directory.mark_mount_points();
         temporary::delete_recorded_files(path);
         encrypt::encrypt_old_partials(&directory);

@@ -20,7 +20,6 @@ pub(super) enum JobKind {
     Directories,
     Filter,
     Withdrawal,
-    Wipe,
 }
 
 pub(super) struct Jobs {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use vesna_downloads::FileRecord;
 use vesna_proto::terms::{Query as SearchQuery, Rank};
-use vesna_store::{DownloadChange, RecordedFileList, SavedDownload};
+use vesna_store::{DownloadChange, SavedDownload};
 
 use super::DownloadDriver;
 use super::jobs::JobKind;
@@ -125,17 +125,6 @@ impl DownloadDriver {
                 matches.iter().filter_map(|&(id, _)| downloads.get_download(context, id).ok());
             responder.send(Ok(found.collect()));
         });
-    }
-
-    /// Replies with every file that a download has saved, listed or not.
-    pub(crate) fn list_recorded_files(
-        &self,
-        context: &Context,
-        responder: Responder<RecordedFileList>,
-    ) {
-        let library = context.protocol.storage().library().clone();
-        let list_files = move || library.list_recorded_files();
-        self.jobs.submit(JobKind::Wipe, list_files, |_, _, files| responder.send(Ok(files)));
     }
 }
 

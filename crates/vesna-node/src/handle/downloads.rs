@@ -1,9 +1,10 @@
 //! The commands on downloads. A command on a collection applies to its members too.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use vesna_proto::{ContentHash, ReadError};
-use vesna_store::RecordedFileList;
+use vesna_store::DownloadRecords;
 
 use crate::channel::Responder;
 use crate::command::Command;
@@ -16,12 +17,11 @@ use crate::{
 };
 
 impl Handle {
-    /// Returns every file that a download has saved, whether or not it is still listed.
-    pub fn list_recorded_files(&self) -> Reply<RecordedFileList> {
-        self.request(|responder| {
-            Command::Downloads(Box::new(|driver, context| {
-                driver.list_recorded_files(context, responder)
-            }))
+    /// Returns the records of the downloads. They keep the data directory locked until they are
+    /// dropped, and are final once the node has stopped.
+    pub fn get_download_records(&self) -> Reply<Arc<DownloadRecords>> {
+        self.call(Command::Downloads, |_, context| {
+            Ok(context.protocol.storage().download_records().clone())
         })
     }
 

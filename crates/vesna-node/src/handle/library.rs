@@ -105,11 +105,6 @@ impl Handle {
         })
     }
 
-    /// Returns the argument for [`crate::OpenedBackup::merge_downloads`].
-    pub fn export_downloads(&self) -> Reply<vesna_store::LibraryBackup> {
-        self.query_library(|library| Ok(library.export_downloads()))
-    }
-
     /// Returns the shares.
     pub fn list_shares(&self) -> Reply<Vec<Share>> {
         self.query_library(|library| Ok(library.list_shares()))

@@ -3,7 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use super::{DataDirectory, SUBDIRECTORIES, build_file_path};
+use super::{DataDirectory, HEADER_LEN, REQUESTS, SHARES, SUBDIRECTORIES, build_file_path};
+use crate::database::STATE;
 use crate::error::IoResultExt;
 use crate::{Error, platform};
 
@@ -40,8 +41,8 @@ impl DataDirectory {
     }
 
     /// Durably records that the node may have saved downloads of which it has no record.
-    pub(crate) fn mark_unrecorded_downloads(&self) -> io::Result<()> {
-        self.create_wipe_marker(UNRECORDED_DOWNLOADS)
+    pub fn mark_unrecorded_downloads(&self) -> Result<(), Error> {
+        self.create_wipe_marker(UNRECORDED_DOWNLOADS).add_context("write in", self.path())
     }
 
     fn create_wipe_marker(&self, name: &str) -> io::Result<()> {
@@ -52,7 +53,14 @@ impl DataDirectory {
 /// Returns whether the node in `data_directory` was restored from a backup, or has lost its records,
 /// so that a wipe may not know all of its downloads.
 pub fn has_unrecorded_downloads(data_directory: &Path) -> bool {
-    build_file_path(data_directory, UNRECORDED_DOWNLOADS).exists()
+    build_file_path(data_directory, UNRECORDED_DOWNLOADS).exists() || has_lost_state(data_directory)
+}
+
+/// Returns whether the scan cache has files, and neither the database nor an old list exists.
+pub(super) fn has_lost_state(data_directory: &Path) -> bool {
+    let get_path = |name| build_file_path(data_directory, name);
+    get_path("index").metadata().is_ok_and(|metadata| metadata.len() > HEADER_LEN as u64)
+        && [STATE, SHARES, REQUESTS].into_iter().all(|name| !get_path(name).exists())
 }
 
 /// Returns whether the subdirectory `name` of `data_directory` was a mount point, and is none now.

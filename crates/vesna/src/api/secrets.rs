@@ -91,7 +91,8 @@ async fn export_backup(app: App, Input(request): Input<PassphraseRequest>) -> Js
 }
 
 async fn list_saved_files(app: App) -> JsonResult<DownloadInventory> {
-    Ok(Json(app.node.export_downloads().await?))
+    let records = app.node.get_download_records().await?;
+    run_to_completion(move || Ok(records.export_inventory())).await
 }
 
 async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<WipeReport> {
@@ -100,7 +101,8 @@ async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<W
         let records = wipe::DownloadRecords::read(&directory);
         // The rest of the wipe tries again, and reports a failure.
         let _ = vesna_store::destroy_keys(&directory);
-        let files = request.delete_downloads.then(|| app.node.export_downloads().wait());
+        let read_files = || app.node.get_download_records().wait().map(|all| all.export_inventory());
+        let files = request.delete_downloads.then(read_files);
         app.node.shut_down().wait()?;
         let report = files.transpose().map(|files| {
             records.delete_files(&files.unwrap_or_default(), |_| request.delete_unproven)

@@ -177,8 +177,7 @@ async fn unlock_pages(app: App, Input(request): Input<StartupRequest>) -> JsonRe
             let mut plan =
                 setup::plan_restore(&directory, backup, passphrase, Some(listen.port()))?;
             plan.check_replaced_node(&app.node)?;
-            plan.merge_downloads(app.node.export_downloads().wait()?);
-            app.node.shut_down().wait()?;
+            plan.stop_replaced_node(&app.node)?;
             let node = setup::start_restored_node(&directory, plan, backup, passphrase)
                 .map_err(convert_error)?;
             *app.successor.blocking_lock() = Some(node);

@@ -122,9 +122,13 @@ impl RestorePlan {
         Ok(())
     }
 
-    /// Keeps the downloads of the replaced node known to a later wipe.
-    pub(crate) fn merge_downloads(&mut self, current: vesna_store::LibraryBackup) {
-        self.backup.merge_downloads(current);
+    /// Stops the running `node`, and keeps its downloads known to the restored one.
+    pub(crate) fn stop_replaced_node(&mut self, node: &Handle) -> Result<(), vesna_node::Error> {
+        let is_own_backup = node.is_own_backup(&self.backup).wait()?;
+        let records = node.get_download_records().wait()?;
+        node.shut_down().wait()?;
+        self.backup.merge_downloads(records.export_inventory(), is_own_backup);
+        Ok(())
     }
 
     /// Returns whether the backup has `share_downloads` on, and the restored node has it off.

@@ -44,7 +44,7 @@ fn read_round_count() -> usize {
 }
 
 /// Calls `run` with what `create` returns for each seed. `get_history` describes a failed sequence.
-fn run_sequences<T>(
+pub(crate) fn run_sequences<T>(
     default_seeds: Range<u64>,
     create: fn(u64) -> T,
     run: impl Fn(&mut T) + Sync,
@@ -67,7 +67,7 @@ fn run_sequences<T>(
 }
 
 /// Calls `find_difference` until it returns `None`.
-fn wait_for_agreement(find_difference: impl Fn() -> Option<String>) {
+pub(crate) fn wait_for_agreement(find_difference: impl Fn() -> Option<String>) {
     let deadline = Instant::now() + WAIT_TIMEOUT;
     while let Some(difference) = find_difference() {
         assert!(Instant::now() < deadline, "{difference}");

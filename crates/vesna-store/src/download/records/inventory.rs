@@ -72,8 +72,9 @@ impl DownloadInventory {
     /// The tables that [`Self::from_snapshot`] reads.
     pub const TABLE_NAMES: [&str; 2] = [DOWNLOADS.name(), DOWNLOAD_TOMBSTONES.name()];
 
-    /// Reads all but `share_paths` from `snapshot` of the canonical `data_directory`.
+    /// Reads all but `share_paths` from `snapshot` of `data_directory`.
     pub fn from_snapshot(snapshot: &Snapshot, data_directory: &Path) -> Result<Self, Error> {
+        let data_directory = data_directory.canonicalize().unwrap_or(data_directory.to_owned());
         let to_file = |(StoredPath(path), mut record): (_, DownloadRecord)| {
             record.mount_point = record.mount_point.map(|path| data_directory.join(path));
             InventoryFile { path: data_directory.join(path), record }
