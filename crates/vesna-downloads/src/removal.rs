@@ -139,8 +139,10 @@ impl Downloads {
                 self.change_state(now, id, DownloadState::Paused);
             }
         } else if is_member && kept_record.is_some() {
-            self.entries.update(id, |entry| entry.removal = None);
-            self.cancel_member(now, id);
+            self.entries.update(id, |entry| {
+                entry.removal = None;
+                kept_record.into_iter().for_each(|record| entry.set_record(record));
+            });
             self.decline_member(id);
         } else {
             self.decline_member(id);

@@ -2,7 +2,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use vesna_downloads::{
-    Action, CollectionListing, CollectionOrigin, DownloadFailure, DownloadState, Label, Member,
+    Action, CollectionOrigin, DownloadFailure, DownloadState, ListedFile, Listing, NewEdition,
     NewRequest, Removal, Selection,
 };
 use vesna_proto::{BreakReason, StallReason};
@@ -12,47 +12,44 @@ use crate::harness::{Harness, create_hash, create_request};
 pub(crate) const EPISODE_SIZE: u64 = 30 << 20;
 pub(crate) const DIRECTORY: &str = "/downloads/Series";
 
-pub(crate) fn create_listing(
-    numbers: Range<usize>,
-    publisher_key: Option<&str>,
-) -> CollectionListing {
-    let create_member = |number| {
-        let name = format!("{number}.mp3");
-        let label = Label { name, directory: String::new(), size: Some(EPISODE_SIZE) };
-        Member { hash: create_hash(number), label }
+pub(crate) fn create_listing(numbers: Range<usize>, publisher_key: Option<&str>) -> Listing {
+    let create_file = |number| ListedFile {
+        hash: create_hash(number),
+        path: format!("{number}.mp3"),
+        size: EPISODE_SIZE,
+        sanitized_path: None,
     };
-    CollectionListing {
-        sanitized_files: Vec::new(),
+    Listing {
         title: "Series".into(),
         publisher_key: publisher_key.map(Into::into),
         serial: 0,
-        is_key_retired: false,
-        origin: CollectionOrigin::Stranger,
-        members: numbers.map(create_member).collect(),
+        files: numbers.map(create_file).collect(),
+        unknown_file_count: 0,
     }
 }
 
+pub(crate) fn create_edition(listing: Listing, vacant_directory: PathBuf) -> NewEdition {
+    let origin = CollectionOrigin::Stranger;
+    NewEdition { listing: listing.into(), origin, is_key_retired: false, vacant_directory }
+}
+
+pub(crate) fn select_path(path: &str) -> Selection {
+    Selection::Paths([path.to_owned()].into())
+}
+
 /// Fetches the collection whose own hash is that of `number`.
-pub(crate) fn open_collection(
-    harness: &mut Harness,
-    number: usize,
-    listing: CollectionListing,
-) -> u64 {
+pub(crate) fn open_collection(harness: &mut Harness, number: usize, listing: Listing) -> u64 {
     harness.start(create_request(number, "series"));
     deliver_collection(harness, number, listing)
 }
 
 /// Completes the running transfer of the collection `number`, and returns the ID of its request.
-pub(crate) fn deliver_collection(
-    harness: &mut Harness,
-    number: usize,
-    listing: CollectionListing,
-) -> u64 {
+pub(crate) fn deliver_collection(harness: &mut Harness, number: usize, listing: Listing) -> u64 {
     harness.run_actions();
     harness.receive_file(number, 1000);
     let id = harness.take_publication().0.id;
     let vacant_directory = reserve_vacant_directory(harness);
-    harness.downloads.handle_collection(harness.now, id, listing, vacant_directory);
+    harness.downloads.handle_collection(harness.now, id, create_edition(listing, vacant_directory));
     harness.run_actions();
     id
 }
@@ -117,7 +114,7 @@ fn no_member_starts_before_the_directory_of_its_collection_is_stored() {
     let id = harness.start(create_request(1000, "series"));
     harness.receive_file(1000, 1000);
     let listing = create_listing(0..8, None);
-    harness.downloads.handle_collection(harness.now, id, listing, DIRECTORY.into());
+    harness.downloads.handle_collection(harness.now, id, create_edition(listing, DIRECTORY.into()));
     let actions = Vec::from_iter(std::iter::from_fn(|| harness.downloads.poll_action()));
     assert!(actions.contains(&Action::StoreEdition(id)));
     assert!(!actions.iter().any(|action| matches!(action, Action::Recover(_))));
@@ -167,7 +164,7 @@ fn stored_bytes_grow_linearly_with_the_number_of_files() {
             harness.advance_clock(1);
             harness.pending.clear();
             if harness.store_time.take_if(|time| *time <= harness.now).is_some() {
-                stored_bytes += harness.serialize_list().len();
+                stored_bytes += harness.commit_changes();
             }
         }
         assert_eq!(harness.store_time, None, "the completion is not stored");
@@ -212,32 +209,30 @@ fn collection_that_is_cancelled_before_its_first_file_leaves_nothing() {
 
 #[test]
 fn chosen_files_are_fetched_and_then_more_and_then_the_rest() {
-    let select = |path: &str| Selection::Paths([path.to_owned()].into());
     let mut listing = create_listing(0..4, None);
-    listing.members[2].label.directory = "extras/1".into();
+    listing.files[2].path = "extras/1/2.mp3".into();
     let mut harness = Harness::new();
-    let id = start_selection(&mut harness, 1000, select("extra"));
+    let id = start_selection(&mut harness, 1000, select_path("extra"));
     deliver_collection(&mut harness, 1000, listing.clone());
     assert_eq!(
         harness.get(id).failure,
         Some(DownloadFailure::UnknownMember { path: "extra".into() })
     );
 
-    start_selection(&mut harness, 1000, select("1.mp3"));
-    deliver_collection(&mut harness, 1000, listing.clone());
+    start_selection(&mut harness, 1000, select_path("1.mp3"));
+    deliver_collection(&mut harness, 1000, listing);
     assert_transfers(&harness, [1]);
     complete_episodes(&mut harness, 1..2);
     assert_eq!(get_progress(&harness, id), (DownloadState::Completed, 1, 4));
 
-    start_selection(&mut harness, 1000, select("extras"));
-    deliver_collection(&mut harness, 1000, listing.clone());
+    start_selection(&mut harness, 1000, select_path("extras"));
     assert_transfers(&harness, [2]);
     harness.receive_file(2, EPISODE_SIZE);
     harness.save_file();
 
     harness.downloads.resume_requests(harness.now, &[id]).unwrap();
-    deliver_collection(&mut harness, 1000, listing);
-    assert_eq!(harness.get(id).collection.unwrap().requested_file_count, 4);
+    harness.run_actions();
+    assert_transfers(&harness, [0, 3]);
 }
 
 #[test]
@@ -253,13 +248,15 @@ fn false_size_fails_at_the_first_chunk() {
 }
 
 #[test]
-fn removed_member_returns_when_the_collection_is_opened_again() {
+fn removed_member_returns_only_when_a_selection_names_it() {
     let mut harness = Harness::new();
     let id = open_collection(&mut harness, 1000, create_listing(0..3, None));
     harness.downloads.remove_requests(harness.now, &[id + 2], Removal::DeleteFile).unwrap();
     harness.confirm_removals();
     assert_eq!(harness.get(id).collection.unwrap().requested_file_count, 2);
-    assert_eq!(open_collection(&mut harness, 1000, create_listing(0..3, None)), id);
+    assert_eq!(harness.start(create_request(1000, "series")), id);
+    assert_transfers(&harness, [0, 2]);
+    assert_eq!(start_selection(&mut harness, 1000, Selection::All), id);
     assert_transfers(&harness, 0..3);
 }
 
@@ -279,51 +276,39 @@ fn deleting_a_collection_deletes_its_files_and_starts_no_other_member() {
 fn collection_that_repeats_one_file_is_refused() {
     let mut harness = Harness::new();
     let mut listing = create_listing(0..10_000, None);
-    listing.members.iter_mut().for_each(|member| member.hash = create_hash(0));
+    listing.files.iter_mut().for_each(|file| file.hash = create_hash(0));
     let id = open_collection(&mut harness, 1000, listing);
     assert_eq!(harness.get(id).failure, Some(DownloadFailure::RepeatedFile { max_count: 500 }));
     assert_eq!(harness.downloads.list_downloads().len(), 1);
 }
 
 #[test]
-fn members_go_on_after_a_restart_while_their_collection_is_fetched_again() {
-    let mut harness = Harness::new();
-    let id = open_collection(&mut harness, 3, create_listing(0..3, None));
-    harness.downloads.remove_requests(harness.now, &[id + 1], Removal::DeleteFile).unwrap();
-    harness.confirm_removals();
-    harness.start(create_hash(3).into());
-    harness.restart();
-    assert_transfers(&harness, 1..4);
-}
-
-/// Completes `extras/0.mp3`, selects `extras`, and returns the node if it reads the collection again.
-fn select_partial_directory(listing: &mut CollectionListing) -> Option<Harness> {
-    listing.members[..2].iter_mut().for_each(|member| member.label.directory = "extras".into());
-    let mut harness = Harness::new();
-    start_selection(&mut harness, 1000, Selection::Paths(["extras/0.mp3".to_owned()].into()));
-    deliver_collection(&mut harness, 1000, listing.clone());
-    harness.receive_file(0, EPISODE_SIZE);
-    harness.save_file();
-    harness.restart();
-    start_selection(&mut harness, 1000, Selection::Paths(["extras".to_owned()].into()));
-    harness.transfers.contains_key(&create_hash(1000)).then_some(harness)
-}
-
-#[test]
 fn selected_directory_that_has_one_member_gets_its_other_files() {
-    let mut listing = create_listing(0..3, None);
-    let mut harness = select_partial_directory(&mut listing).expect("expected a reload");
-    deliver_collection(&mut harness, 1000, listing);
-    // The harness verifies a completed file by fetching it.
-    assert_transfers(&harness, 0..2);
-
-    start_selection(&mut harness, 1000, Selection::Paths(["extras/".to_owned()].into()));
-    assert_transfers(&harness, 0..2);
+    for publisher_key in [None, Some("key")] {
+        let mut listing = create_listing(0..3, publisher_key);
+        listing.files[..2].iter_mut().for_each(|file| file.path.insert_str(0, "extras/"));
+        let mut harness = Harness::new();
+        start_selection(&mut harness, 1000, select_path("extras/0.mp3"));
+        deliver_collection(&mut harness, 1000, listing);
+        harness.receive_file(0, EPISODE_SIZE);
+        harness.save_file();
+        harness.restart();
+        for path in ["extras", "extras/"] {
+            start_selection(&mut harness, 1000, select_path(path));
+            // The harness verifies a completed file by fetching it.
+            assert_transfers(&harness, 0..2);
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the other files are not fetched")]
-fn known_issue_selected_signed_directory_that_has_one_member_gets_no_other_file() {
-    let harness = select_partial_directory(&mut create_listing(0..3, Some("key")));
-    assert!(harness.is_some(), "known issue: the other files are not fetched");
+fn imported_collection_without_its_list_fetches_that_when_it_is_resumed() {
+    let mut harness = Harness::new();
+    let partial = Listing { unknown_file_count: 2, ..create_listing(0..1, None) };
+    let id = open_collection(&mut harness, 1000, partial);
+    complete_episodes(&mut harness, 0..1);
+    harness.downloads.resume_requests(harness.now, &[id]).unwrap();
+    let id = deliver_collection(&mut harness, 1000, create_listing(0..3, None));
+    assert_eq!(harness.get(id).path, Some(DIRECTORY.into()));
+    assert_transfers(&harness, 0..3);
 }

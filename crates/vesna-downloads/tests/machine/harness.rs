@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use vesna_downloads::{
-    Action, Download, DownloadState, Downloads, FileChange, Label, NewRequest, Presence, Recovery,
+    Action, Download, DownloadState, Downloads, FileRecord, Label, NewRequest, Presence, Recovery,
     SavedFile, StoredRequests, Target,
 };
 use vesna_proto::{ContentHash, DownloadStatus, FileInfo, StallReason, Tags, Time};
@@ -20,6 +20,9 @@ pub(crate) struct Harness {
     /// The actions that wait for an answer, and the discards.
     pub(crate) pending: Vec<Action>,
     pub(crate) reserved_directories: BTreeSet<PathBuf>,
+    pub(crate) database: StoredRequests,
+    /// The storage's records.
+    pub(crate) records: BTreeMap<PathBuf, FileRecord>,
     /// When the list is due to be stored.
     pub(crate) store_time: Option<Time>,
 }
@@ -37,9 +40,10 @@ pub(crate) fn create_request(number: usize, name: &str) -> NewRequest {
 
 impl Harness {
     pub(crate) fn new() -> Self {
-        let downloads = Downloads::new(Time::ZERO, StoredRequests::default());
         Self {
-            downloads,
+            downloads: Downloads::default(),
+            database: StoredRequests::default(),
+            records: BTreeMap::new(),
             now: Time::ZERO,
             transfers: BTreeMap::new(),
             pending: Vec::new(),
@@ -48,14 +52,32 @@ impl Harness {
         }
     }
 
-    pub(crate) fn serialize_list(&self) -> String {
-        serde_json::to_string(&self.downloads.to_stored()).unwrap()
+    /// Stores the changed rows through JSON, and returns the number of bytes written.
+    pub(crate) fn commit_changes(&mut self) -> usize {
+        let mut changes = self.downloads.take_changes();
+        let json = serde_json::to_string(&(&changes.rows, &changes.listings)).unwrap();
+        (changes.rows, changes.listings) = serde_json::from_str(&json).unwrap();
+        self.database.apply_changes(changes);
+        json.len()
+    }
+
+    pub(crate) fn serialize_list(&mut self) -> String {
+        self.commit_changes();
+        serde_json::to_string(&(&self.database.rows, &self.database.listings)).unwrap()
     }
 
     pub(crate) fn restart(&mut self) {
-        let stored = serde_json::from_str(&self.serialize_list()).unwrap();
-        *self = Self { downloads: Downloads::new(self.now, stored), now: self.now, ..Self::new() };
+        self.commit_changes();
+        self.restart_after_kill();
         self.run_actions();
+    }
+
+    /// Loses all that is not in `database` or `records`.
+    pub(crate) fn restart_after_kill(&mut self) {
+        let (now, database, records) = (self.now, self.database.clone(), self.records.clone());
+        let downloads =
+            Downloads::restore(now, database.clone(), records.values().cloned().collect());
+        *self = Self { downloads, now, database, records, ..Self::new() };
     }
 
     pub(crate) fn start(&mut self, request: NewRequest) -> u64 {
@@ -88,14 +110,11 @@ impl Harness {
                 Action::StopTransfer(hash) => _ = self.transfers.remove(&hash),
                 Action::ReserveDirectory(path) => _ = self.reserved_directories.insert(path),
                 Action::ReleaseDirectory(path) => _ = self.reserved_directories.remove(&path),
-                Action::StoreList { extra_delay } => {
+                Action::StoreRequests { extra_delay } => {
                     let time = self.now + extra_delay;
                     self.store_time = Some(self.store_time.map_or(time, |old| old.min(time)));
                 }
                 Action::StoreEdition(id) => self.downloads.handle_edition_stored(self.now, id),
-                Action::CheckNames(check) => {
-                    self.downloads.handle_names_checked(self.now, check, None)
-                }
                 Action::Notify(..) => {}
                 action => self.pending.push(action),
             }
@@ -126,8 +145,8 @@ impl Harness {
     pub(crate) fn take_publication(&mut self) -> (Target, u64, bool) {
         let index = self.pending.iter().position(|action| matches!(action, Action::Publish { .. }));
         match self.pending.remove(index.unwrap()) {
-            Action::Publish { target, size, needs_stored_list } => {
-                (target, size, needs_stored_list)
+            Action::Publish { target, size, needs_stored_request } => {
+                (target, size, needs_stored_request)
             }
             _ => unreachable!(),
         }
@@ -138,7 +157,11 @@ impl Harness {
         let (target, size, _) = self.take_publication();
         let base = target.output_path.as_deref().unwrap_or(Path::new("/downloads"));
         let path = base.join(target.directory).join(target.name);
+        let path = target.saved_file.map_or(path, |file| file.path);
         let file = SavedFile { path: path.clone(), size, directory_count: 0 };
+        let record =
+            FileRecord { file: file.clone(), hash: target.hash, presence: Presence::Present };
+        self.records.insert(path.clone(), record);
         self.downloads.handle_published(self.now, target.id, Ok((file, true)));
         self.advance_clock(0);
         path
@@ -152,19 +175,17 @@ impl Harness {
     }
 
     pub(crate) fn set_presence(&mut self, id: u64, presence: Presence) {
-        let Download { hash, path, size, .. } = self.get(id);
-        let file = SavedFile { path: path.unwrap(), size: size.unwrap(), directory_count: 0 };
-        let (old_path, matches_hash) = (file.path.clone(), Box::new(move |other| other == hash));
-        let change = FileChange {
-            old_path,
-            file,
-            presence,
-            has_directory: false,
-            matches_latest_hash: matches_hash.clone(),
-            matches_hash,
-        };
-        self.downloads.handle_file_changes(self.now, &[change]);
+        let path = self.get(id).path.unwrap();
+        self.change_record(&path, Some(presence));
         self.advance_clock(0);
+    }
+
+    /// Changes the presence of the record at `path`, or else erases that.
+    pub(crate) fn change_record(&mut self, path: &Path, presence: Option<Presence>) {
+        let old = self.records.remove(path).unwrap();
+        let record = presence.map(|presence| FileRecord { presence, ..old });
+        self.records.extend(record.clone().map(|record| (path.to_owned(), record)));
+        self.downloads.handle_record_changes(self.now, vec![(path.to_owned(), record)]);
     }
 
     /// Confirms every [`Action::Remove`], and returns the paths that were to be deleted.
@@ -180,6 +201,7 @@ impl Harness {
                 action => self.pending.push(action),
             }
         }
+        paths.iter().for_each(|path| _ = self.records.remove(path));
         self.advance_clock(0);
         paths
     }

@@ -4,5 +4,7 @@
 mod collections;
 mod editions;
 mod harness;
-mod random;
+mod links;
+mod model;
+mod removal;
 mod requests;

@@ -1,7 +1,8 @@
 use std::path::Path;
 
 use vesna_downloads::{
-    Action, DownloadFailure, DownloadState, MAX_UNFINISHED_COUNT, RequestError, SaveError,
+    Action, DownloadFailure, DownloadState, MAX_UNFINISHED_COUNT, NewRequest, Presence,
+    RequestError, SaveError,
 };
 use vesna_proto::StallReason;
 
@@ -34,7 +35,37 @@ fn chosen_name_outlives_a_restart_and_the_source() {
     assert_eq!(harness.save_file(), Path::new("/downloads/chosen.mp3"));
 
     assert_eq!(harness.start(create_hash(1).into()), id);
-    assert_ne!(harness.start(create_request(1, "another.mp3")), id);
+}
+
+#[test]
+fn hash_and_output_path_identify_a_request_whatever_name_a_holder_gives() {
+    let mut harness = Harness::new();
+    let id = harness.download_file(1, "a.mp3");
+    assert_eq!(harness.start(create_request(1, "another.mp3")), id);
+    harness.receive_file(1, 100);
+    assert_eq!(harness.save_file(), Path::new("/downloads/a.mp3"));
+
+    let elsewhere = NewRequest { output_path: Some("/usb/".into()), ..create_request(1, "a.mp3") };
+    assert_ne!(harness.start(elsewhere), id);
+}
+
+#[test]
+fn change_of_one_request_stores_one_row() {
+    let mut harness = Harness::new();
+    let ids = Vec::from_iter((0..100).map(|number| harness.start(create_request(number, "a.mp3"))));
+    harness.commit_changes();
+    harness.downloads.pause_requests(harness.now, &ids[7..8]).unwrap();
+    assert!(harness.downloads.take_changes().rows.iter().map(|(id, _)| id).eq(&ids[7..8]));
+}
+
+#[test]
+fn request_on_an_absent_disk_stays_listed_however_much_time_passes() {
+    let mut harness = Harness::new();
+    let id = harness.download_file(1, "a.mp3");
+    harness.set_presence(id, Presence::DiskAbsent);
+    harness.advance_clock(1000 * 24 * 60 * 60);
+    harness.restart();
+    assert_eq!(harness.get(id).presence, Some(Presence::DiskAbsent));
 }
 
 #[test]
@@ -46,8 +77,8 @@ fn name_from_the_source_is_stored_before_the_file_is_saved() {
     ] {
         harness.start(request);
         harness.receive_file(number, 100);
-        let (target, _, needs_stored_list) = harness.take_publication();
-        assert_eq!((target.name.as_str(), needs_stored_list), expected);
+        let (target, _, needs_stored_request) = harness.take_publication();
+        assert_eq!((target.name.as_str(), needs_stored_request), expected);
     }
 }
 
