@@ -3,6 +3,7 @@
 mod actions;
 mod collections;
 mod destination;
+mod filter;
 mod jobs;
 mod links;
 mod lookups;

@@ -8,10 +8,10 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use vesna_downloads::FileRecord;
-use vesna_proto::terms::{Query as SearchQuery, Rank};
 use vesna_store::{DownloadChange, RecordedFileList, SavedDownload};
 
 use super::DownloadDriver;
+use super::filter::Filter;
 use super::jobs::JobKind;
 use crate::Download;
 use crate::channel::Responder;
@@ -114,9 +114,8 @@ impl DownloadDriver {
     pub(crate) fn find_downloads(&self, text: String, responder: Responder<Vec<Download>>) {
         let mut descriptions = self.machine.list_descriptions();
         let find_matches = move || {
-            let query = SearchQuery::parse(&text);
-            descriptions
-                .retain(|(_, file)| query.rank_file(file).is_ok_and(|rank| rank < Rank::Partial));
+            let filter = Filter::parse(&text);
+            descriptions.retain(|(_, file)| filter.matches_file(file));
             descriptions.dedup_by_key(|&mut (id, _)| id);
             descriptions
         };

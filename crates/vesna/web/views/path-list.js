@@ -14,8 +14,13 @@ import { createNotice } from "../lib/widgets.js";
  */
 export function createPathList(warning, paths) {
   if (paths.length === 0) return undefined;
+  return createBox("stack", createNotice(translate(warning)), createPathElement(paths));
+}
+
+/** @param {string[]} paths */
+export function createPathElement(paths) {
   // It scrolls, so the keyboard must reach it.
   const list = createElement("ul", { className: "path-list", tabIndex: 0 });
   for (const path of paths) list.append(createElement("li", {}, sanitizeText(path)));
-  return createBox("stack", createNotice(translate(warning)), list);
+  return list;
 }
