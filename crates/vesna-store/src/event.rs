@@ -6,7 +6,7 @@ use std::task::Waker;
 
 use parking_lot::Mutex;
 
-use crate::{DownloadChange, DownloadEvent};
+use crate::DownloadEvent;
 
 /// The capacity that an empty [`EventQueue`] keeps.
 const RETAINED_EVENT_CAPACITY: usize = 128;
@@ -14,9 +14,6 @@ const RETAINED_EVENT_CAPACITY: usize = 128;
 /// The result of work that ran off the event loop.
 #[derive(Debug)]
 pub enum Event {
-    /// The files of downloads were altered, renamed, found missing or found again. The changes are
-    /// simultaneous, since two files may have exchanged their names.
-    DownloadsChanged(Vec<DownloadChange>),
     /// The set of shared files changed.
     LibraryChanged,
     /// An operation on a download has ended.

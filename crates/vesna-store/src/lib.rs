@@ -37,7 +37,7 @@ pub use copy_store::{CopyDescription, CopyStore, CopyUsage};
 pub use database::{Changeset, SealedSnapshot, Snapshot, Table};
 pub use deposit::{DepositStore, read_custodian_choice};
 pub use directory::{
-    ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat,
+    ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DetachedFiles, DocumentFormat, SealedFiles,
     FRIENDS, IDENTITY, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS, SHARES,
     WipeMarkers, add_passphrase, change_passphrase, check_passphrase, create_recorded_file,
     destroy_keys, discard_volatile_state, has_old_file, has_passphrase, has_unrecorded_downloads,
@@ -45,18 +45,20 @@ pub use directory::{
     seal_archive, unseal_archive, wipe,
 };
 pub use download::{
-    DownloadEvent, Output, OutputKind, RecordedFile, RecordedFileList, Relocation,
-    check_download_directory, expects_collection, sanitize_path,
+    CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange, DownloadEvent,
+    DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat, InventoryFile,
+    InventoryFiles, Output, OutputKind, SavedDownload, StoredPath, Tombstone, TombstoneLocation,
+    check_download_directory, expects_collection, find_mount_point, sanitize_path,
 };
 pub use error::{Error, ErrorKind};
 pub use event::{Event, EventQueue, IndexProgress};
 pub use jobs::JobQueue;
 pub use library::{
-    CollectionState, ContentReader, DetachedDownloads, Disclosure, DisclosureKind, DownloadChange,
-    ExpectedContent, Follow, Library, LibraryBackup, LocalFile, Offer, Omission, OmissionPage,
-    OmissionReason, OwnCollection, Page, Presence, Preview, PreviewFile, PreviewItem,
-    RECORDING_EXTENSIONS, SavedDownload, Share, ShareOptions, ShareRemoval, Totals, UnsketchedFile,
-    provision_shares,
+    Acceptance, CollectionCause, CollectionState, CommandEffect, CommandListener, ContentReader,
+    Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, Library, LibraryBackup,
+    LibraryEntry, LocalFile, Offer, Omission, OmissionPage, OmissionReason, OwnCollection, Page,
+    Preview, PreviewFile, PreviewItem, RECORDING_EXTENSIONS, Share, ShareOptions, ShareRemoval,
+    ShareRule, Totals, provision_shares, state as library_state,
 };
 pub use mirror::{MIRROR_PENDING_HIDES, MIRROR_PURGES, has_mirror, read_mirror_purges};
 pub use panic::install_panic_hook;
