@@ -19,9 +19,7 @@ impl Handle {
     /// Makes the deposit follow the files that have changed on the disk since the last scan.
     pub async fn refresh_deposit(&self) -> Result<(), Error> {
         let has_custodian = self.call_deposits(|worker, _| Ok(worker.check_custodian().is_ok()));
-        if has_custodian.await?
-            && self.query_library(|library| Ok(library.has_changed_files())).await?
-        {
+        if has_custodian.await? {
             self.refresh_index().await?;
             self.call_deposits(|worker, _| {
                 worker.read_library();
@@ -82,7 +80,7 @@ impl Handle {
 
     /// Keeps the file `hash` out of the library when its absent disk or share returns.
     pub fn withdraw_absent_content(&self, hash: ContentHash) -> Reply<()> {
-        self.change_library(move |library| match library.withdraw_absent_content(&hash)? {
+        self.change_library(move |library| match library.withdraw_content(&hash)?.is_saved {
             true => Ok(()),
             false => Err(DepositError::WithdrawalNotSaved.into()),
         })
@@ -130,7 +128,7 @@ impl Handle {
     /// Withholds the deposited files from `path`, which is in a share and no longer exists. Returns
     /// whether the deposit has any.
     pub async fn withhold_deleted_path(&self, path: PathBuf) -> Result<bool, Error> {
-        let path = self.change_library(move |library| Ok(library.find_deleted_path(&path)));
+        let path = self.change_library(move |library| Ok((!path.exists()).then(|| library.resolve_known_path(&path))));
         let Some(path) = path.await? else { return Ok(false) };
         let deleted_path = path.clone();
         let count = self.call_deposits(move |worker, _| Ok(worker.count_only_copies(&path)));
@@ -138,7 +136,7 @@ impl Handle {
             return Ok(false);
         }
         self.change_library(move |library| {
-            library.remove_deleted_path(deleted_path);
+            library.remove_unknown_path(&deleted_path);
             Ok(true)
         })
         .await

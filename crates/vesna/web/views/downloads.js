@@ -5,11 +5,18 @@ import { KeyedList, createBox, createElement, setText } from "../lib/dom.js";
 import { translate } from "../lib/i18n.js";
 import { Pager } from "../lib/pager.js";
 import { downloads } from "../lib/resources.js";
-import { createButton, createEmptyState, createInput, createViewHeader } from "../lib/widgets.js";
-import { confirmCancel, sendCommand } from "./downloads/commands.js";
+import {
+  createButton,
+  createEmptyState,
+  createInput,
+  createViewHeader,
+  setButtonLabel,
+} from "../lib/widgets.js";
+import { clearedDownloads, confirmCancel, sendCommand } from "./downloads/commands.js";
 import { confirmDelete } from "./downloads/delete.js";
 import { ORDERS, groupDownloads, hasEnded, isFinished } from "./downloads/list.js";
 import { createDownloadRow } from "./downloads/row.js";
+import { takeFilter } from "./downloads/show.js";
 
 /** @import { Download } from "../lib/api.js" */
 /** @import { Group, Order } from "./downloads/list.js" */
@@ -44,6 +51,13 @@ export class DownloadsView {
     },
     { label: "downloads.deleteAll", applies: isFinished, run: confirmDelete },
   ]);
+  #cleared = new DownloadSection("downloads.cleared", [
+    { label: "downloads.deleteAll", applies: () => true, run: confirmDelete },
+  ]);
+  #showsCleared = false;
+  #clearedButton = createButton("downloads.showCleared", () => this.#toggleCleared(), {
+    variant: "inline",
+  });
   /** What the node has found for the filter. `key` identifies the filter and the list. */
   #found = { key: "", ids: new Set() };
   #filter = createInput({
@@ -65,14 +79,24 @@ export class DownloadsView {
     createViewHeader("nav.downloads", this.#toolbar),
     this.#unfinished.element,
     this.#completed.element,
-    this.#noMatch,
     this.#empty,
+    this.#cleared.element,
+    this.#noMatch,
+    createBox("cluster", this.#clearedButton),
   );
 
   /** @param {AbortSignal} signal */
   activate(signal) {
+    this.#filter.value = takeFilter();
+    this.#changeFilter();
     this.#empty.hidden = this.#noMatch.hidden = true;
     downloads.subscribe(() => this.#render(), signal);
+    clearedDownloads.subscribe(() => downloads.value && this.#render(), signal);
+  }
+
+  #toggleCleared() {
+    this.#showsCleared = !this.#showsCleared;
+    this.#render();
   }
 
   #changeFilter() {
@@ -86,7 +110,7 @@ export class DownloadsView {
    */
   async #findDownloads(list) {
     const filter = this.#filter.value.trim();
-    const key = JSON.stringify([filter, list.at(-1)?.id, list.filter(isFinished).length]);
+    const key = JSON.stringify([filter, list.length, list.filter(isFinished).length]);
     if (!filter || key === this.#found.key) return;
     this.#found.key = key;
     try {
@@ -104,6 +128,7 @@ export class DownloadsView {
   #changeSelection() {
     this.#unfinished.showFirstPage();
     this.#completed.showFirstPage();
+    this.#cleared.showFirstPage();
     this.#render();
   }
 
@@ -115,9 +140,23 @@ export class DownloadsView {
     const completed = groups.filter(({ download }) => isFinished(download));
     this.#unfinished.setGroups(groups.filter(({ download }) => !isFinished(download)));
     this.#completed.setGroups(order === "time" ? completed.reverse() : completed);
-    this.#toolbar.hidden = list.length === 0;
-    this.#noMatch.hidden = list.length === 0 || groups.length > 0;
-    this.#empty.hidden = list.length > 0;
+
+    // A filter finds the cleared files too.
+    const cleared = clearedDownloads.value ?? [];
+    const hasFilter = this.#filter.value.trim() !== "";
+    const shown = this.#showsCleared || hasFilter ? cleared : [];
+    const clearedOrder = order === "time" ? "name" : order;
+    const clearedGroups = groupDownloads(shown, this.#filter.value, clearedOrder, this.#found.ids);
+    this.#cleared.setGroups(clearedGroups);
+    this.#clearedButton.hidden = cleared.length === 0 || hasFilter;
+    setButtonLabel(
+      this.#clearedButton,
+      this.#showsCleared ? "downloads.hideCleared" : "downloads.showCleared",
+    );
+    const isEmpty = list.length + shown.length === 0;
+    this.#toolbar.hidden = list.length + cleared.length === 0;
+    this.#noMatch.hidden = isEmpty || groups.length + clearedGroups.length > 0;
+    this.#empty.hidden = !isEmpty;
   }
 }
 
@@ -146,7 +185,7 @@ class DownloadSection {
   static #expandedIds = new Set();
 
   /**
-   * @param {"downloads.unfinished" | "downloads.completed"} title
+   * @param {"downloads.unfinished" | "downloads.completed" | "downloads.cleared"} title
    * @param {BulkCommand[]} commands
    */
   constructor(title, commands) {

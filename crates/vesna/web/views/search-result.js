@@ -9,6 +9,7 @@ import {
   createRowElement,
   setButtonLabel,
 } from "../lib/widgets.js";
+import { showDownload } from "./downloads/show.js";
 import { editionPanel } from "./edition.js";
 import {
   COLLECTION_SUFFIX,
@@ -179,8 +180,8 @@ function selectAction({ file, download }) {
   if ((file.is_held || download?.state === "completed") && isPlayable(file)) {
     return { label: "player.play", icon: "play", run: () => playFile(file) };
   }
-  if (isRequested(download)) {
-    return { label: "search.show", icon: "next", run: () => (location.hash = "downloads") };
+  if (download && isRequested(download)) {
+    return { label: "search.show", icon: "next", run: () => showDownload(download) };
   }
   return { label: "search.download", icon: "download", run: () => startDownloads([file]) };
 }

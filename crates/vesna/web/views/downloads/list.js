@@ -32,8 +32,7 @@ export function hasEnded(download) {
 }
 
 /**
- * Returns the groups of `list` in which a name has every word of `filter`, or a part of a word, or
- * which have one of `foundIds`.
+ * Returns the groups of `list` in which a name matches `filter`, or which have one of `foundIds`.
  * @param {Download[]} list
  * @param {string} filter
  * @param {Order} order
@@ -41,10 +40,12 @@ export function hasEnded(download) {
  * @returns {Group[]}
  */
 export function groupDownloads(list, filter, order, foundIds) {
-  const words = foldText(filter).split(/\s+/).filter(Boolean);
+  const patterns = parseFilter(filter);
   const matches = (/** @type {Download[]} */ ...path) => {
-    const text = words.length > 0 ? foldText(path.map(getFullName).join("/")) : "";
-    return words.every((word) => text.includes(word)) || path.some(({ id }) => foundIds?.has(id));
+    const text = patterns.length > 0 ? foldText(path.map(getFullName).join("/")) : "";
+    return (
+      patterns.every((pattern) => pattern.test(text)) || path.some(({ id }) => foundIds?.has(id))
+    );
   };
   /** @type {Map<number | undefined, Download[]>} */
   const byCollection = new Map();
@@ -66,6 +67,25 @@ export function groupDownloads(list, filter, order, foundIds) {
 }
 
 /**
+ * Returns a pattern for each word of `filter`, which may be a part of a word. A number is a whole
+ * one, outside the extension, and follows its word: `volume 1` does not match `Volume 2/01.mp3`.
+ * @param {string} filter
+ */
+function parseFilter(filter) {
+  /** @type {string[]} */
+  const sources = [];
+  for (const word of foldText(filter).split(/\s+/).filter(Boolean)) {
+    if (/^\d+$/.test(word)) {
+      const prefix = sources.length > 0 ? `${sources.pop()}\\p{L}*[^\\p{L}\\d]*` : "";
+      sources.push(`${prefix}(?<!\\d|\\.\\p{L}{1,3})0*${word.replace(/^0+/, "")}(?!\\d)`);
+    } else {
+      sources.push(word.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&"));
+    }
+  }
+  return sources.map((source) => new RegExp(source, "u"));
+}
+
+/**
  * @param {Download} first
  * @param {Download} second
  */
@@ -74,6 +94,6 @@ function compareIndexes(first, second) {
 }
 
 /** @param {Download} download */
-function getFullName({ directory, name, hash }) {
+export function getFullName({ directory, name, hash }) {
   return directory ? `${directory}/${name}` : (name ?? hash);
 }

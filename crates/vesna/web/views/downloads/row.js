@@ -31,6 +31,9 @@ import { groupDownloads, hasEnded, isFinished } from "./list.js";
 /** The stalls that every download passes through, which are not displayed as warnings. */
 const ROUTINE_STALLS = ["queued", "searching", "connecting"];
 
+/** A longer title loses its middle, since the number of an episode is usually at its end. */
+const MAX_TITLE_LENGTH = 160;
+
 const DATE_FORMAT = new Intl.DateTimeFormat(LANGUAGE, { dateStyle: "medium", timeStyle: "short" });
 
 /**
@@ -40,7 +43,7 @@ const DATE_FORMAT = new Intl.DateTimeFormat(LANGUAGE, { dateStyle: "medium", tim
  */
 export function createDownloadRow(initial, toggleMembers) {
   let current = initial;
-  const title = createElement("p", { className: "row-title" });
+  const title = createElement("p", { className: "row-title unclamped" });
   const progress = createElement("progress", {});
   const facts = createElement("p", { className: "muted" });
   const detail = createElement("p", {});
@@ -77,7 +80,8 @@ export function createDownloadRow(initial, toggleMembers) {
       current = download;
       const { state, stall, size, directory, collection } = download;
       element.classList.toggle("member", Boolean(download.member_of));
-      setText(title, (directory ? `${sanitizeClaim(directory)}/` : "") + formatName(download));
+      const prefix = directory ? `${sanitizeClaim(directory)}/` : "";
+      setText(title, shortenTitle(prefix + formatName(download)));
       progress.ariaLabel = title.textContent;
       progress.hidden = isFinished(download) || size === null;
       progress.value = size ? download.verified_bytes / size : 0;
@@ -109,6 +113,14 @@ export function createDownloadRow(initial, toggleMembers) {
   };
 }
 
+/** @param {string} text */
+export function shortenTitle(text) {
+  const characters = [...text];
+  if (characters.length <= MAX_TITLE_LENGTH) return text;
+  const count = MAX_TITLE_LENGTH / 2;
+  return [...characters.slice(0, count), "…", ...characters.slice(-count)].join("");
+}
+
 /**
  * @param {Download} initial
  * @param {() => Download} getCurrent
@@ -125,12 +137,13 @@ function createActions(initial, getCurrent, toggle) {
     const cancel = () => confirmCancel([getCurrent()]);
     return [toggle, copyLink, createIconButton("downloads.cancel", "close", cancel)];
   }
-  const remove = createIconButton("downloads.remove", "close", () =>
-    sendCommand("cancel", [getCurrent()]),
-  );
+  const hasRequest = !initial.is_cleared && !initial.is_retracted;
+  const remove =
+    hasRequest &&
+    createIconButton("downloads.remove", "close", () => sendCommand("cancel", [getCurrent()]));
   const isCompleted = initial.state === "completed";
   const hasFile = initial.state === "cancelled" ? initial.collection : initial.presence !== "gone";
-  if (!hasFile) return [toggle, copyLink, remove];
+  if (!hasFile) return [hasRequest && toggle, copyLink, remove];
   const play = () => {
     const file = findFirstPlayable(getCurrent());
     if (file) playFile(file);
@@ -139,7 +152,7 @@ function createActions(initial, getCurrent, toggle) {
     initial.state !== "missing" &&
       findFirstPlayable(initial) &&
       createButton("player.play", play, { icon: "play" }),
-    !isCompleted && toggle,
+    !isCompleted && hasRequest && toggle,
     copyLink,
     createIconButton("downloads.delete", "trash", () => confirmDelete([getCurrent()])),
     remove,
@@ -163,8 +176,11 @@ function describeAmounts(download) {
   if (size === null) return "";
   const parts = [];
   if (collection) {
-    const { completed_file_count: done, file_count: count } = collection;
+    const { completed_file_count: done, requested_file_count: count } = collection;
     parts.push(translate("downloads.fileCount", { done, count }));
+    if (collection.file_count > count) {
+      parts.push(translate("downloads.omittedCount", { count: collection.file_count - count }));
+    }
     if (collection.retracted_file_count > 0) {
       parts.push(translate("downloads.retractedCount", { count: collection.retracted_file_count }));
     }
@@ -186,15 +202,18 @@ function describeAmounts(download) {
 }
 
 /** @param {Download} download */
-function describeState({ state, path, stall, failure, member_of, is_retracted, presence }) {
+function describeState(download) {
+  const { state, stall, failure, name, collection, member_of, is_retracted, presence } = download;
+  const path = sanitizeText(download.path ?? "");
   switch (state) {
     case "completed":
-      if (is_retracted) return translate("downloads.retracted", { path: sanitizeText(path ?? "") });
-      return member_of ? "" : sanitizeText(path ?? "");
+      if (is_retracted) return translate("downloads.retracted", { path });
+      return member_of && path.endsWith(sanitizeText(name ?? "")) ? "" : path;
     case "missing":
-      return presence === "altered" || presence === "disk_absent"
-        ? translate(`downloads.presence.${presence}`, { path: sanitizeText(path ?? "") })
-        : translate("downloads.missing");
+      if (presence === "altered" || presence === "disk_absent") {
+        return translate(`downloads.presence.${presence}`, { path });
+      }
+      return translate(collection ? "downloads.missingCollection" : "downloads.missing", { path });
     case "paused":
       return translate("downloads.paused");
     case "cancelled":
