@@ -1,8 +1,12 @@
 //! Imports `collections.vesna` and `editions.vesna`.
 
-use serde::Deserialize;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
-use vesna_store::{Changeset, DataDirectory, DocumentFormat, Error, Table};
+use vesna_store::{Changeset, DataDirectory, DocumentFormat, Error, Table, path_format};
+
+use crate::requests::document;
 
 pub(crate) const FILES: &[&str] = &["collections", "editions"];
 
@@ -14,10 +18,13 @@ const OLD_EDITIONS: DocumentFormat = DocumentFormat::new("editions", &[]);
 const COLLECTIONS: Table<(Value, Value), Value> = Table::new("collections");
 const EDITIONS: Table<(), Map<String, Value>> = Table::new("editions");
 
+#[derive(Serialize)]
+struct OptionalPath(#[serde(with = "path_format::optional")] Option<PathBuf>);
+
 #[derive(Deserialize)]
 struct OldRecord {
-    #[serde(default)]
-    path: Value,
+    #[serde(default, with = "path_format::optional")]
+    path: Option<PathBuf>,
     title: String,
     /// Absent up to 0.2.0, which made titles of hidden directory names without asking.
     #[serde(default)]
@@ -37,21 +44,29 @@ struct OldRecord {
 
 pub(crate) fn import(directory: &DataDirectory, changes: &mut Changeset) -> Result<(), Error> {
     let records: Vec<OldRecord> = directory.load(OLD_COLLECTIONS)?.unwrap_or_default();
-    for old in records {
+    let old_data_directory = document::read(directory)?.environment.data_directory;
+    for mut old in records {
+        if let Some(path) = old.path.as_mut().filter(|_| old.is_fetched) {
+            if let Some(old_data_directory) = &old_data_directory {
+                document::relocate_path(path, old_data_directory, directory.path());
+            }
+            *path = directory.to_stored_path(path);
+        }
+        let path = json!(OptionalPath(old.path));
         let origin = if old.is_fetched {
             json!({ "kind": "fetched", "is_in_downloads": old.is_in_downloads, "is_removed": old.is_removed })
         } else {
             json!({ "kind": "own", "is_title_approved": old.is_title_approved == Some(true) })
         };
         let record = json!({
-            "path": old.path,
+            "path": path,
             "title": old.title,
             "origin": origin,
             "edition": { "file": old.file, "content": old.content, "replaces": [] },
             "earlier_editions": [],
             "statements": old.statements,
         });
-        changes.put(COLLECTIONS, &(old.path, old.file["hash"].clone()), &record);
+        changes.put(COLLECTIONS, &(path, old.file["hash"].clone()), &record);
     }
     if let Some(mut editions) = directory.load::<Map<String, Value>>(OLD_EDITIONS)? {
         editions.entry("restored_keys").or_insert(json!([]));

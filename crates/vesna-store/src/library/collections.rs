@@ -74,6 +74,8 @@ pub(super) struct Collections {
     offerings_writer: Mutex<()>,
     /// Counts the changes of `offerings`.
     revision: AtomicU64,
+    /// Counts the changes of the shares and the exclusions.
+    rules_revision: AtomicU64,
     /// Whether a deposit needs the editions that have a successor.
     keeps_history: AtomicBool,
     known_editions: RwLock<Arc<KnownEditions>>,
@@ -90,6 +92,7 @@ impl Collections {
             offerings: RwLock::new(Arc::new(storage::load_offerings(directory)?)),
             offerings_writer: Mutex::default(),
             revision: AtomicU64::new(0),
+            rules_revision: AtomicU64::new(0),
             keeps_history: AtomicBool::new(false),
             known_editions: RwLock::new(Arc::new(known_editions)),
             known_editions_writer: Mutex::default(),
@@ -205,7 +208,7 @@ impl Library {
         let mut file = offering.record.edition.file.clone();
         let mut claim = self.extract_claim(&mut file)?;
         claim.stable_link = claim.stable_link.map(|link| self.find_root_link(link));
-        let state = self.get_state(offering);
+        let state = self.compute_state(offering, root);
         let (cause, cause_path) = self.find_cause(offering, root, state).unzip();
         Some(OwnCollection {
             path: root.to_owned(),

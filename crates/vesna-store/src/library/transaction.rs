@@ -176,6 +176,7 @@ impl Transaction<'_> {
     /// finds a content that has neither.
     fn apply_changes(&mut self) {
         let library = self.library;
+        let has_new_rules = !self.exclusions.is_empty() || self.rules != *library.get_rules();
         let (added, removed): (Vec<_>, Vec<_>) = std::mem::take(&mut self.exclusions)
             .into_iter()
             .partition(|(_, exclusion)| exclusion.is_some());
@@ -193,6 +194,9 @@ impl Transaction<'_> {
                 None => table.known_paths.remove(&key),
             };
         });
+        if has_new_rules {
+            library.invalidate_collections();
+        }
         for root in &self.changed_roots {
             let paths = library.iter_slots(Some(root), |slot| Some(slot.path.clone()));
             library.update_table(paths, |table, path| table.update_slot(&path, |_| {}));

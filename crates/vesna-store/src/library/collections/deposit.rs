@@ -8,7 +8,6 @@ use vesna_proto::deposit::FileOrigin;
 use vesna_proto::mirror::Catalog;
 use vesna_proto::{ContentHash, FileInfo};
 
-use super::CollectionState;
 use super::offering::Offering;
 use super::record::StoredEdition;
 use super::storage::Ending;
@@ -67,12 +66,12 @@ impl Library {
             let (members, state) = match offering.path().zip(listed) {
                 Some((root, listed)) => (
                     listed.members.iter().map(|member| member.hash).collect(),
-                    match self.compute_state(offering, root, listed) {
-                        CollectionState::Offered => ListState::Complete,
-                        CollectionState::Incomplete | CollectionState::Suspended => {
-                            ListState::Incomplete
-                        }
-                        CollectionState::Outdated => ListState::Hidden,
+                    if self.is_outdated(offering, root, listed) {
+                        ListState::Hidden
+                    } else if self.is_complete(root, &listed.members) {
+                        ListState::Complete
+                    } else {
+                        ListState::Incomplete
                     },
                 ),
                 None => (list_shards(&edition.content).unwrap_or_default(), ListState::Complete),

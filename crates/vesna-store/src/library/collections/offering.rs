@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use vesna_proto::tree::Tree;
 use vesna_proto::{FileInfo, Locator, Tags, Term, terms};
 
-use super::CollectionState;
 use super::record::{Origin, Record};
+use super::state::Restriction;
 use crate::collection::is_forbidden_in_path;
 use crate::library::{names, tags};
 use crate::{Announcement, Collection, CollectionMember, Edition};
@@ -22,8 +22,8 @@ pub(super) struct Offering {
     pub(super) earlier_collections: Vec<Option<Collection>>,
     /// The record's newest edition, and then its statements.
     pub(super) files: Vec<Arc<ServedFile>>,
-    /// The state, and the library's revision when that was found.
-    pub(super) cached_state: Mutex<Option<(CollectionState, u64)>>,
+    /// The restriction, and the revision of the rules when that was found.
+    pub(super) cached_restriction: Mutex<Option<(Restriction, u64)>>,
 }
 
 pub(super) struct ServedFile {
@@ -52,7 +52,7 @@ impl Offering {
                 .map(|earlier| Collection::parse(&earlier.content).ok())
                 .collect(),
             files: files.map(|(file, content)| Arc::new(ServedFile::new(file, content))).collect(),
-            cached_state: Mutex::new(None),
+            cached_restriction: Mutex::new(None),
             record,
         })
     }

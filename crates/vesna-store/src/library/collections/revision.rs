@@ -17,13 +17,9 @@ impl Library {
     /// Returns the record that replaces that of `offering`, if one of its editions names a
     /// withdrawn file.
     pub(super) fn revise_collection(&self, offering: &Offering) -> Result<Option<Record>, Error> {
-        let Some(root) = offering.path().filter(|_| offering.is_own()) else { return Ok(None) };
-        let has_withdrawn_member = |collection: Option<&Collection>| {
-            collection.is_some_and(|listed| {
-                self.list_remaining_members(root, listed).len() < listed.members.len()
-            })
-        };
-        let Some(first_index) = offering.iter_collections().position(has_withdrawn_member) else {
+        let (Some(root), Some(first_index)) =
+            (offering.path(), self.get_restriction(offering).first_withdrawn_index)
+        else {
             return Ok(None);
         };
         let mut record = offering.record.clone();

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::path::Path;
+use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
 
@@ -55,57 +56,81 @@ pub(super) enum MemberState {
     Withdrawn,
 }
 
+/// What the user's withdrawals and options mean for a collection.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Restriction {
+    /// Whether its newest edition names something withdrawn or hidden.
+    is_outdated: bool,
+    /// The index of its first edition that names a withdrawn file.
+    pub(super) first_withdrawn_index: Option<usize>,
+}
+
 impl Library {
-    pub(super) fn is_offered(&self, offering: &Offering) -> bool {
-        matches!(self.get_state(offering), CollectionState::Offered | CollectionState::Incomplete)
+    /// Reports that a command has changed the shares or the exclusions.
+    pub(in crate::library) fn invalidate_collections(&self) {
+        self.collections.rules_revision.fetch_add(1, Ordering::Release);
     }
 
-    /// The state is cached under the library's revision, so it follows a withdrawal at once.
-    pub(super) fn get_state(&self, offering: &Offering) -> CollectionState {
-        let Some(root) = offering.path() else { return CollectionState::Offered };
-        let revision = self.get_revision();
-        if let Some((state, cached_revision)) = *offering.cached_state.lock()
+    /// The event loop calls this, so it reads every member only after the rules have changed.
+    pub(super) fn is_offered(&self, offering: &Offering) -> bool {
+        let Some(root) = offering.path() else { return true };
+        // Sharing one file of a fetched collection does not publish its title and its list.
+        !offering.record.is_removed()
+            && !self.get_restriction(offering).is_outdated
+            && self.find_share(root).is_some()
+            && offering.members().iter().any(|member| self.is_offered_below(root, member))
+    }
+
+    pub(super) fn compute_state(&self, offering: &Offering, root: &Path) -> CollectionState {
+        if self.get_restriction(offering).is_outdated {
+            CollectionState::Outdated
+        } else if !self.is_offered(offering) {
+            CollectionState::Suspended
+        } else if self.is_complete(root, offering.members()) {
+            CollectionState::Offered
+        } else {
+            CollectionState::Incomplete
+        }
+    }
+
+    pub(super) fn is_complete(&self, root: &Path, members: &[CollectionMember]) -> bool {
+        members.iter().all(|member| self.check_member(root, member) == MemberState::Offered)
+    }
+
+    pub(super) fn get_restriction(&self, offering: &Offering) -> Restriction {
+        // The list of a fetched collection is public already, and says nothing about this user.
+        let Some(root) = offering.path().filter(|_| offering.is_own()) else {
+            return Restriction::default();
+        };
+        let revision = self.collections.rules_revision.load(Ordering::Acquire);
+        if let Some((restriction, cached_revision)) = *offering.cached_restriction.lock()
             && cached_revision == revision
         {
-            return state;
+            return restriction;
         }
-        let state = match &offering.collection {
-            Some(collection) => self.compute_state(offering, root, collection),
-            None => CollectionState::Outdated,
+        let is_withdrawn = |member| self.check_member(root, member) == MemberState::Withdrawn;
+        let restriction = Restriction {
+            is_outdated: (offering.collection.as_ref())
+                .is_none_or(|listed| self.is_outdated(offering, root, listed)),
+            first_withdrawn_index: (offering.iter_collections()).position(|listed| {
+                listed.is_some_and(|listed| listed.members.iter().any(is_withdrawn))
+            }),
         };
-        *offering.cached_state.lock() = Some((state, revision));
-        state
+        *offering.cached_restriction.lock() = Some((restriction, revision));
+        restriction
     }
 
-    /// Returns the state of `collection`, which is any edition of `offering`.
-    pub(super) fn compute_state(
+    /// Returns whether `listed`, which is any edition of the user's `offering`, names something
+    /// withdrawn or hidden.
+    pub(super) fn is_outdated(
         &self,
         offering: &Offering,
         root: &Path,
-        collection: &Collection,
-    ) -> CollectionState {
-        let states =
-            Vec::from_iter(collection.members.iter().map(|member| self.check_member(root, member)));
-        let has_state = |state| states.contains(&state);
-        // The list of a fetched collection is public already, and says nothing about this user.
-        if offering.is_own()
-            && (has_state(MemberState::Withdrawn)
-                || has_state(MemberState::Hidden)
-                || self.has_hidden_title(offering, root, &collection.title))
-        {
-            return CollectionState::Outdated;
-        }
-        // Sharing one file of a fetched collection does not publish its title and its list.
-        if offering.record.is_removed() || self.find_share(root).is_none() {
-            return CollectionState::Suspended;
-        }
-        if states.iter().all(|&state| state == MemberState::Offered) {
-            CollectionState::Offered
-        } else if collection.members.iter().any(|member| self.is_offered_below(root, member)) {
-            CollectionState::Incomplete
-        } else {
-            CollectionState::Suspended
-        }
+        listed: &Collection,
+    ) -> bool {
+        let mut states = listed.members.iter().map(|member| self.check_member(root, member));
+        self.has_hidden_title(offering, root, &listed.title)
+            || states.any(|state| matches!(state, MemberState::Withdrawn | MemberState::Hidden))
     }
 
     pub(super) fn check_member(&self, root: &Path, member: &CollectionMember) -> MemberState {

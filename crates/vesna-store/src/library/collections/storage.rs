@@ -38,9 +38,22 @@ impl Record {
 }
 
 pub(super) fn load_offerings(directory: &DataDirectory) -> Result<Vec<Arc<Offering>>, Error> {
-    let mut rows = directory.load_rows(RECORDS)?;
-    rows.sort_by(|left, right| left.0.cmp(&right.0));
-    Ok(rows.into_iter().map(|(_, record)| Offering::new(record)).collect())
+    let mut offerings = Vec::new();
+    for (_, mut record) in directory.load_rows(RECORDS)? {
+        record.path = record.path.map(|path| directory.to_actual_path(&path));
+        offerings.push(Offering::new(record));
+    }
+    offerings.sort_by_cached_key(|offering| offering.record.to_key());
+    Ok(offerings)
+}
+
+/// A fetched collection moves with the data directory, as its downloads do.
+fn to_stored_record(directory: &DataDirectory, offering: &Offering) -> Record {
+    let mut record = offering.record.clone();
+    if !offering.is_own() {
+        record.path = record.path.map(|path| directory.to_stored_path(&path));
+    }
+    record
 }
 
 impl Library {
@@ -59,7 +72,7 @@ impl Library {
         let old_offerings = self.get_offerings();
         let mut offerings = old_offerings.to_vec();
         let result = change(&mut offerings)?;
-        let mut changes = compute_changes(&old_offerings, &offerings);
+        let mut changes = compute_changes(&self.directory, &old_offerings, &offerings);
         if changes.is_empty() {
             return Ok(result);
         }
@@ -81,19 +94,28 @@ impl Library {
     }
 }
 
-fn compute_changes(old_offerings: &[Arc<Offering>], offerings: &[Arc<Offering>]) -> Changeset {
+fn compute_changes(
+    directory: &DataDirectory,
+    old_offerings: &[Arc<Offering>],
+    offerings: &[Arc<Offering>],
+) -> Changeset {
     let mut unmatched: HashMap<_, _> =
         old_offerings.iter().map(|old| (old.record.to_key(), old)).collect();
     let mut changes = Changeset::default();
     for offering in offerings {
-        let key = offering.record.to_key();
-        let is_stored = (unmatched.remove(&key))
-            .is_some_and(|old| Arc::ptr_eq(old, offering) || old.record == offering.record);
-        if !is_stored {
-            changes.put(RECORDS, &key, &offering.record);
+        let old = unmatched.remove(&offering.record.to_key());
+        if old.is_some_and(|old| Arc::ptr_eq(old, offering) || old.record == offering.record) {
+            continue;
         }
+        if let Some(old) = old {
+            changes.delete(RECORDS, &to_stored_record(directory, old).to_key());
+        }
+        let record = to_stored_record(directory, offering);
+        changes.put(RECORDS, &record.to_key(), &record);
     }
-    unmatched.keys().for_each(|key| changes.delete(RECORDS, key));
+    for old in unmatched.values() {
+        changes.delete(RECORDS, &to_stored_record(directory, old).to_key());
+    }
     changes
 }
 

@@ -115,20 +115,27 @@ impl Decisions {
     pub(super) fn withdraw_path(&mut self, target: &Path, files: &Files) {
         self.path_rules.retain(|path, &mut is_withdrawn| is_withdrawn || !path.starts_with(target));
         self.path_rules.insert(target.to_owned(), true);
-        let removed: Files = self.entries.extract_if(.., |path, _| path.starts_with(target)).collect();
-        for (_, &content) in files.iter().filter(|(path, _)| path.starts_with(target)).chain(&removed) {
+        let removed: Files =
+            self.entries.extract_if(.., |path, _| path.starts_with(target)).collect();
+        for (_, &content) in
+            files.iter().filter(|(path, _)| path.starts_with(target)).chain(&removed)
+        {
             self.exclusions.entry(content).or_default().insert(target.to_owned());
         }
         self.known_paths.extend(removed.into_iter().map(|(path, content)| (path, Some(content))));
         let mut listed = std::mem::take(&mut self.listed);
-        listed.retain(|path, content| !path.starts_with(target) && !self.is_content_withdrawn(*content));
+        listed.retain(|path, content| {
+            !path.starts_with(target) && !self.is_content_withdrawn(*content)
+        });
         self.listed = listed;
     }
 
     /// Returns what a node has after it was restored from a backup.
     pub(super) fn to_backup(&self) -> Self {
         let mut backup = Self { exclusions: self.exclusions.clone(), ..Self::default() };
-        backup.path_rules.extend(self.path_rules.clone().into_iter().filter(|&(_, is_withdrawn)| is_withdrawn));
+        backup
+            .path_rules
+            .extend(self.path_rules.clone().into_iter().filter(|&(_, is_withdrawn)| is_withdrawn));
         backup
     }
 }
