@@ -35,7 +35,7 @@ test("an episode of a list that was replaced while it was shown is fetched", asy
   await page.close();
 });
 
-test("Delete counts the files that were taken off the list, and names none as staying", async () => {
+test("Delete counts the files that were taken off the list, and names each once", async () => {
   const directory = await listener.runCommand("get", await publishEpisode(3), "--all");
   const { downloads } = await listener.sendRequest("GET", "downloads");
   const { id } = downloads.find(({ name }) => name === "2.wav");
@@ -47,7 +47,8 @@ test("Delete counts the files that were taken off the list, and names none as st
   const dialog = page.getByRole("dialog");
   await dialog.getByText("will be deleted from this computer").waitFor();
   assert.match(await dialog.innerText(), /3 files will be deleted/);
-  assert.doesNotMatch(await dialog.innerText(), /2\.wav/);
+  assert.equal(await dialog.getByText(/\d\.wav$/).count(), 3);
+  assert.doesNotMatch(await dialog.innerText(), /also here/);
   await page.close();
 });
 

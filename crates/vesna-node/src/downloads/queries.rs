@@ -8,10 +8,10 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use vesna_downloads::FileRecord;
-use vesna_proto::terms::{Query as SearchQuery, Rank};
-use vesna_store::{DownloadChange, RecordedFileList, SavedDownload};
+use vesna_store::{DownloadChange, SavedDownload};
 
 use super::DownloadDriver;
+use super::filter::Filter;
 use super::jobs::JobKind;
 use crate::Download;
 use crate::channel::Responder;
@@ -89,7 +89,7 @@ impl DownloadDriver {
         if !self.queries.is_checking() && (is_awaited || next_check_time <= now) {
             self.queries.started_check_count += 1;
             self.queries.next_check_time = now + CHECK_INTERVAL;
-            context.protocol.storage().check_downloads();
+            context.protocol.storage_mut().check_downloads();
         }
         let is_recovering = now < start_time + QUERY_TIMEOUT && self.machine.is_recovering();
         let is_due = |query: &mut Query| {
@@ -114,9 +114,8 @@ impl DownloadDriver {
     pub(crate) fn find_downloads(&self, text: String, responder: Responder<Vec<Download>>) {
         let mut descriptions = self.machine.list_descriptions();
         let find_matches = move || {
-            let query = SearchQuery::parse(&text);
-            descriptions
-                .retain(|(_, file)| query.rank_file(file).is_ok_and(|rank| rank < Rank::Partial));
+            let filter = Filter::parse(&text);
+            descriptions.retain(|(_, file)| filter.matches_file(file));
             descriptions.dedup_by_key(|&mut (id, _)| id);
             descriptions
         };
@@ -125,17 +124,6 @@ impl DownloadDriver {
                 matches.iter().filter_map(|&(id, _)| downloads.get_download(context, id).ok());
             responder.send(Ok(found.collect()));
         });
-    }
-
-    /// Replies with every file that a download has saved, listed or not.
-    pub(crate) fn list_recorded_files(
-        &self,
-        context: &Context,
-        responder: Responder<RecordedFileList>,
-    ) {
-        let library = context.protocol.storage().library().clone();
-        let list_files = move || library.list_recorded_files();
-        self.jobs.submit(JobKind::Wipe, list_files, |_, _, files| responder.send(Ok(files)));
     }
 }
 
