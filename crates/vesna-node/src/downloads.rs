@@ -3,6 +3,7 @@
 mod actions;
 mod collections;
 mod destination;
+mod filter;
 mod jobs;
 mod links;
 mod lookups;
@@ -169,7 +170,7 @@ impl DownloadDriver {
             for saved in paths.filter_map(|path| store.download_records().get_download(path)) {
                 download.saved_at_unix_s =
                     download.saved_at_unix_s.max(Some(saved.saved_at_unix_s));
-                if store.is_in_library(&saved) {
+                if store.download_records().is_in_library(&saved) {
                     download.is_in_library = true;
                 } else {
                     download.offered_until_unix_s =

@@ -40,7 +40,7 @@ pub use deposit::{
     tables as deposit_tables,
 };
 pub use directory::{
-    DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat,
+    DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DetachedFiles, DocumentFormat, SealedFiles,
     FRIENDS, IDENTITY, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS, SHARES,
     WipeMarkers, add_passphrase, change_passphrase, check_passphrase, create_recorded_file,
     destroy_keys, discard_volatile_state, has_old_file, has_passphrase, has_unrecorded_downloads,
@@ -48,10 +48,10 @@ pub use directory::{
     seal_archive, unseal_archive, wipe,
 };
 pub use download::{
-    CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange,
-    DownloadEvent, DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat,
-    InventoryFile, InventoryFiles, Output, OutputKind, SaltedHash, SavedDownload, StoredPath,
-    Tombstone, TombstoneLocation, check_download_directory, expects_collection, sanitize_path,
+    CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange, DownloadEvent,
+    DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat, InventoryFile,
+    InventoryFiles, Output, OutputKind, SavedDownload, StoredPath, Tombstone, TombstoneLocation,
+    check_download_directory, expects_collection, find_mount_point, sanitize_path,
 };
 pub use error::{Error, ErrorKind};
 pub use event::{Event, EventQueue, IndexProgress};

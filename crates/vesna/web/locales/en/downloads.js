@@ -3,6 +3,9 @@ export const DOWNLOADS = {
   "downloads.noneHint": "Search for a recording, or paste a vesna: link into the search box.",
   "downloads.unfinished": "Unfinished: {count}",
   "downloads.completed": "Completed: {count}",
+  "downloads.cleared": "Taken off the list: {count}",
+  "downloads.showCleared": "Show files taken off the list",
+  "downloads.hideCleared": "Hide files taken off the list",
   "downloads.pauseAll": "Pause all",
   "downloads.resumeAll": "Resume all",
   "downloads.clear": "Clear list",
@@ -20,6 +23,7 @@ export const DOWNLOADS = {
   "downloads.retracted":
     "Retracted: the newest edition does not have this file. It is kept as {path}",
   "downloads.retractedCount": "retracted: {count}",
+  "downloads.omittedCount": "left out: {count}",
   "downloads.resolving": "Checking that this edition is still valid",
   "downloads.unchecked": "Not verified: Vesna could not yet check that this edition is valid",
   "downloads.superseded": "An old edition: its publisher has replaced it",
@@ -46,6 +50,8 @@ export const DOWNLOADS = {
   "downloads.deleteNoCopy": "Vesna has no other copy, so nobody will be able to get this from you.",
   "downloads.deleteAltered":
     "These files have changed since they were downloaded. Your changes will be deleted too:",
+  "downloads.deleteUnproven":
+    "These files may be your own and not downloads. They will be deleted too:",
   "downloads.deleteAbsent":
     "These files will stay, because their disk or folder is absent. Vesna will only forget them:",
   "downloads.deleteCopies":
@@ -58,6 +64,8 @@ export const DOWNLOADS = {
   "downloads.allCopies": "Remove these copies too",
   "downloads.allCopiesHint": "Your own files are not deleted; they are only no longer shared.",
   "downloads.missing": "The file was deleted, moved or changed. This entry will disappear soon.",
+  "downloads.missingCollection":
+    "None of its files is in {path}. If you renamed that folder, give it its old name again.",
   "downloads.presence.altered": "The file has changed since it was downloaded: {path}",
   "downloads.presence.disk_absent": "Its disk or folder is absent: {path}",
   "downloads.filter": "Filter by name",
@@ -96,8 +104,6 @@ export const DOWNLOADS = {
   "stall.source_unavailable": "The source no longer has this recording. Looking for another.",
   "stall.corrupt_data": "A source sent damaged data, which was discarded. Looking for another.",
 
-  "failure.name_conflict":
-    "“{path}” is not the file that the publisher signed under this name. Move or rename it, and try again.",
   "failure.unknown_member": "The collection has no file or folder “{path}”.",
   "failure.save_failed": "The file cannot be saved. Check the download folder in Settings.",
   "failure.unstable_disk": "The downloaded data keeps changing on disk. The disk may be failing.",
@@ -128,6 +134,8 @@ export const DOWNLOADS = {
   "error.output_path_requested": "Another download is being saved as “{path}”.",
   "error.output_path_exists": "“{path}” already exists.",
   "error.unknown_member": "The collection has no file or folder “{path}”.",
+  "error.retracted_file":
+    "A retracted file stays in the list until you delete it, or remove its collection.",
   "error.unknown_download": "This download is no longer in the list.",
   "error.file_not_held": "This recording is not on this computer.",
   "error.destination_exists": "“{path}” already exists and has other content.",

@@ -3,6 +3,9 @@ export const DOWNLOADS = {
   "downloads.noneHint": "Найдите запись или вставьте ссылку vesna: в строку поиска.",
   "downloads.unfinished": "Не завершено: {count}",
   "downloads.completed": "Завершено: {count}",
+  "downloads.cleared": "Убрано из списка: {count}",
+  "downloads.showCleared": "Показать файлы, убранные из списка",
+  "downloads.hideCleared": "Скрыть файлы, убранные из списка",
   "downloads.pauseAll": "Приостановить все",
   "downloads.resumeAll": "Продолжить все",
   "downloads.clear": "Очистить список",
@@ -20,6 +23,7 @@ export const DOWNLOADS = {
   "downloads.retracted":
     "Отозван: в последней редакции подборки этого файла нет. Он сохранён как {path}",
   "downloads.retractedCount": "отозвано: {count}",
+  "downloads.omittedCount": "пропущено: {count}",
   "downloads.resolving": "Проверяем, действительно ли ещё это издание",
   "downloads.unchecked": "Подпись не подтверждена: пока не удалось проверить это издание",
   "downloads.superseded": "Старая редакция: издатель заменил её",
@@ -49,6 +53,8 @@ export const DOWNLOADS = {
   "downloads.deleteNoCopy": "Других копий в Vesna нет, и получить это у вас будет нельзя.",
   "downloads.deleteAltered":
     "Эти файлы изменились после загрузки. Ваши изменения тоже будут удалены:",
+  "downloads.deleteUnproven":
+    "Возможно, это ваши собственные файлы, а не загрузки. Они тоже будут удалены:",
   "downloads.deleteAbsent":
     "Эти файлы останутся: их диск или папка недоступны. Vesna только забудет о них:",
   "downloads.deleteCopies":
@@ -63,6 +69,8 @@ export const DOWNLOADS = {
   "downloads.allCopiesHint":
     "Ваши собственные файлы не удаляются: они только перестанут раздаваться.",
   "downloads.missing": "Файл удалён, перемещён или изменён. Эта строка скоро исчезнет.",
+  "downloads.missingCollection":
+    "В папке {path} нет файлов этой подборки. Если вы переименовали папку, верните ей прежнее название.",
   "downloads.presence.altered": "Файл изменился после загрузки: {path}",
   "downloads.presence.disk_absent": "Диск или папка недоступны: {path}",
   "downloads.filter": "Найти в загрузках",
@@ -106,8 +114,6 @@ export const DOWNLOADS = {
   "stall.source_unavailable": "У источника больше нет этой записи. Ищем другой.",
   "stall.corrupt_data": "Источник прислал повреждённые данные, они отброшены. Ищем другой.",
 
-  "failure.name_conflict":
-    "«{path}» — не тот файл, который издатель подписал под этим именем. Переместите или переименуйте его и повторите попытку.",
   "failure.unknown_member": "В подборке нет файла или папки «{path}».",
   "failure.save_failed": "Не удаётся сохранить файл. Проверьте папку для загрузок в настройках.",
   "failure.unstable_disk": "Скачанные данные меняются на диске. Возможно, диск неисправен.",
@@ -136,6 +142,8 @@ export const DOWNLOADS = {
   "error.output_path_requested": "В «{path}» уже сохраняется другая загрузка.",
   "error.output_path_exists": "Файл «{path}» уже существует.",
   "error.unknown_member": "В подборке нет файла или папки «{path}».",
+  "error.retracted_file":
+    "Отозванный файл остаётся в списке, пока вы не удалите его или не уберёте всю подборку.",
   "error.unknown_download": "Этой загрузки уже нет в списке.",
   "error.file_not_held": "Этой записи нет на этом компьютере.",
   "error.destination_exists": "Файл «{path}» уже существует, и его содержимое другое.",
