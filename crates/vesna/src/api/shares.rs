@@ -10,7 +10,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use vesna_node::{
-    ErrorKind, LibraryPage, OmissionPage, OmissionReason, Share, ShareOptions, ShareRemoval,
+    LibraryPage, OmissionPage, OmissionReason, Share, ShareOptions, ShareRemoval,
 };
 
 use super::error::ApiError;
