@@ -28,7 +28,7 @@ fn deposit_waiting_file(publisher: &TestNode, custodian: &TestNode) -> String {
     hash
 }
 
-fn get_file_state(publisher: &TestNode, hash: &str) -> String {
+pub(crate) fn get_file_state(publisher: &TestNode, hash: &str) -> String {
     let files = publisher.query_json(&["deposit", "files"]);
     files.iter().find(|file| file["hash"] == hash).unwrap()["state"].as_str().unwrap().into()
 }
@@ -69,24 +69,51 @@ fn release_right_after_a_replacement_withholds_the_original() {
 }
 
 #[test]
-fn release_right_after_a_rename_releases_the_file() {
-    let [mut publisher, custodian] = start_line();
-    let hash = deposit_waiting_file(&publisher, &custodian);
-    // After a restart, no notification starts a directory walk concurrently with the rename.
-    publisher.stop_process();
-    publisher.run(&[]);
-    publisher.wait_for_indexing();
-    wait_for_deposit(&publisher, "complete", [0, 1, 1, 0]);
-    // After its `READ_INTERVAL`, the ledger reads the library at once, and so during the scan.
-    std::thread::sleep(std::time::Duration::from_secs(1));
-    fs::rename(publisher.resolve_path(FILE_PATH), publisher.resolve_path("radio/final.mp3"))
+fn moved_file_is_hidden_until_it_is_accepted_and_then_keeps_its_state() {
+    let [publisher, custodian, stranger] = &start_line();
+    let hash = release_two_files(publisher, custodian);
+    fs::copy(publisher.resolve_path(FILE_PATH), publisher.resolve_path("radio/Эфир final.mp3"))
         .unwrap();
+    fs::remove_file(publisher.resolve_path(FILE_PATH)).unwrap();
+    assert_eq!(get_confirmed_state(publisher, &hash), "withheld");
+    publisher.expect_success(&["share", "accept"]);
+    assert_eq!(get_confirmed_state(publisher, &hash), "released");
+    assert_eq!(search_names(stranger), ["Эфир final.mp3"]);
+}
+
+#[test]
+fn release_right_after_an_accepted_move_releases_the_file() {
+    let [publisher, custodian] = &start_line();
+    let hash = deposit_waiting_file(publisher, custodian);
+    publisher.write_file("radio/final.mp3", b"original");
+    fs::remove_file(publisher.resolve_path(FILE_PATH)).unwrap();
+    assert_eq!(get_confirmed_state(publisher, &hash), "withheld");
+    publisher.expect_success(&["share", "accept"]);
     publisher.expect_success(&["deposit", "release"]);
-    wait_until(|| {
-        let files = publisher.query_json(&["deposit", "files"]);
-        files.iter().any(|file| file["name"] == "final.mp3")
-    });
+    assert_eq!(get_confirmed_state(publisher, &hash), "released");
+}
+
+#[test]
+fn deleted_file_is_hidden_and_kept_unless_it_is_pinned() {
+    let [mut publisher, custodian, stranger] = start_line();
+    let hash = release_two_files(&publisher, &custodian);
+    fs::remove_file(publisher.resolve_path(FILE_PATH)).unwrap();
+    assert_eq!(get_confirmed_state(&publisher, &hash), "withheld");
+    assert_eq!(search_names(&stranger), [""; 0]);
+    assert_eq!(get_status(&custodian)["stored"][0]["file_count"], 2);
+
+    publisher.expect_failure(&["deposit", "pin", &"0".repeat(64)], "does not have this file");
+    publisher.expect_success(&["deposit", "pin", &hash]);
+    publisher.kill();
+    publisher.run(&[]);
     assert_eq!(get_confirmed_state(&publisher, &hash), "released");
+    assert!(publisher.expect_success(&["deposit", "files"]).contains("pinned"));
+    assert_eq!(search_names(&stranger), [FILE_NAME]);
+
+    publisher.expect_success(&["deposit", "unpin", &hash]);
+    assert_eq!(get_confirmed_state(&publisher, &hash), "withheld");
+    publisher.write_file(FILE_PATH, b"original");
+    wait_until(|| get_confirmed_state(&publisher, &hash) == "released");
 }
 
 #[test]
@@ -112,25 +139,25 @@ fn status_right_after_an_edit_shows_the_pending_withholding() {
 
 #[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "known issue: the deleted file is not withheld")]
-fn known_issue_deleted_file_stays_waiting_during_long_hashing() {
+fn deleted_file_is_withheld_during_long_hashing() {
     let [mut publisher, custodian] = start_line();
     let hash = deposit_waiting_file(&publisher, &custodian);
     publisher.stop_process();
-    // Hashing 1 TiB of sparse files outlasts the test. A start has no quiet period.
+    // Hashing 1 TiB of sparse files outlasts the test.
     for number in 0..16 {
         let file = File::create(publisher.resolve_path(format!("radio/{number}.wav"))).unwrap();
         file.set_len((1 << 36) - 1).unwrap();
     }
     fs::remove_file(publisher.resolve_path(FILE_PATH)).unwrap();
     publisher.run(&[]);
+    let mut acceptance = publisher.build_command(&["share", "accept"]).spawn().unwrap();
     wait_until(|| {
-        let files = publisher.query_json(&["deposit", "files"]);
-        files.iter().any(|file| file["hash"] == hash && file["is_missing"] == true)
+        get_file_state(&publisher, &hash) == "withheld"
+            && publisher.query_json(&["status"])[0]["is_indexing"] == true
     });
-    let state = get_file_state(&publisher, &hash);
-    assert_eq!(publisher.query_json(&["status"])[0]["is_indexing"], true);
-    assert_eq!(state, "withheld", "known issue: the deleted file is not withheld");
+    assert!(acceptance.try_wait().unwrap().is_none(), "the hashing has ended");
+    acceptance.kill().unwrap();
+    acceptance.wait().unwrap();
 }
 
 #[test]
@@ -144,8 +171,7 @@ fn replacement_that_is_renamed_during_its_quiet_period_withholds_the_original() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: the original counts as deleted")]
-fn known_issue_file_is_replaced_and_renamed_between_two_scans() {
+fn file_that_is_replaced_and_renamed_between_two_scans_is_withheld() {
     let [mut publisher, custodian] = start_line();
     let hash = release_two_files(&publisher, &custodian);
     publisher.stop_process();
@@ -153,8 +179,7 @@ fn known_issue_file_is_replaced_and_renamed_between_two_scans() {
     fs::rename(publisher.resolve_path(FILE_PATH), publisher.resolve_path("radio/cut.mp3")).unwrap();
     publisher.run(&[]);
     publisher.wait_for_indexing();
-    let state = get_confirmed_state(&publisher, &hash);
-    assert_eq!(state, "withheld", "known issue: the original counts as deleted");
+    assert_eq!(get_confirmed_state(&publisher, &hash), "withheld");
 }
 
 #[test]
@@ -194,42 +219,44 @@ fn wipe_deletes_the_partial_file_of_a_killed_recovery() {
 }
 
 #[test]
-fn stop_is_refused_while_an_offered_edition_names_a_withdrawn_file() {
+fn stop_serves_no_edition_that_names_a_withdrawn_file() {
     let [publisher, custodian] = &start_line();
     deposit_waiting_file(publisher, custodian);
     let create_edition = ["collection", "create", "radio", "--sign", "--title", "Серия"];
-    publisher.expect_success(&create_edition);
+    let link = publisher.query_json(&create_edition)[0]["stable_link"].take();
     wait_for_deposit(publisher, "complete", [0, 2, 1, 0]);
     fs::remove_file(publisher.resolve_path(FILE_PATH)).unwrap();
     wait_until(|| get_status(publisher)["own"]["missing"]["file_count"] == 1);
     publisher.expect_success(&["deposit", "withdraw", "--missing"]);
-    let output = publisher.build_command(&["deposit", "stop"]).output().unwrap();
-    let stderr = String::from_utf8(output.stderr).unwrap();
-    assert!(!output.status.success() && stderr.contains("that you took back"), "{stderr}");
-    publisher.expect_success(&create_edition);
     publisher.expect_success(&["deposit", "stop"]);
+    let listing = custodian.expect_success(&["collection", "show", link.as_str().unwrap()]);
+    assert!(listing.contains("Новости") && !listing.contains(FILE_NAME), "{listing}");
 }
 
 #[test]
-fn removal_of_a_deleted_path_withholds_its_deposited_file() {
+fn removal_of_a_deleted_path_withholds_its_pinned_file() {
     let [publisher, custodian, stranger] = &start_line();
     let hash = release_two_files(publisher, custodian);
+    publisher.expect_success(&["deposit", "pin", &hash]);
     fs::remove_file(publisher.resolve_path(FILE_PATH)).unwrap();
     wait_for_deposit(publisher, "complete", [0, 0, 2, 1]);
     publisher.expect_failure(&["share", "remove", "radio/mistyped.mp3"], "is not shared");
     publisher.expect_success(&["share", "remove", FILE_PATH]);
     assert_eq!(get_confirmed_state(publisher, &hash), "withheld");
     assert_eq!(search_names(stranger), [""; 0]);
+    assert_eq!(get_status(custodian)["stored"][0]["file_count"], 2, "the only copy is deleted");
+    publisher.expect_failure(&["deposit", "pin", &hash], "cannot be pinned");
 }
 
 #[test]
-fn removal_of_a_deleted_directory_withholds_its_deposited_file() {
+fn removal_of_a_deleted_directory_withholds_its_pinned_file() {
     let [publisher, custodian] = &start_line();
     publisher.write_file("radio/Новости.mp3", b"news");
     publisher.write_file("radio/Иванов/Эфир.mp3", b"original");
     publisher.expect_success(&["share", "add", "radio"]);
     start_deposit(publisher, custodian);
     wait_for_deposit(publisher, "complete", [0, 0, 2, 0]);
+    publisher.expect_success(&["deposit", "pin", &blake3::hash(b"original").to_hex()]);
     fs::remove_dir_all(publisher.resolve_path("radio/Иванов")).unwrap();
     wait_for_deposit(publisher, "complete", [0, 0, 2, 1]);
     publisher.expect_success(&["share", "remove", "radio/Иванов"]);
@@ -253,7 +280,8 @@ fn deletion_of_all_copies_withdraws_a_missing_deposited_file() {
     let hash = release_two_files(publisher, custodian);
     publisher.expect_success(&["get", &hash]);
     fs::remove_file(publisher.resolve_path(FILE_PATH)).unwrap();
-    wait_for_deposit(publisher, "complete", [0, 0, 2, 1]);
+    wait_for_deposit(publisher, "complete", [0, 0, 1, 1]);
     publisher.expect_success(&["download", "delete", "1", "--all-copies"]);
-    assert_eq!(get_status(publisher)["own"]["released"]["file_count"], 1);
+    wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
+    assert_eq!(get_status(custodian)["stored"][0]["file_count"], 1);
 }

@@ -3,8 +3,9 @@
 use std::fs;
 
 use crate::api::send_as_owner;
+use crate::backup::{export_to_new_home, import_and_run};
 use crate::deposit_withdrawals::{count_stored_files, restore_backup, wait_until_complete};
-use crate::deposits::{get_status, start_deposit, wait_for_deposit};
+use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
 use crate::harness::{TestNode, start_line, wait_until};
 
 /// Returns the state and the directory of the deposited file with `content`.
@@ -20,14 +21,15 @@ fn create_edition(publisher: &TestNode, directory: &str) -> String {
     publisher.query_json(&arguments)[0]["stable_link"].as_str().unwrap().to_owned()
 }
 
-/// Renames a directory, and waits until the deposit has the file `present` in `directory`.
+/// Renames and accepts a directory, and waits until the deposit has the file `present` in `directory`.
 fn rename_directory(publisher: &TestNode, old_path: &str, new_path: &str, directory: &str) {
     fs::rename(publisher.resolve_path(old_path), publisher.resolve_path(new_path)).unwrap();
+    publisher.expect_success(&["share", "accept"]);
     wait_until(|| get_description(publisher, "present")[1] == directory);
     wait_until_complete(publisher);
 }
 
-/// Releases two files in each of two directories, and deletes one file of each.
+/// Releases two files in each of two directories, and pins and deletes one file of each.
 fn deposit_missing_files(publisher: &TestNode, custodian: &TestNode) {
     let files =
         [("ivanov", "deleted"), ("ivanov", "present"), ("other", "older"), ("other", "newer")];
@@ -36,21 +38,21 @@ fn deposit_missing_files(publisher: &TestNode, custodian: &TestNode) {
     }
     start_deposit(publisher, custodian);
     wait_for_deposit(publisher, "complete", [0, 0, 4, 0]);
-    for path in ["radio/ivanov/Эфир deleted.mp3", "radio/other/Эфир older.mp3"] {
-        fs::remove_file(publisher.resolve_path(path)).unwrap();
+    for (directory, name) in [("ivanov", "deleted"), ("other", "older")] {
+        publisher.expect_success(&["deposit", "pin", &blake3::hash(name.as_bytes()).to_hex()]);
+        fs::remove_file(publisher.resolve_path(format!("radio/{directory}/Эфир {name}.mp3"))).unwrap();
     }
     wait_for_deposit(publisher, "complete", [0, 0, 4, 2]);
 }
 
-/// Restores a backup of `publisher`, and returns the path of its former share.
-fn restore_publisher(publisher: &mut TestNode) -> (tempfile::TempDir, String) {
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("radio");
+/// Restores a backup of `publisher` beside its share, and returns the path of that.
+fn restore_publisher(publisher: &mut TestNode) -> (TestNode, String) {
+    let path = publisher.resolve_path("radio").to_str().unwrap().to_owned();
     publisher.stop_process();
-    fs::rename(publisher.resolve_path("radio"), &path).unwrap();
-    publisher.run(&[]);
-    restore_backup(publisher);
-    (directory, path.to_str().unwrap().to_owned())
+    let mut restored = export_to_new_home(publisher);
+    import_and_run(&mut restored);
+    restored.expect_success(&["friend", "restore", "next"]);
+    (std::mem::replace(publisher, restored), path)
 }
 
 #[test]
@@ -75,30 +77,26 @@ fn removal_of_a_collection_deletes_the_edition_from_before_a_rename() {
 }
 
 #[test]
-#[should_panic(expected = "the missing file is served")]
-fn known_issue_removal_of_a_renamed_directory_skips_its_missing_file() {
-    let [publisher, custodian] = &start_line();
-    deposit_missing_files(publisher, custodian);
-    rename_directory(publisher, "radio/ivanov", "radio/misc", "misc");
-    publisher.expect_success(&["share", "remove", "radio/misc"]);
-    wait_until_complete(publisher);
-    assert_eq!(get_description(publisher, "deleted")[0], "withheld", "the missing file is served");
-}
+fn deleted_file_stays_hidden_whatever_happens_to_its_directory() {
+    let [mut publisher, custodian, stranger] = start_line();
+    for name in ["deleted", "present"] {
+        publisher.share_file(&format!("ivanov/Эфир {name}.mp3"), name.as_bytes());
+    }
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+    fs::remove_file(publisher.resolve_path("radio/ivanov/Эфир deleted.mp3")).unwrap();
+    rename_directory(&publisher, "radio/ivanov", "radio/misc", "misc");
+    assert_eq!(search_names(&stranger), ["Эфир present.mp3"]);
 
-#[test]
-#[should_panic(expected = "the directory name is served")]
-fn known_issue_renamed_share_shows_the_directory_name_of_its_missing_file() {
-    let [publisher, custodian] = &start_line();
-    deposit_missing_files(publisher, custodian);
     fs::rename(publisher.resolve_path("radio"), publisher.resolve_path("archive")).unwrap();
     publisher.expect_success(&["share", "add", "archive", "--no-directory-names"]);
-    wait_until(|| get_description(publisher, "present")[1].is_empty());
-    wait_until_complete(publisher);
-    assert_eq!(
-        get_description(publisher, "deleted"),
-        ["released", ""],
-        "the directory name is served"
-    );
+    wait_until_complete(&publisher);
+    assert_eq!(get_description(&publisher, "present"), ["released", ""]);
+    assert_eq!(get_description(&publisher, "deleted")[0], "withheld");
+
+    restore_backup(&mut publisher);
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 2]);
+    assert_eq!(search_names(&stranger), ["Эфир present.mp3"]);
 }
 
 #[test]
@@ -115,11 +113,10 @@ fn removal_of_a_moved_file_keeps_the_missing_files_of_its_former_directory() {
 }
 
 #[test]
-#[should_panic(expected = "the missing file is served")]
-fn known_issue_removal_after_a_restore_skips_the_missing_files_of_its_directory() {
+fn removal_after_a_restore_withholds_the_pinned_files_of_its_directory() {
     let [mut publisher, custodian] = start_line();
     deposit_missing_files(&publisher, &custodian);
-    let (_directory, path) = restore_publisher(&mut publisher);
+    let (_old_home, path) = restore_publisher(&mut publisher);
     wait_for_deposit(&publisher, "complete", [0, 0, 4, 4]);
     publisher.expect_success(&["share", "add", &path]);
     wait_for_deposit(&publisher, "complete", [0, 0, 4, 2]);
@@ -130,21 +127,16 @@ fn known_issue_removal_after_a_restore_skips_the_missing_files_of_its_directory(
 }
 
 #[test]
-#[should_panic(expected = "the directory name is served")]
-fn known_issue_restored_share_shows_the_directory_name_of_its_missing_file() {
+fn restored_share_that_hides_directory_names_withholds_its_pinned_file() {
     let [mut publisher, mut custodian] = start_line();
     deposit_missing_files(&publisher, &custodian);
     custodian.stop_process();
-    let (_directory, path) = restore_publisher(&mut publisher);
+    let (_old_home, path) = restore_publisher(&mut publisher);
     publisher.expect_success(&["share", "add", &path, "--no-directory-names"]);
-    wait_until(|| get_status(&publisher)["own"]["queued"]["file_count"] == 2);
     custodian.run(&[]);
-    wait_for_deposit(&publisher, "complete", [0, 0, 4, 2]);
-    assert_eq!(
-        get_description(&publisher, "deleted"),
-        ["released", ""],
-        "the directory name is served"
-    );
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 2]);
+    assert_eq!(get_description(&publisher, "present"), ["released", ""]);
+    assert_eq!(get_description(&publisher, "deleted")[0], "withheld");
 }
 
 /// Moves the file `present` to `directory` in the share, and deletes its former directory. The node
@@ -158,6 +150,7 @@ fn move_file_and_delete_directory(publisher: &mut TestNode, directory: &str) {
     fs::rename(old_directory.join(name), new_directory.join(name)).unwrap();
     fs::remove_dir(old_directory).unwrap();
     publisher.run(&[]);
+    publisher.expect_success(&["share", "accept"]);
     wait_until(|| get_description(publisher, "present")[1] == directory);
     wait_until_complete(publisher);
 }
@@ -190,7 +183,7 @@ fn commands_on_a_restored_share_keep_the_files_of_a_lost_share() {
     }
     start_deposit(&publisher, &custodian);
     wait_for_deposit(&publisher, "complete", [0, 0, 3, 0]);
-    let (_directory, path) = restore_publisher(&mut publisher);
+    let (_old_home, path) = restore_publisher(&mut publisher);
     publisher.expect_success(&["share", "add", &path]);
     wait_for_deposit(&publisher, "complete", [0, 0, 3, 1]);
     for arguments in
@@ -202,53 +195,24 @@ fn commands_on_a_restored_share_keep_the_files_of_a_lost_share() {
     }
 }
 
-/// Restores a publisher that has released three files, shares one of them again, and removes that share.
-fn remove_partly_restored_share(publisher: &mut TestNode, custodian: &TestNode, is_deleted: bool) {
+#[test]
+fn removal_after_a_restore_reaches_only_the_files_from_its_path() {
+    let [mut publisher, custodian] = start_line();
     for name in ["present", "older", "newer"] {
         publisher.share_file(&format!("Эфир {name}.mp3"), name.as_bytes());
     }
-    start_deposit(publisher, custodian);
-    wait_for_deposit(publisher, "complete", [0, 0, 3, 0]);
-    if is_deleted {
-        for path in ["radio/Эфир older.mp3", "radio/Эфир newer.mp3"] {
-            fs::remove_file(publisher.resolve_path(path)).unwrap();
-        }
-        wait_for_deposit(publisher, "complete", [0, 0, 3, 2]);
-    }
-    restore_backup(publisher);
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 0]);
+    let (_old_home, path) = restore_publisher(&mut publisher);
     publisher.share_file("Эфир present.mp3", b"present");
-    wait_for_deposit(publisher, "complete", [0, 0, 3, 2]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 2]);
     publisher.expect_success(&["share", "remove", "radio"]);
-    wait_until_complete(publisher);
-}
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 2]);
 
-#[test]
-fn removal_of_one_recovered_file_keeps_the_archive_served() {
-    let [mut publisher, custodian] = start_line();
-    remove_partly_restored_share(&mut publisher, &custodian, false);
-    assert_eq!(get_description(&publisher, "older")[0], "released");
-}
-
-#[test]
-#[should_panic(expected = "the missing file is served")]
-fn known_issue_removal_after_a_restore_skips_a_majority_of_missing_files() {
-    let [mut publisher, custodian] = start_line();
-    remove_partly_restored_share(&mut publisher, &custodian, true);
-    assert_eq!(get_description(&publisher, "older")[0], "withheld", "the missing file is served");
-}
-
-#[test]
-#[should_panic(expected = "the missing file is served")]
-fn known_issue_removal_skips_a_renamed_directory_that_has_only_missing_files() {
-    let [publisher, custodian] = &start_line();
-    deposit_missing_files(publisher, custodian);
-    fs::remove_file(publisher.resolve_path("radio/ivanov/Эфир present.mp3")).unwrap();
-    wait_for_deposit(publisher, "complete", [0, 0, 4, 3]);
-    fs::rename(publisher.resolve_path("radio/ivanov"), publisher.resolve_path("radio/misc"))
-        .unwrap();
-    publisher.expect_success(&["share", "remove", "radio/misc"]);
-    wait_until_complete(publisher);
-    assert_eq!(get_description(publisher, "deleted")[0], "withheld", "the missing file is served");
+    // No share has this path any more, and only the manifest knows it.
+    publisher.expect_success(&["share", "remove", &path]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 0, 2]);
+    assert_eq!(count_stored_files(&custodian), 2, "an only copy is deleted");
 }
 
 #[test]
@@ -312,9 +276,7 @@ fn catalog_that_names_a_file_withdrawn_before_its_release_is_withheld() {
     release_files();
     assert_eq!(get_status(publisher)["own"]["withheld"]["file_count"], 2);
 
-    // The name of a released file is public, and withholds nothing.
     publisher.expect_success(&["catalog", "remove", &hash]);
-    publisher.expect_success(&["share", "remove", "radio/public.mp3"]);
     release_files();
     assert_eq!(get_status(publisher)["own"]["withheld"]["file_count"], 0);
     assert!(is_name_in_shard(publisher, stranger, "later"));
@@ -378,8 +340,7 @@ fn stop_is_refused_while_a_catalog_is_withheld() {
 }
 
 #[test]
-#[should_panic(expected = "the name is released")]
-fn known_issue_catalog_names_a_file_deleted_before_its_release() {
+fn catalog_that_names_a_file_deleted_before_its_release_is_withheld() {
     let [publisher, custodian, stranger] = &start_line();
     deposit_waiting_catalog(publisher, custodian);
     fs::remove_file(publisher.resolve_path("radio/witness.mp3")).unwrap();

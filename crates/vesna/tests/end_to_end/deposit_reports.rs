@@ -38,38 +38,3 @@ fn status_and_release_name_the_hashes_that_withhold_a_catalog() {
     publisher.expect_success(&["catalog", "remove", &hashes[1]]);
     wait_until(|| get_removal_hashes(publisher, "status").is_empty());
 }
-
-/// The open copy extends the quiet period of a new file until the release has returned.
-#[cfg(target_os = "linux")]
-#[test]
-#[should_panic(expected = "known issue: the release skips the copied file")]
-fn known_issue_release_skips_a_file_that_was_just_copied_and_deleted() {
-    use std::fs::{self, File};
-    use std::io::Write;
-
-    use crate::deposits::get_status;
-
-    let [publisher, custodian] = &start_line();
-    publisher.share_file("public.mp3", b"public");
-    start_deposit(publisher, custodian);
-    wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
-    publisher.share_file("draft.mp3", b"episode");
-    wait_for_deposit(publisher, "complete", [0, 1, 1, 0]);
-    let mut copy = File::create(publisher.resolve_path("radio/final.mp3")).unwrap();
-    copy.write_all(b"episode").unwrap();
-    fs::remove_file(publisher.resolve_path("radio/draft.mp3")).unwrap();
-    wait_until(|| get_status(publisher)["own"]["withheld"]["file_count"] == 1);
-    if !publisher.build_command(&["deposit", "release"]).output().unwrap().status.success() {
-        return;
-    }
-    drop(copy);
-    publisher.expect_success(&["share", "add", "radio"]);
-    let get_copy_state = || {
-        let files = publisher.query_json(&["deposit", "files"]);
-        files.into_iter().find(|file| file["name"] == "final.mp3").map(|file| file["state"].clone())
-    };
-    wait_until(|| get_copy_state().is_some_and(|state| state == "waiting" || state == "released"));
-    wait_until_complete(publisher);
-    let state = get_copy_state().unwrap();
-    assert_eq!(state, "released", "known issue: the release skips the copied file");
-}

@@ -1,12 +1,13 @@
 //! A publisher, its custodian and a stranger, as users of the command line see them.
 
-use std::fs;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use serde_json::{Value, json};
 
 use crate::backup::{export_to_new_home, import_and_run};
 use crate::downloads::has_trace;
-use crate::harness::{TestNode, generate_content, start_line, wait_until};
+use crate::harness::{TestNode, WAIT_TIMEOUT, generate_content, start_line, wait_until};
 
 pub(crate) fn get_status(node: &TestNode) -> Value {
     node.query_json(&["deposit", "status"]).remove(0)
@@ -16,12 +17,17 @@ pub(crate) fn get_status(node: &TestNode) -> Value {
 /// queued, waiting, released and missing.
 #[track_caller]
 pub(crate) fn wait_for_deposit(publisher: &TestNode, state: &str, expected_counts: [u64; 4]) {
-    wait_until(|| {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    loop {
         let own = &get_status(publisher)["own"];
         let counts =
             ["queued", "waiting", "released", "missing"].map(|name| &own[name]["file_count"]);
-        own["state"] == state && json!(counts) == json!(expected_counts)
-    });
+        if own["state"] == state && json!(counts) == json!(expected_counts) {
+            return;
+        }
+        assert!(Instant::now() < deadline, "expected {state} and {expected_counts:?}: {own}");
+        thread::sleep(Duration::from_millis(20));
+    }
 }
 
 /// Makes `custodian`, which is the next in a line, store the library of `publisher`.
@@ -108,9 +114,9 @@ fn later_file_waits_for_its_release_and_only_a_withdrawal_removes_one() {
     publisher.expect_success(&["share", "add", "radio"]);
     wait_for_deposit(publisher, "complete", [0, 0, 3, 0]);
 
-    // The collection names the withdrawn file, and goes with it.
+    // The collection is replaced by one without the withdrawn file.
     publisher.expect_success(&["share", "remove", "radio/Эфир 1.mp3"]);
-    wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
+    wait_for_deposit(publisher, "complete", [0, 0, 2, 0]);
     assert_eq!(search_names(stranger), ["Эфир 2.mp3"]);
 
     publisher.expect_success(&["deposit", "stop"]);
@@ -120,8 +126,7 @@ fn later_file_waits_for_its_release_and_only_a_withdrawal_removes_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the withdrawal is refused")]
-fn known_issue_original_that_is_edited_after_a_stop_cannot_be_withdrawn() {
+fn original_that_is_edited_after_a_stop_can_be_recovered_and_withdrawn() {
     let [publisher, mut custodian] = start_line();
     let hash = publisher.share_file("Эфир.mp3", b"original with a name");
     start_deposit(&publisher, &custodian);
@@ -133,8 +138,9 @@ fn known_issue_original_that_is_edited_after_a_stop_cannot_be_withdrawn() {
     wait_until(|| {
         get_status(&publisher)["former_custodians_with_unknown_files"] == json!(["next"])
     });
-    let output = publisher.build_command(&["deposit", "withdraw", &hash]).output().unwrap();
-    assert!(output.status.success(), "known issue: the withdrawal is refused");
+    publisher.expect_success(&["deposit", "recover", &hash, "original.mp3"]);
+    assert_eq!(publisher.read_file("original.mp3"), b"original with a name");
+    publisher.expect_success(&["deposit", "withdraw", &hash]);
     wait_until(|| get_status(&custodian)["stored"] == json!([]));
 }
 
@@ -226,6 +232,67 @@ fn publisher_never_serves_whatever_its_custodian_does() {
     publisher.expect_success(&["entry", "remove", "next"]);
     publisher.expect_failure(&["deposit", "request", "next"], "not an entry");
     wait_for_deposit(publisher, "not_entry", [2, 0, 0, 0]);
+}
+
+#[test]
+fn declined_request_and_deleted_deposit_can_start_again() {
+    let [publisher, custodian] = &start_line();
+    publisher.share_file("Эфир.mp3", b"first");
+    custodian.expect_success(&["mirror", "quota", "1"]);
+    custodian.expect_failure(&["deposit", "decline", "previous"], "has not asked");
+    let ask_custodian = || {
+        publisher.expect_success(&["deposit", "request", "next"]);
+        wait_until(|| get_status(custodian)["requests"] == json!(["previous"]));
+    };
+    ask_custodian();
+    let status = custodian.query_json(&["deposit", "decline", "previous"]).remove(0);
+    assert_eq!((&status["requests"], &status["declined"]), (&json!([]), &json!(["previous"])));
+    wait_for_deposit(publisher, "declined", [1, 0, 0, 0]);
+
+    let accept = ["deposit", "accept", "previous", "--quota-gb", "0.5"];
+    ask_custodian();
+    let id = custodian.query_json(&accept)[0]["stored"][0]["id"].as_str().unwrap().to_owned();
+    wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
+    for is_asked_again in [true, false] {
+        custodian.expect_success(&["deposit", "delete", &id]);
+        wait_for_deposit(publisher, "deleted", [1, 0, 0, 0]);
+        assert_eq!(get_status(custodian)["requests"], json!([]));
+        if is_asked_again {
+            ask_custodian();
+        }
+        custodian.expect_success(&accept);
+        wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
+    }
+}
+
+#[test]
+fn deposit_without_its_directory_is_off_until_that_returns_or_is_replaced() {
+    let [publisher, mut custodian, stranger] = start_line();
+    publisher.share_file("Эфир 1.mp3", b"first");
+    publisher.share_file("Эфир 2.mp3", b"second");
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+    let [path, disk_path] = ["data/deposits", "disk"].map(|name| custodian.resolve_path(name));
+    let remove_disk = |custodian: &mut TestNode| {
+        custodian.stop_process();
+        fs::rename(&path, &disk_path).unwrap();
+        custodian.run(&[]);
+        wait_until(|| get_status(&publisher)["own"]["state"] == "disk_error");
+    };
+    remove_disk(&mut custodian);
+    assert!(custodian.expect_success(&["deposit", "status"]).contains("its disk is absent"));
+    assert_eq!(custodian.query_json(&["status"])[0]["unavailable_deposit_count"], 1);
+    assert!(!path.exists());
+    publisher.expect_success(&["share", "remove", "radio/Эфир 2.mp3"]);
+    fs::rename(&disk_path, &path).unwrap();
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    assert_eq!(get_status(&custodian)["stored"][0]["file_count"], 1);
+
+    remove_disk(&mut custodian);
+    custodian.expect_success(&["deposit", "accept", "previous", "--quota-gb", "0.5"]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    stranger.wait_for_friends();
+    assert_eq!(search_names(&stranger), ["Эфир 1.mp3"]);
 }
 
 #[test]

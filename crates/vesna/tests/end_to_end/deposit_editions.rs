@@ -1,0 +1,131 @@
+//! A programme that a custodian serves, through withdrawals and corrections.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::deposit_commands::get_file_state;
+use crate::deposit_withdrawals::{count_stored_files, wait_until_complete};
+use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
+use crate::harness::{TestNode, start_line, wait_until};
+
+const CREATE_EDITION: [&str; 6] = ["collection", "create", "radio", "--sign", "--title", "Серия"];
+
+/// Releases three episodes and their signed collection, and returns its stable link.
+fn release_programme(publisher: &TestNode, custodian: &TestNode) -> String {
+    for number in 1..=3 {
+        publisher.share_file(&format!("Эфир {number}.mp3"), &[number]);
+    }
+    let link = publisher.query_json(&CREATE_EDITION)[0]["stable_link"].as_str().unwrap().to_owned();
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 4, 0]);
+    link
+}
+
+/// Returns the numbers of the episodes that `listener` finds under `link`.
+fn list_episodes(listener: &TestNode, link: &str) -> Vec<u8> {
+    let listing = listener.expect_success(&["collection", "show", link]);
+    (1..=9).filter(|number| listing.contains(&format!("Эфир {number}.mp3"))).collect()
+}
+
+fn release_files(publisher: &TestNode) {
+    wait_until_complete(publisher);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_until(|| get_status(publisher)["own"]["waiting"]["file_count"] == 0);
+    wait_until_complete(publisher);
+}
+
+#[test]
+fn withdrawal_keeps_the_programme_online_and_releases_no_waiting_episode() {
+    let [publisher, custodian, listener] = &start_line();
+    let link = release_programme(publisher, custodian);
+    publisher.write_file("radio/Эфир 4.mp3", &[4]);
+    publisher.expect_success(&CREATE_EDITION);
+    wait_for_deposit(publisher, "complete", [0, 2, 4, 0]);
+
+    publisher.expect_success(&["share", "remove", "radio/Эфир 2.mp3"]);
+    wait_for_deposit(publisher, "complete", [0, 2, 3, 0]);
+    assert_eq!(list_episodes(listener, &link), [1, 3]);
+    assert_eq!(search_names(listener), ["Эфир 1.mp3", "Эфир 3.mp3"]);
+
+    release_files(publisher);
+    assert_eq!(list_episodes(listener, &link), [1, 3, 4]);
+    wait_until(|| count_stored_files(custodian) == 4);
+}
+
+#[test]
+fn withdrawal_survives_a_kill_while_the_custodian_is_offline() {
+    let [mut publisher, mut custodian, listener] = start_line();
+    let link = release_programme(&publisher, &custodian);
+    custodian.stop_process();
+    publisher.expect_success(&["share", "remove", "radio/Эфир 2.mp3"]);
+    publisher.kill();
+    publisher.run(&[]);
+    custodian.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 0]);
+    assert_eq!(count_stored_files(&custodian), 3);
+    listener.wait_for_friends();
+    assert_eq!(list_episodes(&listener, &link), [1, 3]);
+}
+
+#[test]
+fn deleted_episode_is_no_longer_served_and_leaves_the_next_edition() {
+    let [publisher, custodian, listener] = &start_line();
+    let link = release_programme(publisher, custodian);
+    fs::remove_file(publisher.resolve_path("radio/Эфир 2.mp3")).unwrap();
+    publisher.expect_success(&CREATE_EDITION);
+    wait_for_deposit(publisher, "complete", [0, 1, 3, 1]);
+    assert_eq!(search_names(listener), ["Эфир 1.mp3", "Эфир 3.mp3"]);
+    assert_eq!(list_episodes(listener, &link), [1, 2, 3]);
+    release_files(publisher);
+    assert_eq!(list_episodes(listener, &link), [1, 3]);
+}
+
+#[test]
+fn removal_of_a_deleted_original_takes_its_name_out_of_the_released_edition() {
+    let [publisher, custodian, listener] = &start_line();
+    let link = release_programme(publisher, custodian);
+    fs::remove_file(publisher.resolve_path("radio/Эфир 2.mp3")).unwrap();
+    wait_for_deposit(publisher, "complete", [0, 0, 3, 1]);
+    publisher.expect_success(&["share", "remove", "radio/Эфир 2.mp3"]);
+    wait_until_complete(publisher);
+    assert_eq!(list_episodes(listener, &link), [1, 3]);
+}
+
+#[test]
+fn release_right_after_a_change_of_the_catalog_releases_its_newest_edition() {
+    let [publisher, custodian] = &start_line();
+    let hashes = [1, 2].map(|number| publisher.share_file(&format!("{number}.mp3"), &[number]));
+    publisher.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
+    publisher.expect_success(&["catalog", "add", &hashes[0]]);
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 4, 0]);
+    publisher.expect_success(&["catalog", "add", &hashes[1]]);
+    publisher.expect_success(&["catalog", "remove", &hashes[0]]);
+    publisher.expect_success(&["deposit", "release"]);
+    let edition: Value = publisher.query_json(&["catalog", "list"])[0]["hash"].take();
+    wait_until(|| get_file_state(publisher, edition.as_str().unwrap()) == "released");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn correction_takes_no_slot_of_the_daily_count() {
+    let [publisher, mut custodian, listener] = start_line();
+    let link = release_programme(&publisher, &custodian);
+    publisher.expect_success(&["deposit", "schedule", "--daily", "18:00", "--count", "1"]);
+    publisher.write_file("radio/Эфир 2.mp3", b"corrected");
+    publisher.write_file("radio/Эфир 4.mp3", &[4]);
+    publisher.expect_success(&CREATE_EDITION);
+    publisher.write_file("radio/Эфир 5.mp3", &[5]);
+    publisher.expect_success(&CREATE_EDITION);
+    wait_for_deposit(&publisher, "complete", [0, 5, 3, 1]);
+
+    custodian.stop_process();
+    custodian.set_clock_offset(1);
+    custodian.run(&[]);
+    // The custodian delays an overdue release by 30 s.
+    std::thread::sleep(std::time::Duration::from_secs(30));
+    wait_for_deposit(&publisher, "complete", [0, 2, 5, 1]);
+    assert_eq!(list_episodes(&listener, &link), [1, 2, 3, 4]);
+    assert_eq!(get_file_state(&publisher, &blake3::hash(b"corrected").to_hex()), "released");
+}
