@@ -41,6 +41,7 @@ pub fn import(directory: &DataDirectory) -> Result<(), Error> {
         changes.put(IMPORTED, &(), &());
         directory.commit(changes)?;
     }
+    library::convert_index(directory);
     iter_old_names().try_for_each(|name| directory.erase_old_file(name))
 }
 

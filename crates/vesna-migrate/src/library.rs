@@ -11,11 +11,11 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use vesna_store::library_state::{
     ENTRIES, EXCLUSIONS, Entry, EntryPath, Exclusion, Fingerprint, FingerprintKey, KEY, SHARES,
-    ShareRule, UNNAMED_DIRECTORIES, WITHDRAWN_PATHS,
+    ShareRule, UNNAMED_DIRECTORIES, WITHDRAWN_PATHS, write_scan_cache,
 };
 use vesna_store::{Changeset, DataDirectory, DocumentFormat, Error};
 
-use crate::old::index::{Index, IndexEntry};
+use crate::old::index::{self, Index, IndexEntry};
 use crate::old::restrictions::{self, CONTENT_TAG, DecisionId, Restrictions, Verdict};
 
 const SHARES_NAME: &str = "shares";
@@ -113,6 +113,19 @@ pub(crate) fn import(directory: &DataDirectory, changes: &mut Changeset) -> Resu
     library.import_entries(&index, changes);
     library.exclusions.write_rows(changes);
     Ok(())
+}
+
+/// Converts an index of version 1 or 2 into the scan's cache, once no module needs it any more.
+/// After a failure, the files are hashed again.
+pub(crate) fn convert_index(directory: &DataDirectory) {
+    if index::read_version(directory.path()).is_some_and(|version| version < 3) {
+        let entries = Index::read(directory).entries.into_iter();
+        let files = (entries.filter(|(_, entry)| !entry.is_withheld))
+            .map(|(path, entry)| (path, entry.hash, entry.stamp.size, entry.stamp.modified_ns));
+        if let Err(error) = write_scan_cache(directory, files) {
+            tracing::warn!(cause = %error.kind(), "cannot convert the library index");
+        }
+    }
 }
 
 /// Returns the rows for the member `library.restrictions` of an old backup, or `None` if that is

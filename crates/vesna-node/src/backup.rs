@@ -121,6 +121,10 @@ impl OpenedBackup {
         let damaged = |_| vesna_store::Error::Damaged { path: path.to_owned() };
         let mut backup: Backup = serde_json::from_slice(&json).map_err(damaged)?;
         if let Some(restrictions) = &backup.library.restrictions {
+            // A restore wipes first, so it must not find this out later.
+            if vesna_migrate::import_backup_exclusions(restrictions).is_none() {
+                return Err(vesna_store::Error::Damaged { path: path.to_owned() }.into());
+            }
             backup.downloads = vesna_migrate::read_backup_downloads(restrictions);
         }
         Ok(Self(backup))
@@ -189,6 +193,10 @@ impl OpenedBackup {
         directory.commit(changes)?;
         if !has_all_downloads {
             directory.mark_unrecorded_downloads()?;
+        }
+        if let Some(restrictions) = &library.restrictions {
+            let damaged = || vesna_store::Error::Damaged { path: directory.path().to_owned() };
+            directory.commit(vesna_migrate::import_backup_exclusions(restrictions).ok_or_else(damaged)?)?;
         }
         library.restore(directory)?;
         directory.save(IDENTITY, &identity)?;

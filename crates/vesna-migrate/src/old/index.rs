@@ -31,9 +31,6 @@ pub(crate) struct Stamp {
 pub(crate) struct IndexEntry {
     pub(crate) hash: ContentHash,
     pub(crate) stamp: Stamp,
-    pub(crate) tags: Option<Box<Tags>>,
-    pub(crate) description_version: u16,
-    pub(crate) directory_depth: u16,
     /// From version 3 on: whether the user had to accept the file before it was offered.
     pub(crate) needs_review: bool,
     /// Up to version 2: present for a download that the user has not added to the library.
@@ -85,9 +82,9 @@ struct Description {
     path: OsString,
     hash: [u8; 32],
     stamp: Stamp,
-    tags: Option<Box<Tags>>,
-    description_version: u16,
-    directory_depth: u16,
+    _tags: Option<Box<Tags>>,
+    _description_version: u16,
+    _directory_depth: u16,
 }
 
 /// Returns the version of the index in `data_directory`, and reads only its header.
@@ -145,7 +142,7 @@ impl EntryV1 {
         let Self { path, hash, stamp: (size, modified_ns, file_id, device), download_name, .. } = self;
         let stamp = Stamp { size, modified_ns, file_id, device, changed_ns: 0 };
         let description =
-            Description { path, hash, stamp, tags: None, description_version: 0, directory_depth: 0 };
+            Description { path, hash, stamp, _tags: None, _description_version: 0, _directory_depth: 0 };
         let (path, entry) = description.into_entry();
         (path, IndexEntry { offered_until_unix_s: download_name.map(|_| 0), ..entry })
     }
@@ -156,9 +153,6 @@ impl Description {
         let entry = IndexEntry {
             hash: ContentHash(self.hash),
             stamp: self.stamp,
-            tags: self.tags,
-            description_version: self.description_version,
-            directory_depth: self.directory_depth,
             needs_review: false,
             offered_until_unix_s: None,
             is_withheld: false,

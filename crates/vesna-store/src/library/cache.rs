@@ -119,6 +119,19 @@ pub(super) fn describe_path(
     FileInfo { hash, name, directory: directories.join("/"), size, tags: Tags::default() }
 }
 
+/// Replaces the cache of the stopped node in `directory` by `files`: the path, the hash, the size
+/// and the modification time, in nanoseconds, of each. A scan samples them instead of hashing them.
+pub fn write_scan_cache(
+    directory: &DataDirectory,
+    files: impl Iterator<Item = (OsString, ContentHash, u64, u64)>,
+) -> io::Result<()> {
+    let records = files.map(|(path, hash, size, modified_ns)| {
+        let file = ScannedFile::new(path.into(), hash, Stamp::from_version(size, modified_ns));
+        Record::Insert(file, Vec::new())
+    });
+    Log::new(directory.clone(), INDEX, Format::INDEX.build_header().into(), None).rewrite(records)
+}
+
 pub(super) struct ScanCache {
     directory: DataDirectory,
     log: Mutex<Log>,

@@ -42,6 +42,11 @@ impl Stamp {
         Self { size: metadata.len(), modified_ns, file_id, device, changed_ns }
     }
 
+    /// Returns a stamp of which only [`Self::version`] is known.
+    pub(crate) fn from_version(size: u64, modified_ns: u64) -> Self {
+        Self { size, modified_ns, file_id: 0, device: 0, changed_ns: 0 }
+    }
+
     /// Returns the stamp of `path`, if that is a regular file.
     pub(crate) fn read(path: &Path) -> Option<Self> {
         fs::symlink_metadata(path).ok().filter(Metadata::is_file).as_ref().map(Self::new)

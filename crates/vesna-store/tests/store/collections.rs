@@ -187,8 +187,7 @@ fn collection_returns_with_its_disk_and_leaves_no_name_when_it_is_removed() {
     let fixture = share_series();
     let own = create_collection(&fixture, false).unwrap();
     let mut fixture =
-        fixture.restart(|root| fs::rename(root.join("share"), root.join("disk")).unwrap());
-    fixture.wait_for_share(&fixture.get_path("share"));
+        fixture.restart_and_scan(|root| fs::rename(root.join("share"), root.join("disk")).unwrap());
     assert_eq!(fixture.library().list_collections()[0].state, CollectionState::Suspended);
     fixture.rename("disk", "share");
     fixture.index_share("share");

@@ -182,7 +182,7 @@ fn node_with_only_its_identity_and_shares_indexes_again() {
             .map(|name| data.join(name));
         assert_eq!(list_files(&data), expected);
     });
-    assert_eq!(fixture.wait_for_share(&fixture.get_path("share")).hashed_bytes, LARGE_SIZE as u64);
+    fixture.wait_until(|fixture| !fixture.store.is_indexing());
     assert_eq!(fixture.serve(&recording), Ok(()));
 }
 
