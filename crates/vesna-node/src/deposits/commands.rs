@@ -94,10 +94,15 @@ impl DepositWorker {
         if confirmed_hashes.is_some_and(|confirmed| hashes.iter().any(|hash| !confirmed.contains(hash))) {
             return Err(DepositError::MissingFilesChanged.into());
         }
+        let is_saved = self.store.withdraw_deleted_members(&hashes)?;
+        self.read_library();
         let depositor = &mut self.deposits.depositor;
         let removal_result = self.store.delete_deposited_files(depositor, &hashes, false);
         let result = depositor.abandon_lost_list(&mut self.store).and(removal_result);
-        result.or(Err(DepositError::WithdrawalNotSaved.into()))
+        if !is_saved || result.is_err() {
+            return Err(DepositError::WithdrawalNotSaved.into());
+        }
+        Ok(())
     }
 
     /// Counts the deposited files from `path` and below of which the library has no entries.

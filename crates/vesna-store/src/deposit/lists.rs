@@ -14,7 +14,7 @@ use vesna_proto::{ContentHash, FileInfo};
 
 use super::tables::{RETAINED_LISTS, RetainedList};
 use super::{DepositStore, Location};
-use crate::library::{DepositList, ListState};
+use crate::library::{DepositList, EntryState, ListState};
 use crate::{Announcement, Changeset, DataDirectory, EditionKind, Error};
 
 #[derive(Default)]
@@ -216,6 +216,21 @@ impl DepositStore {
             self.lists.retained.retain(|hash, _| !unneeded.contains(hash));
             self.retain_shards();
         }
+    }
+
+    /// Withdraws the deleted files among `hashes` that a collection names, so that the library signs
+    /// that again without them. Returns whether that is saved.
+    pub fn withdraw_deleted_members(&self, hashes: &[ContentHash]) -> Result<bool, Error> {
+        let library = &self.sources.library;
+        let members: HashSet<_> =
+            self.lists.current.values().flat_map(|list| &list.members).collect();
+        let mut is_saved = true;
+        for hash in hashes.iter().filter(|hash| members.contains(hash)) {
+            if library.find_entry(hash).is_some_and(|entry| entry.state == EntryState::Missing) {
+                is_saved &= library.withdraw_content(hash)?.is_saved;
+            }
+        }
+        Ok(is_saved)
     }
 
     /// Has the custodian delete the unreleased editions of the catalog `title` that the library has

@@ -16,7 +16,7 @@ use vesna::api::Endpoint;
 use self::ports::PortAllocator;
 
 /// Bounds a hung test. It is far above what any step takes on a loaded machine.
-pub(crate) pub(crate) const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A home directory with a data directory in it, and perhaps a running node.
 pub(crate) struct TestNode {
