@@ -43,6 +43,7 @@ mod rules;
 mod scan;
 mod scanner;
 mod schedule;
+mod search_index;
 mod serving;
 mod shares;
 pub(crate) mod stamp;
@@ -58,18 +59,19 @@ mod watcher;
 mod withdrawal;
 mod writers;
 
+use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 pub use self::acceptance::Acceptance;
 pub use self::backup::LibraryBackup;
-use self::cache::{Record, ScanCache};
+use self::cache::{Record, ScanCache, ScannedFile};
 use self::collections::Collections;
 pub(crate) use self::collections::is_successor;
 pub use self::collections::{CollectionCause, CollectionState, Follow, OwnCollection};
@@ -105,6 +107,9 @@ use crate::event::EventQueue;
 use crate::lru::Lru;
 use crate::{DataDirectory, Error, Event};
 
+/// The time after which a writer of the file table lets its readers in.
+const MAX_LOCK_DURATION: Duration = Duration::from_millis(1);
+
 /// A node's shares. Any thread may call any method, but a command waits for the disk.
 pub struct Library {
     directory: DataDirectory,
@@ -131,7 +136,7 @@ pub struct Library {
     previewed_files: Mutex<Arc<PreviewedFiles>>,
     download_lookup: RwLock<Option<Weak<dyn DownloadLookup>>>,
     /// The cached files outside the shares, until [`Self::start_indexer`].
-    unclaimed_files: Mutex<std::collections::HashMap<Arc<OsStr>, cache::ScannedFile>>,
+    unclaimed_files: Mutex<HashMap<Arc<OsStr>, ScannedFile>>,
     share_downloads: AtomicBool,
     clock: RwLock<fn() -> SystemTime>,
 }
@@ -146,23 +151,21 @@ impl Library {
         let mut table = FileTable::new(Rules::load(&directory)?);
         directory.visit_rows(state::EXCLUSIONS, |key, value| table.load_exclusion(key, value))?;
         table.known_paths.extend(directory.load_rows(state::KNOWN_PATHS)?);
-        let mut unclaimed_files = std::collections::HashMap::new();
-        let cache = ScanCache::load(&directory, |record| {
-            match record {
-                Record::Insert(file, _) if table.rules().find_share(file.path()).is_none() => {
-                    unclaimed_files.insert(file.path.clone(), file);
-                }
-                Record::Insert(file, terms) => table.insert_scanned_file(file, terms, |_| {}),
-                Record::Remove(path) => {
-                    unclaimed_files.remove(&path);
-                    table.update_slot(&path, |facts| facts.scanned = None);
-                }
-            }
-            table.take_unsaved_records();
-        });
         directory.visit_rows(state::ENTRIES, |path, entry| {
             table.update_slot(&path.0.as_os_str().into(), |facts| facts.entry = Some(entry));
         })?;
+        let mut unclaimed_files = HashMap::new();
+        let cache = ScanCache::load(&directory, |record| match record {
+            Record::Insert(file, _) if table.rules().find_share(file.path()).is_none() => {
+                unclaimed_files.insert(file.path.clone(), file);
+            }
+            Record::Insert(file, terms) => table.load_scanned_file(file, terms),
+            Record::Remove(path) => {
+                unclaimed_files.remove(&path);
+                table.update_slot(&path, |facts| facts.scanned = None);
+                table.take_unsaved_records();
+            }
+        });
         Ok(Arc::new(Self {
             collections: Collections::load(&directory)?,
             pruned_revision: AtomicU64::new(0),
@@ -193,11 +196,9 @@ impl Library {
         let unclaimed_files = std::mem::take(&mut *self.unclaimed_files.lock());
         self.update_table(unclaimed_files, |table, (path, file)| {
             if table.find_by_path(&path).is_some_and(|slot| slot.facts.scanned.is_none()) {
-                table.insert_scanned_file(file, Vec::new(), |_| {});
+                table.load_scanned_file(file, Vec::new());
             }
         });
-        // The log has those files already.
-        self.table.write().take_unsaved_records();
         let bodies: [(&str, fn(&Self)); 2] =
             [("scan", Self::run_scanner), ("index", Self::run_hasher)];
         for (name, run) in bodies {
@@ -221,6 +222,9 @@ impl Library {
         for thread in threads {
             let _ = thread.join();
         }
+        // A name that the user has withdrawn, deleted or retagged must not outlast a quick shutdown.
+        self.request_purge();
+        self.collect_garbage();
     }
 
     /// Returns whether held files are offered by hash.
@@ -291,7 +295,14 @@ impl Library {
                 return;
             }
             let mut table = self.table.write();
-            batch.into_iter().for_each(|item| update(&mut table, item));
+            let mut locked_at = Instant::now();
+            for item in batch {
+                if locked_at.elapsed() >= MAX_LOCK_DURATION {
+                    RwLockWriteGuard::bump(&mut table);
+                    locked_at = Instant::now();
+                }
+                update(&mut table, item);
+            }
             RwLockWriteGuard::unlock_fair(table);
         }
     }

@@ -15,7 +15,7 @@ use vesna_proto::{ContentHash, FileInfo, Tags, terms};
 use super::log::{Extent, Log, MAX_BATCH_LEN, read_batches};
 use super::stamp::Stamp;
 use super::state::Entry;
-use super::{Library, tags};
+use super::{Library, Offer, tags};
 use crate::DataDirectory;
 use crate::directory::{Format, HEADER_LEN, TREE_DIRECTORY, list_content_files};
 use crate::tree_file::TreeFile;
@@ -37,7 +37,7 @@ pub(super) struct ScannedFile {
     pub(super) tags: Option<Box<Tags>>,
     /// The [`DESCRIPTION_VERSION`] of the tags and the terms, or 0 if they were not derived.
     pub(super) description_version: u16,
-    /// How many of the directories above the file have contributed to its terms.
+    /// How many of the directories above the file are in its description and its terms.
     pub(super) directory_depth: u16,
     /// Whether its metadata is flagged, or was not read.
     pub(super) needs_review: bool,
@@ -46,7 +46,7 @@ pub(super) struct ScannedFile {
 /// A record of the cache's log.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Record {
-    /// The terms are stored because extracting them would dominate the time to start.
+    /// The terms of an offered file are stored, because extracting them would dominate the time to start.
     Insert(ScannedFile, Vec<NonZeroU32>),
     Remove(Arc<OsStr>),
 }
@@ -77,11 +77,9 @@ impl ScannedFile {
         self.description_version == DESCRIPTION_VERSION
     }
 
-    /// Returns whether this is the content of `entry`, with the terms that `entry` allows.
+    /// Returns whether this is the content of `entry`, and its tags were read.
     pub(super) fn describes(&self, entry: &Entry) -> bool {
-        self.hash() == entry.hash
-            && self.has_current_tags()
-            && self.directory_depth == entry.directory_depth
+        self.hash() == entry.hash && self.has_current_tags()
     }
 
     /// Returns the description under which the file is offered by name.
@@ -91,9 +89,6 @@ impl ScannedFile {
     }
 
     pub(super) fn extract_terms(&self) -> Vec<NonZeroU32> {
-        if !self.has_current_tags() {
-            return Vec::new();
-        }
         terms::extract_file_terms(&self.to_file_info()).into_iter().map(|term| term.0).collect()
     }
 
@@ -195,9 +190,9 @@ impl Library {
         if !log.is_rewrite_due(self.table.read().scanned_count(), erases_names) {
             return Ok(());
         }
-        let files = self.iter_slots(None, |slot| slot.facts.scanned.clone());
-        log.rewrite(files.map(|file| {
-            let terms = file.extract_terms();
+        let files = self.iter_slots(None, |slot| Some((slot.facts.scanned.clone()?, slot.status.offer)));
+        log.rewrite(files.map(|(file, offer)| {
+            let terms = if offer == Offer::ByName { file.extract_terms() } else { Vec::new() };
             Record::Insert(file, terms)
         }))
     }

@@ -22,7 +22,7 @@ use super::path_key::PathKey;
 use super::rules::{Coverage, Rules};
 use super::state::{Exclusion, KnownPath};
 use super::status::{Observation, Offer, PathFacts, Status, compute_status};
-use super::term_index::{FileId, TermIndex};
+use super::search_index::{SearchIndex, SlotId};
 
 /// The most changes that [`FileTable::list_changes`] can return.
 const MAX_CHANGE_COUNT: usize = 4096;
@@ -43,7 +43,6 @@ impl Totals {
     }
 }
 
-#[derive(Clone)]
 pub(super) struct Slot {
     pub(super) path: Arc<OsStr>,
     pub(super) facts: PathFacts,
@@ -95,19 +94,15 @@ impl Counts {
     }
 }
 
-/// The slots, and the indexes that refer to them by [`FileId`].
-#[derive(Default)]
-struct Slots {
-    by_id: Vec<Option<Slot>>,
-    by_path: BTreeMap<PathKey, FileId>,
-    /// Keyed by a prefix of the locator. Copies of a file have the same one.
-    by_locator: BTreeSet<(u64, FileId)>,
-    by_term: TermIndex,
-}
-
 #[derive(Default)]
 pub(super) struct FileTable {
-    slots: Slots,
+    /// By [`SlotId`].
+    slots: Vec<Option<Box<Slot>>>,
+    free_ids: Vec<SlotId>,
+    by_path: BTreeMap<PathKey, SlotId>,
+    /// Keyed by a prefix of the locator. Copies of a file have the same one.
+    by_locator: BTreeSet<(u64, SlotId)>,
+    search_index: SearchIndex,
     omissions: BTreeSet<(OmissionReason, PathKey)>,
     rules: Arc<Rules>,
     exclusions: BTreeMap<Fingerprint, Exclusion>,
@@ -143,97 +138,114 @@ impl FileTable {
     /// Applies `change` to the slot at `path`, which is created and removed as needed. `change` may
     /// remove the scanned file, but only [`Self::insert_scanned_file`] sets one.
     pub(super) fn update_slot(&mut self, path: &Arc<OsStr>, change: impl FnOnce(&mut PathFacts)) {
-        self.replace_slot(path, None, change);
+        self.change_slot(path, None, change);
     }
 
-    /// Sets the scanned file of a slot and its `terms`, and applies `change` to the slot.
-    pub(super) fn insert_scanned_file(
-        &mut self,
-        mut file: ScannedFile,
-        terms: Vec<NonZeroU32>,
-        change: impl FnOnce(&mut PathFacts),
-    ) {
-        if let Some(slot) = self.find_by_path(&file.path) {
-            file.path = slot.path.clone();
-        }
-        let (path, record_terms) = (file.path.clone(), terms.clone());
-        self.unsaved_records.push(Record::Insert(file.clone(), record_terms));
-        self.replace_slot(&path, Some(terms), |facts| {
-            facts.scanned = Some(file);
-            change(facts);
-        });
+    /// Sets the scanned file of a slot, and applies `change` to the slot.
+    pub(super) fn insert_scanned_file(&mut self, file: ScannedFile, change: impl FnOnce(&mut PathFacts)) {
+        self.change_slot(&file.path.clone(), Some((file, Vec::new())), change);
     }
 
-    /// With `new_terms`, the slot gets a new identifier, since the term index only appends.
-    fn replace_slot(
+    /// Sets a scanned file from the cache's log, with the `terms` that it had if it was offered.
+    pub(super) fn load_scanned_file(&mut self, file: ScannedFile, terms: Vec<NonZeroU32>) {
+        self.change_slot(&file.path.clone(), Some((file, terms)), |_| {});
+        self.unsaved_records.pop();
+    }
+
+    fn change_slot(
         &mut self,
         path: &Arc<OsStr>,
-        new_terms: Option<Vec<NonZeroU32>>,
+        new_file: Option<(ScannedFile, Vec<NonZeroU32>)>,
         change: impl FnOnce(&mut PathFacts),
     ) {
-        let old_id = self.slots.by_path.get(&PathKey(path.clone())).copied();
-        let old_slot = old_id.and_then(|id| self.slots.by_id[id as usize].take());
-        let mut slot = old_slot.unwrap_or_else(|| Slot {
+        let (id, mut slot) = self.take_slot(path);
+        self.count_slot(&slot, -1);
+        let (old_entry, old_status, old_hashes) = (slot.facts.entry, slot.status, slot.list_hashes());
+        let old_content = slot.facts.scanned.as_ref().map(|file| (file.hash(), file.stamp));
+
+        let mut is_file_new = new_file.is_some();
+        let mut terms = Vec::new();
+        if let Some((file, cached_terms)) = new_file {
+            slot.facts.scanned = Some(ScannedFile { path: slot.path.clone(), ..file });
+            terms = cached_terms;
+        }
+        change(&mut slot.facts);
+        if let Some((entry, file)) = slot.facts.entry.zip(slot.facts.scanned.as_mut())
+            && file.directory_depth != entry.directory_depth
+        {
+            file.directory_depth = entry.directory_depth;
+            is_file_new = true;
+            terms.clear();
+        }
+        let (coverage, share) = self.rules.classify_path(slot.path());
+        slot.share_id = share.map(|share| share.id);
+        let is_needed = discard_obsolete_facts(&mut slot.facts, coverage);
+        slot.status = Status::default();
+        if is_needed {
+            slot.status = compute_status(&slot.facts, coverage, |hash| self.find_exclusion(hash));
+        }
+        self.count_slot(&slot, 1);
+
+        let is_offered = slot.status.offer == Offer::ByName;
+        if !is_offered {
+            self.search_index.remove(id);
+        }
+        match &slot.facts.scanned {
+            Some(file) if is_file_new || (is_offered && old_status.offer != Offer::ByName) => {
+                if is_offered {
+                    if terms.is_empty() {
+                        terms = file.extract_terms();
+                    }
+                    self.search_index.insert(id, &terms);
+                }
+                self.unsaved_records.push(Record::Insert(file.clone(), terms));
+            }
+            None if old_content.is_some() => self.unsaved_records.push(Record::Remove(slot.path.clone())),
+            _ => {}
+        }
+        if let Some((hash, stamp)) = old_content
+            && stamp.has_stored_tree()
+            && slot.facts.scanned.as_ref().map(ScannedFile::hash) != Some(hash)
+        {
+            self.dropped_hashes.push(hash);
+        }
+        if slot.status != old_status || slot.facts.entry != old_entry || is_file_new {
+            self.record_change(&slot, old_status, old_entry.map(|entry| entry.hash));
+        }
+        self.update_locators(id, &old_hashes, &slot.list_hashes());
+        if is_needed {
+            self.slots[id as usize] = Some(slot);
+        } else {
+            self.by_path.remove(&PathKey(slot.path));
+            self.free_ids.push(id);
+        }
+    }
+
+    /// Moves the slot at `path` out of `slots`, or allocates an empty one.
+    fn take_slot(&mut self, path: &Arc<OsStr>) -> (SlotId, Box<Slot>) {
+        let id = *self.by_path.entry(PathKey(path.clone())).or_insert_with(|| {
+            self.free_ids.pop().unwrap_or_else(|| {
+                self.slots.push(None);
+                self.slots.len() as SlotId - 1
+            })
+        });
+        let create_slot = || Slot {
             path: path.clone(),
             facts: PathFacts::default(),
             status: Status::default(),
             scan_number: 0,
             share_id: None,
-        });
-        self.count_slot(&slot, -1);
-        let (old_entry, old_status, old_hashes) =
-            (slot.facts.entry, slot.status, slot.list_hashes());
-        let old_content = slot.facts.scanned.as_ref().map(|file| (file.hash(), file.stamp));
-
-        change(&mut slot.facts);
-        let (coverage, share) = self.rules.classify_path(slot.path());
-        slot.share_id = share.map(|share| share.id);
-        let is_needed = discard_obsolete_facts(&mut slot.facts, coverage);
-        slot.status = compute_status(&slot.facts, coverage, |hash| self.find_exclusion(hash));
-        if !is_needed {
-            slot.status = Status::default();
-        }
-        self.count_slot(&slot, 1);
-
-        let new_hash = slot.facts.scanned.as_ref().map(ScannedFile::hash);
-        if new_hash.is_none() && (old_content.is_some() || new_terms.is_some()) {
-            self.unsaved_records.push(Record::Remove(slot.path.clone()));
-        }
-        if let Some((hash, stamp)) = old_content
-            && stamp.has_stored_tree()
-            && new_hash != Some(hash)
-        {
-            self.dropped_hashes.push(hash);
-        }
-        if slot.status != old_status || slot.facts.entry != old_entry || new_terms.is_some() {
-            self.record_change(&slot, old_status, old_entry.map(|entry| entry.hash));
-        }
-
-        let id = match old_id {
-            Some(id) if new_terms.is_none() => id,
-            _ => self.slots.by_id.len() as FileId,
         };
-        let key = PathKey(slot.path.clone());
-        if is_needed && old_id == Some(id) && old_hashes == slot.list_hashes() {
-            self.slots.by_id[id as usize] = Some(slot);
-            return;
+        (id, self.slots[id as usize].take().unwrap_or_else(|| Box::new(create_slot())))
+    }
+
+    fn update_locators(&mut self, id: SlotId, old_hashes: &[ContentHash], hashes: &[ContentHash]) {
+        for hash in old_hashes.iter().filter(|hash| !hashes.contains(hash)) {
+            self.by_locator.remove(&(get_prefix(&hash.to_locator()), id));
         }
-        for (hash, old_id) in old_hashes.iter().filter_map(|hash| Some((hash, old_id?))) {
-            self.slots.by_locator.remove(&(get_prefix(&hash.to_locator()), old_id));
+        for hash in hashes.iter().filter(|hash| !old_hashes.contains(hash)) {
+            self.by_locator.insert((get_prefix(&hash.to_locator()), id));
         }
-        if !is_needed {
-            self.slots.by_path.remove(&key);
-            return;
-        }
-        for hash in slot.list_hashes() {
-            self.slots.by_locator.insert((get_prefix(&hash.to_locator()), id));
-        }
-        if old_id != Some(id) {
-            self.slots.by_path.insert(key, id);
-            self.slots.by_term.insert(id, new_terms.into_iter().flatten().map(Term));
-            self.slots.by_id.push(None);
-        }
-        self.slots.by_id[id as usize] = Some(slot);
     }
 
     fn count_slot(&mut self, slot: &Slot, sign: i64) {
@@ -285,8 +297,8 @@ impl FileTable {
 
     /// Notes that the scan with `scan_number` has found `path`.
     pub(super) fn mark_found(&mut self, path: &Arc<OsStr>, scan_number: u32) {
-        if let Some(&id) = self.slots.by_path.get(&PathKey(path.clone()))
-            && let Some(slot) = &mut self.slots.by_id[id as usize]
+        if let Some(&id) = self.by_path.get(&PathKey(path.clone()))
+            && let Some(slot) = &mut self.slots[id as usize]
         {
             slot.scan_number = scan_number;
         }
@@ -342,29 +354,12 @@ impl FileTable {
         std::mem::take(&mut self.dropped_hashes)
     }
 
-    /// Frees the identifiers of removed slots if they are the majority. Readers go on meanwhile,
-    /// since it works on a copy.
+    /// Compacts the search index if that is due. Readers go on meanwhile, since it works on a copy.
     pub(super) fn compact(table: &RwLock<Self>) {
         let table = table.upgradable_read();
-        let old = &table.slots;
-        if old.by_id.len() <= 2 * old.by_path.len() {
-            return;
+        if let Some(mut index) = table.search_index.compact() {
+            std::mem::swap(&mut RwLockUpgradableReadGuard::upgrade(table).search_index, &mut index);
         }
-        let mut ids = 0..;
-        let new_ids: Vec<Option<FileId>> =
-            old.by_id.iter().map(|slot| slot.as_ref().and_then(|_| ids.next())).collect();
-        let mut slots = Slots {
-            by_id: old.by_id.iter().filter(|slot| slot.is_some()).cloned().collect(),
-            by_path: (old.by_path.iter())
-                .filter_map(|(path, &id)| Some((path.clone(), new_ids[id as usize]?)))
-                .collect(),
-            by_locator: (old.by_locator.iter())
-                .filter_map(|&(prefix, id)| Some((prefix, new_ids[id as usize]?)))
-                .collect(),
-            by_term: old.by_term.clone(),
-        };
-        slots.by_term.renumber(&new_ids);
-        std::mem::swap(&mut RwLockUpgradableReadGuard::upgrade(table).slots, &mut slots);
     }
 
     pub(super) fn rules(&self) -> &Arc<Rules> {
@@ -391,12 +386,12 @@ impl FileTable {
         self.revision
     }
 
-    fn get_slot(&self, id: FileId) -> Option<&Slot> {
-        self.slots.by_id.get(id as usize)?.as_ref()
+    fn get_slot(&self, id: SlotId) -> Option<&Slot> {
+        self.slots.get(id as usize)?.as_deref()
     }
 
     pub(super) fn find_by_path(&self, path: &OsStr) -> Option<&Slot> {
-        self.get_slot(*self.slots.by_path.get(&path.into())?)
+        self.get_slot(*self.by_path.get(&path.into())?)
     }
 
     /// Returns the slots whose entries or scanned files have `locator`.
@@ -412,7 +407,7 @@ impl FileTable {
 
     fn find_by_prefix(&self, locator: &Locator) -> impl Iterator<Item = &Slot> + use<'_> {
         let prefix = get_prefix(locator);
-        let ids = self.slots.by_locator.range((prefix, 0)..=(prefix, FileId::MAX));
+        let ids = self.by_locator.range((prefix, 0)..=(prefix, SlotId::MAX));
         ids.filter_map(|&(_, id)| self.get_slot(id))
     }
 
@@ -432,22 +427,20 @@ impl FileTable {
         terms: &[Term],
         seed: u64,
     ) -> impl Iterator<Item = &ScannedFile> {
-        let ids = self.slots.by_term.find_files(terms, self.slots.by_id.len() as FileId, seed);
-        (ids.filter_map(|id| self.get_slot(id)))
-            .filter(|slot| slot.status.offer == Offer::ByName)
-            .filter_map(|slot| slot.facts.scanned.as_ref())
+        let ids = self.search_index.find_slots(terms, seed);
+        ids.filter_map(|id| self.get_slot(id)?.facts.scanned.as_ref())
     }
 
-    /// Returns whether the file at `path` has all of `terms`, of which there is at least one.
+    /// Returns whether the offered file at `path` has all of `terms`, of which there is at least one.
     pub(super) fn has_terms(&self, path: &Arc<OsStr>, terms: &[Term]) -> bool {
-        let Some(&id) = self.slots.by_path.get(&PathKey(path.clone())) else { return false };
-        !terms.is_empty() && terms.iter().all(|&term| self.slots.by_term.contains(term, id))
+        let id = self.by_path.get(&PathKey(path.clone()));
+        id.is_some_and(|&id| self.search_index.has_terms(id, terms))
     }
 
     /// Returns the slots whose paths follow `path`, in the order of their paths.
     pub(super) fn iter_after(&self, path: &Arc<OsStr>) -> impl Iterator<Item = &Slot> + use<'_> {
         let range = (Bound::Excluded(PathKey(path.clone())), Bound::Unbounded);
-        self.slots.by_path.range(range).filter_map(|(_, &id)| self.get_slot(id))
+        self.by_path.range(range).filter_map(|(_, &id)| self.get_slot(id))
     }
 
     /// Returns the omissions from `start` on, by reason and then by path.

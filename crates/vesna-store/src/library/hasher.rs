@@ -72,12 +72,9 @@ impl Library {
             self.read_files(unread_paths, &Progress::new(&|_| {}));
             self.accept_automatically(paths);
         }
-        // A name that the user has withdrawn, deleted or retagged must not outlast a quick shutdown.
-        self.is_purge_requested.store(true, Ordering::Relaxed);
-        self.collect_garbage();
     }
 
-    fn collect_garbage(&self) {
+    pub(super) fn collect_garbage(&self) {
         if self.schedule.has_command(|_| true) && !self.schedule.is_stopping() {
             return;
         }

@@ -4,7 +4,6 @@ use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, Read};
-use std::num::NonZeroU32;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
@@ -81,14 +80,12 @@ struct Job {
     stamp: Stamp,
     entry: Option<Entry>,
     is_shared: bool,
-    directory_depth: u16,
     /// The cached file, if the size and the times say that its content is the same.
     previous: Option<ScannedFile>,
 }
 
 struct JobResult {
     file: ScannedFile,
-    terms: Vec<NonZeroU32>,
     is_download: bool,
 }
 
@@ -147,7 +144,6 @@ impl Library {
             stamp,
             entry,
             is_shared: table.rules().find_share(slot.path()).is_some(),
-            directory_depth: table.rules().get_directory_depth(slot.path()),
             previous: previous.cloned(),
         })
     }
@@ -205,7 +201,7 @@ impl Library {
                 return;
             }
             match result {
-                Ok(result) => table.insert_scanned_file(result.file, result.terms, |facts| {
+                Ok(result) => table.insert_scanned_file(result.file, |facts| {
                     facts.observation = Observation::Current;
                     facts.is_download = result.is_download;
                 }),
@@ -253,9 +249,8 @@ impl Library {
             file.needs_review = disclosures.iter().any(Disclosure::needs_review);
             file.description_version = DESCRIPTION_VERSION;
         }
-        file.directory_depth = entry.map_or(job.directory_depth, |entry| entry.directory_depth);
         job.check_stamp(&content)?;
-        Ok(JobResult { terms: file.extract_terms(), file, is_download })
+        Ok(JobResult { file, is_download })
     }
 
     fn hash_and_store_tree(

@@ -95,8 +95,7 @@ impl Library {
             stamp,
             ..cached.unwrap_or_else(|| ScannedFile::new(path.as_os_str().into(), hash, stamp))
         };
-        let terms = file.extract_terms();
-        table.insert_scanned_file(file, terms, |facts| {
+        table.insert_scanned_file(file, |facts| {
             facts.held = Some(Box::new(HeldFile { hash, offered_until_unix_s }));
             facts.is_download = true;
             facts.observation = Observation::Current;

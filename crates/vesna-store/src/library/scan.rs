@@ -357,7 +357,7 @@ impl Scan<'_> {
                 && let Some(old) = self.vanished_files.remove(&unread.stamp.state())
             {
                 let file = ScannedFile::new(path.clone(), old.hash(), old.stamp);
-                table.insert_scanned_file(file, Vec::new(), |_| {});
+                table.insert_scanned_file(file, |_| {});
             }
         });
     }

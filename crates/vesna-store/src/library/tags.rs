@@ -79,7 +79,12 @@ pub(crate) fn read_metadata(
     path: &Path,
     searches_audio: bool,
 ) -> (Option<Box<Tags>>, Vec<Disclosure>) {
-    let raw_tags = read_raw_tags(file, path);
+    let mut raw_tags = read_raw_tags(file, path);
+    if let Some(raw_tags) = &mut raw_tags
+        && let Some(duration_s) = containers::read_mpeg_duration(file)
+    {
+        raw_tags.duration_s = duration_s;
+    }
     let tags = raw_tags.as_ref().and_then(|raw_tags| decode_tags(file, raw_tags));
     let disclosures =
         disclosures::read_disclosures(file, path, raw_tags, tags.as_deref(), searches_audio);

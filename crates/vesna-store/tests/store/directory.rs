@@ -178,7 +178,7 @@ fn node_with_only_its_identity_and_shares_indexes_again() {
     let mut fixture = fixture.restart(|root| {
         let data = root.join("data");
         discard_volatile_state(&data).unwrap();
-        let expected = ["identity.vesna", "restrictions.vesna", "shares.vesna", "vesna.lock"]
+        let expected = ["identity.vesna", "state.vesna", "vesna.lock"]
             .map(|name| data.join(name));
         assert_eq!(list_files(&data), expected);
     });

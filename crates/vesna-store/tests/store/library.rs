@@ -145,7 +145,7 @@ fn file_that_crashes_the_tag_parser_is_shared_without_tags() {
     let content = [b"OpusHead\x01\0\0\0\x80\x3e\0\0\0\0\0", &b"OpusTags\0\0\0\0\0\0\0\0"[..]];
     let mut fixture = Fixture::new();
     fs::write(fixture.get_path("share/a.opus"), content.map(build_page).concat()).unwrap();
-    fixture.index_share("share");
+    fixture.index_share("share/a.opus");
     assert_eq!(fixture.search("opus"), ["a.opus"]);
 }
 

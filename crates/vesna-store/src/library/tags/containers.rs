@@ -4,6 +4,7 @@
 //! A downloaded file is a stranger's, so no length in it decides an allocation or a loop's end.
 
 mod id3;
+mod mpeg;
 mod offsets;
 mod streams;
 mod vorbis;
@@ -18,6 +19,7 @@ pub(super) use self::id3::{
     read_id3v1_tag,
 };
 use self::offsets::{find_ape_start, read_array};
+pub(super) use self::mpeg::read_mpeg_duration;
 pub(super) use self::streams::list_extra_streams;
 pub(super) use self::vorbis::read_vorbis_comments;
 use super::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED};
