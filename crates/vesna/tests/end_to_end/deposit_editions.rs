@@ -54,6 +54,17 @@ fn withdrawal_keeps_the_programme_online_and_releases_no_waiting_episode() {
 }
 
 #[test]
+fn withdrawal_keeps_an_incomplete_programme_online() {
+    let [publisher, custodian, listener] = &start_line();
+    let link = release_programme(publisher, custodian);
+    fs::remove_file(publisher.resolve_path("radio/Эфир 1.mp3")).unwrap();
+    wait_for_deposit(publisher, "complete", [0, 0, 3, 1]);
+    publisher.expect_success(&["share", "remove", "radio/Эфир 2.mp3"]);
+    wait_for_deposit(publisher, "complete", [0, 0, 2, 1]);
+    assert_eq!(list_episodes(listener, &link), [1, 3]);
+}
+
+#[test]
 fn withdrawal_survives_a_kill_while_the_custodian_is_offline() {
     let [mut publisher, mut custodian, listener] = start_line();
     let link = release_programme(&publisher, &custodian);

@@ -19,15 +19,19 @@ export const DEPOSITS = {
   "deposit.details": "Details",
   "deposit.custodian": "Custodian: {name}.",
   "deposit.former": "{name} deletes your earlier deposit when you are both online.",
-  "deposit.formerUnknown": "{name} keeps files of your earlier deposit that your library lacks, and sends them to nobody. Save or withdraw them under Deposited files.",
-  "deposit.formerRemoved": "A friend whom you have removed keeps your earlier deposit until you are friends again.",
-  "deposit.outdated": "{name} must upgrade Vesna. Until then, no recording or withdrawal passes between you.",
+  "deposit.formerUnknown":
+    "{name} keeps files of your earlier deposit that your library lacks, and sends them to nobody. Save or withdraw them under Deposited files.",
+  "deposit.formerRemoved":
+    "A friend whom you have removed keeps your earlier deposit until you are friends again.",
+  "deposit.outdated":
+    "{name} must upgrade Vesna. Until then, no recording or withdrawal passes between you.",
 
   "deposit.state.not_entry":
     "Your custodian is no longer a confirmed entry friend, and gets no new recordings. Choose who sends them.",
   "deposit.state.offline":
     "Your custodian is offline. If that lasts, choose another; your own computer does not take over.",
-  "deposit.state.outdated": "Your custodian must upgrade Vesna. Until then it sends what it has, also what you withdraw.",
+  "deposit.state.outdated":
+    "Your custodian must upgrade Vesna. Until then it sends what it has, also what you withdraw.",
   "deposit.state.unanswered": "Your custodian has not answered yet.",
   "deposit.state.sending":
     "Your recordings are on their way, slowly, so that they do not fill your line.",
@@ -55,8 +59,10 @@ export const DEPOSITS = {
   "deposit.pendingChanges": "Not yet withheld or renamed by the custodian: {count}",
   "deposit.missing": "Gone from your library, but not withdrawn: {count} ({size})",
   "deposit.withheld": "Kept by the custodian and sent to nobody: {count} ({size})",
-  "deposit.refused": "Withdrawn earlier, and not sent until you share each file by name: {count} ({size})",
-  "deposit.catalogBlocked": "Your catalog waits, because it lists a missing or withdrawn file. Run the command vesna catalog remove {hash}.",
+  "deposit.refused":
+    "Withdrawn earlier, and not sent until you share each file by name: {count} ({size})",
+  "deposit.catalogBlocked":
+    "Your catalog waits, because it lists a missing or withdrawn file. Run the command vesna catalog remove {hash}.",
   "deposit.listLost":
     "The list of your deposited files is lost. The custodian restores it when it is online and has its disk.",
   "deposit.withdrawalNotice":
@@ -70,7 +76,8 @@ export const DEPOSITS = {
   "deposit.file.missing": "gone from your library",
   "deposit.file.pinned": "pinned",
   "deposit.file.pin": "Pin",
-  "deposit.file.pinText": "The custodian sends this file even while it is gone from your library. Deleting or editing your copy will not take it back.",
+  "deposit.file.pinText":
+    "The custodian sends this file even while it is gone from your library. Deleting or editing your copy will not take it back.",
   "deposit.file.unpin": "Unpin",
   "deposit.file.recover": "Save a copy",
   "deposit.file.withdraw": "Withdraw",
@@ -96,7 +103,8 @@ export const DEPOSITS = {
 
   "custody.title": "Stored for friends",
   "custody.alert": "A friend asks you to store and send their recordings.",
-  "custody.offAlert": "A friend’s recordings are not sent: their disk is absent, or yours cannot be written.",
+  "custody.offAlert":
+    "A friend’s recordings are not sent: their disk is absent, or yours cannot be written.",
   "custody.request": "{name} asks you to store and send their recordings",
   "custody.accept": "Consider the request",
   "custody.decline": "Decline",
@@ -107,10 +115,12 @@ export const DEPOSITS = {
   "custody.quotaHint": "A part of your mirror’s space. Lowering it deletes nothing.",
   "custody.unnamed": "Deposit {id}, whose owner has not connected",
   "custody.usage": "Files: {count}, in {used} of {quota}",
-  "custody.off": "Their disk is absent, or the data directory cannot be written. If that disk is lost, confirm the space again, and your friend sends the recordings anew.",
+  "custody.off":
+    "Their disk is absent, or the data directory cannot be written. If that disk is lost, confirm the space again, and your friend sends the recordings anew.",
   "custody.paused": "Nothing more is released until your friend has upgraded Vesna and connected.",
   "custody.resume": "Release without waiting",
-  "custody.resumeText": "The waiting recordings are released on their schedule, also any that your friend has withdrawn since your upgrade.",
+  "custody.resumeText":
+    "The waiting recordings are released on their schedule, also any that your friend has withdrawn since your upgrade.",
   "custody.change": "Change the space",
   "custody.delete": "Delete the recordings",
   "custody.deleteText":
@@ -127,11 +137,16 @@ export const DEPOSITS = {
     "The list of your deposited files is lost, so your custodian might delete their only copies. Wait until the custodian connects and has its disk, or withdraw the missing files first.",
   "error.deposit_has_withheld_edition":
     "Your node would publish “{name}”, which names a file that you took back. Make that collection again, or remove it. If it is a catalog, remove that file from it.",
-  "error.release_needs_scan": "Nothing was released: your shares are still being scanned, so a deleted file might be released. Try again later.",
-  "error.deposit_needs_scan": "Nothing was withdrawn: your shares are still being scanned, so it is unknown which files are gone. Try again later.",
-  "error.deposit_has_withdrawn_file": "Your node would publish a file that you have withdrawn ({hash}). Withdraw it again, or share it by name.",
-  "error.file_excluded": "This file is withdrawn, or shows a directory name that you have hidden, so it cannot be pinned.",
-  "error.withdrawal_needs_upgrade": "The withdrawal is saved, but {name} runs an older Vesna and still sends your recordings. Ask that friend to upgrade, or to delete them.",
+  "error.release_needs_scan":
+    "Nothing was released: your shares are still being scanned, so a deleted file might be released. Try again later.",
+  "error.deposit_needs_scan":
+    "Nothing was withdrawn: your shares are still being scanned, so it is unknown which files are gone. Try again later.",
+  "error.deposit_has_withdrawn_file":
+    "Your node would publish a file that you have withdrawn ({hash}). Withdraw it again, or share it by name.",
+  "error.file_excluded":
+    "This file is withdrawn, or shows a directory name that you have hidden, so it cannot be pinned.",
+  "error.withdrawal_needs_upgrade":
+    "The withdrawal is saved, but {name} runs an older Vesna and still sends your recordings. Ask that friend to upgrade, or to delete them.",
   "error.deposit_has_missing_edition":
     "Only your custodian has a released edition whose successor still waits. Change the custodian after that release, or give the edition up with the command vesna deposit withdraw {hash}.",
   "error.missing_files_changed":

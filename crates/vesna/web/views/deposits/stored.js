@@ -102,7 +102,12 @@ function createDepositRow({ id, friend }) {
       }),
     ),
   ];
-  const lines = [createElement("p", { className: "row-title" }, title), usage, offNotice, pausedNotice];
+  const lines = [
+    createElement("p", { className: "row-title" }, title),
+    usage,
+    offNotice,
+    pausedNotice,
+  ];
   return {
     element: createRowElement(undefined, lines, actions),
     update({ file_count: count, used_bytes, quota_bytes, is_available, is_paused }) {
