@@ -205,8 +205,9 @@ impl Downloads {
     ///
     /// One that waits for a holder searches at once. A finished collection fetches all that it lacks.
     pub fn resume_requests(&mut self, now: Time, ids: &[u64]) -> Result<(), RequestError> {
-        let resumed_ids =
-            self.list_file_ids(ids, |entry| entry.state != DownloadState::Completed && !self.is_cleared(entry))?;
+        let resumed_ids = self.list_file_ids(ids, |entry| {
+            entry.state != DownloadState::Completed && !self.is_cleared(entry)
+        })?;
         let entries = ids.iter().filter_map(|&id| self.entries.get(id));
         let finished =
             entries.filter(|entry| entry.state.is_finished() && entry.get_collection().is_some());

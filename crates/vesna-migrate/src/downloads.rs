@@ -65,7 +65,8 @@ impl<'a> Sources<'a> {
         index: &'a Index,
         requests: &'a OldRequests,
     ) -> Self {
-        let requests_by_id = requests.requests.iter().map(|request| (request.id, request)).collect();
+        let requests_by_id =
+            requests.requests.iter().map(|request| (request.id, request)).collect();
         let requests_by_path = (requests.requests.iter())
             .filter_map(|request| Some((&*request.file.as_ref()?.path, request)))
             .collect();
@@ -81,7 +82,9 @@ impl<'a> Sources<'a> {
         }
         // Releases before 0.2.0 had no such records.
         for (path, request) in &self.requests_by_path {
-            if let Some(file) = request.file.as_ref().filter(|_| canonical_paths.insert(resolve_path(path))) {
+            if let Some(file) =
+                request.file.as_ref().filter(|_| canonical_paths.insert(resolve_path(path)))
+            {
                 let entry = self.index.entries.get(resolve_path(path).as_os_str());
                 // A file in their library may be the user's original.
                 let is_own = self.index.version < 3
@@ -124,11 +127,16 @@ impl<'a> Sources<'a> {
         // A record has only a keyed hash of its content.
         let entry = self.index.entries.get(old_path);
         let request = self.requests_by_path.get(&*path);
-        let mut hashes = request.map(|request| request.hash).into_iter().chain(entry.map(|entry| entry.hash));
+        let mut hashes =
+            request.map(|request| request.hash).into_iter().chain(entry.map(|entry| entry.hash));
         let Some(hash) = hashes.find(|hash| self.hash_content(hash) == old.content) else {
             if origin != DownloadOrigin::Found {
                 let location = self.locate_record(old_path, old, origin, created_ns);
-                inventory.tombstones.push(self.create_tombstone(old.content, old.size, Some(location)));
+                inventory.tombstones.push(self.create_tombstone(
+                    old.content,
+                    old.size,
+                    Some(location),
+                ));
             }
             return;
         };
@@ -139,27 +147,40 @@ impl<'a> Sources<'a> {
         record.canonical_path = Some(self.relocate_path(old_path)).filter(|other| *other != path);
         record.verified_stat = entry.and_then(|entry| self.find_verified_stat(entry, old.origin));
         if !path.exists() {
-            record.mount_point = record.mount_point.or_else(|| find_absent_mount_point(&path, old.device));
+            record.mount_point =
+                record.mount_point.or_else(|| find_absent_mount_point(&path, old.device));
         }
         inventory.files.push(InventoryFile { path, record });
     }
 
     /// Returns the record of `file`, with what its request says about its directories.
-    fn create_file(&self, file: SavedFile, hash: ContentHash, origin: DownloadOrigin) -> InventoryFile {
+    fn create_file(
+        &self,
+        file: SavedFile,
+        hash: ContentHash,
+        origin: DownloadOrigin,
+    ) -> InventoryFile {
         let SavedFile { path, size, directory_count } = file;
         let request = self.requests_by_path.get(&*path).copied();
-        let collection = request.and_then(|request| self.requests_by_id.get(&request.member_of?.id));
+        let collection =
+            request.and_then(|request| self.requests_by_id.get(&request.member_of?.id));
         let top_request = collection.copied().or(request);
         let (canonical_path, is_created) = (resolve_path(&path), origin == DownloadOrigin::Created);
-        let modified_ns = fs::metadata(&path).and_then(|data| data.modified()).map_or(0, convert_to_nanos);
+        let modified_ns =
+            fs::metadata(&path).and_then(|data| data.modified()).map_or(0, convert_to_nanos);
         let record = DownloadRecord {
             hash,
             size,
             origin,
             directory_count,
             // A collection always got a vacant directory.
-            created_directory_count: if is_created && collection.is_some() { directory_count } else { 0 },
-            is_output_created: is_created && top_request.is_some_and(|top| top.output_path.is_none()),
+            created_directory_count: if is_created && collection.is_some() {
+                directory_count
+            } else {
+                0
+            },
+            is_output_created: is_created
+                && top_request.is_some_and(|top| top.output_path.is_none()),
             created_ns: 0,
             saved_at_unix_s: modified_ns / 1_000_000_000,
             verified_stat: None,
@@ -182,7 +203,8 @@ impl<'a> Sources<'a> {
         created_ns: u64,
     ) -> TombstoneLocation {
         let path = self.relocate_path(old_path);
-        let output_directory = path.ancestors().take(2 + old.directory_count).last().unwrap_or(&path);
+        let output_directory =
+            path.ancestors().take(2 + old.directory_count).last().unwrap_or(&path);
         TombstoneLocation {
             output_directory: output_directory.to_owned(),
             directory_count: old.directory_count,
@@ -216,7 +238,8 @@ impl<'a> Sources<'a> {
             };
             inventory.tombstones.push(self.create_tombstone(content, old.size, Some(location)));
         }
-        let recorded = inventory.files.iter().map(|file| self.hash_content(&file.record.hash).to_digest());
+        let recorded =
+            inventory.files.iter().map(|file| self.hash_content(&file.record.hash).to_digest());
         let mut contents: HashSet<_> = recorded.collect();
         contents.extend(inventory.tombstones.iter().map(|(tombstone, _)| tombstone.content.0));
         for &(mark, id) in &self.restrictions.marks {
@@ -235,7 +258,8 @@ impl<'a> Sources<'a> {
         size: u64,
         location: Option<TombstoneLocation>,
     ) -> (Tombstone, DayCount) {
-        let (key, content) = (FingerprintKey(self.restrictions.key.0), Fingerprint(content.to_digest()));
+        let (key, content) =
+            (FingerprintKey(self.restrictions.key.0), Fingerprint(content.to_digest()));
         (Tombstone { key, content, size, location }, DayCount::new(0))
     }
 
@@ -245,9 +269,13 @@ impl<'a> Sources<'a> {
         let stamp = entry.stamp;
         let fields = [stamp.size, stamp.modified_ns, stamp.file_id, stamp.changed_ns];
         let bytes = fields.map(u64::to_le_bytes);
-        let stat =
-            FileStat { size: stamp.size, modified_ns: stamp.modified_ns, changed_ns: stamp.changed_ns };
-        (self.restrictions.key.compute_fingerprint(b's', bytes.as_flattened()) == state).then_some(stat)
+        let stat = FileStat {
+            size: stamp.size,
+            modified_ns: stamp.modified_ns,
+            changed_ns: stamp.changed_ns,
+        };
+        (self.restrictions.key.compute_fingerprint(b's', bytes.as_flattened()) == state)
+            .then_some(stat)
     }
 
     fn hash_content(&self, hash: &ContentHash) -> restrictions::Fingerprint {
@@ -272,13 +300,15 @@ fn resolve_path(path: &Path) -> PathBuf {
 /// file is there, that time tells whether it is older.
 fn read_creation_time(path: &Path, modified_ns: u64) -> u64 {
     let metadata = fs::metadata(path).ok();
-    let metadata = metadata.filter(|data| data.modified().is_ok_and(|time| convert_to_nanos(time) == modified_ns));
+    let metadata = metadata
+        .filter(|data| data.modified().is_ok_and(|time| convert_to_nanos(time) == modified_ns));
     metadata.and_then(|data| data.created().ok()).map_or(modified_ns, convert_to_nanos)
 }
 
 /// Returns the nearest existing ancestor of the absent `path`, if that is not on `device`.
 fn find_absent_mount_point(path: &Path, device: u64) -> Option<PathBuf> {
-    let (ancestor, metadata) = path.ancestors().find_map(|path| Some((path, fs::metadata(path).ok()?)))?;
+    let (ancestor, metadata) =
+        path.ancestors().find_map(|path| Some((path, fs::metadata(path).ok()?)))?;
     let is_other_device = cfg_select! {
         unix => std::os::unix::fs::MetadataExt::dev(&metadata) != device,
         _ => {{

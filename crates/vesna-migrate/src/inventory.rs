@@ -102,7 +102,8 @@ fn open_old_files(
         damage.get_or_insert(Error::Damaged { path }.to_string());
     }
     let (restrictions, index) = (restrictions.unwrap_or_default(), Index::read(&files));
-    let mut inventory = Sources::new(files.path(), &restrictions, &index, &requests).build_inventory();
+    let mut inventory =
+        Sources::new(files.path(), &restrictions, &index, &requests).build_inventory();
     let share_paths = share_rules.into_iter().flatten().filter_map(|rule| rule["path"].as_str());
     inventory.share_paths = share_paths.map(PathBuf::from).collect();
     Ok((inventory, damage))

@@ -5,10 +5,10 @@
 
 mod collections;
 mod downloads;
+mod housekeeping;
 mod inventory;
 mod old;
 mod requests;
-mod housekeeping;
 
 use std::path::Path;
 
@@ -21,7 +21,8 @@ pub use self::inventory::SealedInventory;
 const IMPORTED: Table<(), ()> = Table::new("imported");
 
 /// The names of the files that each module replaces, without `.vesna`.
-const REPLACED_FILES: &[&[&str]] = &[collections::FILES, housekeeping::FILES, requests::REPLACED_FILES];
+const REPLACED_FILES: &[&[&str]] =
+    &[collections::FILES, housekeeping::FILES, requests::REPLACED_FILES];
 
 /// Imports the old files of `directory` in one transaction, and then erases them. After an error
 /// or a kill, either the old files or the new rows are whole, and the next call goes on.

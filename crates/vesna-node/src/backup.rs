@@ -10,8 +10,8 @@ use vesna_link::Identity;
 use vesna_proto::deposit::{Accounts, Choice};
 use vesna_proto::mirror::MirrorState;
 use vesna_store::{
-    ACCOUNTS, CUSTODIAN, DataDirectory, DetachedDocument, DownloadInventory, IDENTITY, LibraryBackup, PUBLISHERS,
-    SealedSnapshot,
+    ACCOUNTS, CUSTODIAN, DataDirectory, DetachedDocument, DownloadInventory, IDENTITY,
+    LibraryBackup, PUBLISHERS, SealedSnapshot,
 };
 use zeroize::Zeroizing;
 
@@ -110,7 +110,9 @@ impl Handle {
     /// Returns whether `backup` has the identity of this node.
     pub fn is_own_backup(&self, backup: &OpenedBackup) -> Reply<bool> {
         let fingerprint = backup.0.identity.get_fingerprint();
-        self.call(Command::Friends, move |friends, _| Ok(friends.get_own_fingerprint() == fingerprint))
+        self.call(Command::Friends, move |friends, _| {
+            Ok(friends.get_own_fingerprint() == fingerprint)
+        })
     }
 }
 

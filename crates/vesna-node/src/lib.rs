@@ -60,8 +60,8 @@ pub use searches::{
 pub use series::{Gap, NextEpisode, find_next_episode};
 pub use status::{ListenState, PortMapping, Status, TrafficSample};
 pub use vesna_downloads::{
-    CollectionSummary, Deletion, Download, DownloadFailure, DownloadState, FailureCause, Label, Membership,
-    NewRequest, Presence, Removal, Selection,
+    CollectionSummary, Deletion, Download, DownloadFailure, DownloadState, FailureCause, Label,
+    Membership, NewRequest, Presence, Removal, Selection,
 };
 pub use vesna_link::Transport;
 pub use vesna_proto::deposit::{

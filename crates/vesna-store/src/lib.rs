@@ -37,18 +37,19 @@ pub use copy_store::{CopyDescription, CopyStore, CopyUsage};
 pub use database::{Changeset, SealedSnapshot, Snapshot, Table};
 pub use deposit::{DepositStore, read_custodian_choice};
 pub use directory::{
-    ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DetachedFiles, DocumentFormat, SealedFiles,
-    FRIENDS, IDENTITY, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS, SHARES,
-    WipeMarkers, add_passphrase, change_passphrase, check_passphrase, create_recorded_file,
-    destroy_keys, discard_volatile_state, has_old_file, has_passphrase, has_unrecorded_downloads,
-    is_initialized, list_covered_directories, list_unreachable_paths, may_have_only_copies,
-    seal_archive, unseal_archive, wipe,
+    ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DetachedFiles,
+    DocumentFormat, FRIENDS, IDENTITY, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS,
+    SHARES, SealedFiles, WipeMarkers, add_passphrase, change_passphrase, check_passphrase,
+    create_recorded_file, destroy_keys, discard_volatile_state, has_old_file, has_passphrase,
+    has_unrecorded_downloads, is_initialized, list_covered_directories, list_unreachable_paths,
+    may_have_only_copies, seal_archive, unseal_archive, wipe,
 };
 pub use download::{
-    CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange, DownloadEvent,
-    DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat, InventoryFile,
-    InventoryFiles, Output, OutputKind, SavedDownload, StoredPath, Tombstone, TombstoneLocation,
-    check_download_directory, expects_collection, find_mount_point, sanitize_path,
+    CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange,
+    DownloadEvent, DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat,
+    InventoryFile, InventoryFiles, Output, OutputKind, SavedDownload, StoredPath, Tombstone,
+    TombstoneLocation, check_download_directory, expects_collection, find_mount_point,
+    sanitize_path,
 };
 pub use error::{Error, ErrorKind};
 pub use event::{Event, EventQueue, IndexProgress};

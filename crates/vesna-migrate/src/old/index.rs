@@ -114,7 +114,8 @@ impl Index {
             1 => index.apply_batches(files, name, batches, EntryV1::into_entry),
             2 => index.apply_batches(files, name, batches, |old: EntryV2| {
                 let (path, entry) = old.description.into_entry();
-                let (offered_until_unix_s, is_withheld) = (old.offered_until_unix_s, old.is_withheld);
+                let (offered_until_unix_s, is_withheld) =
+                    (old.offered_until_unix_s, old.is_withheld);
                 (path, IndexEntry { offered_until_unix_s, is_withheld, ..entry })
             }),
             3 => index.apply_batches(files, name, batches, |old: EntryV3| {
@@ -142,10 +143,17 @@ impl Index {
 
 impl EntryV1 {
     fn into_entry(self) -> (OsString, IndexEntry) {
-        let Self { path, hash, stamp: (size, modified_ns, file_id, device), download_name, .. } = self;
+        let Self { path, hash, stamp: (size, modified_ns, file_id, device), download_name, .. } =
+            self;
         let stamp = Stamp { size, modified_ns, file_id, device, changed_ns: 0 };
-        let description =
-            Description { path, hash, stamp, tags: None, description_version: 0, directory_depth: 0 };
+        let description = Description {
+            path,
+            hash,
+            stamp,
+            tags: None,
+            description_version: 0,
+            directory_depth: 0,
+        };
         let (path, entry) = description.into_entry();
         (path, IndexEntry { offered_until_unix_s: download_name.map(|_| 0), ..entry })
     }

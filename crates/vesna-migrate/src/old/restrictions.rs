@@ -47,7 +47,10 @@ pub(crate) enum Verdict {
     /// It waited on the states of files until their content was known.
     Grant(Grant),
     /// The options that a removed share had.
-    FormerShare { all_files: bool, directory_names: bool },
+    FormerShare {
+        all_files: bool,
+        directory_names: bool,
+    },
     /// A share has withheld this content for a review.
     Unreviewed,
     /// A collection lists the content of which this one is an edit.
@@ -226,12 +229,19 @@ impl Restrictions {
         let mut restrictions = Self { key, ..Self::default() };
         for (id, BackupDecision { verdict, marks }) in (0..).zip(decisions) {
             restrictions.decisions.insert(id, verdict);
-            restrictions.marks.extend(marks.as_chunks().0.iter().map(|&mark| (Fingerprint(mark), id)));
+            restrictions
+                .marks
+                .extend(marks.as_chunks().0.iter().map(|&mark| (Fingerprint(mark), id)));
         }
         for BackupDownload { key, output_directory, directory_count, evidence, size } in downloads {
             let output_directory = output_directory.into();
-            let tombstone =
-                Tombstone { output_directory, directory_count, evidence, size, created_at_unix_s: 0 };
+            let tombstone = Tombstone {
+                output_directory,
+                directory_count,
+                evidence,
+                size,
+                created_at_unix_s: 0,
+            };
             restrictions.tombstones.insert(key, tombstone);
         }
         Some(restrictions)
@@ -248,7 +258,8 @@ impl Restrictions {
                 self.downloads.insert(path, record);
             }
             Change::Download(path, None) => _ = self.downloads.remove(&path),
-            Change::Tombstone(key, Some(tombstone)) | Change::ExtendedTombstone(key, (tombstone, _)) => {
+            Change::Tombstone(key, Some(tombstone))
+            | Change::ExtendedTombstone(key, (tombstone, _)) => {
                 self.tombstones.insert(key, tombstone);
             }
             Change::Tombstone(key, None) => _ = self.tombstones.remove(&key),

@@ -40,7 +40,9 @@ impl Filter {
             })
             .collect();
         let has_component = |query| components.iter().any(|component| is_match(query, component));
-        self.numbered_words.iter().all(|(word, numbered)| has_component(numbered) || !has_component(word))
+        self.numbered_words
+            .iter()
+            .all(|(word, numbered)| has_component(numbered) || !has_component(word))
     }
 }
 
@@ -70,8 +72,13 @@ mod tests {
             ("lectures 5", "Lectures 2020", "06.mp3", false),
         ] {
             let (hash, tags) = (ContentHash([0; 32]), Tags::default());
-            let file = FileInfo { hash, name: name.into(), directory: directory.into(), size: 1, tags };
-            assert_eq!(Filter::parse(text).matches_file(&file), expected, "{text}, {directory}/{name}");
+            let file =
+                FileInfo { hash, name: name.into(), directory: directory.into(), size: 1, tags };
+            assert_eq!(
+                Filter::parse(text).matches_file(&file),
+                expected,
+                "{text}, {directory}/{name}"
+            );
         }
     }
 }

@@ -128,7 +128,9 @@ impl Handle {
     /// Withholds the deposited files from `path`, which is in a share and no longer exists. Returns
     /// whether the deposit has any.
     pub async fn withhold_deleted_path(&self, path: PathBuf) -> Result<bool, Error> {
-        let path = self.change_library(move |library| Ok((!path.exists()).then(|| library.resolve_known_path(&path))));
+        let path = self.change_library(move |library| {
+            Ok((!path.exists()).then(|| library.resolve_known_path(&path)))
+        });
         let Some(path) = path.await? else { return Ok(false) };
         let deleted_path = path.clone();
         let count = self.call_deposits(move |worker, _| Ok(worker.count_only_copies(&path)));

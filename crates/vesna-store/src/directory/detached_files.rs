@@ -32,7 +32,11 @@ impl SealedFiles {
                 contents.insert(name.to_owned(), result.ok());
             }
         }
-        Ok(Self { directory: directory.into(), master_key: SealedMasterKey::read(directory)?, contents })
+        Ok(Self {
+            directory: directory.into(),
+            master_key: SealedMasterKey::read(directory)?,
+            contents,
+        })
     }
 
     /// Returns whether none of the files has ever existed.

@@ -101,7 +101,8 @@ async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<W
         let records = wipe::DownloadRecords::read(&directory);
         // The rest of the wipe tries again, and reports a failure.
         let _ = vesna_store::destroy_keys(&directory);
-        let read_files = || app.node.get_download_records().wait().map(|all| all.export_inventory());
+        let read_files =
+            || app.node.get_download_records().wait().map(|all| all.export_inventory());
         let files = request.delete_downloads.then(read_files);
         app.node.shut_down().wait()?;
         let report = files.transpose().map(|files| {

@@ -215,7 +215,10 @@ impl Sequence {
 
     fn choose_directory(&mut self) -> (&'static str, &'static str) {
         let count = OUTPUT_DIRECTORIES.len() - usize::from(self.is_disk_absent());
-        (OUTPUT_DIRECTORIES[self.rng.random_range(..count)], ["", SERIES][self.rng.random_range(..2usize)])
+        (
+            OUTPUT_DIRECTORIES[self.rng.random_range(..count)],
+            ["", SERIES][self.rng.random_range(..2usize)],
+        )
     }
 
     /// Writes a new file, so that a hard link keeps the old content.
@@ -239,7 +242,8 @@ impl Sequence {
 
     /// Requests a random file, and returns the request's ID and content.
     fn start_request(&mut self) -> (Value, Vec<u8>) {
-        let (index, name) = (self.rng.random_range(..CONTENT_COUNT), *NAMES.choose(&mut self.rng).unwrap());
+        let (index, name) =
+            (self.rng.random_range(..CONTENT_COUNT), *NAMES.choose(&mut self.rng).unwrap());
         let (content, (output, directory)) = (create_content(index), self.choose_directory());
         self.add_detail((index, output, directory, name));
         let request = json!({
@@ -258,7 +262,8 @@ impl Sequence {
             (entry["state"] == "completed").then(|| PathBuf::from(entry["path"].as_str().unwrap()))
         };
         wait_until(|| find_path().is_some());
-        let path = find_path().unwrap().strip_prefix(self.node.resolve_path("")).unwrap().to_owned();
+        let path =
+            find_path().unwrap().strip_prefix(self.node.resolve_path("")).unwrap().to_owned();
         self.add_detail(&path);
         if !self.files.contains_key(&path) {
             let directory = path.parent().unwrap();
@@ -366,7 +371,11 @@ impl Sequence {
 
     fn move_download_out(&mut self) {
         let Some(path) = self.choose_download() else { return };
-        self.move_file(&path, Path::new("files/trash").join(self.create_unused_name()), Class::Stray);
+        self.move_file(
+            &path,
+            Path::new("files/trash").join(self.create_unused_name()),
+            Class::Stray,
+        );
     }
 
     fn remove_download(&mut self) {
@@ -438,7 +447,8 @@ impl Sequence {
         let export = ["backup", "export", "backup", "--backup-passphrase-file", PASSPHRASE[1]];
         self.node.expect_success(&[&export, self.options].concat());
         let downloads = self.list_paths(|_, file| file.class == Class::Download).into_iter();
-        self.backup = Some(downloads.map(|path| (path.clone(), self.files[&path].content.clone())).collect());
+        self.backup =
+            Some(downloads.map(|path| (path.clone(), self.files[&path].content.clone())).collect());
     }
 
     fn restore_running_node(&mut self) {

@@ -173,7 +173,9 @@ impl DownloadInventory {
     fn choose_key(&self) -> Result<FingerprintKey, Error> {
         match self.tombstones.first() {
             Some((tombstone, _)) => Ok(tombstone.key),
-            None => FingerprintKey::generate().add_context("generate a key for", Path::new("downloads")),
+            None => {
+                FingerprintKey::generate().add_context("generate a key for", Path::new("downloads"))
+            }
         }
     }
 }

@@ -101,7 +101,8 @@ pub(super) struct State {
 impl State {
     pub(super) fn new() -> Result<Self, Error> {
         Ok(Self {
-            key: FingerprintKey::generate().add_context("generate a key for", Path::new("downloads"))?,
+            key: FingerprintKey::generate()
+                .add_context("generate a key for", Path::new("downloads"))?,
             entries: BTreeMap::new(),
             paths_by_hash: HashMap::new(),
             linked_paths: Counter::default(),
@@ -164,9 +165,7 @@ impl State {
             self.get_entry(path).is_some_and(|entry| entry.record.origin != DownloadOrigin::Found)
         };
         if let Some(hash) = hash {
-            if let Some(content) =
-                self.find_fingerprint(|key| key.hash_content(hash))
-            {
+            if let Some(content) = self.find_fingerprint(|key| key.hash_content(hash)) {
                 self.seen_contents.lock().insert(content);
                 return true;
             }
@@ -188,7 +187,10 @@ impl State {
     }
 
     /// Returns the result of `compute_fingerprint` that a tombstone has.
-    fn find_fingerprint(&self, compute_fingerprint: impl Fn(&FingerprintKey) -> Fingerprint) -> Option<Fingerprint> {
+    fn find_fingerprint(
+        &self,
+        compute_fingerprint: impl Fn(&FingerprintKey) -> Fingerprint,
+    ) -> Option<Fingerprint> {
         self.fingerprints.iter().find_map(|(key, hashes)| {
             Some(compute_fingerprint(key)).filter(|fingerprint| hashes.contains(fingerprint))
         })

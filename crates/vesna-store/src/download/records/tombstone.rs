@@ -59,7 +59,11 @@ pub(super) struct FoundFile<'a> {
 
 impl Tombstone {
     /// Describes the download at `path`, unless it is the user's own file.
-    pub(super) fn from_record(key: FingerprintKey, path: &Path, record: &DownloadRecord) -> Option<Self> {
+    pub(super) fn from_record(
+        key: FingerprintKey,
+        path: &Path,
+        record: &DownloadRecord,
+    ) -> Option<Self> {
         if record.origin == DownloadOrigin::Found {
             return None;
         }
@@ -89,8 +93,7 @@ impl Tombstone {
 
     /// Returns whether the canonical `path` is the recorded one.
     pub(super) fn has_path(&self, path: &Path) -> bool {
-        let has_path =
-            |location: &TombstoneLocation| location.path == self.key.hash_path(path);
+        let has_path = |location: &TombstoneLocation| location.path == self.key.hash_path(path);
         self.location.as_ref().is_some_and(has_path)
     }
 
