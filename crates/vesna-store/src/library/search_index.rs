@@ -42,7 +42,11 @@ impl SearchIndex {
     }
 
     /// Returns the slots that have all of `terms`, from a position that `seed` selects.
-    pub(super) fn find_slots(&self, terms: &[Term], seed: u64) -> impl Iterator<Item = SlotId> + use<'_> {
+    pub(super) fn find_slots(
+        &self,
+        terms: &[Term],
+        seed: u64,
+    ) -> impl Iterator<Item = SlotId> + use<'_> {
         let file_ids = self.terms.find_files(terms, self.slot_ids.len() as FileId, seed);
         file_ids.filter_map(|file_id| self.slot_ids[file_id as usize])
     }
