@@ -6,11 +6,11 @@
 mod collections;
 mod deposits;
 mod downloads;
+mod housekeeping;
 mod inventory;
 mod library;
 mod old;
 mod requests;
-mod housekeeping;
 
 use std::path::Path;
 
@@ -24,7 +24,13 @@ pub use self::library::import_backup_exclusions;
 const IMPORTED: Table<(), ()> = Table::new("imported");
 
 /// The names of the files that each module replaces, without `.vesna`.
-const REPLACED_FILES: &[&[&str]] = &[collections::FILES, deposits::FILES, housekeeping::FILES, library::FILES, requests::REPLACED_FILES];
+const REPLACED_FILES: &[&[&str]] = &[
+    collections::FILES,
+    deposits::FILES,
+    housekeeping::FILES,
+    library::FILES,
+    requests::REPLACED_FILES,
+];
 
 /// Imports the old files of `directory` in one transaction, and then erases them. After an error
 /// or a kill, either the old files or the new rows are whole, and the next call goes on.

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use vesna_link::Identity;
 use vesna_proto::mirror::MirrorState;
 use vesna_store::{
-    DepositBackup, DataDirectory, DetachedDocument, DownloadInventory, IDENTITY, LibraryBackup, PUBLISHERS,
-    SealedSnapshot,
+    DataDirectory, DepositBackup, DetachedDocument, DownloadInventory, IDENTITY, LibraryBackup,
+    PUBLISHERS, SealedSnapshot,
 };
 use zeroize::Zeroizing;
 
@@ -109,7 +109,9 @@ impl Handle {
     /// Returns whether `backup` has the identity of this node.
     pub fn is_own_backup(&self, backup: &OpenedBackup) -> Reply<bool> {
         let fingerprint = backup.0.identity.get_fingerprint();
-        self.call(Command::Friends, move |friends, _| Ok(friends.get_own_fingerprint() == fingerprint))
+        self.call(Command::Friends, move |friends, _| {
+            Ok(friends.get_own_fingerprint() == fingerprint)
+        })
     }
 }
 
@@ -195,7 +197,9 @@ impl OpenedBackup {
         }
         if let Some(restrictions) = &library.restrictions {
             let damaged = || vesna_store::Error::Damaged { path: directory.path().to_owned() };
-            directory.commit(vesna_migrate::import_backup_exclusions(restrictions).ok_or_else(damaged)?)?;
+            directory.commit(
+                vesna_migrate::import_backup_exclusions(restrictions).ok_or_else(damaged)?,
+            )?;
         }
         library.restore(directory)?;
         directory.save(IDENTITY, &identity)?;

@@ -80,7 +80,11 @@ pub(crate) struct DepositWorker {
 }
 
 impl DepositThread {
-    pub(crate) fn start(store: DepositStore, deposits: Deposits, waker: Waker) -> Result<Self, Error> {
+    pub(crate) fn start(
+        store: DepositStore,
+        deposits: Deposits,
+        waker: Waker,
+    ) -> Result<Self, Error> {
         let worker = DepositWorker {
             deposits,
             store,

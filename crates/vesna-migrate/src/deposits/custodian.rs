@@ -139,7 +139,8 @@ impl UnreadDisk {
             }
             let retraction = self.retractions.find_retraction(key, kind, &copy);
             // On a read-only disk, the copy stays and is withheld.
-            if retraction == Some(Retraction::Delete) && store.delete_copy(&copy.file.hash).is_ok() {
+            if retraction == Some(Retraction::Delete) && store.delete_copy(&copy.file.hash).is_ok()
+            {
                 continue;
             }
             let state = if retraction.is_some() || serial == WITHHELD_SERIAL {
@@ -160,8 +161,9 @@ impl UnreadDisk {
     fn put_account(&self, id: DepositId, quota_bytes: u64, changes: &mut Changeset) {
         let mut copies: Vec<_> = self.copies.values().collect();
         copies.sort_by_key(|copy| copy.serial);
-        let copies =
-            copies.into_iter().map(|copy| ImportedCopy { file: copy.file.clone(), state: copy.state });
+        let copies = copies
+            .into_iter()
+            .map(|copy| ImportedCopy { file: copy.file.clone(), state: copy.state });
         let (account, rows) = import_account(quota_bytes, self.schedule, copies.collect());
         changes.put(ACCOUNTS, &id, &account);
         rows.iter().for_each(|row| changes.put(HELD_ROWS, &(id, row.key()), row));

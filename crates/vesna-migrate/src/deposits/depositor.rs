@@ -167,7 +167,8 @@ impl Friend {
 impl Ledger {
     fn fill_deposit(&self, deposit: &mut ImportedDeposit) {
         let mut records: Vec<_> = self.records.values().collect();
-        records.sort_by_key(|record| (record.get_release_serial().unwrap_or(u64::MAX), record.rank));
+        records
+            .sort_by_key(|record| (record.get_release_serial().unwrap_or(u64::MAX), record.rank));
         deposit.files = records.into_iter().map(|record| self.describe_file(record)).collect();
         deposit.has_backlog = !self.is_backlog_closed;
         // Release fb2d487 did not record it.
@@ -177,7 +178,8 @@ impl Ledger {
         deposit.is_padding = self.is_padding && deposit.role == ImportedRole::Current;
         deposit.withdrawn_hashes.extend(&self.withdrawals);
         // Their tombstones keep the shards that list them from being released.
-        let secret_hashes = self.secret_hashes.iter().filter(|hash| !self.records.contains_key(hash));
+        let secret_hashes =
+            self.secret_hashes.iter().filter(|hash| !self.records.contains_key(hash));
         deposit.withdrawn_hashes.extend(secret_hashes);
     }
 

@@ -91,7 +91,9 @@ impl DepositWorker {
         if hashes.is_empty() {
             self.check_custodian()?;
         }
-        if confirmed_hashes.is_some_and(|confirmed| hashes.iter().any(|hash| !confirmed.contains(hash))) {
+        if confirmed_hashes
+            .is_some_and(|confirmed| hashes.iter().any(|hash| !confirmed.contains(hash)))
+        {
             return Err(DepositError::MissingFilesChanged.into());
         }
         let is_saved = self.store.withdraw_deleted_members(&hashes)?;
@@ -162,7 +164,9 @@ impl DepositWorker {
                 ChoiceError::WithheldEdition(name, hashes) => {
                     DepositError::DepositHasWithheldEdition { name, hashes }.into()
                 }
-                ChoiceError::WithdrawnFile(hash) => DepositError::DepositHasWithdrawnFile { hash }.into(),
+                ChoiceError::WithdrawnFile(hash) => {
+                    DepositError::DepositHasWithdrawnFile { hash }.into()
+                }
                 ChoiceError::Io(cause) => self.create_write_error(cause),
             }
         })

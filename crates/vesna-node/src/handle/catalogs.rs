@@ -94,10 +94,11 @@ impl Handle {
             {
                 handle.resolve_link(own_link).wait()?;
             }
-            let catalog = catalogs.restore_catalog(&title, body, drops_missing, !is_resolved, |hashes| {
-                let replies = hashes.iter().copied().take(MAX_PARALLEL_COUNT).map(fetch_part);
-                Vec::from_iter(replies).into_iter().map(|reply| reply.wait().ok()).collect()
-            })?;
+            let catalog =
+                catalogs.restore_catalog(&title, body, drops_missing, !is_resolved, |hashes| {
+                    let replies = hashes.iter().copied().take(MAX_PARALLEL_COUNT).map(fetch_part);
+                    Vec::from_iter(replies).into_iter().map(|reply| reply.wait().ok()).collect()
+                })?;
             if !is_resolved {
                 handle.remove_waiting_catalogs(catalog.title.clone()).wait()?;
             }

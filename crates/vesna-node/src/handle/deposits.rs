@@ -7,7 +7,9 @@ use std::time::Duration;
 use crate::command::Command;
 use crate::deposits::{DepositFriend, DepositWorker};
 use crate::error::deposits::DepositError;
-use crate::{ContentHash, DepositPage, DepositStatus, Error, Handle, ReleaseSchedule, Reply, ShareRemoval};
+use crate::{
+    ContentHash, DepositPage, DepositStatus, Error, Handle, ReleaseSchedule, Reply, ShareRemoval,
+};
 
 /// For how long a command waits for a scan.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -80,7 +82,8 @@ impl Handle {
     pub async fn withdraw_missing_file(&self, hash: ContentHash) -> Result<DepositStatus, Error> {
         self.refresh_deposit().await?;
         self.call_deposits(move |worker, _| worker.check_missing_file(hash)).await?;
-        let removal = self.query_library(move |library| Ok(library.withdraw_content(&hash)?)).await?;
+        let removal =
+            self.query_library(move |library| Ok(library.withdraw_content(&hash)?)).await?;
         self.change_deposits(move |worker, friends| {
             worker.withdraw_file(hash)?;
             if !removal.is_saved {
@@ -137,7 +140,10 @@ impl Handle {
 
     /// Like [`Self::remove_share`], for a `path` that only the deposit has files from, as after a
     /// restore. Returns `None` if it has none.
-    pub async fn remove_deposited_path(&self, path: PathBuf) -> Result<Option<ShareRemoval>, Error> {
+    pub async fn remove_deposited_path(
+        &self,
+        path: PathBuf,
+    ) -> Result<Option<ShareRemoval>, Error> {
         let path = self.query_library(move |library| Ok(library.resolve_known_path(&path))).await?;
         let deposited_path = path.clone();
         let count = self.call_deposits(|worker, _| Ok(worker.count_unlisted_files(deposited_path)));

@@ -126,7 +126,8 @@ impl CustodianStorage for DepositStore {
     fn check_copies(&mut self, id: DepositId) -> bool {
         let Ok(store) = self.find_mounted_store(id) else { return true };
         store.verify_next_copies();
-        let known_count = self.directory_versions.get(&id).map(|version| version.external_change_count);
+        let known_count =
+            self.directory_versions.get(&id).map(|version| version.external_change_count);
         known_count != Some(store.get_external_change_count())
     }
 

@@ -137,7 +137,11 @@ impl DepositStore {
     }
 
     /// Returns the deposited files from `paths` and below of which the library has no entries.
-    pub fn list_unlisted_files(&self, depositor: &Depositor, paths: &[PathBuf]) -> Vec<ContentHash> {
+    pub fn list_unlisted_files(
+        &self,
+        depositor: &Depositor,
+        paths: &[PathBuf],
+    ) -> Vec<ContentHash> {
         let is_below = |path: &Path| paths.iter().any(|root| path.starts_with(root));
         let mut hashes: Vec<_> = self.feed.unlisted_hashes.borrow().iter().copied().collect();
         hashes.retain(|hash| {
@@ -158,7 +162,8 @@ impl DepositStore {
 
     /// A failed save leaves the change in `depositor`, which repeats the save.
     fn apply_command(&mut self, depositor: &mut Depositor, command: Command) {
-        let Command { mut deleted_hashes, withdrawn_paths, named_hashes, replaced_hashes } = command;
+        let Command { mut deleted_hashes, withdrawn_paths, named_hashes, replaced_hashes } =
+            command;
         if !named_hashes.is_empty() {
             let _ = depositor.readmit_files(self, &named_hashes);
         }

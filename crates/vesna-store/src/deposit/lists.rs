@@ -196,9 +196,8 @@ impl DepositStore {
 
     /// Erases the lists and the shards that the deposit no longer needs.
     pub(super) fn prune_lists(&mut self, depositor: &Depositor) {
-        let is_released = |hash| {
-            depositor.get_file(hash).is_some_and(|found| found.state == FileState::Released)
-        };
+        let is_released =
+            |hash| depositor.get_file(hash).is_some_and(|found| found.state == FileState::Released);
         for (hash, list) in &self.lists.current {
             let history = list.directory.as_ref().map(|path| self.lists.histories[path]);
             if history.is_some_and(|(oldest, _)| oldest != *hash) && is_released(hash) {

@@ -10,12 +10,16 @@ use vesna_proto::{ContentHash, FileInfo};
 
 use super::tables::{DEPOSITOR, RECORDS};
 use super::{DepositStore, Location, lists};
-use crate::library::EntryState;
 use crate::Changeset;
+use crate::library::EntryState;
 
 impl DepositStore {
     /// Returns the state of a file of which the library has no entry, as after a restore or an edit.
-    fn look_up_unlisted_file(&self, hash: &ContentHash, location: Option<Location>) -> LibraryState {
+    fn look_up_unlisted_file(
+        &self,
+        hash: &ContentHash,
+        location: Option<Location>,
+    ) -> LibraryState {
         let library = &self.sources.library;
         if self.feed.excluded_hashes.contains(hash)
             || library.is_content_withdrawn(hash)

@@ -20,9 +20,9 @@ use super::cache::{Record, ScannedFile};
 use super::fingerprint::Fingerprint;
 use super::path_key::PathKey;
 use super::rules::{Coverage, Rules};
+use super::search_index::{SearchIndex, SlotId};
 use super::state::{Exclusion, KnownPath};
 use super::status::{Observation, Offer, PathFacts, Status, compute_status};
-use super::search_index::{SearchIndex, SlotId};
 
 /// The most changes that [`FileTable::list_changes`] can return.
 const MAX_CHANGE_COUNT: usize = 4096;
@@ -142,7 +142,11 @@ impl FileTable {
     }
 
     /// Sets the scanned file of a slot, and applies `change` to the slot.
-    pub(super) fn insert_scanned_file(&mut self, file: ScannedFile, change: impl FnOnce(&mut PathFacts)) {
+    pub(super) fn insert_scanned_file(
+        &mut self,
+        file: ScannedFile,
+        change: impl FnOnce(&mut PathFacts),
+    ) {
         self.change_slot(&file.path.clone(), Some((file, Vec::new())), change);
     }
 
@@ -160,7 +164,8 @@ impl FileTable {
     ) {
         let (id, mut slot) = self.take_slot(path);
         self.count_slot(&slot, -1);
-        let (old_entry, old_status, old_hashes) = (slot.facts.entry, slot.status, slot.list_hashes());
+        let (old_entry, old_status, old_hashes) =
+            (slot.facts.entry, slot.status, slot.list_hashes());
         let old_content = slot.facts.scanned.as_ref().map(|file| (file.hash(), file.stamp));
 
         let mut is_file_new = new_file.is_some();
@@ -200,7 +205,9 @@ impl FileTable {
                 }
                 self.unsaved_records.push(Record::Insert(file.clone(), terms));
             }
-            None if old_content.is_some() => self.unsaved_records.push(Record::Remove(slot.path.clone())),
+            None if old_content.is_some() => {
+                self.unsaved_records.push(Record::Remove(slot.path.clone()))
+            }
             _ => {}
         }
         if let Some((hash, stamp)) = old_content

@@ -152,7 +152,8 @@ fn file_that_crashes_the_tag_parser_is_shared_without_tags() {
 #[test]
 fn restart_and_renamed_directory_hash_nothing_again() {
     let mut fixture = Fixture::new();
-    let recordings = ["a", "b"].map(|name| fixture.write_recording(&format!("share/x/{name}.ogg"), LARGE_SIZE));
+    let recordings =
+        ["a", "b"].map(|name| fixture.write_recording(&format!("share/x/{name}.ogg"), LARGE_SIZE));
     fixture.index_share("share");
     let mut fixture = fixture.restart(|_| {});
     assert_eq!(fixture.index_share("share").total_bytes, 0);
@@ -168,7 +169,8 @@ fn restart_and_renamed_directory_hash_nothing_again() {
 #[test]
 fn swapped_files_are_not_offered_under_each_others_names() {
     let mut fixture = Fixture::new();
-    let recordings = ["a", "b"].map(|name| fixture.write_recording(&format!("share/{name}.ogg"), LARGE_SIZE));
+    let recordings =
+        ["a", "b"].map(|name| fixture.write_recording(&format!("share/{name}.ogg"), LARGE_SIZE));
     fixture.index_share("share");
     let mut fixture = fixture.restart_and_scan(|root| {
         for (source, destination) in [("a", "t"), ("b", "a"), ("t", "b")] {

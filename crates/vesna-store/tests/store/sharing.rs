@@ -383,7 +383,8 @@ fn download_is_offered_by_hash_only_and_for_at_most_an_hour() {
     let path = fixture.publish(&recording, fixture.get_path("share/")).unwrap();
 
     let mut fixture = fixture.restart_and_scan(|_| {});
-    let Offer::ByHash { until_unix_s } = fixture.store.find_file(&recording.info.hash).unwrap().offer
+    let Offer::ByHash { until_unix_s } =
+        fixture.store.find_file(&recording.info.hash).unwrap().offer
     else {
         panic!()
     };

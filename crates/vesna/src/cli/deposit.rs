@@ -188,7 +188,9 @@ pub(super) fn run_command(
             confirmation.require_confirmation(CUSTODY_NOTICE)?;
             client.post("deposits/stored", &DepositAcceptance { name, quota_bytes })?
         }
-        DepositCommand::Decline { name } => client.post("deposits/declined", &NameRequest { name })?,
+        DepositCommand::Decline { name } => {
+            client.post("deposits/declined", &NameRequest { name })?
+        }
         DepositCommand::Resume { id, confirmation } => {
             confirmation.require_confirmation(RESUME_NOTICE)?;
             client.post(&format!("deposits/stored/{id}/resume"), &())?

@@ -40,7 +40,8 @@ fn deposit_missing_files(publisher: &TestNode, custodian: &TestNode) {
     wait_for_deposit(publisher, "complete", [0, 0, 4, 0]);
     for (directory, name) in [("ivanov", "deleted"), ("other", "older")] {
         publisher.expect_success(&["deposit", "pin", &blake3::hash(name.as_bytes()).to_hex()]);
-        fs::remove_file(publisher.resolve_path(format!("radio/{directory}/Эфир {name}.mp3"))).unwrap();
+        fs::remove_file(publisher.resolve_path(format!("radio/{directory}/Эфир {name}.mp3")))
+            .unwrap();
     }
     wait_for_deposit(publisher, "complete", [0, 0, 4, 2]);
 }

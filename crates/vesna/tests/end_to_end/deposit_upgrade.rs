@@ -69,7 +69,10 @@ fn upgraded_custodian_serves_the_same_files_and_waits_for_a_manifest() {
     let pinned_files = files.iter().filter(|file| file["is_pinned"] == true);
     assert_eq!(Vec::from_iter(pinned_files.map(|file| &file["name"])), ["only copy.wav"]);
     let summary = &get_status(&custodian)["stored"][0];
-    assert_eq!((&summary["is_paused"], &summary["file_count"]), (&json!(false), &old_summary["file_count"]));
+    assert_eq!(
+        (&summary["is_paused"], &summary["file_count"]),
+        (&json!(false), &old_summary["file_count"])
+    );
     assert_eq!(list_served_recordings(&listener), RELEASED_RECORDINGS);
     for name in ["ledger", "custodian", "custodian-copy"] {
         assert!(!publisher.resolve_path(format!("data/{name}.vesna")).exists(), "{name}");

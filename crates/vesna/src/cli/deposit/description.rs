@@ -29,13 +29,19 @@ pub(super) fn describe_status(status: &DepositStatus) -> Vec<Row> {
         ("Former", note.to_owned())
     }));
     rows.extend(status.requests.iter().map(|name| {
-        ("Request", format!("{name} asks you to store a deposit; see `vesna deposit accept` and `decline`"))
+        (
+            "Request",
+            format!("{name} asks you to store a deposit; see `vesna deposit accept` and `decline`"),
+        )
     }));
     rows.extend(status.declined.iter().map(|name| {
         ("Declined", format!("{name} still wants a deposit; `vesna deposit accept` starts it"))
     }));
     rows.extend(status.outdated_friends.iter().map(|name| {
-        ("Outdated", format!("{name} must upgrade Vesna; until then, no change or withdrawal crosses"))
+        (
+            "Outdated",
+            format!("{name} must upgrade Vesna; until then, no change or withdrawal crosses"),
+        )
     }));
     rows.extend(status.stored.iter().flat_map(describe_stored_deposit));
     rows
@@ -71,7 +77,9 @@ pub(in crate::cli) fn describe_state(state: DepositState) -> &'static str {
         DepositState::Unanswered => "has not answered yet",
         DepositState::Sending => "is receiving your library",
         DepositState::Complete => "has your whole library",
-        DepositState::Deleted => "has deleted or lost the deposit, so nobody serves your library; `vesna deposit request` asks again",
+        DepositState::Deleted => {
+            "has deleted or lost the deposit, so nobody serves your library; `vesna deposit request` asks again"
+        }
         DepositState::Refused(refusal) => match refusal {
             DepositRefusal::NoMirror => "runs no mirror, so nobody serves your library",
             DepositRefusal::NotAccepted => {
@@ -155,7 +163,8 @@ fn describe_own_deposit(own: &OwnDeposit) -> Vec<Row> {
         rows.push(("Withheld", format!("{}; {advice}", describe_totals(progress.withheld))));
     }
     if progress.withdrawn.file_count > 0 {
-        let advice = "withdrawn earlier, and in your library again; `vesna share add FILE` publishes one";
+        let advice =
+            "withdrawn earlier, and in your library again; `vesna share add FILE` publishes one";
         rows.push(("Refused", format!("{}; {advice}", describe_totals(progress.withdrawn))));
     }
     // One command per hash: `catalog remove` refuses all hashes if one is already removed.
