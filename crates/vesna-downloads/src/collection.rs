@@ -12,10 +12,11 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, Time};
 
 use crate::entry::{Entry, Role};
-use crate::plan::list_selected_files;
+use crate::plan::EarlierEdition;
 use crate::{
     Action, Change, Choices, DownloadFailure, DownloadState, Downloads, FailureCause, FileRecord,
-    Label, Listing, MAX_UNFINISHED_COUNT, Membership, Pending, Request, SavedCollection, Selection,
+    Label, Listing, MAX_UNFINISHED_COUNT, Membership, Pending, Presence, Request, SavedCollection,
+    Selection,
 };
 
 /// How often a collection may list one file, as it may a cover in each episode's directory. The
@@ -158,20 +159,18 @@ impl Downloads {
         check_copy_counts(listing)?;
         let selections = self.collect_selections(entry, listing)?;
         let earlier_id = self.find_earlier_edition(id, edition);
-        let earlier =
-            earlier_id.and_then(|id| Some((self.get_collection(id)?, self.get_choices(id))));
-        let earlier_files = earlier.as_ref().map(|(earlier, choices)| (&*earlier.listing, choices));
-        let choices = Choices::for_edition(listing, earlier_files, &selections);
+        let earlier = earlier_id.and_then(|id| self.describe_earlier_edition(id));
+        let choices = Choices::for_edition(listing, earlier.as_ref(), &selections);
 
         let mut directory = edition.vacant_directory.clone();
-        if let Some((earlier, _)) = &earlier {
+        if let Some(earlier) = earlier_id.and_then(|id| self.get_collection(id)) {
             directory = earlier.directory.clone();
             request.mount_point = earlier.request.mount_point.clone();
             if request.output_path.as_deref() == Some(&directory) {
                 request.output_path = earlier.request.output_path.clone();
             }
         }
-        self.check_edition_capacity(listing, &directory, &selections, &choices)?;
+        self.check_edition_capacity(listing, earlier_id, &selections, &choices)?;
         let unfinished_hashes = earlier_id.map(|id| self.remove_edition(id)).unwrap_or_default();
 
         let saved = SavedCollection {
@@ -201,6 +200,21 @@ impl Downloads {
         self.report_change(id, Change::State);
         self.actions.push_back(Action::StoreEdition(id));
         Ok(Some(directory))
+    }
+
+    fn describe_earlier_edition(&self, id: u64) -> Option<EarlierEdition<'_>> {
+        let members = self
+            .entries
+            .iter_members(id)
+            .filter(|member| member.file.is_some() && !member.is_record_only());
+        let presences =
+            members.filter_map(|member| Some((member.get_membership()?.index, member.presence)));
+        let listing = &self.get_collection(id)?.listing;
+        Some(EarlierEdition {
+            listing,
+            choices: self.get_choices(id),
+            presences: presences.collect(),
+        })
     }
 
     /// Returns the valid selections of `entry`, and of the other requests that wait for the same
@@ -237,18 +251,16 @@ impl Downloads {
     fn check_edition_capacity(
         &self,
         listing: &Listing,
-        directory: &Path,
+        earlier_id: Option<u64>,
         selections: &[Selection],
         choices: &Choices,
     ) -> Result<(), DownloadFailure> {
-        let saved = self.entries.iter_below(directory).filter(|entry| entry.is_saved());
-        let saved_hashes: HashSet<ContentHash> = saved.map(|entry| entry.hash).collect();
-        let is_saved = |index: usize| saved_hashes.contains(&listing.files[index].hash);
-        let added: BTreeSet<usize> = (selections.iter())
-            .flat_map(|selection| {
-                list_selected_files(listing, selection, &choices.declined, is_saved)
-            })
-            .filter(|&index| !is_saved(index) && !choices.selected.contains_key(&index))
+        let members = earlier_id.into_iter().flat_map(|id| self.entries.iter_members(id));
+        let known = members.filter(|member| member.is_saved() || member.needs_content());
+        let known_hashes: HashSet<ContentHash> = known.map(|member| member.hash).collect();
+        let named = selections.iter().flat_map(|selection| listing.list_named_files(selection));
+        let added: BTreeSet<usize> = (named.chain(choices.selected.keys().copied()))
+            .filter(|&index| !known_hashes.contains(&listing.files[index].hash))
             .collect();
         self.check_capacity(added.len())
             .map_err(|_| DownloadFailure::TooManyDownloads { max_count: MAX_UNFINISHED_COUNT })
@@ -322,7 +334,12 @@ impl Downloads {
 
     /// Fetches or verifies the files of the collection `id` that `selection` has.
     pub(crate) fn select_files(&mut self, now: Time, id: u64, selection: &Selection) {
-        for index in self.list_selected_indexes(id, selection) {
+        self.select_indexes(now, id, self.list_selected_indexes(id, selection));
+    }
+
+    /// Fetches or verifies the files `indexes` of the collection `id`. None of them stays declined.
+    pub(crate) fn select_indexes(&mut self, now: Time, id: u64, indexes: Vec<usize>) {
+        for index in indexes {
             self.update_collection(id, |collection| _ = collection.declined.remove(&index));
             let Some(collection) = self.get_collection(id) else { return };
             let member_id = collection.get_member_id(index);
@@ -335,11 +352,16 @@ impl Downloads {
 
     pub(crate) fn list_selected_indexes(&self, id: u64, selection: &Selection) -> Vec<usize> {
         let Some(collection) = self.get_collection(id) else { return Vec::new() };
-        let is_saved = |index| {
-            let member = self.entries.get(collection.get_member_id(index));
-            member.is_some_and(|member| member.state == DownloadState::Completed)
-        };
-        list_selected_files(&collection.listing, selection, &collection.declined, is_saved)
+        if *selection != Selection::Added {
+            return collection.listing.list_named_files(selection);
+        }
+        // The added files were selected when the edition was opened.
+        let members = self.entries.iter_members(id).filter(|member| {
+            !member.is_record_only()
+                && (!member.state.is_finished() || member.presence == Presence::Altered)
+        });
+        let indexes = members.filter_map(|member| Some(member.get_membership()?.index));
+        indexes.filter(|index| !collection.declined.contains(index)).collect()
     }
 
     /// Returns the choices of the collection `id`.

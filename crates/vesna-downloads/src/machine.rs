@@ -9,7 +9,9 @@ use vesna_proto::{ContentHash, StallReason, Time};
 use crate::entry::{Entry, Role};
 use crate::entry_list::EntryList;
 use crate::transfer::Transfer;
-use crate::{Action, Change, DownloadFailure, DownloadState, NewRequest, Request, Selection};
+use crate::{
+    Action, Change, DownloadFailure, DownloadState, EditionRank, NewRequest, Request, Selection,
+};
 
 /// The most entries that are not completed.
 pub const MAX_UNFINISHED_COUNT: usize = 20_000;
@@ -115,7 +117,7 @@ impl Downloads {
             self.repeat_collection(now, id, new.selection);
             return id;
         }
-        self.replace_hash(now, id, new.hash);
+        self.replace_hash(now, id, new.hash, new.edition_rank.clone());
         self.entries.update(id, |entry| update_request(entry, new));
         self.mark_unstored(id, Duration::ZERO);
         self.resume_entry(now, id);
@@ -142,13 +144,15 @@ impl Downloads {
                 self.report_change(shown_id, Change::State);
             }
         }
-        if selection.is_none() {
-            let members = self.entries.iter_members(id).filter(|member| !self.is_cleared(member));
-            for member_id in Vec::from_iter(members.map(|member| member.id)) {
-                self.resume_entry(now, member_id);
+        match (selection, self.get_collection(id)) {
+            (Some(selection), _) => self.select_files(now, id, &selection),
+            (None, Some(collection)) => {
+                let indexes = (0..collection.listing.files.len())
+                    .filter(|index| !collection.declined.contains(index));
+                self.select_indexes(now, id, indexes.collect());
             }
+            (None, None) => {}
         }
-        self.select_files(now, id, &selection.unwrap_or(Selection::Added));
     }
 
     /// Returns the request that `new` repeats: one with its output path, and its hash or stable link.
@@ -171,14 +175,34 @@ impl Downloads {
         })
     }
 
-    /// Makes `id` a request for `hash`, if it is one for a stable link whose collection has not arrived.
-    pub fn replace_hash(&mut self, now: Time, id: u64, hash: ContentHash) {
-        let Some(entry) = self.entries.get(id) else { return };
+    /// Makes `id` a request for the edition `hash`, if it is one for a stable link whose collection
+    /// has not arrived, and `rank` is not that of an older edition.
+    pub fn replace_hash(
+        &mut self,
+        now: Time,
+        id: u64,
+        hash: ContentHash,
+        rank: Option<Box<EditionRank>>,
+    ) {
+        let Some(entry) =
+            self.entries.get(id).filter(|_| self.entries.link_request_ids.contains(&id))
+        else {
+            return;
+        };
         let (old_hash, state) = (entry.hash, entry.state);
-        if old_hash == hash
-            || !self.entries.link_request_ids.contains(&id)
-            || self.is_storage_busy(old_hash)
-        {
+        let old_rank = entry.get_request().and_then(|request| request.edition_rank.as_deref());
+        let is_older =
+            old_rank.is_some_and(|old| rank.as_ref().is_none_or(|rank| rank.is_older_than(old)));
+        if is_older || (old_hash != hash && self.is_storage_busy(old_hash)) {
+            return;
+        }
+        self.entries.update(id, |entry| {
+            if let Role::Request(request) = &mut entry.role {
+                request.edition_rank = rank;
+            }
+        });
+        self.mark_unstored(id, Duration::ZERO);
+        if old_hash == hash {
             return;
         }
         self.entries.update(id, |entry| {
@@ -205,8 +229,9 @@ impl Downloads {
     ///
     /// One that waits for a holder searches at once. A finished collection fetches all that it lacks.
     pub fn resume_requests(&mut self, now: Time, ids: &[u64]) -> Result<(), RequestError> {
-        let resumed_ids =
-            self.list_file_ids(ids, |entry| entry.state != DownloadState::Completed && !self.is_cleared(entry))?;
+        let resumed_ids = self.list_file_ids(ids, |entry| {
+            entry.state != DownloadState::Completed && !self.is_cleared(entry)
+        })?;
         let entries = ids.iter().filter_map(|&id| self.entries.get(id));
         let finished =
             entries.filter(|entry| entry.state.is_finished() && entry.get_collection().is_some());
@@ -238,11 +263,15 @@ impl Downloads {
         }
         let first_member_id = collection.first_member_id;
         let declined = collection.declined.clone();
+        let is_missing = |&index: &usize| {
+            !self.entries.get(collection.get_member_id(index)).is_some_and(Entry::is_saved)
+        };
+        let missing_indexes = (0..collection.listing.files.len()).filter(is_missing).collect();
         self.update_collection(id, |collection| collection.declined.clear());
         for index in declined {
             self.report_change(first_member_id + index as u64, Change::State);
         }
-        self.select_files(now, id, &Selection::Added);
+        self.select_indexes(now, id, missing_indexes);
     }
 
     /// Runs the entry `id`. If it was completed, its file is verified again.

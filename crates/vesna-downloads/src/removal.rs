@@ -82,7 +82,7 @@ impl Downloads {
         }
         self.start_removals(now, &file_ids, removal);
         for id in collection_ids {
-            let member_ids = self.entries.list_member_ids(id);
+            let mut member_ids = self.entries.list_member_ids(id);
             let has_file = self.entries.iter_members(id).any(Entry::has_file);
             if keeps_files && has_file && self.entries.iter_members(id).any(Entry::needs_content) {
                 member_ids.into_iter().for_each(|id| self.cancel_member(now, id));
@@ -93,6 +93,12 @@ impl Downloads {
             });
             self.entries.stale_collections.insert(id);
             if keeps_files {
+                // A cancelled file stays selected, so that the next request fetches it.
+                member_ids.retain(|&id| {
+                    self.entries
+                        .get(id)
+                        .is_some_and(|member| member.state != DownloadState::Cancelled)
+                });
                 self.start_removals(now, &member_ids, Removal::KeepFile);
                 file_ids.extend(member_ids);
             }
@@ -193,9 +199,13 @@ impl Downloads {
     /// Ends a removal of the collection `id`, none of whose members is being removed.
     pub(crate) fn finish_collection_removal(&mut self, now: Time, id: u64) {
         let Some(entry) = self.entries.get(id) else { return };
-        let is_cleared = self.is_cleared(entry);
-        if self.entries.get_members(id).is_none() && (is_cleared || entry.removal.is_some()) {
-            return self.drop_entry(now, id);
+        if (self.is_cleared(entry) || entry.removal.is_some())
+            && self.entries.iter_members(id).all(|member| member.file.is_none())
+        {
+            for dropped_id in self.entries.list_member_ids(id).into_iter().chain([id]) {
+                self.drop_entry(now, dropped_id);
+            }
+            return;
         }
         if entry.is_being_cleared() {
             for cleared_id in self.entries.list_member_ids(id).into_iter().chain([id]) {

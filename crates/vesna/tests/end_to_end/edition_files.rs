@@ -1,4 +1,4 @@
-//! After `get` has succeeded, each name in a signed directory has the content that the edition lists.
+//! What `get` fetches of a signed collection and its later editions. It moves and replaces no file.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -55,21 +55,15 @@ pub(crate) fn find_id(node: &TestNode, name: &str) -> String {
 }
 
 #[test]
-fn moves_that_a_crash_kept_from_the_list_are_not_repeated_on_other_files() {
-    let [mut listener, publisher] = fetch_first_edition(FIRST_EDITION);
-    listener.stop_process();
-    let outdated_list = listener.read_file("data/requests.vesna");
-    listener.run(&[]);
+fn edition_that_renames_episodes_fetches_and_moves_none_and_says_so() {
+    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
     let second_edition: Files = &[("02.mp3", "take 1"), ("03.mp3", "take 2"), ("04.mp3", "take 3")];
-    let link = publish_edition(&publisher, second_edition);
-    listener.expect_success(&["get", &link]);
-    listener.kill();
-    listener.write_file("data/requests.vesna", &outdated_list);
-    listener.run(&[]);
-    listener.expect_success(&["get", &link]);
-    assert_directory(&listener, second_edition);
-    listener.expect_success(&["download", "delete", &find_id(&listener, "02.mp3")]);
-    assert_directory(&listener, &second_edition[1..]);
+    let (status, stderr) =
+        run_command(listener, &["get", &publish_edition(publisher, second_edition)]);
+    assert!(status == Some(0) && stderr.contains("3 files under another name"), "{stderr}");
+    assert_directory(listener, FIRST_EDITION);
+    listener.expect_success(&["download", "delete", &find_id(listener, "02.mp3")]);
+    assert_directory(listener, &FIRST_EDITION[1..]);
 }
 
 #[test]
@@ -81,20 +75,23 @@ fn rename_to_the_same_sanitized_name_adds_no_number() {
 }
 
 #[test]
-fn deleting_retracted_entries_keeps_the_episodes_that_took_their_names() {
-    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
-    let second_edition: Files = &[("01.mp3", "take 2"), ("02.mp3", "take 3")];
-    let link = publish_edition(publisher, second_edition);
-    fs::remove_file(listener.resolve_path(DIRECTORY).join("01.mp3")).unwrap();
-    listener.expect_success(&["get", &link]);
-    for download in list_downloads(listener).iter().filter(|row| row["is_retracted"] == true) {
-        listener.expect_success(&["download", "delete", &download["id"].to_string(), "--force"]);
-    }
-    assert_directory(listener, second_edition);
+fn correction_is_saved_beside_the_retracted_file_which_only_a_command_deletes() {
+    let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..2]);
+    let link = publish_edition(publisher, &[("01.mp3", "corrected"), FIRST_EDITION[1]]);
+    let (status, stderr) = run_command(listener, &["get", &link]);
+    assert!(
+        status == Some(0) && stderr.contains("01 (2).mp3") && stderr.contains("retracted"),
+        "{stderr}"
+    );
+    let expected = [FIRST_EDITION[0], FIRST_EDITION[1], ("01 (2).mp3", "corrected")];
+    assert_directory(listener, &expected);
+    let retracted = list_downloads(listener).into_iter().find(|row| row["is_retracted"] == true);
+    listener.expect_success(&["download", "delete", &retracted.unwrap()["id"].to_string()]);
+    assert_directory(listener, &expected[1..]);
 }
 
 #[test]
-fn damaged_episode_gives_up_the_signed_name() {
+fn damaged_episode_stays_and_its_original_is_saved_beside_it() {
     // The first two change the file's stamp. The last is like bit rot, which only a hash finds.
     for (content, options) in [("cut", &[][..]), ("edit 1", &[]), ("rot: 1", &["--all"])] {
         let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
@@ -110,9 +107,8 @@ fn damaged_episode_gives_up_the_signed_name() {
                 .unwrap();
         }
         listener.expect_success(&[&["get", &get_stable_link(publisher)], options].concat());
-        assert_directory(listener, FIRST_EDITION);
-        let retracted = read_directory(listener.resolve_path(format!("{DIRECTORY} (retracted)")));
-        assert_eq!(retracted, to_map(&[("01.mp3", content)]));
+        let saved: Files = &[("01.mp3", content), ("01 (2).mp3", "take 1")];
+        assert_directory(listener, &[saved, &FIRST_EDITION[1..]].concat());
     }
 }
 
@@ -165,11 +161,14 @@ fn episodes_that_were_all_deleted_do_not_return_until_the_collection_is_deleted(
 }
 
 #[test]
-fn shared_directory_of_a_signed_collection_offers_the_files_of_later_editions() {
+fn later_episodes_of_a_shared_directory_are_offered_only_by_a_command() {
     let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..1]);
     listener.expect_success(&["share", "add", DIRECTORY]);
     listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
-    wait_until(|| listener.expect_success(&["share", "files"]).matches(".mp3").count() == 3);
+    let count_offered = || listener.expect_success(&["share", "files"]).matches(".mp3").count();
+    assert_eq!(count_offered(), 1);
+    listener.expect_success(&["share", "add", DIRECTORY, "--downloads"]);
+    assert_eq!(count_offered(), 3);
 }
 
 #[test]
@@ -212,15 +211,15 @@ fn kills_between_a_record_and_its_rename_lose_no_file() {
     let files = Vec::from_iter(names.iter().map(|name| (name.as_str(), name.as_str())));
     let item = json!({ "hash": publish_edition(&publisher, &files) });
     connect_client(&listener).post::<Value>("downloads", &item).unwrap();
-    let [directory, log_path] =
-        [DIRECTORY, "data/restrictions.vesna"].map(|path| listener.resolve_path(path));
+    let [directory, database_path] =
+        [DIRECTORY, "data/state.vesna"].map(|path| listener.resolve_path(path));
     let count_files = || read_directory(&directory).len();
     wait_until(|| count_files() > 0);
     for _ in (0..15).take_while(|_| count_files() < files.len()) {
-        // The node appends a record to the log just before each rename.
-        let read_len = || log_path.metadata().unwrap().len();
-        let (old_len, deadline) = (read_len(), Instant::now() + Duration::from_secs(5));
-        while read_len() == old_len && Instant::now() < deadline {
+        // The node commits a record just before each rename.
+        let read_time = || database_path.metadata().unwrap().modified().unwrap();
+        let (old_time, deadline) = (read_time(), Instant::now() + Duration::from_secs(5));
+        while read_time() == old_time && Instant::now() < deadline {
             std::thread::yield_now();
         }
         listener.kill();
@@ -232,44 +231,11 @@ fn kills_between_a_record_and_its_rename_lose_no_file() {
 }
 
 #[test]
-fn episode_that_was_renamed_to_another_signed_name_is_moved_back() {
-    let overwrite: Files = &[("02.mp3", "01.mp3")];
-    let swap: Files = &[("01.mp3", "x"), ("02.mp3", "01.mp3"), ("x", "02.mp3")];
-    for (renames, expected) in [(overwrite, &FIRST_EDITION[1..]), (swap, FIRST_EDITION)] {
-        for has_new_edition in [false, true] {
-            let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
-            let directory = listener.resolve_path(DIRECTORY);
-            for (old_name, name) in renames {
-                fs::rename(directory.join(old_name), directory.join(name)).unwrap();
-            }
-            let added: Files = if has_new_edition { &[("04.mp3", "take 4")] } else { &[] };
-            if has_new_edition {
-                publish_edition(publisher, &[FIRST_EDITION, added].concat());
-            }
-            listener.expect_success(&["get", &get_stable_link(publisher)]);
-            assert_directory(listener, &[expected, added].concat());
-        }
-    }
-}
-
-#[test]
-fn episode_that_was_edited_with_a_backup_gives_up_the_signed_name() {
-    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
-    let directory = listener.resolve_path(DIRECTORY);
-    let link = get_stable_link(publisher);
-    fs::hard_link(directory.join("01.mp3"), directory.join("01.bak")).unwrap();
-    listener.write_file("edit.mp3", b"edit 1");
-    fs::rename(listener.resolve_path("edit.mp3"), directory.join("01.mp3")).unwrap();
-    listener.expect_success(&["get", &link]);
-    assert_directory(listener, &[FIRST_EDITION, &[("01.bak", "take 1")]].concat());
-}
-
-#[test]
 fn selection_of_other_files_still_fetches_a_correction() {
     let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..1]);
     let files = [("01.mp3", "corrected"), ("02.mp3", "take 2"), ("03.mp3", "take 3")];
     listener.expect_success(&["get", &publish_edition(publisher, &files), "--only", "02.mp3"]);
-    assert_directory(listener, &files[..2]);
+    assert_directory(listener, &[FIRST_EDITION[0], ("01 (2).mp3", "corrected"), files[1]]);
 }
 
 #[test]
@@ -284,21 +250,6 @@ fn share_of_a_deleted_directory_offers_no_collection_that_takes_its_name() {
     listener.expect_success(&["share", "add", &format!("{DIRECTORY}/marker.mp3")]);
     let files = listener.expect_success(&["share", "files"]);
     assert!(files.contains("marker.mp3") && files.matches(".mp3").count() == 1, "{files}");
-}
-
-#[test]
-fn directory_that_is_deleted_after_its_files_ends_the_retention() {
-    let [mut listener, publisher] = fetch_first_edition(FIRST_EDITION);
-    for (name, _) in FIRST_EDITION {
-        fs::remove_file(listener.resolve_path(DIRECTORY).join(name)).unwrap();
-    }
-    wait_until(|| list_downloads(&listener)[0]["presence"] == "gone");
-    listener.stop_process();
-    fs::remove_dir(listener.resolve_path(DIRECTORY)).unwrap();
-    listener.run(&[]);
-    wait_until(|| list_downloads(&listener).is_empty());
-    listener.expect_success(&["get", &get_stable_link(&publisher), "--wait"]);
-    assert_directory(&listener, FIRST_EDITION);
 }
 
 #[test]
@@ -317,61 +268,15 @@ fn rest_of_a_replaced_edition_is_fetched_into_a_moved_data_directory() {
 }
 
 #[test]
-fn other_download_that_overwrites_an_episode_gives_up_the_signed_name() {
-    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
-    let path = listener.expect_success(&["get", &publisher.share_file("other.mp3", b"other")]);
-    fs::rename(path.trim_end(), listener.resolve_path(DIRECTORY).join("01.mp3")).unwrap();
-    listener.expect_success(&["get", &get_stable_link(publisher)]);
-    assert_directory(listener, FIRST_EDITION);
-    let retracted = read_directory(listener.resolve_path(format!("{DIRECTORY} (retracted)")));
-    assert_eq!(retracted, to_map(&[("01.mp3", "other")]));
-}
-
-#[test]
-fn other_file_under_the_name_of_a_deleted_episode_fails_the_request() {
-    for (name, saved_name) in [("01.mp3", "01.mp3"), ("Why?.mp3", "Why_.mp3")] {
-        let [mut listener, publisher] = fetch_first_edition(&[(name, "take 1"), FIRST_EDITION[1]]);
-        let (path, link) = (format!("{DIRECTORY}/{saved_name}"), get_stable_link(&publisher));
-        listener.expect_success(&["download", "delete", &find_id(&listener, name)]);
-        listener.write_file(&path, b"other");
-        let (status, stderr) = run_command(&listener, &["get", &link]);
-        assert!(status == Some(1) && stderr.contains(saved_name), "{status:?}: {stderr}");
-        listener.kill();
-        listener.run(&[]);
-        wait_until(|| list_downloads(&listener)[0]["failure"]["reason"] == "name_conflict");
-        assert_eq!(listener.read_file(&path), b"other");
-
-        listener.write_file(&path, b"take 1");
-        listener.expect_success(&["download", "resume", &find_id(&listener, "News")]);
-        wait_until(|| list_downloads(&listener)[0]["state"] == "completed");
-    }
-}
-
-#[test]
-fn other_file_under_the_name_of_a_new_episode_fails_the_request() {
+fn own_file_under_the_name_of_a_new_episode_stays_and_is_named() {
     let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..1]);
     listener.write_file(&format!("{DIRECTORY}/02.mp3"), b"other");
     let link = publish_edition(publisher, &FIRST_EDITION[..2]);
     let (status, stderr) = run_command(listener, &["get", &link]);
-    assert!(status == Some(1) && stderr.contains("02.mp3"), "{status:?}: {stderr}");
+    assert!(status == Some(0) && stderr.contains("02 (2).mp3"), "{status:?}: {stderr}");
     assert_directory(listener, &[FIRST_EDITION[0], ("02.mp3", "other"), ("02 (2).mp3", "take 2")]);
-    let directory = listener.resolve_path(DIRECTORY);
-    fs::rename(directory.join("02.mp3"), directory.join("own.mp3")).unwrap();
-    listener.expect_success(&["get", &link]);
-    assert_directory(listener, &[FIRST_EDITION[0], FIRST_EDITION[1], ("own.mp3", "other")]);
     listener.expect_success(&["download", "delete", &find_id(listener, "News")]);
-    assert_directory(listener, &[("own.mp3", "other")]);
-}
-
-#[test]
-fn swapped_episodes_with_sanitized_names_are_moved_back() {
-    let [listener, publisher] = &fetch_first_edition(&[("1?.mp3", "take 1"), ("2?.mp3", "take 2")]);
-    let directory = listener.resolve_path(DIRECTORY);
-    for (old_name, name) in [("1_.mp3", "x"), ("2_.mp3", "1_.mp3"), ("x", "2_.mp3")] {
-        fs::rename(directory.join(old_name), directory.join(name)).unwrap();
-    }
-    listener.expect_success(&["get", &get_stable_link(publisher)]);
-    assert_directory(listener, &[("1_.mp3", "take 1"), ("2_.mp3", "take 2")]);
+    assert_directory(listener, &[("02.mp3", "other")]);
 }
 
 #[test]
@@ -391,7 +296,8 @@ fn correction_of_a_duplicated_episode_is_fetched() {
         "--only",
         "03.mp3",
     ]);
-    assert_directory(listener, FIRST_EDITION);
+    let corrected: Files = &[("02.mp3", "take 1"), ("02 (2).mp3", "take 2")];
+    assert_directory(listener, &[&[FIRST_EDITION[0], FIRST_EDITION[2]], corrected].concat());
 }
 
 #[test]
@@ -402,7 +308,6 @@ fn renamed_episode_is_verified_without_a_holder() {
     publisher.stop_process();
     let directory = listener.resolve_path(DIRECTORY);
     fs::rename(directory.join("01.mp3"), directory.join("heard.mp3")).unwrap();
-    fs::rename(directory.join("02.mp3"), directory.with_file_name("02.mp3")).unwrap();
     listener.expect_success(&["get", &link]);
     assert_directory(&listener, &[("heard.mp3", "take 1"), FIRST_EDITION[1], FIRST_EDITION[2]]);
 }
@@ -447,16 +352,11 @@ fn mistyped_selection_leaves_the_collection_completed() {
 #[test]
 fn request_for_a_replaced_edition_is_moved_after_a_restart() {
     let [mut listener, publisher] = start_line();
-    let item = json!({ "hash": publish_edition(&publisher, &FIRST_EDITION[..2]) });
+    let hash = publish_edition(&publisher, &FIRST_EDITION[..2]);
     publish_edition(&publisher, FIRST_EDITION);
-    let body = json!({ "id": 1, "link": get_stable_link(&publisher) });
-    let client = connect_client(&listener);
-    client.post::<Value>("downloads", &item).unwrap();
-    std::thread::scope(|scope| {
-        scope.spawn(|| client.post::<Value>("downloads/replace-edition", &body));
-        std::thread::sleep(Duration::from_secs(1));
-        listener.kill();
-    });
+    let item = json!({ "hash": hash, "stable_link": get_stable_link(&publisher) });
+    connect_client(&listener).post::<Value>("downloads", &item).unwrap();
+    listener.kill();
     listener.run(&[]);
     let is_completed = || list_downloads(&listener).iter().any(|row| row["state"] == "completed");
     wait_until(|| is_completed() || list_downloads(&listener)[0]["stall"] == "not_found");
@@ -482,8 +382,33 @@ fn selection_succeeds_while_another_file_is_waiting_paused_or_cancelled() {
         assert_eq!(listener.expect_success(&arguments), output);
         assert_directory(&listener, &FIRST_EDITION[..2]);
     }
+}
 
-    listener.expect_success(&["download", "delete", &find_id(&listener, "02.mp3")]);
-    listener.write_file(&format!("{DIRECTORY}/02.mp3"), b"own file");
-    assert_eq!(run_command(&listener, &arguments).0, Some(1));
+#[test]
+fn selected_directory_fetches_its_deleted_and_omitted_files() {
+    let [listener, publisher] = &start_line();
+    let link = publish_edition(
+        publisher,
+        &[("a/1.mp3", "1"), ("a/2.mp3", "2"), ("a/3.mp3", "3"), ("4.mp3", "4")],
+    );
+    listener.expect_success(&["get", &link, "--only", "a/1.mp3", "a/2.mp3"]);
+    listener.expect_success(&["download", "delete", &find_id(listener, "2.mp3")]);
+    assert!(listener.expect_success(&["download", "list"]).contains("1 of 1 file"));
+    listener.expect_success(&["get", &link, "--only", "a"]);
+    assert_eq!(read_directory(listener.resolve_path(DIRECTORY).join("a")).len(), 3);
+    assert_directory(listener, &[]);
+}
+
+#[test]
+fn episode_of_a_cleared_collection_is_found_and_deleted_and_does_not_return() {
+    let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..2]);
+    listener.expect_success(&["download", "cancel", "1"]);
+    assert!(list_downloads(listener).is_empty());
+    assert_eq!(listener.query_json(&["download", "list", "--all"]).len(), 2);
+    let [found] = &listener.query_json(&["download", "list", "news", "02"])[..] else {
+        panic!("expected one file")
+    };
+    listener.expect_success(&["download", "delete", &found["id"].to_string()]);
+    listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
+    assert_directory(listener, &[FIRST_EDITION[0], FIRST_EDITION[2]]);
 }

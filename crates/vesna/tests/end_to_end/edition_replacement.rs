@@ -67,24 +67,17 @@ fn get_fails_if_a_newer_edition_drops_its_selected_path() {
 }
 
 #[test]
-fn deleted_collection_does_not_return_through_an_earlier_request() {
-    let [mut listener, publisher] = start_line();
-    let item = json!({ "hash": publish_edition(&publisher, &FIRST_EDITION[..2]) });
-    let link = publish_edition(&publisher, FIRST_EDITION);
-    let client = connect_client(&listener);
-    let id = client.post::<Value>("downloads", &item).unwrap()["id"].clone();
-    listener.expect_success(&["download", "pause", &id.to_string()]);
-    let body = json!({ "id": id, "link": get_stable_link(&publisher), "hashes": null });
-    client.post::<Value>("downloads/replace-edition", &body).unwrap();
-    let completed_id = listener.query_json(&["get", &link])[0]["id"].to_string();
-    listener.expect_success(&["download", "delete", &completed_id, "--all-copies"]);
-    client.post::<Value>("downloads/resume", &json!({ "ids": [id] })).unwrap();
-    listener.stop_process();
-    listener.run(&[]);
-    wait_until(|| {
-        (list_downloads(&listener).iter()).any(|row| row["stall"] == "not_found" || row["id"] != id)
-    });
-    assert!(list_downloads(&listener).iter().all(|row| row["id"] == id));
+fn paused_request_for_a_stable_link_goes_on_after_another_edition_was_opened() {
+    let [listener, publisher] = &start_line();
+    let hash = publish_edition(publisher, &FIRST_EDITION[..2]);
+    let link = publish_edition(publisher, FIRST_EDITION);
+    let item = json!({ "hash": hash, "stable_link": get_stable_link(publisher), "members": "all" });
+    let id = connect_client(listener).post::<Value>("downloads", &item).unwrap()["id"].to_string();
+    listener.expect_success(&["download", "pause", &id]);
+    listener.expect_success(&["get", &link, "--only", "01.mp3"]);
+    listener.expect_success(&["download", "resume", &id]);
+    wait_until(|| list_downloads(listener)[0]["state"] == "completed");
+    assert_directory(listener, FIRST_EDITION);
 }
 
 #[test]
@@ -92,15 +85,16 @@ fn selection_from_a_shown_edition_does_not_move_to_an_older_one() {
     let [listener, _relay, mut publisher] = start_line();
     publish_edition(&publisher, &FIRST_EDITION[..2]);
     let old_offers = capture_offers(&publisher);
-    let item = json!({ "hash": publish_edition(&publisher, FIRST_EDITION) });
+    let hash = publish_edition(&publisher, FIRST_EDITION);
     let link = get_stable_link(&publisher);
+    let item = json!({ "hash": hash, "stable_link": link });
     assert_eq!(show_files(&listener, &link).len(), FIRST_EDITION.len());
     serve_offers(&mut publisher, old_offers);
     publisher.wait_for_friends();
     let client = connect_client(&listener);
     let download = client.post::<Value>("downloads", &item).unwrap();
-    let body = json!({ "id": download["id"], "link": link, "hashes": null });
-    assert_eq!(client.post::<Value>("downloads/replace-edition", &body).unwrap(), Value::Null);
+    // The first lookup of the link has ended long before the search for the list gives up.
+    wait_until(|| list_downloads(&listener)[0]["stall"] == "not_found");
     assert_eq!(list_downloads(&listener)[0]["hash"], download["hash"]);
 }
 

@@ -33,7 +33,7 @@ fn assert_genuine_episode(listener: &TestNode) {
         b"1.mp3",
         "the episode is replaced"
     );
-    assert!(!listener.resolve_path("data/downloads/Эфир (retracted)").exists());
+    assert!(!listener.resolve_path("data/downloads/Эфир/1 (2).mp3").exists());
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The directory of a signed collection holds exactly what its newest edition lists.
+//! The directory of a signed collection holds no other download.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -69,7 +69,7 @@ fn later_forgery_stays_out_also_after_a_restart_with_a_cleared_list() {
 }
 
 #[test]
-fn next_edition_corrects_renames_and_retracts_without_losing_a_file() {
+fn next_edition_corrects_copies_and_retracts_without_moving_a_file() {
     let [downloader, source] = &start_line();
     let first_edition = [FIRST_EDITION, &[("04.mp3", "four")]].concat();
     let directory = fetch_link(downloader, &publish_edition(source, &first_edition));
@@ -77,8 +77,8 @@ fn next_edition_corrects_renames_and_retracts_without_losing_a_file() {
         &[("01.mp3", "two"), ("02.mp3", "one"), ("03.mp3", "corrected"), ("copy.mp3", "one")];
     assert_eq!(fetch_link(downloader, &publish_edition(source, second_edition)), directory);
 
-    assert_directory(&directory, second_edition);
-    assert_directory(&format!("{directory} (retracted)"), &first_edition[2..]);
+    let added: Files = &[("03 (2).mp3", "corrected"), ("copy.mp3", "one")];
+    assert_directory(&directory, &[&first_edition, added].concat());
     let list = downloader.expect_success(&["download", "list"]);
     assert_eq!(list.matches("retracted: ").count(), 2, "{list}");
 
