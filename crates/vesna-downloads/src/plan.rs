@@ -55,8 +55,8 @@ pub struct Pending {
 /// What commands have decided about the files of a [`Listing`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Choices {
-    /// The files that a command has selected. One leaves when it is saved, so that only another
-    /// command fetches a file that was deleted by hand.
+    /// The files that a command has selected. One leaves when it is saved, so that neither a
+    /// restart nor the next edition fetches a file that was deleted by hand.
     pub selected: BTreeMap<usize, Pending>,
     /// The files that a command has deleted, cancelled or left out.
     pub declined: BTreeSet<usize>,
@@ -65,6 +65,13 @@ pub struct Choices {
 impl Listing {
     pub(crate) fn find_unmatched_path<'a>(&self, selection: &'a Selection) -> Option<&'a str> {
         selection.find_unmatched_path(self.files.iter().map(|file| (&*file.path, file.hash)))
+    }
+
+    /// Returns the files that `selection` names.
+    pub(crate) fn list_named_files(&self, selection: &Selection) -> Vec<usize> {
+        let is_named =
+            |&index: &usize| selection.names_file(&self.files[index].path, self.files[index].hash);
+        (0..self.files.len()).filter(is_named).collect()
     }
 
     /// Returns the index of the file that each of `records`, all below `directory`, is the copy of.
@@ -139,50 +146,66 @@ impl ListedFile {
     }
 }
 
+impl Pending {
+    pub(crate) const RUNNING: Self =
+        Self { state: DownloadState::Running, verified_bytes: 0, failure: None };
+}
+
+/// What the node has of the edition that a new one follows.
+pub(crate) struct EarlierEdition<'a> {
+    pub(crate) listing: &'a Listing,
+    pub(crate) choices: Choices,
+    /// Of the files that have a record.
+    pub(crate) presences: BTreeMap<usize, Presence>,
+}
+
 impl Choices {
-    /// Returns the choices for `listing` before `selections` are applied. A file keeps the choice of
-    /// its predecessor in the `earlier` edition. A new file is declined if all `selections` are paths.
+    /// Returns the choices for `listing` before `selections` name any file. A file keeps the choice
+    /// of its predecessor. A new file is selected, or declined if all `selections` are paths.
     pub(crate) fn for_edition(
         listing: &Listing,
-        earlier: Option<(&Listing, &Self)>,
+        earlier: Option<&EarlierEdition>,
         selections: &[Selection],
     ) -> Self {
+        let declines_new_files =
+            selections.iter().all(|selection| matches!(selection, Selection::Paths(_)));
+        let predecessors = earlier
+            .map(|earlier| listing.find_predecessors(earlier.listing, &earlier.choices.declined));
         let mut choices = Self::default();
-        let mut new_indexes = BTreeSet::from_iter(0..listing.files.len());
-        if let Some((earlier, earlier_choices)) = earlier {
-            let predecessors = listing.find_predecessors(earlier, &earlier_choices.declined);
-            for (index, predecessor) in predecessors.into_iter().enumerate() {
-                let Some(predecessor) = predecessor else { continue };
-                new_indexes.remove(&index);
-                if earlier_choices.declined.contains(&predecessor) {
-                    choices.declined.insert(index);
-                } else if let Some(mut pending) =
-                    earlier_choices.selected.get(&predecessor).cloned()
-                {
-                    if earlier.files[predecessor].hash != listing.files[index].hash {
-                        pending.verified_bytes = 0;
-                    }
-                    choices.selected.insert(index, pending);
-                }
+        for (index, file) in listing.files.iter().enumerate() {
+            let predecessor = predecessors.as_ref().and_then(|indexes| indexes[index]);
+            let (is_declined, pending) = match earlier.zip(predecessor) {
+                Some((earlier, predecessor)) => (
+                    earlier.choices.declined.contains(&predecessor),
+                    earlier.find_work(predecessor, file),
+                ),
+                None => (declines_new_files, Some(Pending::RUNNING)),
+            };
+            if is_declined {
+                choices.declined.insert(index);
+            } else if let Some(pending) = pending {
+                choices.selected.insert(index, pending);
             }
-        }
-        if selections.iter().all(|selection| matches!(selection, Selection::Paths(_))) {
-            choices.declined.append(&mut new_indexes);
         }
         choices
     }
 }
 
-/// Returns the files of `listing` that `selection` fetches or verifies. None of them stays declined.
-pub(crate) fn list_selected_files(
-    listing: &Listing,
-    selection: &Selection,
-    declined: &BTreeSet<usize>,
-    is_saved: impl Fn(usize) -> bool,
-) -> Vec<usize> {
-    let is_selected = |&index: &usize| match selection {
-        Selection::Added => !declined.contains(&index) && !is_saved(index),
-        _ => selection.names_file(&listing.files[index].path, listing.files[index].hash),
-    };
-    (0..listing.files.len()).filter(is_selected).collect()
+impl EarlierEdition<'_> {
+    /// Returns the work for `successor`, which repeats, renames, copies or corrects the file `index`.
+    fn find_work(&self, index: usize, successor: &ListedFile) -> Option<Pending> {
+        let is_correction = self.listing.files[index].hash != successor.hash;
+        match (self.presences.get(&index), self.choices.selected.get(&index)) {
+            // It is no work if a record has its hash.
+            (Some(Presence::Present), _) => Some(Pending::RUNNING),
+            (_, Some(pending)) if is_correction => {
+                Some(Pending { verified_bytes: 0, ..pending.clone() })
+            }
+            (_, Some(pending)) => Some(pending.clone()),
+            (Some(Presence::Altered | Presence::DiskAbsent), None) if is_correction => {
+                Some(Pending::RUNNING)
+            }
+            _ => None,
+        }
+    }
 }

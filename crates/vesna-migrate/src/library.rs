@@ -23,7 +23,8 @@ const SHARES_NAME: &str = "shares";
 /// The files that this module replaces.
 pub(crate) const FILES: &[&str] = &[SHARES_NAME, restrictions::NAME, "reserve"];
 
-const SHARES_FORMAT: DocumentFormat = DocumentFormat::new(SHARES_NAME, &[migrate_list_of_paths, Some]);
+const SHARES_FORMAT: DocumentFormat =
+    DocumentFormat::new(SHARES_NAME, &[migrate_list_of_paths, Some]);
 
 const PATH_TAG: u8 = b'p';
 const SHARE_TAG: u8 = b'r';
@@ -79,12 +80,17 @@ pub(crate) fn import(directory: &DataDirectory, changes: &mut Changeset) -> Resu
         }
         None => {
             if rules.withdrawals.is_none() && !rules.shares.is_empty() {
-                tracing::warn!("the record of what was left out is lost, so all shares are removed");
+                tracing::warn!(
+                    "the record of what was left out is lost, so all shares are removed"
+                );
                 rules.shares.clear();
             }
             let path = directory.path().to_owned();
-            let key = FingerprintKey::generate()
-                .map_err(|cause| Error::Io { action: "create a key in", path, cause })?;
+            let key = FingerprintKey::generate().map_err(|cause| Error::Io {
+                action: "create a key in",
+                path,
+                cause,
+            })?;
             let restrictions = Restrictions::default();
             let exclusions = Exclusions { key, ..Exclusions::from_marks(&restrictions) };
             (restrictions, exclusions)
@@ -96,7 +102,8 @@ pub(crate) fn import(directory: &DataDirectory, changes: &mut Changeset) -> Resu
     }
     let mut shares = HashMap::new();
     for (id, old) in (0..).zip(rules.shares) {
-        let is_file = old.is_file || index.entries.contains_key(old.path.as_os_str()) || old.path.is_file();
+        let is_file =
+            old.is_file || index.entries.contains_key(old.path.as_os_str()) || old.path.is_file();
         let OldShare { path, all_files, directory_names, .. } = old;
         let fingerprint = exclusions.key.hash_path(&path);
         // The record of a removed share outlasted a new share at its path.
@@ -172,7 +179,12 @@ impl Exclusions {
                 (SUSPECTED_CONTENT_TAG, _) if !accepted_contents.contains(&content) => None,
                 _ => continue,
             };
-            exclusions.contents.entry(content).or_default().paths.extend(paths.unwrap_or(vec![content]));
+            exclusions
+                .contents
+                .entry(content)
+                .or_default()
+                .paths
+                .extend(paths.unwrap_or(vec![content]));
         }
         exclusions
     }
@@ -183,14 +195,20 @@ impl Exclusions {
         self.withdrawn_paths.insert(fingerprint);
         let indexed = index.entries.iter().filter(|(own, _)| Path::new(own).starts_with(path));
         for (_, entry) in indexed {
-            self.contents.entry(self.key.hash_content(&entry.hash)).or_default().paths.push(fingerprint);
+            self.contents
+                .entry(self.key.hash_content(&entry.hash))
+                .or_default()
+                .paths
+                .push(fingerprint);
         }
     }
 
     fn write_rows(&self, changes: &mut Changeset) {
         changes.put(KEY, &(), &self.key);
         self.withdrawn_paths.iter().for_each(|path| changes.put(WITHDRAWN_PATHS, path, &()));
-        self.unnamed_directories.iter().for_each(|path| changes.put(UNNAMED_DIRECTORIES, path, &()));
+        self.unnamed_directories
+            .iter()
+            .for_each(|path| changes.put(UNNAMED_DIRECTORIES, path, &()));
         self.contents.iter().for_each(|(content, value)| changes.put(EXCLUSIONS, content, value));
     }
 }
@@ -211,7 +229,11 @@ impl OldLibrary {
                 && share.takes_path(path)
                 && !self.is_restricted(path, entry)
             {
-                *device_counts.entry(share.id).or_default().entry(entry.stamp.device).or_default() += 1;
+                *device_counts
+                    .entry(share.id)
+                    .or_default()
+                    .entry(entry.stamp.device)
+                    .or_default() += 1;
                 offered.push((path, entry, share));
             }
         }
@@ -235,8 +257,9 @@ impl OldLibrary {
     /// Returns the shares at and above `path`, the innermost first, up to the first withdrawal.
     fn iter_shares<'a>(&'a self, path: &'a Path) -> impl Iterator<Item = &'a ShareRule> {
         let Exclusions { key, withdrawn_paths, .. } = &self.exclusions;
-        let is_withdrawn =
-            |path: &Path| !withdrawn_paths.is_empty() && withdrawn_paths.contains(&key.hash_path(path));
+        let is_withdrawn = |path: &Path| {
+            !withdrawn_paths.is_empty() && withdrawn_paths.contains(&key.hash_path(path))
+        };
         let ancestors = path.ancestors().take_while(move |ancestor| !is_withdrawn(ancestor));
         ancestors.filter_map(|ancestor| self.shares.get(ancestor))
     }
@@ -253,14 +276,17 @@ impl OldLibrary {
         let is_download = entry.offered_until_unix_s.is_some()
             || downloads.get(path.as_os_str()).is_some_and(|record| !record.is_shared);
         is_download
-            || [Verdict::Withdrawn, Verdict::Changed, Verdict::Downloaded].into_iter().any(has_verdict)
+            || [Verdict::Withdrawn, Verdict::Changed, Verdict::Downloaded]
+                .into_iter()
+                .any(has_verdict)
             || (entry.needs_review && !has_verdict(Verdict::Accepted))
     }
 
     /// A share inside another continued the names of the outer one, if both sent them.
     fn get_directory_depth(&self, path: &Path) -> u16 {
         let is_named = |share: &&ShareRule| {
-            share.directory_names && ShareRule { all_files: true, ..(*share).clone() }.takes_path(path)
+            share.directory_names
+                && ShareRule { all_files: true, ..(*share).clone() }.takes_path(path)
         };
         let root = self.iter_shares(path).take_while(is_named).last();
         let name_count = root.map_or(0, |share| path.iter().count() - share.path.iter().count());

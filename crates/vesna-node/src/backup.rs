@@ -198,7 +198,9 @@ impl OpenedBackup {
         }
         if let Some(restrictions) = &library.restrictions {
             let damaged = || vesna_store::Error::Damaged { path: directory.path().to_owned() };
-            directory.commit(vesna_migrate::import_backup_exclusions(restrictions).ok_or_else(damaged)?)?;
+            directory.commit(
+                vesna_migrate::import_backup_exclusions(restrictions).ok_or_else(damaged)?,
+            )?;
         }
         library.restore(directory)?;
         directory.save(IDENTITY, &identity)?;

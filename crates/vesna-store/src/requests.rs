@@ -11,7 +11,28 @@ const LAST_ID: Table<(), u64> = Table::new("last_request_id");
 const REQUESTS: Table<u64, RequestRow> = Table::new("requests");
 const LISTINGS: Table<u64, Arc<Listing>> = Table::new("request_listings");
 
+/// Has a row while the partial downloads of a lost database remain.
+const LOST_REQUESTS: Table<(), ()> = Table::new("lost_requests");
+
 impl DataDirectory {
+    /// Returns whether the partial downloads that no request has may be those of lost requests.
+    /// That holds from a start without any request until no such download remains.
+    pub fn track_lost_requests(&self, has_requests: bool, has_other_partials: bool) -> bool {
+        let was_lost = self.get_row(LOST_REQUESTS, &()).is_ok_and(|row| row.is_some());
+        let is_lost = has_other_partials && (was_lost || !has_requests);
+        if is_lost != was_lost {
+            let mut changeset = Changeset::default();
+            if is_lost {
+                changeset.put(LOST_REQUESTS, &(), &());
+            } else {
+                changeset.delete(LOST_REQUESTS, &());
+            }
+            // On a full disk, the next start decides again.
+            let _ = self.commit(changeset);
+        }
+        is_lost
+    }
+
     /// Reads the download requests.
     pub fn load_requests(&self) -> Result<StoredRequests, Error> {
         let mut stored = StoredRequests {

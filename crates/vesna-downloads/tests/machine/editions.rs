@@ -63,14 +63,17 @@ fn edition_under_a_retired_key_gets_its_own_directory() {
 }
 
 #[test]
-fn unsigned_update_fetches_the_same_whatever_a_command_has_deleted() {
-    for deleted_indexes in [vec![], vec![0], vec![0, 1]] {
+fn unsigned_update_fetches_the_same_whatever_was_deleted() {
+    for (deleted_indexes, is_unlinked) in [(vec![], false), (vec![0], true), (vec![0, 1], false)] {
         let mut harness = Harness::new();
         let id = open_collection(&mut harness, 1000, create_listing(0..2, None));
         complete_episodes(&mut harness, 0..2);
         let ids = Vec::from_iter(deleted_indexes.iter().map(|index| id + 1 + index));
         harness.downloads.remove_requests(harness.now, &ids, Removal::DeleteFile).unwrap();
         harness.confirm_removals();
+        if is_unlinked {
+            harness.set_presence(id + 2, Presence::Gone);
+        }
 
         let mut update = create_listing(0..3, None);
         update.files[0].hash = create_hash(9);

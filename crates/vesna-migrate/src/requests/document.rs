@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use vesna_downloads::{
-    CollectionOrigin, DownloadState, Label, Membership, SavedFile, Selection, path_format,
+    CollectionOrigin, DownloadState, EditionRank, Label, Membership, SavedFile, Selection,
+    path_format,
 };
 use vesna_proto::{ContentHash, Tags};
 use vesna_store::{DocumentFormat, Error};
@@ -52,6 +53,7 @@ pub(crate) struct OldRequest {
     pub(crate) other_selection: Option<Selection>,
     #[serde(default)]
     pub(crate) fallbacks: Vec<Fallback>,
+    pub(crate) edition_rank: Option<Box<EditionRank>>,
     pub(crate) collection: Option<OldCollection>,
     pub(crate) member_of: Option<Membership>,
     #[serde(default)]

@@ -112,6 +112,14 @@ impl Resolver {
         results.rfind(|result| result.edition.as_ref().is_some_and(is_match))
     }
 
+    /// Returns the latest recent lookup of `link` that has found the edition `hash`.
+    pub(crate) fn find_recent_lookup(&self, hash: ContentHash, link: &str) -> Option<&Resolution> {
+        self.recent.iter().map(|(_, resolution)| resolution).rfind(|result| {
+            result.edition.as_ref().is_some_and(|found| found.hash == hash)
+                && result.link.to_string() == link
+        })
+    }
+
     pub(crate) fn handle_search_result(&mut self, id: SearchId, file: &FileInfo) {
         let has_search = |task: &&mut Task| task.searches.iter().any(|search| search.id == id);
         if let Some(Task { resolved, .. }) = self.running.values_mut().find(has_search)

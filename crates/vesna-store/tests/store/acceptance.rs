@@ -142,7 +142,8 @@ fn entry_is_missing_only_if_its_share_is_present_and_not_empty() {
     fixture.write_recording("share/b.ogg", 50);
     let expected = [EntryState::Offered, EntryState::Missing, EntryState::Missing].map(Some);
     fixture.wait_until(|fixture| {
-        ["share/a.ogg", "share/b.ogg", "share/c.ogg"].map(|path| fixture.get_state(path)) == expected
+        ["share/a.ogg", "share/b.ogg", "share/c.ogg"].map(|path| fixture.get_state(path))
+            == expected
     });
 }
 
@@ -170,7 +171,8 @@ fn deletion_is_noticed_while_a_command_hashes() {
     });
     entered.recv().unwrap();
     fs::remove_file(fixture.get_path("share/deleted.ogg")).unwrap();
-    fixture.wait_until(|fixture| fixture.get_state("share/deleted.ogg") == Some(EntryState::Missing));
+    fixture
+        .wait_until(|fixture| fixture.get_state("share/deleted.ogg") == Some(EntryState::Missing));
 
     // The command began before this withdrawal, and so must not end it.
     fixture.copy_file("share/large.ogg", "share/copy.ogg");
@@ -187,7 +189,9 @@ fn exclusion_survives_the_trash_a_copy_and_a_lost_cache() {
         fixture.rename("share/d", "trash");
         fixture.copy_file("trash/memo.ogg", "share/e/copy.ogg");
         assert_eq!(fixture.share_and_list("share"), ["public.ogg"]);
-        fixture.wait_until(|fixture| fixture.list_omissions() == [(WithdrawnCopy, "e/copy.ogg".into())]);
+        fixture.wait_until(|fixture| {
+            fixture.list_omissions() == [(WithdrawnCopy, "e/copy.ogg".into())]
+        });
 
         fixture = fixture.restart(delete_cache);
         fixture.rename("trash", "share/d");
@@ -278,7 +282,10 @@ fn choices_outlast_their_share_and_name_no_file() {
     let mut fixture = fixture.restart(|root| {
         for path in list_files(&root.join("data")) {
             let stored = fs::read(&path).unwrap();
-            assert!(!stored.windows(6).any(|text| text == b"memo.o" || text == b"public"), "{path:?}");
+            assert!(
+                !stored.windows(6).any(|text| text == b"memo.o" || text == b"public"),
+                "{path:?}"
+            );
         }
     });
     fixture.copy_file("share/d/memo.ogg", "other/memo.ogg");

@@ -9,7 +9,8 @@ use crate::acceptance::TAGGED_MP3;
 use crate::fixture::Fixture;
 
 fn set_auto(fixture: &mut Fixture, auto: bool) {
-    let options = ShareOptions { auto: Some(auto), all_files: Some(true), ..ShareOptions::default() };
+    let options =
+        ShareOptions { auto: Some(auto), all_files: Some(true), ..ShareOptions::default() };
     fixture.index_share_with("share", options);
 }
 
@@ -57,7 +58,8 @@ fn only_new_unflagged_recordings_are_accepted_and_never_an_edit() {
     ]);
 
     // A declined path is not new, even without the cache. That of an empty file is.
-    let mut fixture = fixture.restart(|root| fs::remove_file(root.join("data/index.vesna")).unwrap());
+    let mut fixture =
+        fixture.restart(|root| fs::remove_file(root.join("data/index.vesna")).unwrap());
     for name in ["flagged.mp3", "copy.ogg", "download.ogg", "download copy.ogg", "empty.ogg"] {
         fixture.write_recording(&format!("share/{name}"), 300);
     }

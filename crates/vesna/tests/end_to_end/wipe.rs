@@ -47,7 +47,7 @@ fn wipe_after_an_import_deletes_or_counts_the_downloads_of_the_backup() {
     fs::rename(node.resolve_path("saved/moved.mp3"), node.resolve_path("moved.mp3")).unwrap();
     import_and_run(&mut node);
     node.expect_success(&["share", "add", "saved"]);
-    assert_eq!(node.query_json(&["share", "files"]).len(), 2);
+    assert_eq!(node.query_json(&["share", "files"]).len(), 1);
     expect_incomplete_wipe(&node, "Not found: 1 download");
     assert_eq!(list_saved_names(&node), ["own.mp3"]);
 }
@@ -149,7 +149,7 @@ fn lost_records_fail_the_export_and_the_wipe() {
         if is_restarted {
             node.run(&[]);
         }
-        expect_incomplete_wipe(&node, "state.vesna");
+        expect_incomplete_wipe(&node, if is_deleted { "unrecorded downloads" } else { "state.vesna" });
     }
 }
 

@@ -30,6 +30,8 @@ pub(in crate::download) struct NewFile<'a> {
     /// See [`DownloadRecord::created_directory_count`].
     pub(in crate::download) created_directory_count: usize,
     pub(in crate::download) is_output_created: bool,
+    /// Whether `share_downloads` may offer it by hash.
+    pub(in crate::download) allows_offer: bool,
 }
 
 impl DownloadRecords {
@@ -51,6 +53,8 @@ impl DownloadRecords {
             verified_stat: None,
             ..DownloadRecord::new(file, new.hash, DownloadOrigin::Pending, state)
         };
+        let is_offered = new.allows_offer && self.library.shares_downloads();
+        let offer_end_unix_s = is_offered.then(|| self.sample_offer_end().ok()).flatten();
         let writer = self.writer.lock();
         let previous = self.get_entry(path);
         // Another thread has saved a file there in the meantime.
@@ -58,7 +62,7 @@ impl DownloadRecords {
             return Ok(false);
         }
         let tombstone = previous.as_ref().and_then(|entry| self.create_tombstone(path, entry));
-        let pending = Edit::Put(path.clone(), record.into());
+        let pending = Edit::Put(path.clone(), Entry { offer_end_unix_s, ..record.into() });
         self.commit_edits(&writer, tombstone.into_iter().chain([pending]).collect())?;
         // A wipe that has begun may already have listed the downloads.
         let result = if self.directory.has_wipe_mark() {
@@ -85,13 +89,12 @@ impl DownloadRecords {
     }
 
     /// Durably records `file`, which has just been verified and flushed, and returns it as its
-    /// record has it. `tree_path` is that of a file from the network, which `allows_offer` needs.
+    /// record has it. `tree_path` is that of a file from the network.
     pub(in crate::download) fn complete_file(
         &self,
         file: &SavedFile,
         hash: ContentHash,
         tree_path: Option<&Path>,
-        allows_offer: bool,
     ) -> Result<SavedFile, Error> {
         let state = read_regular_file(&file.path)?;
         let canonical_path = resolve_parent(&file.path);
@@ -112,9 +115,6 @@ impl DownloadRecords {
         let is_pending = entry.record.is_pending();
         if is_pending {
             entry.record.origin = DownloadOrigin::Created;
-            if allows_offer && tree_path.is_some() && self.library.shares_downloads() {
-                entry.offer_end_unix_s = self.sample_offer_end().ok();
-            }
         }
         entry.presence = vesna_downloads::Presence::Present;
         entry.record.set_verified(&path, state);
@@ -162,7 +162,7 @@ impl DownloadRecords {
                 self.erase_missing_records(old_directory, &hash)?;
                 let file = SavedFile { path, size: state.stat.size, directory_count };
                 downloads
-                    .extend(self.get_download(&self.complete_file(&file, hash, None, false)?.path));
+                    .extend(self.get_download(&self.complete_file(&file, hash, None)?.path));
             }
         }
         Ok(downloads)
