@@ -23,12 +23,8 @@ pub use self::library::import_backup_exclusions;
 const IMPORTED: Table<(), ()> = Table::new("imported");
 
 /// The names of the files that each module replaces, without `.vesna`.
-<<<<<<< HEAD
-const REPLACED_FILES: &[&[&str]] = &[collections::FILES, housekeeping::FILES, library::FILES, requests::REPLACED_FILES];
-=======
 const REPLACED_FILES: &[&[&str]] =
     &[collections::FILES, housekeeping::FILES, library::FILES, requests::REPLACED_FILES];
->>>>>>> requests
 
 /// Imports the old files of `directory` in one transaction, and then erases them. After an error
 /// or a kill, either the old files or the new rows are whole, and the next call goes on.

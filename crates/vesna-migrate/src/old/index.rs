@@ -143,10 +143,6 @@ impl EntryV1 {
         let Self { path, hash, stamp: (size, modified_ns, file_id, device), download_name, .. } =
             self;
         let stamp = Stamp { size, modified_ns, file_id, device, changed_ns: 0 };
-<<<<<<< HEAD
-        let description =
-            Description { path, hash, stamp, _tags: None, _description_version: 0, _directory_depth: 0 };
-=======
         let description = Description {
             path,
             hash,
@@ -155,7 +151,6 @@ impl EntryV1 {
             _description_version: 0,
             _directory_depth: 0,
         };
->>>>>>> requests
         let (path, entry) = description.into_entry();
         (path, IndexEntry { offered_until_unix_s: download_name.map(|_| 0), ..entry })
     }
