@@ -137,14 +137,14 @@ impl Downloads {
     pub fn handle_removed(&mut self, now: Time, id: u64, is_removed: bool) {
         let Some(entry) = self.entries.get(id) else { return };
         let kept_record = entry.to_record().filter(|_| entry.find_deletion().is_none());
-        let is_member = entry.get_membership().is_some();
+        let collection_id = entry.get_membership().map(|membership| membership.id);
         if !is_removed {
             let is_running = entry.state == DownloadState::Running;
             self.entries.update(id, |entry| entry.removal = None);
             if is_running {
                 self.change_state(now, id, DownloadState::Paused);
             }
-        } else if is_member && kept_record.is_some() {
+        } else if collection_id.is_some() && kept_record.is_some() {
             self.entries.update(id, |entry| {
                 entry.removal = None;
                 kept_record.into_iter().for_each(|record| entry.set_record(record));
@@ -153,10 +153,20 @@ impl Downloads {
         } else {
             self.decline_member(id);
             self.drop_entry(now, id);
+            collection_id.into_iter().for_each(|id| self.drop_emptied_collection(now, id));
             // Unless another request has the file, it gets a cleared entry.
             kept_record.into_iter().for_each(|record| self.apply_record(now, record));
         }
         self.refresh_collections(now);
+    }
+
+    /// Erases the collection `id` if it has no member and is unsigned. A signed one stays listed, so
+    /// that its next edition fetches no declined file.
+    fn drop_emptied_collection(&mut self, now: Time, id: u64) {
+        let is_unsigned = self.get_collection(id).is_some_and(|own| own.listing.publisher_key.is_none());
+        if is_unsigned && self.entries.get_members(id).is_none() {
+            self.drop_entry(now, id);
+        }
     }
 
     /// Declines `id` if it is a listed file, unless its whole collection is being taken off the list.

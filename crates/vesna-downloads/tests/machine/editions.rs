@@ -64,7 +64,7 @@ fn edition_under_a_retired_key_gets_its_own_directory() {
 
 #[test]
 fn unsigned_update_fetches_the_same_whatever_was_deleted() {
-    for (deleted_indexes, is_unlinked) in [(vec![], false), (vec![0], true), (vec![0, 1], false)] {
+    for (deleted_indexes, is_unlinked) in [(vec![], false), (vec![0], false), (vec![0], true)] {
         let mut harness = Harness::new();
         let id = open_collection(&mut harness, 1000, create_listing(0..2, None));
         complete_episodes(&mut harness, 0..2);
