@@ -9,6 +9,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use serde::Serialize;
+use vesna_downloads::EditionRank;
 use vesna_proto::{ContentHash, StallReason, Time};
 use vesna_store::{Collection, JobQueue, Library, PublisherError};
 
@@ -157,6 +158,15 @@ impl Fetch {
             _ => (self.deadline <= context.time).then(|| EditionError::CollectionNotFound.into()),
         }
     }
+}
+
+pub(crate) fn to_edition_rank(resolution: &Resolution) -> Box<EditionRank> {
+    let serial = resolution.edition.as_ref().map_or(0, |edition| edition.serial);
+    Box::new(EditionRank {
+        statement_serials: resolution.statements.iter().map(|statement| statement.serial).collect(),
+        serial,
+        is_ahead_of_clock: serial / 1000 > crate::get_unix_time(),
+    })
 }
 
 impl Resolved {

@@ -8,7 +8,7 @@ use vesna_proto::Time;
 
 use super::DownloadDriver;
 use crate::context::Context;
-use crate::editions::ResolutionId;
+use crate::editions::{ResolutionId, to_edition_rank};
 use crate::{Link, Resolution};
 
 /// The wait before a lookup doubles from the first to the second.
@@ -61,7 +61,8 @@ impl DownloadDriver {
             LinkLookup::Running { id, delay } => {
                 let Some(resolved) = context.resolver.take_result(id) else { return Some(lookup) };
                 if let Ok(edition) = resolved.require_checked_collection() {
-                    self.machine.replace_hash(context.time, request_id, edition.hash);
+                    let rank = to_edition_rank(&resolved.resolution);
+                    self.machine.replace_hash(context.time, request_id, edition.hash, Some(rank));
                 }
                 self.fetched_collections.record_resolution(context, resolved.resolution, |_| {});
                 let delay = MAX_LOOKUP_DELAY.min(2 * delay);

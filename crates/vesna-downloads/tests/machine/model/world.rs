@@ -161,6 +161,12 @@ impl World {
         self.iter_presences(number).any(|presence| presence == Presence::Present)
     }
 
+    /// Returns whether the file that the list shows for the episode `number` is an edited one.
+    pub(super) fn is_altered(&self, number: usize) -> bool {
+        !self.is_saved(number)
+            && self.iter_presences(number).any(|presence| presence == Presence::Altered)
+    }
+
     pub(super) fn has_record(&self, number: usize) -> bool {
         self.iter_presences(number).next().is_some()
     }
@@ -483,7 +489,9 @@ impl World {
 
         let get_work =
             |file: &&Download| find_work(file).map(|work| (self.find_episode(file).unwrap(), work));
-        assert_eq!(BTreeMap::from_iter(files.iter().filter_map(get_work)), self.expected.selected);
+        let mut expected_work = self.expected.selected.clone();
+        expected_work.retain(|_, _| self.expected.is_listed);
+        assert_eq!(BTreeMap::from_iter(files.iter().filter_map(get_work)), expected_work);
         for &hash in &self.transfers {
             let work =
                 self.find_number(hash).and_then(|number| self.expected.selected.get(&number));

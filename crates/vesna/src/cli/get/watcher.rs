@@ -24,6 +24,9 @@ const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
 /// The wait before a stable link that has no edition is looked up again.
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_secs(20);
 
+/// `download list` names the other renamed files.
+const MAX_NAMED_FILE_COUNT: usize = 10;
+
 pub(super) struct Watcher<'a> {
     client: &'a Client,
     events: Lines<Event>,
@@ -160,6 +163,26 @@ impl<'a> Watcher<'a> {
         selection.find_unmatched_path(files.iter().map(|(path, hash)| (path.as_str(), *hash))).map_or(Ok(()), |path| {
             Err(anyhow!("{path:?} was not saved: the newest opened edition does not list it, or its download was removed"))
         })
+    }
+
+    /// Names the first members of the collection `parent` that are not saved under their listed names.
+    pub(super) fn print_renamed_files(&self, parent: &Download) -> Result<()> {
+        if parent.collection.as_ref().is_none_or(|summary| summary.renamed_file_count == 0) {
+            return Ok(());
+        }
+        let DownloadList { downloads } = self.client.get("downloads")?;
+        let members = downloads.iter().filter(|download| {
+            download.member_of.is_some_and(|membership| membership.id == parent.id)
+                && download.state == DownloadState::Completed
+                && !download.is_retracted
+        });
+        let paths = members.filter_map(|member| Some((get_path(member), member.path.as_ref()?)));
+        for (listed_path, path) in
+            paths.filter(|(listed, path)| !path.ends_with(listed)).take(MAX_NAMED_FILE_COUNT)
+        {
+            self.print_notice(format_args!("  {listed_path} is {}", path.display()));
+        }
+        Ok(())
     }
 
     pub(super) fn print_notice(&self, text: impl Display) {
