@@ -22,11 +22,13 @@ pub struct NewRequest {
     pub default_label: Option<Label>,
     /// The tags of a recent search result, by which the request can be found again.
     pub tags: Tags,
-    /// The files to fetch, if the content is a collection. The default is [`Selection::Added`],
-    /// and also verifies the saved files if the request is repeated.
+    /// The files to fetch, if the content is a collection. The default is [`Selection::Added`] or,
+    /// if that edition is open already, every file that is not declined.
     pub selection: Option<Selection>,
     /// The stable link that has resolved to `hash`. Without it, no other edition satisfies the request.
     pub stable_link: Option<String>,
+    /// The rank of the lookup that has found `hash`.
+    pub edition_rank: Option<Box<EditionRank>>,
 }
 
 impl From<ContentHash> for NewRequest {
@@ -40,6 +42,7 @@ impl From<ContentHash> for NewRequest {
             tags: Tags::default(),
             selection: None,
             stable_link: None,
+            edition_rank: None,
         }
     }
 }
@@ -71,6 +74,8 @@ impl Label {
 pub struct Request {
     /// If present, the hash is only the result of the last lookup of this link.
     pub stable_link: Option<Box<str>>,
+    /// The rank of that result.
+    pub edition_rank: Option<Box<EditionRank>>,
     /// See [`NewRequest::output_path`].
     #[serde(with = "crate::path_format::optional")]
     pub output_path: Option<PathBuf>,
@@ -88,5 +93,25 @@ impl Request {
     pub(crate) fn has_output_directory(&self) -> bool {
         let path = self.output_path.as_deref();
         path.is_none_or(|path| path.to_string_lossy().ends_with(std::path::is_separator))
+    }
+}
+
+/// Orders the results of the lookups of one stable link. A later lookup finds an older edition if
+/// the holders of the newer one are offline.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct EditionRank {
+    /// The serials of the redirects from the link's key on, which take precedence over `serial`.
+    pub statement_serials: Vec<u64>,
+    /// The serial of the edition, which is the time of its signature in ms since the Unix epoch.
+    pub serial: u64,
+    /// Whether `serial` was in the future, so that the publisher's next edition may have a lower one.
+    pub is_ahead_of_clock: bool,
+}
+
+impl EditionRank {
+    pub(crate) fn is_older_than(&self, other: &Self) -> bool {
+        let min_serial = if other.is_ahead_of_clock { 0 } else { other.serial };
+        (&self.statement_serials, self.serial) < (&other.statement_serials, min_serial)
     }
 }

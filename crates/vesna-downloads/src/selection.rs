@@ -12,7 +12,7 @@ use vesna_proto::ContentHash;
 pub enum Selection {
     /// Every file, declined or not. Those that are saved are verified.
     All,
-    /// The files that are neither saved nor declined.
+    /// The files that the edition adds, and the unfinished and altered ones. None is declined.
     Added,
     /// The files with these paths, below them, or with these hashes, declined or not. Those that
     /// are saved are verified.

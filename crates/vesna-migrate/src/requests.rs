@@ -6,7 +6,8 @@
 
 pub(crate) mod document;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
+use std::time::UNIX_EPOCH;
 
 use serde::Deserialize;
 use vesna_downloads::{
@@ -101,11 +102,17 @@ fn convert_requests(
 }
 
 fn convert_request(old: &OldRequest) -> Request {
-    let link = old.fallbacks.first().and_then(|fallback| {
+    let now_unix_s = UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
+    // Without its rank, a request could fall back to an older edition, so it keeps its hash.
+    let link = old.fallbacks.first().filter(|_| old.edition_rank.is_some()).and_then(|fallback| {
         serde_json::from_value::<StableLink>(fallback.link.as_str().into()).ok()
     });
     Request {
         stable_link: link.map(|link| link.to_string().into()),
+        edition_rank: old.edition_rank.clone().map(|mut rank| {
+            rank.is_ahead_of_clock = rank.serial / 1000 > now_unix_s;
+            rank
+        }),
         output_path: old.output_path.clone(),
         mount_point: old.mount_point.clone(),
         tags: old.tags.clone(),
@@ -163,13 +170,12 @@ fn convert_choices(
 ) -> Choices {
     let members: HashMap<String, &OldRequest> =
         members.iter().map(|member| (member.label.to_path(), *member)).collect();
-    let undeclined: HashSet<u64> =
-        collection.lost_paths.union(&collection.cancelled_fingerprints).copied().collect();
     let declines_others = !collection.is_directory_deleted && !collection.lacks_only_lost_files;
     let mut choices = Choices::default();
     for (index, file) in listing.files.iter().enumerate() {
         let is_named = collection.is_reloading
             && selections.iter().any(|own| own.names_file(&file.path, file.hash));
+        let fingerprint = compute_fingerprint(&file.path);
         match members.get(&file.path) {
             Some(member) if member.is_hidden && !old.is_hidden => {
                 _ = choices.declined.insert(index)
@@ -184,7 +190,11 @@ fn convert_choices(
                     .selected
                     .insert(index, Pending { state: old.state, verified_bytes: 0, failure: None });
             }
-            None if declines_others && !undeclined.contains(&compute_fingerprint(&file.path)) => {
+            None if collection.cancelled_fingerprints.contains(&fingerprint) => {
+                let state = DownloadState::Cancelled;
+                choices.selected.insert(index, Pending { state, verified_bytes: 0, failure: None });
+            }
+            None if declines_others && !collection.lost_paths.contains(&fingerprint) => {
                 choices.declined.insert(index);
             }
             None => {}

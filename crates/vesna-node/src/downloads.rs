@@ -68,8 +68,9 @@ impl DownloadDriver {
         let store = context.protocol.storage_mut();
         let records = store.download_records().list_downloads().into_iter().map(queries::to_record);
         let machine = vesna_downloads::Downloads::restore(context.time, stored, records.collect());
+        let has_other_partials = store.has_downloads_except(machine.iter_unfinished_hashes());
         // The partial downloads of a lost database wait for the user to repeat their requests.
-        if has_requests {
+        if !directory.track_lost_requests(has_requests, has_other_partials) {
             store.discard_downloads_except(machine.iter_unfinished_hashes());
         }
         let fetched_collections = FetchedCollections::new();

@@ -78,6 +78,10 @@ fn request_edition(world: &mut World) {
     world.log(format!("get edition {edition}, {selection:?}"));
     let is_repeated = world.expected.edition == Some(edition);
     let earlier = world.expected.edition.map(|index| world.editions[index].clone());
+    let numbers = world.list_episodes();
+    let [saved, kept] = [World::is_saved, World::has_file].map(|predicate| {
+        Vec::from_iter(numbers.iter().copied().filter(|&number| predicate(world, number)))
+    });
     let expected = &mut world.expected;
     expected.edition = Some(edition);
     expected.is_listed = true;
@@ -86,17 +90,24 @@ fn request_edition(world: &mut World) {
     if !is_repeated {
         world.deselect_saved_episodes();
     }
-    for &number in episodes.keys() {
-        let is_new = earlier.as_ref().is_none_or(|earlier| !earlier.contains_key(&number));
+    for (&number, file) in &episodes {
+        let earlier_file = earlier.as_ref().and_then(|earlier| earlier.get(&number));
+        let is_corrected = earlier_file.is_some_and(|earlier| earlier.hash != file.hash);
+        let is_unfinished = world.expected.selected.contains_key(&number);
         let is_selected = match &selection {
             _ if named.contains(&number) => true,
+            _ if world.expected.declined.contains(&number) => false,
+            _ if is_corrected
+                && (saved.contains(&number) || (kept.contains(&number) && !is_unfinished)) =>
+            {
+                true
+            }
             Some(Selection::Paths(_)) => {
-                world.expected.declined.extend(is_new.then_some(number));
+                world.expected.declined.extend(earlier_file.is_none().then_some(number));
                 false
             }
-            _ if world.expected.declined.contains(&number) => false,
             None if is_repeated => true,
-            _ => !world.is_saved(number),
+            _ => earlier_file.is_none() || is_unfinished || world.is_altered(number),
         };
         if is_selected {
             world.expected.select(number);
@@ -154,7 +165,7 @@ fn cancel_collection(world: &mut World) {
         }
         world.expected.selected.values_mut().for_each(|work| *work = Work::Cancelled);
     } else {
-        world.expected.selected.clear();
+        world.expected.selected.retain(|_, work| *work == Work::Cancelled && !is_deletion);
         world.expected.is_listed = false;
     }
     world.harness.downloads.remove_requests(world.harness.now, &[collection.id], removal).unwrap();

@@ -11,6 +11,7 @@ use super::DownloadDriver;
 use super::jobs::JobKind;
 use crate::channel::Responder;
 use crate::context::Context;
+use crate::editions::to_edition_rank;
 use crate::error::check_path;
 use crate::error::downloads::DownloadCommandError;
 use crate::{Download, Error};
@@ -26,7 +27,13 @@ impl DownloadDriver {
         mut requests: Vec<NewRequest>,
         responder: Responder<Vec<Download>>,
     ) {
-        requests.iter_mut().for_each(|request| self.resolve_collection_directory(request));
+        for request in &mut requests {
+            self.resolve_collection_directory(request);
+            let link = request.stable_link.as_deref();
+            let lookup =
+                link.and_then(|link| context.resolver.find_recent_lookup(request.hash, link));
+            request.edition_rank = lookup.map(to_edition_rank);
+        }
         let repetition_flags =
             Vec::from_iter(requests.iter().map(|request| self.machine.is_requested(request)));
         let store = context.protocol.storage();

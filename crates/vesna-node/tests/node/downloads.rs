@@ -203,15 +203,15 @@ fn break_is_shown_at_both_ends() {
 }
 
 #[test]
-fn lost_request_list_is_an_error_and_keeps_the_partial_data() {
+fn lost_database_is_an_error_and_keeps_the_partial_data() {
     let (mut anna, boris) = start_pair();
     let (download, _) = start_slow_download(&boris, &anna);
     anna.stop();
-    let [path, moved_path] = ["data/requests.vesna", "moved"].map(|path| anna.resolve_path(path));
+    let [path, moved_path] = ["data/state.vesna", "moved"].map(|path| anna.resolve_path(path));
     fs::rename(&path, &moved_path).unwrap();
     let result = vesna_node::Node::start(&anna.resolve_path("data"), None, anna.config.clone());
     let error = result.map(drop).unwrap_err();
-    assert!(error.message.contains(r#"requests.vesna" is missing"#), "{error}");
+    assert!(error.message.contains(r#"state.vesna" is missing"#), "{error}");
 
     drop(boris);
     fs::rename(&moved_path, &path).unwrap();

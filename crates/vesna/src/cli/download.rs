@@ -2,13 +2,18 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use indicatif::HumanDuration;
 use jiff::Timestamp;
-use vesna_node::{CopyKind, DeleteOptions, Download, DownloadState, OtherCopy, Presence};
+use vesna_node::{
+    CopyKind, DeleteOptions, DeletionPlan, Download, DownloadState, OtherCopy, PlannedFile,
+    Presence,
+};
 
-use super::output::{Format, format_count, format_size, print_notice};
+use super::output::{
+    Format, confirm_action, format_count, format_size, is_interactive, print_notice,
+};
 use crate::api::Client;
 use crate::api::types::{DeleteRequest, DownloadFilter, DownloadIds, DownloadList, OtherCopyList};
 
@@ -67,14 +72,36 @@ pub(super) fn run_command(client: &Client, command: DownloadCommand, format: For
         DownloadCommand::Resume(ids) => client.post("downloads/resume", &to_body(ids))?,
         DownloadCommand::Cancel(ids) => return Ok(client.post("downloads/cancel", &to_body(ids))?),
         DownloadCommand::Delete { targets: IdArguments { ids }, all_copies, force } => {
+            let files = if force { None } else { confirm_unproven_files(client, &ids)? };
             let request =
-                DeleteRequest { ids, options: DeleteOptions { all_copies, force, files: None } };
+                DeleteRequest { ids, options: DeleteOptions { all_copies, force, files } };
             let OtherCopyList { copies } = client.post("downloads/delete", &request)?;
             copies.iter().map(describe_copy).for_each(print_notice);
             return Ok(());
         }
     };
     downloads.iter().try_for_each(|download| print_download(download, format))
+}
+
+/// In a terminal, asks whether to delete the files of `ids` that may be the user's own. Returns the
+/// confirmed files, which never include one that needs `--force`.
+fn confirm_unproven_files(client: &Client, ids: &[u64]) -> Result<Option<Vec<PlannedFile>>> {
+    if !is_interactive() {
+        return Ok(None);
+    }
+    let DeletionPlan { files, .. } =
+        client.post("downloads/copies", &DownloadIds { ids: ids.into() })?;
+    if !files.iter().any(|file| file.is_unproven)
+        || files.iter().any(|file| file.presence != Presence::Present)
+    {
+        return Ok(None);
+    }
+    print_notice("These files may be your own, and not the downloads:");
+    for file in files.iter().filter(|file| file.is_unproven) {
+        print_notice(format_args!("  {}", file.path));
+    }
+    ensure!(confirm_action("Delete them too?")?, "nothing was deleted");
+    Ok(Some(files))
 }
 
 /// Says where a remaining `copy` is, and how to remove it.
@@ -145,17 +172,14 @@ pub(super) fn list_edition_notices(download: &Download) -> impl Iterator<Item = 
     let collection = download.collection.clone().unwrap_or_default();
     let notices = [
         (
-            collection.file_count.saturating_sub(collection.requested_file_count),
-            "left out, as not chosen or deleted. `get --all` fetches everything",
+            collection.file_count.saturating_sub(collection.completed_file_count),
+            "left out, as not chosen, unfinished or deleted. `get --all` fetches everything",
         ),
         (
             collection.retracted_file_count,
             "in the directory that this edition does not have, as retracted or edited. `download list` shows which",
         ),
-        (
-            collection.renamed_file_count,
-            "under another name than this edition lists. `download list` shows the names",
-        ),
+        (collection.renamed_file_count, "under another name than this edition lists"),
     ];
     let notices = notices.into_iter().filter(|&(count, _)| count > 0);
     notices.map(|(count, text)| format!("{} {text}.", format_count(count as u64, "file")))
@@ -202,6 +226,9 @@ pub(super) fn describe_state(download: &Download) -> String {
         (DownloadState::Missing, _) => match download.presence {
             Some(Presence::Altered) => "changed since it was downloaded".to_owned(),
             Some(Presence::DiskAbsent) => "missing: its disk or directory is absent".to_owned(),
+            _ if download.collection.is_some() => {
+                "missing: its directory has none of its files; `get LINK --output NEW` finds a renamed one, and `get LINK --all` fetches them again".to_owned()
+            }
             _ => "missing: the file was deleted or moved".to_owned(),
         },
         (DownloadState::Paused, _) => "paused".to_owned(),

@@ -99,7 +99,7 @@ fn other_content_of_equal_size_is_not_deleted() {
         let expected = to_map(&[("1.mp3", "mine 1"), ("2.mp3", "edit 2")]);
         assert_eq!(read_directory(node.resolve_path("usb")), expected);
         assert!(
-            status == Some(1) && stderr.contains("1.mp3") && stderr.contains("2.mp3"),
+            status == Some(1) && stderr.contains("Not found: 1 ") && stderr.contains("2.mp3"),
             "{stderr}"
         );
     }
