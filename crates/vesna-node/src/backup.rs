@@ -7,18 +7,20 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use vesna_link::Identity;
-use vesna_proto::deposit::{Accounts, Choice};
 use vesna_proto::mirror::MirrorState;
 use vesna_store::{
-    ACCOUNTS, CUSTODIAN, DataDirectory, DetachedDocument, IDENTITY, LibraryBackup, PUBLISHERS,
+    DataDirectory, DepositBackup, DetachedDocument, DownloadInventory, IDENTITY, LibraryBackup,
+    PUBLISHERS, SealedSnapshot,
 };
 use zeroize::Zeroizing;
 
+use crate::command::Command;
 use crate::context::get_unix_time;
 use crate::documents::Document;
 use crate::error::system::SystemError;
 use crate::friends::format::{self, StoredFriends};
-use crate::quota::StoredUsage;
+use crate::node::import_old_files;
+use crate::quota::{StoredUsage, USAGE};
 use crate::{Error, Handle, Reply};
 
 /// The content of a backup of version 1. `friends` is version 2 of that document.
@@ -28,10 +30,11 @@ struct Backup {
     friends: StoredFriends,
     /// The publishing key and the known publishers, as any version of that document.
     publishers: Option<serde_json::Value>,
-    /// Without it, a restored publisher would serve its library itself.
-    custodian: Option<Choice>,
-    /// The accepted deposits, which their publishers fill again.
-    accounts: Option<Accounts>,
+    #[serde(default)]
+    deposits: DepositBackup,
+    /// Before release 0.3.0, the documents of those names stood for `deposits`.
+    custodian: Option<serde_json::Value>,
+    accounts: Option<serde_json::Value>,
     /// The catalog that the mirror follows, as any version of that document.
     mirror_catalog: Option<serde_json::Value>,
     /// Without them, a restored mirror would copy the files that its user has purged.
@@ -43,6 +46,12 @@ struct Backup {
     /// Without it, a restored node would offer what was withdrawn, and trust revoked keys.
     #[serde(default)]
     library: LibraryBackup,
+    /// The downloads without their names, so that a later wipe finds them.
+    #[serde(default)]
+    downloads: DownloadInventory,
+    /// Whether `downloads` has every download until the restore, and not only until the backup.
+    #[serde(skip)]
+    has_all_downloads: bool,
 }
 
 /// A decrypted backup.
@@ -57,30 +66,32 @@ pub fn export_backup(
     backup_passphrase: &str,
     settings: Option<String>,
 ) -> Result<Vec<u8>, Error> {
+    import_old_files(data_directory, passphrase)?;
     let identity = DetachedDocument::load(data_directory, IDENTITY, passphrase)?
         .ok_or_else(|| vesna_store::Error::NotInitialized { path: data_directory.to_owned() })?;
     let friends =
         DetachedDocument::load(data_directory, format::FORMAT, passphrase)?.unwrap_or_default();
     let publishers = DetachedDocument::load(data_directory, PUBLISHERS, passphrase)?;
-    let custodian = vesna_store::read_custodian_choice(data_directory, passphrase)?;
-    let accounts = DetachedDocument::load(data_directory, ACCOUNTS, passphrase)?;
     let mirror_catalog =
         DetachedDocument::load(data_directory, Document::Mirror.get_format(), passphrase)?;
-    let mut usage: StoredUsage =
-        DetachedDocument::load(data_directory, Document::Usage.get_format(), passphrase)?
-            .unwrap_or_default();
+    let table_names = [&[USAGE.name()][..], &DownloadInventory::TABLE_NAMES];
+    let snapshot = SealedSnapshot::read(data_directory, &table_names.concat())?.open(passphrase)?;
+    let ((), mut usage) = snapshot.load_rows(USAGE)?.pop().unwrap_or_default();
     usage.updated_at_unix_s = get_unix_time();
     let json = serde_json::to_vec(&Backup {
         identity,
         friends,
         publishers,
-        custodian,
-        accounts,
+        deposits: DepositBackup::read(data_directory, passphrase)?,
+        custodian: None,
+        accounts: None,
         mirror_catalog,
         mirror_purges: vesna_store::read_mirror_purges(data_directory, passphrase)?,
         settings,
         usage,
         library: LibraryBackup::read(data_directory, passphrase)?,
+        downloads: DownloadInventory::from_snapshot(&snapshot, data_directory)?.erase_names()?,
+        has_all_downloads: false,
     })
     .map_err(|error| SystemError::from_failure("encode the backup", error))?;
     Ok(vesna_store::seal_archive(&Zeroizing::new(json), backup_passphrase, data_directory)?)
@@ -94,14 +105,30 @@ impl Handle {
             Ok(library.publishers().has_only_key_copy(document.as_ref()))
         })
     }
+
+    /// Returns whether `backup` has the identity of this node.
+    pub fn is_own_backup(&self, backup: &OpenedBackup) -> Reply<bool> {
+        let fingerprint = backup.0.identity.get_fingerprint();
+        self.call(Command::Friends, move |friends, _| {
+            Ok(friends.get_own_fingerprint() == fingerprint)
+        })
+    }
 }
 
 impl OpenedBackup {
     /// Decrypts the backup `content`, which was read from `path`.
     pub fn open(content: &[u8], path: &Path, passphrase: &str) -> Result<Self, Error> {
         let json = vesna_store::unseal_archive(content, passphrase, path)?;
-        let damaged = |_| vesna_store::Error::Damaged { path: path.to_owned() }.into();
-        serde_json::from_slice(&json).map(Self).map_err(damaged)
+        let damaged = |_| vesna_store::Error::Damaged { path: path.to_owned() };
+        let mut backup: Backup = serde_json::from_slice(&json).map_err(damaged)?;
+        if let Some(restrictions) = &backup.library.restrictions {
+            // A restore wipes first, so it must not find this out later.
+            if vesna_migrate::import_backup_exclusions(restrictions).is_none() {
+                return Err(vesna_store::Error::Damaged { path: path.to_owned() }.into());
+            }
+            backup.downloads = vesna_migrate::read_backup_downloads(restrictions);
+        }
+        Ok(Self(backup))
     }
 
     /// Returns the `settings` that were passed to [`export_backup`], for the caller to store.
@@ -114,9 +141,14 @@ impl OpenedBackup {
         self.0.mirror_catalog = None;
     }
 
-    /// Takes the downloads of `current`, which describes the node that the restore replaces.
-    pub fn merge_downloads(&mut self, current: LibraryBackup) {
-        self.0.library.merge_downloads(current);
+    /// Takes the downloads `current` of the node that the restore replaces. With `is_own_backup`,
+    /// they include all that the backup knows.
+    pub fn merge_downloads(&mut self, mut current: DownloadInventory, is_own_backup: bool) {
+        if !is_own_backup {
+            current.tombstones.append(&mut self.0.downloads.tombstones);
+        }
+        self.0.downloads = current;
+        self.0.has_all_downloads = is_own_backup;
     }
 
     /// Saves all but the settings in the newly created `directory`, with the identity last.
@@ -126,13 +158,16 @@ impl OpenedBackup {
             identity,
             mut friends,
             publishers,
+            deposits,
             custodian,
-            mut accounts,
+            accounts,
             mirror_catalog,
             mirror_purges,
             settings: _,
             usage,
             library,
+            downloads,
+            has_all_downloads,
         } = self.0;
         friends.records.iter_mut().for_each(|record| record.link.expire_invite());
         friends.records.retain(|record| record.link.has_secret());
@@ -144,18 +179,28 @@ impl OpenedBackup {
         if !friends.records.is_empty() {
             friends.trust.entry_vacancy_count = 0;
         }
-        let custodian = custodian.map(Choice::into_restored);
-        accounts.iter_mut().flatten().for_each(|(_, account)| account.skip_missed_releases());
 
         directory.save(format::FORMAT, &friends)?;
         publishers.map_or(Ok(()), |document| directory.save(PUBLISHERS, &document))?;
-        custodian.map_or(Ok(()), |document| directory.save(CUSTODIAN, &document))?;
-        accounts.map_or(Ok(()), |document| directory.save(ACCOUNTS, &document))?;
+        custodian.map_or(Ok(()), |document| directory.save("custodian", &document))?;
+        accounts.map_or(Ok(()), |document| directory.save("accounts", &document))?;
+        deposits.restore(directory)?;
         mirror_catalog
             .map_or(Ok(()), |document| directory.save(Document::Mirror.get_format(), &document))?;
         mirror_purges
             .map_or(Ok(()), |purges| directory.save(vesna_store::MIRROR_PURGES, &purges))?;
-        directory.save(Document::Usage.get_format(), &usage)?;
+        let mut changes = usage.to_changes();
+        downloads.add_changes(directory, &mut changes);
+        directory.commit(changes)?;
+        if !has_all_downloads {
+            directory.mark_unrecorded_downloads()?;
+        }
+        if let Some(restrictions) = &library.restrictions {
+            let damaged = || vesna_store::Error::Damaged { path: directory.path().to_owned() };
+            directory.commit(
+                vesna_migrate::import_backup_exclusions(restrictions).ok_or_else(damaged)?,
+            )?;
+        }
         library.restore(directory)?;
         directory.save(IDENTITY, &identity)?;
         Ok(friends.records.len())

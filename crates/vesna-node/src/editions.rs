@@ -9,6 +9,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use serde::Serialize;
+use vesna_downloads::EditionRank;
 use vesna_proto::{ContentHash, StallReason, Time};
 use vesna_store::{Collection, JobQueue, Library, PublisherError};
 
@@ -20,7 +21,7 @@ pub use self::resolver::Resolved;
 pub(crate) use self::resolver::Resolver;
 use crate::channel::Responder;
 use crate::context::Context;
-use crate::{Announcement, Cause, EditionRank, Error, ErrorKind, Resolution, StableLink};
+use crate::{Announcement, Cause, Error, ErrorKind, Resolution, StableLink};
 
 /// The time in which the slowest lines fetch the largest collection.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(180);
@@ -159,20 +160,16 @@ impl Fetch {
     }
 }
 
-pub(crate) fn to_edition_rank(resolution: &Resolution) -> EditionRank {
-    EditionRank {
-        link: resolution.link.to_string(),
+pub(crate) fn to_edition_rank(resolution: &Resolution) -> Box<EditionRank> {
+    let serial = resolution.edition.as_ref().map_or(0, |edition| edition.serial);
+    Box::new(EditionRank {
         statement_serials: resolution.statements.iter().map(|statement| statement.serial).collect(),
-        serial: resolution.edition.as_ref().map_or(0, |edition| edition.serial),
-    }
+        serial,
+        is_ahead_of_clock: serial / 1000 > crate::get_unix_time(),
+    })
 }
 
 impl Resolved {
-    /// Returns the rank of this result among the lookups of its link.
-    pub fn to_edition_rank(&self) -> EditionRank {
-        to_edition_rank(&self.resolution)
-    }
-
     /// Returns the newest edition, or why there is none.
     pub fn require_edition(&self) -> Result<&Announcement, Error> {
         let Self { resolution, is_online, .. } = self;

@@ -112,7 +112,7 @@ impl Handle {
     }
 
     /// Runs `method` on the component that `variant` selects.
-    fn call<C, T: Send>(
+    pub(crate) fn call<C, T: Send>(
         &self,
         variant: fn(Call<C>) -> Command,
         method: impl FnOnce(&mut C, &mut Context) -> Result<T, Error> + Send + 'static,

@@ -4,6 +4,7 @@
 //! [`wipe()`] begins.
 
 mod cipher;
+mod detached_files;
 mod document;
 mod encrypt;
 mod format;
@@ -27,11 +28,13 @@ use vesna_proto::ContentHash;
 use zeroize::Zeroizing;
 
 pub(crate) use self::cipher::{Cipher, generate_bytes};
+pub use self::detached_files::{DetachedFiles, SealedFiles};
 pub use self::document::{DetachedDocument, DocumentFormat, Migration};
 pub use self::encrypt::add_passphrase;
 pub(crate) use self::format::{Format, HEADER_LEN};
 pub(crate) use self::lock::LOCK_FILE;
 use self::lock::LockFile;
+pub use self::old_files::has_old_file;
 use self::own_files::list_files;
 pub(crate) use self::passphrase::SealedMasterKey;
 pub use self::passphrase::{
@@ -40,7 +43,9 @@ pub use self::passphrase::{
 };
 pub(crate) use self::shared_document::SharedDocument;
 pub use self::temporary::create_recorded_file;
-pub use self::wipe::{destroy_keys, discard_volatile_state, list_unreachable_paths, wipe};
+pub use self::wipe::{
+    destroy_keys, discard_volatile_state, list_unreachable_paths, may_have_only_copies, wipe,
+};
 pub use self::wipe_markers::{WipeMarkers, has_unrecorded_downloads, list_covered_directories};
 use crate::atomic_file::{WriteMode, write_file};
 use crate::database::{DatabaseFile, STATE};
@@ -57,10 +62,6 @@ pub const SHARES: &str = "shares";
 pub(crate) const PUBLISHERS: &str = "publishers";
 /// The name of the document with the downloads, without which their partial data is deleted.
 pub const REQUESTS: &str = "requests";
-/// The name of the document with the node's custodian, without which it would serve its library.
-pub const CUSTODIAN: &str = "custodian";
-/// The name of the document with the deposits that the user has accepted.
-pub const ACCOUNTS: &str = "accounts";
 /// The name of the document with the link that the mirror follows, and its newest announcements.
 pub const MIRROR_CATALOG: &str = "mirror-catalog";
 
@@ -86,8 +87,8 @@ const IRREPLACEABLE: [&str; 13] = [
     RESTRICTIONS,
     PUBLISHERS,
     REQUESTS,
-    CUSTODIAN,
-    ACCOUNTS,
+    "custodian",
+    "accounts",
     MIRROR_CATALOG,
     "collections",
     "editions",
@@ -147,7 +148,7 @@ impl DataDirectory {
             Some(passphrase) => passphrase::create_master_key(&path, passphrase)?,
             None => Cipher::PLAINTEXT,
         };
-        Self::new(&path, cipher, lock_file).inspect(Self::mark_checked_mounts)
+        Self::new(&path, cipher, lock_file)
     }
 
     /// Opens an initialized directory. `passphrase` must be given if and only if it has one.
@@ -161,6 +162,9 @@ impl DataDirectory {
         encrypt::resolve_interrupted(path)?;
         let directory = Self::new(path, passphrase::unlock(path, passphrase)?, lock_file)?;
         directory.verify_database()?;
+        if wipe_markers::has_lost_state(path) {
+            directory.mark_unrecorded_downloads()?;
+        }
         directory.mark_mount_points();
         temporary::delete_recorded_files(path);
         encrypt::encrypt_old_partials(&directory);

@@ -81,15 +81,6 @@ fn run_if_absent(destination: &Path, rename: impl FnOnce() -> io::Result<()>) ->
     }
 }
 
-/// Returns whether `metadata` is known to be that of a regular file with several paths.
-pub(crate) fn has_hard_links(metadata: &Metadata) -> bool {
-    let link_count = cfg_select! {
-        unix => std::os::unix::fs::MetadataExt::nlink(metadata),
-        _ => 1,
-    };
-    metadata.is_file() && link_count > 1
-}
-
 /// Returns the device and the inode number of a file, or zeros where there are none.
 pub(crate) fn get_device_and_inode(metadata: &Metadata) -> (u64, u64) {
     cfg_select! {
@@ -105,9 +96,9 @@ fn read_device(path: &Path) -> Option<u64> {
     Some(get_device_and_inode(&fs::metadata(path).ok()?).0)
 }
 
-/// Returns whether `first` and `second` exist on one device. Only Unix reports devices.
+/// Returns whether `first` and `second` are known to be on one device. Only Unix reports devices.
 pub(crate) fn is_same_device(first: &Path, second: &Path) -> bool {
-    read_device(first).is_some_and(|device| Some(device) == read_device(second))
+    cfg!(unix) && read_device(first).is_some_and(|device| Some(device) == read_device(second))
 }
 
 /// Returns whether the canonical `path` is on another device than its parent.
@@ -144,6 +135,39 @@ pub(crate) fn get_allocated_len(metadata: &Metadata) -> u64 {
 pub(crate) fn get_free_space(directory: &Path) -> Option<u64> {
     let status = fs4::statvfs(directory).ok().filter(|status| status.total_space() > 0)?;
     Some(status.available_space())
+}
+
+/// Returns the longest name that the file system of `directory` reports to take, in bytes.
+pub(crate) fn get_max_name_len(directory: &Path) -> Option<usize> {
+    cfg_select! {
+        unix => {
+            let len = rustix::fs::statvfs(directory).ok()?.f_namemax;
+            usize::try_from(len).ok().filter(|&len| len > 0)
+        }
+        _ => {
+            let _ = directory;
+            None
+        }
+    }
+}
+
+/// Returns whether a new file in `directory` gets a group or an ACL that a rename of `file` lacks.
+pub(crate) fn has_inherited_access(directory: &Path, file: &Path) -> bool {
+    cfg_select! {
+        target_os = "linux" => {
+            let has_group = fs::metadata(directory).is_ok_and(|directory| {
+                directory.mode() & 0o2000 != 0
+                    && fs::metadata(file).is_ok_and(|file| file.gid() != directory.gid())
+            });
+            let mut no_bytes = [0; 0];
+            has_group
+                || rustix::fs::getxattr(directory, "system.posix_acl_default", &mut no_bytes).is_ok()
+        }
+        _ => {
+            let _ = (directory, file);
+            false
+        }
+    }
 }
 
 /// Returns whether the file system marks the file as hidden, whatever its name.

@@ -11,7 +11,7 @@ use super::DownloadDriver;
 use super::jobs::JobKind;
 use crate::channel::Responder;
 use crate::context::Context;
-use crate::documents::Document;
+use crate::editions::to_edition_rank;
 use crate::error::check_path;
 use crate::error::downloads::DownloadCommandError;
 use crate::{Download, Error};
@@ -24,9 +24,16 @@ impl DownloadDriver {
     pub(crate) fn start_downloads(
         &mut self,
         context: &Context,
-        requests: Vec<NewRequest>,
+        mut requests: Vec<NewRequest>,
         responder: Responder<Vec<Download>>,
     ) {
+        for request in &mut requests {
+            self.resolve_collection_directory(request);
+            let link = request.stable_link.as_deref();
+            let lookup =
+                link.and_then(|link| context.resolver.find_recent_lookup(request.hash, link));
+            request.edition_rank = lookup.map(to_edition_rank);
+        }
         let repetition_flags =
             Vec::from_iter(requests.iter().map(|request| self.machine.is_requested(request)));
         let store = context.protocol.storage();
@@ -37,17 +44,18 @@ impl DownloadDriver {
                 Ok(checked) => checked,
                 Err(error) => return responder.send(Err(error)),
             };
-            // A repeated request and a new edition depend on what has become of the saved files.
-            downloads.run_query(context, None, |downloads, context| {
+            let is_repeated =
+                requests.iter().any(|request| downloads.machine.is_requested(request));
+            let add_requests = |downloads: &mut Self, context: &mut Context| {
                 let result = downloads.add_requests(context, requests, files);
-                context.documents.reply_after_save(
-                    context.now,
-                    Document::Downloads,
-                    responder,
-                    result,
-                );
-            });
-            downloads.run_due_queries(context);
+                downloads.reply_after_commit(context, responder, result);
+            };
+            // The work of a repeated request depends on what has become of its files.
+            if is_repeated {
+                downloads.run_query(context, None, add_requests);
+            } else {
+                add_requests(downloads, context);
+            }
         });
     }
 

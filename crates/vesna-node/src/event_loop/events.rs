@@ -37,7 +37,7 @@ impl EventLoop {
                 context.protocol.handle_link_up(context.time, link);
                 friends.set_online(context, link, true);
                 reachability.handle_link_up(context, friends, link);
-                self.deposits.handle_link_up(link, &friends.list_deposit_friends());
+                self.deposits.handle_link_up(link, &friends.list_deposit_friends(context));
             }
             LinkEvent::Down(link) => {
                 context.protocol.handle_link_down(context.time, link);
@@ -119,9 +119,6 @@ impl EventLoop {
         let context = &mut self.context;
         while let Some(event) = context.protocol.storage_mut().poll_event() {
             match event {
-                StoreEvent::DownloadsChanged(changes) => {
-                    self.downloads.handle_file_changes(context, changes);
-                }
                 StoreEvent::LibraryChanged => {
                     self.deposits.handle_library_change();
                     self.downloads.handle_library_change(context.now);

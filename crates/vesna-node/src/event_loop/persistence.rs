@@ -6,6 +6,7 @@ use std::task::Waker;
 use std::time::{Duration, Instant, SystemTime};
 
 use rand::RngExt;
+use vesna_deposit::ManifestSecret;
 use vesna_link::{Identity, Links};
 use vesna_proto::{KeyRing, Protocol, Tuning};
 use vesna_store::{DataDirectory, EventQueue, JobQueue, Store};
@@ -23,7 +24,7 @@ use crate::editions::{Editions, Resolver};
 use crate::friends::Friends;
 use crate::library::Library;
 use crate::mirror::Mirror;
-use crate::quota::{Quota, StoredUsage};
+use crate::quota::{Quota, USAGE};
 use crate::reachability::Reachability;
 use crate::route_keys::{RouteKeys, create_key_error, wait_for_keys};
 use crate::searches::Searches;
@@ -50,20 +51,21 @@ impl EventLoop {
             vesna_store::Error::NotInitialized { path: directory.path().to_owned() }
         })?;
         let friends = directory.load(Document::Friends.get_format())?.unwrap_or_default();
-        let requests = directory.load(Document::Downloads.get_format())?.unwrap_or_default();
+        let requests = directory.load_requests()?;
         // The rate is a hint, and lost route keys cost routes only, so neither stops the node.
         let uplink_rate: Option<u64> =
             directory.load(Document::UplinkRate.get_format()).ok().flatten();
         let subscription = directory.load(Document::Mirror.get_format())?.flatten();
-        let usage: StoredUsage = directory.load(Document::Usage.get_format())?.unwrap_or_default();
+        let usage = directory.get_row(USAGE, &())?.unwrap_or_default();
         let stored_keys = directory.load_keys()?.and_then(|bytes| KeyRing::decode(&bytes).ok());
         let keys = stored_keys.unwrap_or_else(|| KeyRing::generate(&mut rng));
 
         let store_waker = waker.clone();
         let wake_loop = move || store_waker.wake_by_ref();
         let store = Store::open(directory.clone(), config.share_downloads, wake_loop)?;
-        let deposits =
-            DepositThread::start(store.create_deposit_store(), rng.random(), waker.clone())?;
+        let secret = ManifestSecret(identity.derive_manifest_secret());
+        let (deposit_store, deposits) = store.open_deposits(secret, rng.random())?;
+        let deposits = DepositThread::start(deposit_store, deposits, waker.clone())?;
         let (now, time) = (Instant::now(), keys.uptime());
         let mut protocol = Protocol::new(keys, store, rng.random(), Tuning::default())
             .map_err(create_key_error)?;
@@ -78,7 +80,7 @@ impl EventLoop {
         let mut context = Context { now, time, rng, protocol, resolver, links, documents, events };
         let mirror = Mirror::new(&mut context, subscription);
         let downloads =
-            DownloadDriver::load(&mut context, requests, directory.path(), waker.clone());
+            DownloadDriver::load(&mut context, requests, directory.clone(), waker.clone());
 
         let mut node = Self {
             context,
@@ -122,9 +124,7 @@ impl EventLoop {
         self.count_traffic();
         self.context.save_later(Document::Usage);
         self.friends.save_presence(&mut self.context);
-        if self.downloads.count_running() > 0 {
-            self.context.save_later(Document::Downloads);
-        }
+        self.downloads.commit_all(self.context.now);
         for document in self.context.documents.list_unsaved() {
             self.start_save(document);
         }
@@ -164,9 +164,10 @@ impl EventLoop {
         let Context { documents, links, .. } = &mut self.context;
         match document {
             Document::Friends => documents.write_snapshot(document, self.friends.to_document()),
-            Document::Downloads => documents.write_snapshot(document, self.downloads.to_stored()),
             Document::Mirror => documents.write_snapshot(document, self.mirror.to_document()),
-            Document::Usage => documents.write_snapshot(document, self.quota.to_document()),
+            Document::Usage => {
+                documents.write_rows(document, self.quota.to_document().to_changes())
+            }
             Document::UplinkRate => {
                 documents.write_snapshot(document, links.get_stats().uplink_bits_per_s);
             }

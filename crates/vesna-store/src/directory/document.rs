@@ -22,7 +22,7 @@ pub type Migration = fn(Value) -> Option<Value>;
 /// The name and the version history of a document.
 #[derive(Clone, Copy)]
 pub struct DocumentFormat {
-    name: &'static str,
+    pub(super) name: &'static str,
     migrations: &'static [Migration],
 }
 
@@ -38,7 +38,7 @@ impl DocumentFormat {
     }
 
     /// Decodes the `content` that was read from `path`.
-    fn decode_file<T: DeserializeOwned>(
+    pub(super) fn decode_file<T: DeserializeOwned>(
         self,
         content: &[u8],
         cipher: &Cipher,
@@ -83,7 +83,7 @@ impl DataDirectory {
     }
 
     /// Like [`Self::load`], but treats a damaged document `name` as absent.
-    pub(crate) fn load_replaceable<T: DeserializeOwned>(
+    pub fn load_replaceable<T: DeserializeOwned>(
         &self,
         name: &'static str,
     ) -> Result<Option<T>, Error> {

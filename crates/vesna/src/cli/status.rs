@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::HumanDuration;
-use vesna_node::{CircuitBreak, PortMapping, QuotaState, Role};
+use vesna_node::{CircuitBreak, ListenState, PortMapping, QuotaState, Role};
 
 use super::entry::{PARTITION_WARNING, describe_entries};
 use super::output::{
     Format, format_age, format_count, format_rate, format_size, print_json, print_line,
 };
-use super::{deposit, share};
+use super::{collection, deposit, share};
 use crate::api::Client;
 use crate::api::types::StatusResponse;
 
@@ -22,7 +22,6 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
     if format == Format::Json {
         return print_json(&response);
     }
-    share::print_upgrade_notice(client)?;
     let StatusResponse { version, status } = response;
     let uptime = HumanDuration(Duration::from_secs(status.uptime_s));
     let files = format_count(status.shared_file_count, "file");
@@ -30,7 +29,10 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
     let (sent, received) = (format_size(status.sent_bytes), format_size(status.received_bytes));
     let mut rows = vec![
         ("Version", format!("{version}, running for {uptime}")),
-        ("Listening", format!("{} (UDP and TCP)", status.listen)),
+        (
+            "Listening",
+            format!("{} ({})", status.listen, describe_listen_state(status.listen_state)),
+        ),
         ("Addresses", status.addresses.join(", ")),
         ("Port mapping", describe_port_mapping(&status.port_mapping)),
         ("Friends", format!("{} of {} online", status.online_friend_count, status.friend_count)),
@@ -45,6 +47,10 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
     rows.extend(
         status.deposit_state.map(|state| ("Custodian", deposit::describe_state(state).into())),
     );
+    if status.unavailable_deposit_count > 0 {
+        let deposits = format_count(status.unavailable_deposit_count as u64, "deposit");
+        rows.push(("Off", format!("{deposits} of friends; see `vesna deposit status`")));
+    }
     if status.deposit_request_count > 0 {
         let requests = format_count(status.deposit_request_count as u64, "request");
         rows.push(("Deposits", format!("{requests} from friends; see `vesna deposit status`")));
@@ -65,6 +71,7 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
         ));
     }
     rows.extend(share::list_warnings(client)?.into_iter().map(|text| ("Warning", text)));
+    rows.extend(collection::list_warnings(client)?.into_iter().map(|text| ("Warning", text)));
     let breaks = status.recent_breaks.iter().rev().take(MAX_BREAK_COUNT);
     rows.extend(breaks.map(|circuit_break| ("Circuit broken", describe_break(circuit_break))));
     rows.iter().try_for_each(|(label, value)| print_line(format_args!("{label:15} {value}")))
@@ -78,11 +85,23 @@ fn describe_quota(state: QuotaState) -> &'static str {
     }
 }
 
+fn describe_listen_state(state: ListenState) -> &'static str {
+    match state {
+        ListenState::UdpAndTcp => "UDP and TCP",
+        ListenState::TcpPortTaken => "UDP only; another program has the TCP port",
+        ListenState::Proxy => "closed but to an onion service, since a proxy is set",
+        ListenState::OnionPortTaken => "closed; another program has the onion service's TCP port",
+    }
+}
+
 fn describe_port_mapping(mapping: &PortMapping) -> String {
     match mapping {
         PortMapping::Disabled => "off".to_owned(),
         PortMapping::Pending => "waiting for the router".to_owned(),
-        PortMapping::Mapped { address } => address.to_string(),
+        PortMapping::Mapped { address, tcp_failure: None } => address.to_string(),
+        PortMapping::Mapped { address, tcp_failure: Some(cause) } => {
+            format!("{address}, for UDP only; the router refuses TCP: {cause}")
+        }
         PortMapping::Failed { message } => format!("failed: {message}"),
     }
 }

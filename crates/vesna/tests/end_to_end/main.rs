@@ -12,11 +12,15 @@ mod commands;
 mod concurrent_gets;
 mod connections;
 mod deletion;
+#[cfg(target_os = "linux")]
+mod deletion_model;
 mod demo;
 mod deposit_commands;
+mod deposit_editions;
 mod deposit_faults;
 mod deposit_origins;
 mod deposit_reports;
+mod deposit_upgrade;
 mod deposit_withdrawals;
 mod deposits;
 mod download_identity;
@@ -44,8 +48,11 @@ mod mirror_faults;
 #[cfg(target_os = "linux")]
 mod model;
 mod operator;
+#[cfg(unix)]
+mod pending;
 mod privacy;
 mod relays;
+#[cfg(unix)]
 mod renamed_shares;
 mod revocation;
 mod search;
@@ -57,8 +64,6 @@ mod settings;
 mod shared_editions;
 mod sharing;
 mod signed_directory;
-#[cfg(unix)]
-mod similar_files;
 #[cfg(target_os = "linux")]
 mod terminal;
 mod upgrade;

@@ -34,6 +34,7 @@
  * @property {CollectionSummary | null} collection
  * @property {{ id: number, index: number } | null} member_of
  * @property {boolean} is_retracted
+ * @property {boolean} is_cleared
  * @property {"present" | "altered" | "disk_absent" | "gone" | null} presence
  * @property {number | null} saved_at_unix_s
  * @property {string | null} publisher_name
@@ -74,7 +75,8 @@
  * @property {string} version
  * @property {string} listen
  * @property {string[]} addresses
- * @property {{ state: "disabled" | "pending" | "mapped" | "failed" }} port_mapping
+ * @property {{ state: "disabled" | "pending" | "mapped" | "failed", tcp_failure?: string }} port_mapping
+ * @property {"udp_and_tcp" | "tcp_port_taken" | "proxy" | "onion_port_taken"} listen_state
  * @property {number} friend_count
  * @property {number} online_friend_count
  * @property {number} entry_count
@@ -94,6 +96,7 @@
  * @property {number} shared_file_count
  * @property {import("../views/deposits/state.js").DepositState | null} deposit_state
  * @property {number} deposit_request_count
+ * @property {number} unavailable_deposit_count
  * @property {number} active_download_count
  * @property {number} new_episode_count
  * @property {number} sent_bytes
@@ -114,7 +117,7 @@
  */
 
 /** @typedef {{ sent_bytes: number, received_bytes: number }} TrafficSample */
-/** @typedef {{ name: string, code: string, qr_rows: string[], expires_at_unix_s: number }} Invite */
+/** @typedef {{ name: string, code: string, qr_rows: string[], expires_at_unix_s: number, addresses: string[], has_public_address: boolean }} Invite */
 /** @typedef {{ token: string, content_token: string, link?: string | null }} Session */
 
 const LOGIN_CODE_KEY = "login-code";

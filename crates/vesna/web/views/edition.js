@@ -14,6 +14,8 @@ import {
   describeError,
   setButtonLabel,
 } from "../lib/widgets.js";
+import { shortenTitle } from "./downloads/row.js";
+import { showDownload } from "./downloads/show.js";
 import { COLLECTION_SUFFIX, copyLink, createCopyLinkButton } from "./file.js";
 import { follows } from "./follows.js";
 import { createNote, createPublisherMark } from "./notes.js";
@@ -51,6 +53,11 @@ class EditionPanel {
   /** @type {Listing | undefined} */
   #listing;
   #controller = new AbortController();
+  /**
+   * The request for the shown edition, until its list arrives.
+   * @type {number | undefined}
+   */
+  #requestId;
   #heading = createBox("row-lines");
   #followButton = createButton("edition.follow", () => this.#toggleFollow());
   #followHint = createElement("p", { className: "muted" }, translate("edition.followHint"));
@@ -59,13 +66,13 @@ class EditionPanel {
   );
   #newButton = createButton(
     "edition.downloadNew",
-    () => this.#downloadMembers(this.#listNewPaths()),
+    () => this.#downloadFiles(this.#listNewFiles()),
     { icon: "download", variant: "primary" },
   );
   #actions = createBox(
     "cluster",
     this.#newButton,
-    createButton("edition.downloadAll", () => this.#downloadMembers("all"), { icon: "download" }),
+    createButton("edition.downloadAll", () => this.#downloadFiles("all"), { icon: "download" }),
     this.#followButton,
     this.#copyButton,
   );
@@ -94,11 +101,20 @@ class EditionPanel {
     this.element.hidden = this.#progress.hidden = false;
     this.element.scrollIntoView({ block: "nearest" });
     this.#pager.offset = 0;
-    downloads.subscribe(() => this.#renderFiles(), signal);
+    downloads.subscribe((list) => this.#handleDownloads(list), signal);
     // The stored edition of a followed link appears at once, and the search takes 8 s.
     const isStored = follows.value?.some((follow) => follow.link === link && follow.file_count > 0);
+    await this.#loadListing(link, isStored ? ["follows", "collections"] : ["collections"]);
+  }
+
+  /**
+   * @param {string} link
+   * @param {("follows" | "collections")[]} sources
+   */
+  async #loadListing(link, sources) {
+    const { signal } = this.#controller;
     try {
-      for (const source of isStored ? ["follows", "collections"] : ["collections"]) {
+      for (const source of sources) {
         const listing = await sendRequest("POST", `/api/${source}/show`, { link });
         if (signal.aborted) return;
         await this.#showListing(listing);
@@ -117,6 +133,7 @@ class EditionPanel {
     this.#controller.abort();
     this.#controller = new AbortController();
     this.#listing = undefined;
+    this.#requestId = undefined;
     this.element.hidden = true;
     setChildren(this.element);
   }
@@ -154,7 +171,7 @@ class EditionPanel {
       createElement("p", { className: "muted" }, facts.filter(Boolean).join(" · ")),
       notice,
     );
-    this.#newButton.hidden = this.#listNewPaths().length === 0;
+    this.#newButton.hidden = this.#listNewFiles().length === 0;
     this.#copyButton.hidden = !link;
     this.#followButton.hidden = this.#followHint.hidden = !link || edition_status === "revoked";
     this.#renderFollowButton();
@@ -163,8 +180,8 @@ class EditionPanel {
     follows.refresh();
   }
 
-  #listNewPaths() {
-    return this.#listing?.files.filter((file) => file.is_new).map((file) => file.path) ?? [];
+  #listNewFiles() {
+    return this.#listing?.files.filter((file) => file.is_new) ?? [];
   }
 
   #renderFollowButton() {
@@ -198,27 +215,37 @@ class EditionPanel {
 
   /**
    * Downloads files of the edition that is shown, or of its successor if nobody provides it.
-   * @param {"all" | string[]} members
+   * @param {"all" | ListedFile[]} files
    */
-  async #downloadMembers(members) {
-    if (!this.#listing) return;
+  async #downloadFiles(files) {
     const shown = this.#listing;
-    const { signal } = this.#controller;
-    const item = { hash: shown.hash, name: shown.title + COLLECTION_SUFFIX, members };
-    const { id } = await sendRequest("POST", "/api/downloads", item);
+    if (!shown) return;
+    const counts = new Map();
+    for (const { hash } of shown.files) counts.set(hash, (counts.get(hash) ?? 0) + 1);
+    // The successor may have other content under a path. A hash selects every copy of its file.
+    const toMember = (/** @type {ListedFile} */ { hash, path }) =>
+      counts.get(hash) === 1 ? hash : path;
+    const { id } = await sendRequest("POST", "/api/downloads", {
+      hash: shown.hash,
+      name: shown.title + COLLECTION_SUFFIX,
+      members: files === "all" ? files : files.map(toMember),
+      stable_link: shown.edition_status === "current" ? shown.stable_link : null,
+    });
+    if (shown === this.#listing) this.#requestId = id;
     downloads.refresh();
-    if (shown.edition_status !== "current" || !shown.stable_link) return;
-    const replaceEdition = async () => {
-      const listed = shown.files.filter((file) => !file.is_retracted);
-      const hashesByPath = new Map(listed.map((file) => [file.path, file.hash]));
-      const hashes =
-        members === "all" ? null : members.flatMap((path) => hashesByPath.get(path) ?? []);
-      const body = { id, link: shown.stable_link, hashes };
-      const newest = await sendRequest("POST", "/api/downloads/replace-edition", body);
-      if (newest && !signal.aborted) await this.#showListing(newest);
-    };
-    // After a failure, the first request keeps waiting, and Downloads shows why.
-    replaceEdition().catch(() => {});
+  }
+
+  /**
+   * Shows the successor of the edition, if the request has had to take that.
+   * @param {Download[]} list
+   */
+  #handleDownloads(list) {
+    this.#renderFiles();
+    const opened = list.find(({ id, collection }) => id === this.#requestId && collection);
+    if (!opened) return;
+    this.#requestId = undefined;
+    const link = this.#listing?.stable_link;
+    if (link && opened.hash !== this.#listing?.hash) void this.#loadListing(link, ["collections"]);
   }
 
   /**
@@ -230,12 +257,12 @@ class EditionPanel {
       return { label: "player.play", icon: "play", run: () => playFile(download) };
     }
     if (download) {
-      return { label: "search.show", icon: "next", run: () => (location.hash = "downloads") };
+      return { label: "search.show", icon: "next", run: () => showDownload(download) };
     }
     return {
       label: "search.download",
       icon: "download",
-      run: () => this.#downloadMembers([file.path]),
+      run: () => this.#downloadFiles([file]),
     };
   }
 
@@ -258,7 +285,11 @@ class EditionPanel {
         const facts = [formatSize(file.size), download?.state === "running" && percent];
         setChildren(
           lines,
-          createElement("p", { className: "row-title" }, sanitizeClaim(file.path)),
+          createElement(
+            "p",
+            { className: "row-title unclamped" },
+            shortenTitle(sanitizeClaim(file.path)),
+          ),
           createElement("p", { className: "muted" }, facts.filter(Boolean).join(" · ")),
           file.is_new && createNote("new", translate("edition.new")),
           file.is_retracted && createNote("warning", translate("edition.retracted")),

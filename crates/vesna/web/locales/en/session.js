@@ -46,12 +46,14 @@ export const SESSION = {
   "wipe.text":
     "This cannot be undone. Unfinished downloads, the mirror and the settings go too. Your own files stay.",
   "wipe.downloads": "Also delete the recordings that I downloaded, even those in my shared folders",
+  "wipe.unprovenFiles": "Nothing proves that Vesna has saved these files. They may be your own:",
+  "wipe.unproven": "Delete these files too",
   "wipe.incomplete": "Your keys are destroyed, but files remain",
   "wipe.keptDownloads": "The recordings that you downloaded were not deleted.",
   "wipe.absentFiles":
     "The disk or folder of these recordings is absent. Connect it, and delete them yourself:",
   "wipe.hiddenFiles":
-    "Vesna has also run without the disks of these folders. Disconnect the disks, and delete the files that then appear:",
+    "A disk is mounted on each of these folders, and may hide earlier files. Disconnect the disks, and delete the files that then appear:",
   "wipe.undeletedFiles": "These files have changed, or could not be deleted. Delete them yourself:",
   "wipe.ownFiles": "You had these files before you requested them, so they were kept:",
   "wipe.missingFiles":

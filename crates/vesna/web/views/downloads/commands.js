@@ -2,11 +2,21 @@
 
 import { sendRequest } from "../../lib/api.js";
 import { translate } from "../../lib/i18n.js";
-import { downloads, status } from "../../lib/resources.js";
+import { Resource, downloads, status } from "../../lib/resources.js";
 import { confirmAction } from "../../lib/widgets.js";
 import { formatName } from "../file.js";
 
 /** @import { Download } from "../../lib/api.js" */
+
+/** Only a command changes these often, and each refreshes them. */
+const CLEARED_POLL_INTERVAL_MS = 30_000;
+
+/** The saved files that have been taken off the list. */
+export const clearedDownloads = new Resource(
+  /** @returns {Promise<Download[]>} */
+  async () => (await sendRequest("GET", "/api/downloads/cleared")).downloads,
+  () => CLEARED_POLL_INTERVAL_MS,
+);
 
 /**
  * @param {"pause" | "resume" | "cancel" | "abort" | "delete"} command
@@ -19,6 +29,7 @@ export async function sendCommand(command, targets, options) {
     await sendRequest("POST", `/api/downloads/${command}`, { ids, ...options });
   } finally {
     downloads.refresh();
+    clearedDownloads.refresh();
     status.refresh();
   }
 }

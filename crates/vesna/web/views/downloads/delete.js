@@ -5,12 +5,12 @@ import { createElement } from "../../lib/dom.js";
 import { translate } from "../../lib/i18n.js";
 import { Dialog, createField, createForm, createInput } from "../../lib/widgets.js";
 import { formatName } from "../file.js";
-import { createPathList } from "../path-list.js";
+import { createPathElement, createPathList } from "../path-list.js";
 import { closePlayerOf } from "../player.js";
 import { sendCommand } from "./commands.js";
 
 /** @import { Download } from "../../lib/api.js" */
-/** @typedef {{ path: string, presence: string }} PlannedFile */
+/** @typedef {{ path: string, presence: string, is_unproven?: boolean }} PlannedFile */
 /** @typedef {{ kind: "download" | "altered_download" | "own_file" | "mirror" | "deposit" | "custodian", path: string | null }} OtherCopy */
 
 /** @param {Download[]} targets */
@@ -21,12 +21,15 @@ export async function confirmDelete(targets) {
     sendRequest("POST", "/api/downloads/copies", { ids: [...ids] }),
     sendRequest("GET", "/api/downloads"),
   ]);
-  const rows = downloads.filter(
+  const rows = [...downloads, ...targets.filter(({ is_cleared }) => is_cleared)].filter(
     ({ id, collection, member_of }) => !collection && (ids.has(id) || ids.has(member_of?.id ?? id)),
   );
   const [alteredPaths, absentPaths] = ["altered", "disk_absent"].map((expected) =>
     files.filter(({ presence }) => presence === expected).map(({ path }) => path),
   );
+  const presentFiles = files.filter(({ presence }) => presence === "present");
+  const unprovenPaths = presentFiles.filter((file) => file.is_unproven).map(({ path }) => path);
+  const paths = presentFiles.filter((file) => !file.is_unproven).map(({ path }) => path);
   const leavesNothing = copies.length === 0 && absentPaths.length === 0;
   const allCopies = createInput({ type: "checkbox" });
   const dialog = new Dialog(
@@ -38,7 +41,9 @@ export async function confirmDelete(targets) {
     createForm({
       fields: [
         createElement("p", {}, translate("downloads.deleteText", { count: files.length })),
+        paths.length > 0 && createPathElement(paths),
         leavesNothing && createElement("p", {}, translate("downloads.deleteNoCopy")),
+        createPathList("downloads.deleteUnproven", unprovenPaths),
         createPathList("downloads.deleteAltered", alteredPaths),
         createPathList("downloads.deleteAbsent", absentPaths),
         createPathList("downloads.deleteCopies", [...new Set(copies.map(describeCopy))]),
