@@ -395,7 +395,8 @@ impl Model {
         if kind >= 1 {
             state.header.prepare_restore();
         }
-        if kind == 2 {
+        // After the end of a deposit, no other node has its tombstones.
+        if kind == 2 && self.custodian.is_some() {
             state.records.clear();
         }
         self.history.push(format!("restore depositor {index}, kind {kind}"));
@@ -606,11 +607,10 @@ impl Model {
         for (hash, expectation) in &mut self.recordings {
             let is_served = disk.served.contains_key(hash);
             expectation.is_release_known |= is_served;
-            // A file that is hidden now may have been released in this round.
-            expectation.is_public |= is_served
-                || (expectation.was_named
-                    && !expectation.is_withdrawn
-                    && !expectation.is_visible());
+            // A file that is hidden or lost now may have been released in this round.
+            let is_available = expectation.is_visible() && disk.copies.contains_key(hash);
+            expectation.is_public |=
+                is_served || (expectation.was_named && !expectation.is_withdrawn && !is_available);
         }
     }
 
