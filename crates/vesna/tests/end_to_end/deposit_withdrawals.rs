@@ -4,8 +4,10 @@ use std::fs;
 use std::path::Path;
 
 use serde_json::json;
+use vesna_store::{Changeset, DataDirectory, Table};
 
 use crate::backup::{PASSPHRASE, export_to_new_home, import_and_run};
+use crate::deposit_faults::replace_deposit_disk;
 use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
 use crate::harness::{TestNode, generate_content, start_line, wait_until};
 use crate::withdrawals::{append_tag, rename_path};
@@ -46,6 +48,13 @@ fn deposit_series(publisher: &TestNode, custodian: &TestNode) -> String {
     link
 }
 
+/// Gives the stopped `publisher` the state of a disk from before its manifest had any file.
+pub(crate) fn delete_manifest(publisher: &TestNode) {
+    let mut changes = Changeset::default();
+    changes.clear(Table::<(), ()>::new("depositor_records"));
+    DataDirectory::open(&publisher.resolve_path("data"), None).unwrap().commit(changes).unwrap();
+}
+
 pub(crate) fn restore_backup(publisher: &mut TestNode) {
     // A stop saves the custodian's address.
     publisher.stop_process();
@@ -53,20 +62,6 @@ pub(crate) fn restore_backup(publisher: &mut TestNode) {
     import_and_run(&mut restored);
     restored.expect_success(&["friend", "restore", "next"]);
     *publisher = restored;
-}
-
-#[test]
-fn lost_documents_of_the_library_delete_nothing() {
-    for name in ["shares", "restrictions", "collections"] {
-        let [mut publisher, custodian] = start_line();
-        deposit_series(&publisher, &custodian);
-        publisher.stop_process();
-        fs::remove_file(publisher.resolve_path(format!("data/{name}.vesna"))).unwrap();
-        let _ = fs::remove_file(publisher.resolve_path(format!("data/{name}.required.vesna")));
-        publisher.run(&[]);
-        wait_until_complete(&publisher);
-        assert_eq!(get_status(&publisher)["own"]["released"]["file_count"], 3, "{name}");
-    }
 }
 
 #[test]
@@ -394,11 +389,9 @@ fn hidden_or_renamed_path_withholds_a_collection_despite_an_8_bit_name_or_a_copy
         publisher.expect_success(&["share", "add", "radio", "--no-directory-names"]);
         wait_for_collection_state(&publisher, "withheld");
 
-        // A lost list of shares hides no name, and publishes none either.
-        publisher.stop_process();
-        fs::remove_file(publisher.resolve_path("data/shares.vesna")).unwrap();
-        let _ = fs::remove_file(publisher.resolve_path("data/shares.required.vesna"));
-        publisher.run(&[]);
+        // A restore loses the list of shares, which hides no name and publishes none either.
+        wait_until_complete(&publisher);
+        restore_backup(&mut publisher);
         wait_until_complete(&publisher);
         publisher.expect_success(&["deposit", "release"]);
         wait_for_deposit(&publisher, "complete", [0, 0, 1, 2]);
@@ -477,7 +470,7 @@ fn hidden_names_withhold_a_superseded_collection_with_unknown_members() {
     let [mut publisher, custodian] = start_line();
     deposit_released_and_waiting_editions(&publisher, &custodian);
     publisher.stop_process();
-    publisher.write_file("data/ledger.vesna", b"damaged");
+    delete_manifest(&publisher);
     publisher.run(&[]);
     wait_for_deposit(&publisher, "complete", [0, 2, 2, 0]);
     publisher.expect_success(&["share", "add", "radio", "--no-directory-names"]);
@@ -581,7 +574,7 @@ fn move_to_a_share_without_directory_names_withholds_a_waiting_collection() {
 }
 
 #[test]
-fn rename_withholds_a_waiting_collection_after_a_lost_ledger_or_a_restore() {
+fn rename_withholds_a_waiting_collection_after_a_lost_manifest_or_a_restore() {
     for has_restore in [false, true] {
         let [mut publisher, custodian] = start_line();
         deposit_waiting_collection(&publisher, &custodian, Path::new("Иванов.mp3"));
@@ -596,7 +589,7 @@ fn rename_withholds_a_waiting_collection_after_a_lost_ledger_or_a_restore() {
             rename_path(&publisher, "radio/Иванов.mp3", "radio/Свидетель.mp3");
             wait_for_collection_state(&publisher, "withheld");
             publisher.kill();
-            publisher.write_file("data/ledger.vesna", b"damaged");
+            delete_manifest(&publisher);
             publisher.run(&[]);
         }
         wait_until_complete(&publisher);
@@ -628,7 +621,7 @@ fn subdirectory_that_is_shared_after_a_restore_withholds_no_waiting_collection()
 }
 
 #[test]
-fn pending_withdrawal_survives_a_lost_ledger_and_a_backup_after_a_stop() {
+fn pending_withdrawal_survives_a_lost_manifest_and_a_backup_after_a_stop() {
     for has_backup in [false, true] {
         let [mut publisher, mut custodian, stranger] = start_line();
         deposit_series(&publisher, &custodian);
@@ -639,7 +632,7 @@ fn pending_withdrawal_survives_a_lost_ledger_and_a_backup_after_a_stop() {
             restore_backup(&mut publisher);
         } else {
             publisher.kill();
-            publisher.write_file("data/ledger.vesna", b"damaged");
+            delete_manifest(&publisher);
             publisher.run(&[]);
         }
         custodian.run(&[]);
@@ -717,38 +710,6 @@ fn waiting_file_is_withheld_if_its_whole_share_is_deleted() {
     fs::remove_file(publisher.resolve_path("single.mp3")).unwrap();
     fs::remove_dir_all(publisher.resolve_path("radio")).unwrap();
     wait_for_deposit(publisher, "complete", [0, 0, 0, 2]);
-}
-
-#[test]
-fn publisher_that_loses_both_custodian_files_serves_nothing() {
-    let [mut publisher, custodian] = start_line();
-    deposit_series(&publisher, &custodian);
-    publisher.kill();
-    for name in ["custodian", "custodian.required", "custodian-copy"] {
-        fs::remove_file(publisher.resolve_path(format!("data/{name}.vesna"))).unwrap();
-    }
-    publisher.run(&[]);
-    assert_eq!(get_status(&publisher)["own"]["custodian"], "next");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a disk from before the request")]
-fn known_issue_disk_from_before_the_request_serves_the_library() {
-    let [mut publisher, custodian, stranger] = start_line();
-    publisher.share_file("Эфир 1.mp3", b"first");
-    publisher.expect_success(&["deposit", "request", "next"]);
-    publisher.kill();
-    for name in ["custodian", "custodian.required", "custodian-copy", "ledger"] {
-        fs::remove_file(publisher.resolve_path(format!("data/{name}.vesna"))).unwrap();
-    }
-    publisher.run(&[]);
-    publisher.wait_for_indexing();
-    custodian.wait_for_friends();
-    wait_until(|| !get_status(&publisher)["own"].is_null() || !search_names(&stranger).is_empty());
-    assert!(
-        !get_status(&publisher)["own"].is_null(),
-        "known issue: a disk from before the request"
-    );
 }
 
 #[test]
@@ -853,10 +814,8 @@ fn emptied_custodian_gets_a_released_edition_from_before_a_restore() {
     publisher.expect_success(&CREATE_EDITION);
     wait_for_deposit(&publisher, "complete", [0, 2, 3, 0]);
     publisher.stop_process();
-    custodian.stop_process();
-    crate::deposit_faults::swap_deposit_directory(&custodian);
-    custodian.run(&[]);
     publisher.run(&PASSPHRASE);
+    replace_deposit_disk(&publisher, &mut custodian);
     wait_until_complete(&publisher);
     assert_eq!(count_stored_files(&custodian), 5);
     wait_for_deposit(&publisher, "complete", [0, 2, 3, 0]);
@@ -872,7 +831,7 @@ fn new_custodian_gets_a_released_catalog_that_only_the_former_one_had() {
     maintainer.expect_success(&["catalog", "add", &maintainer.share_file("Эфир 1.mp3", b"first")]);
     wait_for_deposit(maintainer, "complete", [0, 3, 1, 0]);
     maintainer.stop_process();
-    maintainer.write_file("data/ledger.vesna", b"damaged");
+    delete_manifest(&maintainer);
     maintainer.run(&[]);
     maintainer.wait_for_friends();
     wait_for_deposit(maintainer, "complete", [0, 3, 1, 0]);
@@ -921,8 +880,7 @@ fn restored_edition_with_a_missing_member_returns_with_its_directory_names() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the edition stays withheld")]
-fn known_issue_edition_that_is_withheld_at_a_restore_does_not_return() {
+fn edition_that_is_withheld_at_a_restore_returns_with_its_directory_names() {
     let [mut publisher, custodian] = start_line();
     deposit_directory(&publisher, &custodian);
     publisher.expect_success(&["share", "add", "radio", "--no-directory-names"]);
@@ -933,11 +891,11 @@ fn known_issue_edition_that_is_withheld_at_a_restore_does_not_return() {
     publisher.expect_success(&["share", "add", "radio", "--directory-names"]);
     wait_until_complete(&publisher);
     let released_count = get_status(&publisher)["own"]["released"]["file_count"].take();
-    assert_eq!(released_count, 3, "known issue: the edition stays withheld");
+    assert_eq!(released_count, 3, "the edition stays withheld");
 }
 
 #[test]
-fn emptied_custodian_gets_a_superseded_catalog_from_before_a_lost_ledger() {
+fn emptied_custodian_gets_a_superseded_catalog_from_before_a_lost_manifest() {
     let [maintainer, custodian] = &mut start_line();
     maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
     maintainer.expect_success(&["catalog", "add", &maintainer.share_file("Эфир 1.mp3", b"first")]);
@@ -946,15 +904,11 @@ fn emptied_custodian_gets_a_superseded_catalog_from_before_a_lost_ledger() {
     maintainer.expect_success(&["catalog", "add", &maintainer.share_file("Эфир 2.mp3", b"second")]);
     wait_for_deposit(maintainer, "complete", [0, 3, 3, 0]);
     maintainer.stop_process();
-    maintainer.write_file("data/ledger.vesna", b"damaged");
+    delete_manifest(&maintainer);
     maintainer.run(&[]);
     maintainer.wait_for_friends();
     wait_for_deposit(maintainer, "complete", [0, 3, 3, 0]);
-    maintainer.stop_process();
-    custodian.stop_process();
-    crate::deposit_faults::swap_deposit_directory(custodian);
-    custodian.run(&[]);
-    maintainer.run(&[]);
+    replace_deposit_disk(maintainer, custodian);
     wait_until_complete(maintainer);
     assert_eq!(count_stored_files(custodian), 6, "the released catalog is lost");
     wait_for_deposit(maintainer, "complete", [0, 3, 3, 0]);

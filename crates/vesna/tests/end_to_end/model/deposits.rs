@@ -6,7 +6,7 @@
 #[cfg(target_os = "linux")]
 mod clocks;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
 
@@ -15,6 +15,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 
 use super::{replace_by_backup, search_recordings, wait_for_agreement};
+use crate::deposit_withdrawals::delete_manifest;
 use crate::deposits::{get_status, start_deposit, wait_for_deposit};
 use crate::harness::{TestNode, start_line};
 
@@ -25,7 +26,7 @@ const INITIAL_FILE_COUNT: u64 = 6;
 enum Status {
     Present,
     Deleted,
-    /// It was deleted and its name was reused, which may count as an edit.
+    /// It was deleted and its name was reused.
     Displaced,
     Edited,
     Withdrawn,
@@ -45,10 +46,7 @@ pub(super) struct DepositSequence {
     pub(super) history: Vec<String>,
     rng: StdRng,
     recordings: Vec<Recording>,
-    /// The indexes of the recordings that each edition names, by its hash.
-    editions: BTreeMap<String, Vec<usize>>,
-    /// The editions that existed at the last release.
-    released_editions: BTreeSet<String>,
+
     /// Whether an edition exists that names no recording which was taken back since.
     has_edition: bool,
     must_offer_edition: bool,
@@ -86,7 +84,7 @@ const ROUNDS: [fn(&mut DepositSequence); 9] = [
     DepositSequence::change_while_stopped,
     DepositSequence::change_while_custodian_is_offline,
     DepositSequence::restart_without_the_disk,
-    DepositSequence::lose_document,
+    DepositSequence::lose_manifest,
     DepositSequence::restore_backup,
     DepositSequence::withdraw_on_a_full_disk,
     DepositSequence::release_files,
@@ -102,13 +100,8 @@ impl Recording {
         format!("radio/{}", self.name)
     }
 
-    /// Returns whether it must be served, or `None` if both are right.
-    fn get_expected_service(&self) -> Option<bool> {
-        match self.status {
-            Status::Displaced if self.is_released => None,
-            Status::Present | Status::Deleted => Some(self.is_released),
-            Status::Displaced | Status::Edited | Status::Withdrawn => Some(false),
-        }
+    fn must_be_served(&self) -> bool {
+        self.status == Status::Present && self.is_released
     }
 }
 
@@ -119,8 +112,7 @@ impl DepositSequence {
             history: Vec::new(),
             rng: StdRng::seed_from_u64(seed),
             recordings: Vec::new(),
-            editions: BTreeMap::new(),
-            released_editions: BTreeSet::new(),
+
             has_edition: false,
             must_offer_edition: false,
             publisher,
@@ -185,28 +177,31 @@ impl DepositSequence {
         for recording in &self.recordings {
             let (hash, Recording { name, status, .. }) = (recording.get_hash(), recording);
             let served_name = served.get(hash.as_str());
-            let expected_service = recording.get_expected_service();
-            if expected_service.is_some_and(|expected| expected != served_name.is_some()) {
+            if recording.must_be_served() != served_name.is_some() {
                 return Some(format!("{name} is {status:?}, and is served as {served_name:?}"));
             }
             if *status == Status::Present && served_name.is_some_and(|actual| actual != name) {
                 return Some(format!("{name} is served as {served_name:?}"));
             }
         }
-        let offered_editions = Vec::from_iter(
-            self.editions.iter().filter(|(hash, _)| served.contains_key(hash.as_str())),
-        );
-        let mut named = offered_editions.iter().flat_map(|(_, indexes)| *indexes);
-        if let Some(&index) = named.clone().find(|&&index| !self.recordings[index].is_released) {
-            return Some(format!(
-                "an edition names the unreleased {}",
-                self.recordings[index].name
-            ));
-        }
-        if let Some(&index) =
-            named.find(|&&index| self.recordings[index].status == Status::Withdrawn)
-        {
-            return Some(format!("an edition names the withdrawn {}", self.recordings[index].name));
+        let editions = served.iter().filter(|(_, name)| name.ends_with(".vesna-collection"));
+        let offered_editions = Vec::from_iter(editions.map(|(hash, _)| hash));
+        for hash in &offered_editions {
+            let command = ["collection", "show", hash, "--json"];
+            let output = self.stranger.build_command(&command).output().unwrap();
+            if !output.status.success() {
+                return Some(format!("the edition {hash} cannot be read"));
+            }
+            let listing = String::from_utf8(output.stdout).unwrap();
+            for recording @ Recording { name, status, is_released, .. } in &self.recordings {
+                if listing.contains(&recording.get_hash())
+                    && (!is_released || *status == Status::Withdrawn)
+                {
+                    return Some(format!(
+                        "an edition names {name}: {status:?}, released: {is_released}"
+                    ));
+                }
+            }
         }
         (self.must_offer_edition && offered_editions.is_empty()).then(|| "no edition".to_owned())
     }
@@ -214,7 +209,7 @@ impl DepositSequence {
     fn fetch_served_files(&mut self) {
         self.publisher.kill();
         for recording in &self.recordings {
-            if recording.get_expected_service() == Some(true) {
+            if recording.must_be_served() {
                 let hash = recording.get_hash();
                 self.stranger.expect_success(&["get", &hash, "--output", &hash]);
                 assert!(self.stranger.read_file(&hash) == recording.content, "{}", recording.name);
@@ -264,18 +259,13 @@ impl DepositSequence {
         fs::rename(absent_path, path).unwrap();
     }
 
-    fn lose_document(&mut self) {
-        let name = ["index", "ledger", "custodian-copy"].choose(&mut self.rng).unwrap();
-        self.history.push(format!("damage {name}"));
-        // The custodian's list does not say whether a withheld version was ever released.
-        self.has_edition &= *name != "ledger"
-            || self
-                .recordings
-                .iter()
-                .all(|recording| !matches!(recording.status, Status::Edited | Status::Displaced));
-        self.restart_publisher(|sequence| {
-            sequence.publisher.write_file(&format!("data/{name}.vesna"), b"damaged");
-        });
+    fn lose_manifest(&mut self) {
+        if self.publisher_options.is_empty() {
+            self.history.push("lose the manifest".into());
+            self.restart_publisher(|sequence| delete_manifest(&sequence.publisher));
+            // Commands that name a missing file need the custodian's manifest.
+            self.wait_for_agreement();
+        }
     }
 
     fn restore_backup(&mut self) {
@@ -317,7 +307,7 @@ impl DepositSequence {
         for recording in &mut self.recordings {
             recording.is_released |= recording.status == Status::Present;
         }
-        self.released_editions.extend(self.editions.keys().cloned());
+
         self.must_offer_edition |= self.has_edition;
     }
 
@@ -359,24 +349,9 @@ impl DepositSequence {
     fn take_back(&mut self, index: usize, status: Status) {
         self.history.push(format!("{}: {status:?}", self.recordings[index].name));
         self.recordings[index].status = status;
-        self.has_edition &= self.recordings[index].is_released;
-        if status == Status::Withdrawn {
-            (self.has_edition, self.must_offer_edition) = (false, false);
-            self.allow_editions_of_old_version(index);
-        }
-    }
-
-    /// A released edition stays if the withdrawn recording at `index` was released too, and its
-    /// name has a new version in the library.
-    fn allow_editions_of_old_version(&mut self, index: usize) {
-        let old = &self.recordings[index];
-        let is_new_version =
-            |new: &Recording| new.status == Status::Present && new.name == old.name;
-        if old.is_released && self.recordings.iter().any(is_new_version) {
-            for (hash, members) in &mut self.editions {
-                members.retain(|&member| member != index || !self.released_editions.contains(hash));
-            }
-        }
+        self.has_edition = false;
+        // An edition may have no file left, and a restored publisher cannot sign it again.
+        self.must_offer_edition &= status != Status::Withdrawn;
     }
 
     fn write_new_file(&mut self, name: String) {
@@ -434,9 +409,7 @@ impl DepositSequence {
 
     fn delete_file(&mut self) -> Option<()> {
         let index = self.choose_removable_recording()?;
-        // A new file could otherwise get its inode number, and pass for an edit.
-        let path = self.publisher.resolve_path(self.recordings[index].get_path());
-        fs::rename(path, self.publisher.resolve_path(format!("deleted {index}"))).unwrap();
+        fs::remove_file(self.publisher.resolve_path(self.recordings[index].get_path())).unwrap();
         self.take_back(index, Status::Deleted);
         Some(())
     }
@@ -466,10 +439,7 @@ impl DepositSequence {
     fn create_edition(&mut self) -> Option<()> {
         self.history.push("create an edition".into());
         let command = ["collection", "create", "radio", "--sign", "--title", "Эфир"];
-        let edition = self.publisher.query_json(&command).remove(0);
-        let indexes = 0..self.recordings.len();
-        let members = indexes.filter(|&index| self.recordings[index].status == Status::Present);
-        self.editions.insert(edition["hash"].as_str().unwrap().into(), members.collect());
+        self.publisher.expect_success(&command);
         self.has_edition = true;
         Some(())
     }

@@ -112,10 +112,11 @@ impl DepositSequence {
 
     fn start_without_deposit_disk(&mut self) {
         self.history.push("unmount and mount the custodian's disk".into());
-        for _ in 0..2 {
-            self.custodian.kill();
-            swap_deposit_directory(&self.custodian);
-            self.restart_custodian(0);
-        }
+        self.custodian.kill();
+        swap_deposit_directory(&self.custodian);
+        self.custodian.run(&[]);
+        wait_until(|| get_status(&self.publisher)["own"]["state"] == "disk_error");
+        swap_deposit_directory(&self.custodian);
+        self.restart_custodian(0);
     }
 }
