@@ -385,6 +385,59 @@ fn stop_ends_the_serving_at_once_and_keeps_the_copy_of_a_damaged_file() {
 }
 
 #[test]
+fn file_that_is_lost_after_its_hashing_is_kept_if_the_link_broke_meanwhile() {
+    let (mut network, [hash]) = Network::with_waiting_files();
+    network.set_custodian(None).unwrap();
+    while network.depositor().get_file(&hash).is_some() {
+        network.run_for(0.01);
+    }
+    network.set_connected(CUSTODIAN, false);
+    network.set_condition(hash, Condition::Deleted);
+    network.set_connected(CUSTODIAN, true);
+    network.run_for(5.0);
+    assert!(network.has_copy(&hash));
+    assert_eq!(network.depositor().list_missing_hashes(), [hash]);
+}
+
+#[test]
+fn update_for_a_state_without_a_copy_does_not_apply_after_the_copy_has_returned() {
+    let (mut network, []) = Network::with_waiting_files();
+    network.nodes[CUSTODIAN].disk.are_copies_absent = true;
+    network.nodes[CUSTODIAN].disk.have_copies_changed = true;
+    let hash = network.add_recording("a", 100);
+    network.run_for(20.0);
+    // The custodian finds a copy while the depositor, which knows of none, ends the entry.
+    network.nodes[CUSTODIAN].disk.are_copies_absent = false;
+    network.library_mut().get_file_mut(&hash).condition = Condition::Deleted;
+    network.run_command(|it, disk| it.update_files(disk, &[hash]));
+    network.run_for(20.0);
+    network.delay = Duration::from_secs(20);
+    network.set_custodian(None).unwrap();
+    while network.depositor().get_file(&hash).is_some() {
+        network.run_for(0.01);
+    }
+    let copy = network.library().get_file(&hash).to_copy();
+    network.nodes[CUSTODIAN].disk.copies.insert(hash, copy);
+    network.nodes[CUSTODIAN].disk.have_copies_changed = true;
+    network.run_for(600.0);
+    assert!(network.has_copy(&hash));
+}
+
+#[test]
+fn stop_that_the_custodian_could_not_save_can_be_undone() {
+    let (mut network, [hash]) = Network::with_waiting_files();
+    network.pass_day();
+    network.nodes[CUSTODIAN].disk.is_full = true;
+    network.set_custodian(None).unwrap();
+    network.run_for(1.0);
+    network.assert_served(&[]);
+    network.set_custodian(Some(CUSTODIAN)).unwrap();
+    network.nodes[CUSTODIAN].disk.is_full = false;
+    network.run_for(40.0);
+    network.assert_served(&[hash]);
+}
+
+#[test]
 fn custodian_that_is_no_entry_gets_only_withdrawals() {
     let (mut network, [old]) = Network::with_waiting_files();
     network.send_input(DEPOSITOR, get_link(CUSTODIAN), InputKind::Entry { is_entry: false });
