@@ -5,15 +5,18 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ffi::OsString;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 use serde_json::{Value, json};
+use vesna_proto::ContentHash;
 use vesna_store::library_state::{
     ENTRIES, EXCLUSIONS, Entry, EntryPath, Exclusion, Fingerprint, FingerprintKey, KEY, SHARES,
     ShareRule, UNNAMED_DIRECTORIES, WITHDRAWN_PATHS, write_scan_cache,
 };
 use vesna_store::{Changeset, DataDirectory, DocumentFormat, Error};
+use walkdir::WalkDir;
 
 use crate::old::index::{self, Index, IndexEntry};
 use crate::old::restrictions::{self, CONTENT_TAG, DecisionId, Restrictions, Verdict};
@@ -98,7 +101,7 @@ pub(crate) fn import(directory: &DataDirectory, changes: &mut Changeset) -> Resu
     };
     let index = Index::read(directory);
     for withdrawal in rules.withdrawals.iter().flatten() {
-        exclusions.withdraw_path(Path::new(&withdrawal.path), &index);
+        exclusions.withdraw_path(Path::new(&withdrawal.path));
     }
     let mut shares = HashMap::new();
     for (id, old) in (0..).zip(rules.shares) {
@@ -189,17 +192,19 @@ impl Exclusions {
         exclusions
     }
 
-    /// Adds a withdrawal of version 2 of the shares, which knew no contents.
-    fn withdraw_path(&mut self, path: &Path, index: &Index) {
+    /// Adds a withdrawal of version 2 of the shares, which knew no contents. So it hashes the files.
+    fn withdraw_path(&mut self, path: &Path) {
         let fingerprint = self.key.hash_path(path);
         self.withdrawn_paths.insert(fingerprint);
-        let indexed = index.entries.iter().filter(|(own, _)| Path::new(own).starts_with(path));
-        for (_, entry) in indexed {
-            self.contents
-                .entry(self.key.hash_content(&entry.hash))
-                .or_default()
-                .paths
-                .push(fingerprint);
+        let entries = WalkDir::new(path).follow_root_links(false).into_iter().flatten();
+        for entry in entries.filter(|entry| entry.file_type().is_file()) {
+            let mut hasher = blake3::Hasher::new();
+            let result =
+                File::open(entry.path()).and_then(|file| hasher.update_reader(file).map(drop));
+            if result.is_ok() && hasher.count() > 0 {
+                let content = self.key.hash_content(&ContentHash(hasher.finalize().into()));
+                self.contents.entry(content).or_default().paths.push(fingerprint);
+            }
         }
     }
 

@@ -81,7 +81,7 @@ pub(crate) fn read_metadata(
 ) -> (Option<Box<Tags>>, Vec<Disclosure>) {
     let mut raw_tags = read_raw_tags(file, path);
     if let Some(raw_tags) = &mut raw_tags
-        && let Some(duration_s) = containers::read_mpeg_duration(file)
+        && let Some(duration_s) = containers::read_duration(file)
     {
         raw_tags.duration_s = duration_s;
     }

@@ -3,6 +3,7 @@
 //!
 //! A downloaded file is a stranger's, so no length in it decides an allocation or a loop's end.
 
+mod duration;
 mod id3;
 mod mpeg;
 mod offsets;
@@ -14,11 +15,11 @@ use std::fs::File;
 use encoding_rs::UTF_16LE;
 use positioned_io::ReadAt;
 
+pub(super) use self::duration::read_duration;
 pub(super) use self::id3::{
     find_unread_id3_part, has_ape_header_at_id3v1, has_too_many_id3_frames, list_id3_chunks,
     read_id3v1_tag,
 };
-pub(super) use self::mpeg::read_mpeg_duration;
 use self::offsets::{find_ape_start, read_array};
 pub(super) use self::streams::list_extra_streams;
 pub(super) use self::vorbis::read_vorbis_comments;

@@ -17,10 +17,6 @@ use super::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED, containers};
 /// cache. The parser would otherwise search all of a damaged file for audio frames, at 100 MB/s.
 const MAX_SEEK_COUNT: u64 = 1024;
 
-/// The bytes that are buffered across seeks if those are unlimited. lofty seeks several times for
-/// each frame of raw AAC, and each seek discards its own buffer.
-const SEEK_BUFFER_LEN: usize = 64 << 10;
-
 /// The longest gap between an ID3 tag and the audio with which the tag is still checked.
 const MAX_PADDING_LEN: usize = 64 << 10;
 
@@ -77,20 +73,19 @@ fn convert_symphonia_tag(tag: &Tag) -> TagSet {
     }
 }
 
-/// Reads any other common format. Raw AAC has no header with its duration, so every frame of it
-/// must be visited.
+/// Reads any other common format. The duration of raw AAC is left to
+/// [`containers::read_duration`].
 pub(super) fn read_with_lofty(file: &File, is_aac: bool) -> Option<RawTags> {
     if containers::has_too_many_id3_frames(file) {
         return None;
     }
-    let max_seek_count = if is_aac { u64::MAX } else { MAX_SEEK_COUNT };
     let parse = |with_duration| {
         let options = ParseOptions::new().read_cover_art(false).read_properties(with_duration);
-        parse_audio(file, options, max_seek_count)
+        parse_audio(file, options)
     };
     // In this order, a file without audio frames is searched for them only once.
     let without_duration = parse(false)?;
-    let audio = parse(true).unwrap_or(without_duration);
+    let audio = if is_aac { without_duration } else { parse(true).unwrap_or(without_duration) };
     let sets = (audio.primary_tag().into_iter().chain(audio.tags()))
         .map(|tag| tag.items().filter_map(convert_lofty_item).collect());
     Some(RawTags { sets: sets.collect(), duration_s: audio.properties().duration().as_secs_f64() })
@@ -125,7 +120,7 @@ pub(super) fn read_skipped_fields(file: &File) -> Option<RawTags> {
         return None;
     }
     let options = ParseOptions::new().read_properties(false).max_junk_bytes(MAX_PADDING_LEN);
-    let mut audio = parse_audio(file, options, MAX_SEEK_COUNT)?;
+    let mut audio = parse_audio(file, options)?;
     let pictures = audio.tags().iter().flat_map(|tag| tag.pictures());
     let mut set: TagSet =
         pictures.map(|_| (Field::Disclosure(DisclosureKind::Picture), String::new())).collect();
@@ -145,11 +140,9 @@ pub(super) fn read_skipped_fields(file: &File) -> Option<RawTags> {
     Some(RawTags { sets: vec![set], duration_s: 0.0 })
 }
 
-fn parse_audio(mut file: &File, options: ParseOptions, max_seek_count: u64) -> Option<TaggedFile> {
+fn parse_audio(mut file: &File, options: ParseOptions) -> Option<TaggedFile> {
     file.rewind().ok()?;
-    let buffer_len = if max_seek_count > MAX_SEEK_COUNT { SEEK_BUFFER_LEN } else { 0 };
-    let reader = BufReader::with_capacity(buffer_len, file);
-    let mut file = SeekLimitedFile { reader, offset: 0, remaining_seek_count: max_seek_count };
+    let mut file = SeekLimitedFile { file, remaining_seek_count: MAX_SEEK_COUNT };
     // Only the relaxed mode skips a date that is not in ISO format.
     let audio = [ParsingMode::BestAttempt, ParsingMode::Relaxed].into_iter().find_map(|mode| {
         file.rewind().ok()?;
@@ -161,40 +154,24 @@ fn parse_audio(mut file: &File, options: ParseOptions, max_seek_count: u64) -> O
 }
 
 struct SeekLimitedFile<'a> {
-    reader: BufReader<&'a File>,
-    /// The position of `reader`.
-    offset: u64,
+    file: &'a File,
     remaining_seek_count: u64,
 }
 
 impl Read for SeekLimitedFile<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.reader.read(buffer).inspect(|&len| self.offset += len as u64)
+        self.file.read(buffer)
     }
 }
 
 impl Seek for SeekLimitedFile<'_> {
     fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
         // lofty concludes from this error that the file has no ID3v1 tag.
-        if position == SeekFrom::End(-128)
-            && containers::has_ape_header_at_id3v1(self.reader.get_ref())
-        {
+        if position == SeekFrom::End(-128) && containers::has_ape_header_at_id3v1(self.file) {
             return Err(io::ErrorKind::InvalidInput.into());
         }
         self.remaining_seek_count =
             self.remaining_seek_count.checked_sub(1).ok_or(io::ErrorKind::QuotaExceeded)?;
-        let target = match position {
-            SeekFrom::Start(offset) => i64::try_from(offset).ok(),
-            SeekFrom::Current(distance) => distance.checked_add_unsigned(self.offset),
-            SeekFrom::End(_) => None,
-        };
-        self.offset = match target.filter(|&target| target >= 0) {
-            Some(target) => {
-                self.reader.seek_relative(target - self.offset as i64)?;
-                target as u64
-            }
-            None => self.reader.seek(position)?,
-        };
-        Ok(self.offset)
+        self.file.seek(position)
     }
 }

@@ -515,6 +515,49 @@ fn aac_file_is_read_a_bounded_number_of_times() {
     let tags = read_metadata(&file, Path::new("a.aac"), true).0.unwrap();
     let read_bytes = get_read_bytes() - start_bytes;
     // lofty estimates the 200 s from a rounded bit rate.
-    assert_eq!(tags.duration_s, 205);
+    assert_eq!(tags.duration_s, 200);
     assert!(read_bytes < 4 * content.len(), "{read_bytes} bytes read of {}", content.len());
+}
+
+/// Returns mono MPEG-1 frames of 24 ms each. `rate_index` selects their bit rate.
+fn build_frames(rate_index: u8, frame_len: usize, frame_count: usize) -> Vec<u8> {
+    [&[0xff, 0xfb, rate_index << 4 | 4, 0xc0][..], &vec![0; frame_len - 4]]
+        .concat()
+        .repeat(frame_count)
+}
+
+#[test]
+fn duration_of_mpeg_audio_is_that_of_all_its_frames() {
+    let audio = [build_frames(14, 960, 250), build_frames(1, 96, 4750)].concat();
+    let build_header = |offset: usize, fields: &[&[u8]]| {
+        let (mut frame, fields) = (build_frames(9, 384, 1), fields.concat());
+        frame[offset..offset + fields.len()].copy_from_slice(&fields);
+        frame
+    };
+    let (count, len) = (5000u32.to_be_bytes(), (384 + audio.len() as u32).to_be_bytes());
+    let vbri = build_header(36, &[b"VBRI\0\x01\0\0\0\0", &len, &count]);
+    let xing = build_header(21, &[b"Xing\0\0\0\x03", &count, &len]);
+    let tag = b"ID3\x03\0\0\0\0\0\0";
+    let cases: [(&str, &[&[u8]], u32); 6] = [
+        ("VBRI", &[tag, &vbri, &audio], 120),
+        ("Xing", &[tag, &xing, &audio], 120),
+        ("no header", &[tag, &audio], 120),
+        ("no tag", &[&audio], 120),
+        ("joined", &[tag, &xing, &audio, tag, &xing, &audio], 240),
+        ("cut", &[tag, &xing, &audio[..960 * 250]], 6),
+    ];
+    let found = cases.map(|(name, parts, _)| (name, parse_tags(&parts.concat()).duration_s));
+    assert_eq!(found, cases.map(|(name, _, expected)| (name, expected)));
+}
+
+/// FFmpeg wrote 8 s into each. The chain is two such files, and the stream starts at 3,000 s.
+#[test]
+fn duration_with_an_unusual_header_is_true_or_absent() {
+    let cases = [("chain.opus", 0), ("stream.opus", 8), ("fragments.m4a", 0), ("variable.aac", 8)];
+    let found = cases.map(|(name, _)| {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/durations").join(name);
+        let tags = read_metadata(&File::open(&path).unwrap(), &path, true).0;
+        (name, tags.map_or(0, |tags| tags.duration_s))
+    });
+    assert_eq!(found, cases);
 }

@@ -1,4 +1,4 @@
-//! The duration of MPEG audio.
+//! The duration of MPEG audio and of raw AAC.
 //!
 //! The libraries trust a header that covers only a part of the file, as that of a joined or a cut
 //! one does, and otherwise extrapolate from the first frames.
@@ -36,7 +36,8 @@ const BIT_RATES: [[u16; 14]; 5] = [
 #[derive(Clone, Copy)]
 struct Frame {
     len: usize,
-    bit_rate: u32,
+    /// `None` for AAC, whose frames state their lengths instead.
+    bit_rate: Option<u32>,
     duration_s: f64,
     /// Where a Xing header would start.
     side_info_end: usize,
@@ -44,6 +45,9 @@ struct Frame {
 
 fn parse_frame(bytes: &[u8]) -> Option<Frame> {
     let &[0xff, second @ 0xe0..=0xff, third, fourth] = bytes.first_chunk()? else { return None };
+    if second & 0xf6 == 0xf0 {
+        return parse_aac_frame(bytes.first_chunk()?);
+    }
     let rate_divisor = [Some(4), None, Some(2), Some(1)][usize::from(second >> 3 & 3)]?;
     let layer = 4 - usize::from(second >> 1 & 3);
     let is_version_1 = rate_divisor == 1;
@@ -69,10 +73,22 @@ fn parse_frame(bytes: &[u8]) -> Option<Frame> {
     };
     Some(Frame {
         len: (slot_count * slot_len) as usize,
-        bit_rate,
+        bit_rate: Some(bit_rate),
         duration_s: f64::from(sample_count) / f64::from(sample_rate),
         side_info_end: 4 + side_info_len,
     })
+}
+
+fn parse_aac_frame(header: &[u8; 7]) -> Option<Frame> {
+    const SAMPLE_RATES: [u32; 13] = [
+        96_000, 88_200, 64_000, 48_000, 44_100, 32_000, 24_000, 22_050, 16_000, 12_000, 11_025,
+        8_000, 7_350,
+    ];
+    let sample_rate = *SAMPLE_RATES.get(usize::from(header[2] >> 2 & 0xf))?;
+    let len = (parse_big_endian(&header[3..6]) >> 5 & 0x1fff) as usize;
+    let sample_count = 1024 * (u32::from(header[6] & 3) + 1);
+    let duration_s = f64::from(sample_count) / f64::from(sample_rate);
+    (len > header.len()).then_some(Frame { len, bit_rate: None, duration_s, side_info_end: len })
 }
 
 fn iter_frames(mut bytes: &[u8]) -> impl Iterator<Item = Frame> {
@@ -99,7 +115,7 @@ fn parse_tag_len(bytes: &[u8]) -> Option<u64> {
 }
 
 /// Returns the duration in seconds, if `file` has MPEG audio directly after its ID3v2 tags.
-pub(in crate::library::tags) fn read_mpeg_duration(file: &File) -> Option<f64> {
+pub(super) fn read_mpeg_duration(file: &File) -> Option<f64> {
     let size = file.metadata().ok()?.len();
     let mut start = 0;
     while let Some(len) =
@@ -148,7 +164,7 @@ fn compute_constant_rate_duration(file: &File, audio: Range<u64>) -> Option<f64>
             SEARCH_LEN,
         )?;
         for frame in iter_frames(&block[find_frames(&block)?..]) {
-            if *bit_rate.get_or_insert(frame.bit_rate) != frame.bit_rate {
+            if *bit_rate.get_or_insert(frame.bit_rate?) != frame.bit_rate? {
                 return None;
             }
         }
