@@ -190,7 +190,8 @@ impl Library {
         if !log.is_rewrite_due(self.table.read().scanned_count(), erases_names) {
             return Ok(());
         }
-        let files = self.iter_slots(None, |slot| Some((slot.facts.scanned.clone()?, slot.status.offer)));
+        let files =
+            self.iter_slots(None, |slot| Some((slot.facts.scanned.clone()?, slot.status.offer)));
         log.rewrite(files.map(|(file, offer)| {
             let terms = if offer == Offer::ByName { file.extract_terms() } else { Vec::new() };
             Record::Insert(file, terms)

@@ -18,8 +18,8 @@ pub(super) use self::id3::{
     find_unread_id3_part, has_ape_header_at_id3v1, has_too_many_id3_frames, list_id3_chunks,
     read_id3v1_tag,
 };
-use self::offsets::{find_ape_start, read_array};
 pub(super) use self::mpeg::read_mpeg_duration;
+use self::offsets::{find_ape_start, read_array};
 pub(super) use self::streams::list_extra_streams;
 pub(super) use self::vorbis::read_vorbis_comments;
 use super::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED};

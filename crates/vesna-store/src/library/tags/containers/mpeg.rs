@@ -56,10 +56,12 @@ fn parse_frame(bytes: &[u8]) -> Option<Frame> {
         (3, false) => (4, 576),
         _ => return None,
     };
-    let bit_rate = 1000 * u32::from(*BIT_RATES[table_index].get(usize::from(third >> 4).checked_sub(1)?)?);
+    let bit_rate =
+        1000 * u32::from(*BIT_RATES[table_index].get(usize::from(third >> 4).checked_sub(1)?)?);
     let sample_rate = [44_100, 48_000, 32_000].get(usize::from(third >> 2 & 3))? / rate_divisor;
     let slot_len = if layer == 1 { 4 } else { 1 };
-    let slot_count = sample_count / 8 * bit_rate / sample_rate / slot_len + u32::from(third >> 1 & 1);
+    let slot_count =
+        sample_count / 8 * bit_rate / sample_rate / slot_len + u32::from(third >> 1 & 1);
     let side_info_len = match (is_version_1, fourth >> 6 == 3) {
         (true, false) => 32,
         (true, true) | (false, false) => 17,
@@ -100,14 +102,18 @@ fn parse_tag_len(bytes: &[u8]) -> Option<u64> {
 pub(in crate::library::tags) fn read_mpeg_duration(file: &File) -> Option<f64> {
     let size = file.metadata().ok()?.len();
     let mut start = 0;
-    while let Some(len) = read_array::<HEADER_LEN>(file, start).and_then(|bytes| parse_tag_len(&bytes)) {
+    while let Some(len) =
+        read_array::<HEADER_LEN>(file, start).and_then(|bytes| parse_tag_len(&bytes))
+    {
         start += len;
     }
-    let id3v1_start = size.checked_sub(ID3V1_LEN).filter(|&at| read_array(file, at) == Some(*b"TAG"));
+    let id3v1_start =
+        size.checked_sub(ID3V1_LEN).filter(|&at| read_array(file, at) == Some(*b"TAG"));
     let end = find_ape_start(file, size).or(id3v1_start).unwrap_or(size);
     let block = read_block(file, start..end, 2 * SEARCH_LEN)?;
     // Without a tag, other bytes at the start may be those of a container.
-    let gap_len = find_frames(&block).filter(|&len| start > 0 || block[..len].iter().all(|&byte| byte == 0))?;
+    let gap_len = find_frames(&block)
+        .filter(|&len| start > 0 || block[..len].iter().all(|&byte| byte == 0))?;
     let audio = start + gap_len as u64..end;
     read_declared_duration(&block[gap_len..], audio.end - audio.start)
         .or_else(|| compute_constant_rate_duration(file, audio.clone()))
@@ -119,7 +125,8 @@ pub(in crate::library::tags) fn read_mpeg_duration(file: &File) -> Option<f64> {
 fn read_declared_duration(frames: &[u8], audio_len: u64) -> Option<f64> {
     const VBRI_OFFSET: usize = 36;
     let first = parse_frame(frames)?;
-    let (frame_count, len) = match (frames.get(first.side_info_end..)?, frames.get(VBRI_OFFSET..)?) {
+    let (frame_count, len) = match (frames.get(first.side_info_end..)?, frames.get(VBRI_OFFSET..)?)
+    {
         ([b'X', b'i', b'n', b'g', rest @ ..] | [b'I', b'n', b'f', b'o', rest @ ..], _) => {
             let fields = rest.get(..12).filter(|fields| fields[3] & 3 == 3)?;
             (&fields[4..8], &fields[8..])
@@ -135,7 +142,11 @@ fn compute_constant_rate_duration(file: &File, audio: Range<u64>) -> Option<f64>
     let audio_len = audio.end - audio.start;
     let mut bit_rate = None;
     for index in 0..SAMPLE_COUNT {
-        let block = read_block(file, audio.start + audio_len * index / SAMPLE_COUNT..audio.end, SEARCH_LEN)?;
+        let block = read_block(
+            file,
+            audio.start + audio_len * index / SAMPLE_COUNT..audio.end,
+            SEARCH_LEN,
+        )?;
         for frame in iter_frames(&block[find_frames(&block)?..]) {
             if *bit_rate.get_or_insert(frame.bit_rate) != frame.bit_rate {
                 return None;
@@ -155,10 +166,12 @@ fn sum_frame_durations(file: &File, mut audio: Range<u64>) -> Option<f64> {
         let (mut offset, mut is_in_run) = (0, false);
         while offset < limit {
             let rest = &block[offset..];
-            let frame = parse_frame(rest).filter(|_| is_in_run || iter_frames(rest).nth(MIN_RUN_LEN - 1).is_some());
+            let frame = parse_frame(rest)
+                .filter(|_| is_in_run || iter_frames(rest).nth(MIN_RUN_LEN - 1).is_some());
             is_in_run = frame.is_some();
             duration_s += frame.map_or(0.0, |frame| frame.duration_s);
-            offset += frame.map_or_else(|| parse_tag_len(rest).unwrap_or(1) as usize, |frame| frame.len);
+            offset +=
+                frame.map_or_else(|| parse_tag_len(rest).unwrap_or(1) as usize, |frame| frame.len);
         }
         audio.start += offset as u64;
     }
