@@ -21,7 +21,7 @@ use crate::old::restrictions::{self, CONTENT_TAG, DecisionId, Restrictions, Verd
 const SHARES_NAME: &str = "shares";
 
 /// The files that this module replaces.
-pub(crate) const FILES: &[&str] = &[SHARES_NAME, restrictions::NAME, "reserve"];
+pub(crate) const FILES: &[&str] = &[SHARES_NAME, restrictions::NAME];
 
 const SHARES_FORMAT: DocumentFormat =
     DocumentFormat::new(SHARES_NAME, &[migrate_list_of_paths, Some]);
