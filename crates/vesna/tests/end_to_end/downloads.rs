@@ -71,6 +71,8 @@ fn recording_without_a_name_gets_the_extension_of_its_format() {
     let [third, downloader, source] = &start_line();
     share_downloads(downloader);
     let hash = source.share_file("a.flac", &[b"fLaC", &generate_content(1000)[..]].concat());
+    // Its malformed metadata is flagged, so only naming the file accepts it.
+    source.expect_success(&["share", "add", "radio/a.flac"]);
     downloader.expect_success(&["get", &hash]);
     source.expect_success(&["share", "remove", "radio"]);
     let download = third.query_json(&["get", &hash]).remove(0);

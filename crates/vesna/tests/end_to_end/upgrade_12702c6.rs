@@ -1,9 +1,7 @@
 //! Data directories that commit 12702c6 wrote, by `tests/fixtures/generate-12702c6`.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::path::Path;
-use std::time::Duration;
 
 use serde_json::Value;
 
@@ -169,22 +167,23 @@ fn restored_backup_fetches_its_signed_collection_from_the_mirror() {
     }
 }
 
+/// That release recorded a file that a request had found like one that it had saved.
 #[test]
-fn own_file_that_is_hours_older_than_its_request_is_named_and_kept() {
-    for is_started in [false, true] {
+fn wipe_names_and_keeps_the_downloads_unless_deleting_them_is_confirmed() {
+    for (is_started, options) in [false, true].into_iter().flat_map(|is_started| [(is_started, &[][..]), (is_started, &["--unproven"])]) {
         let Fixture { listener, .. } = &mut Fixture::extract();
-        let path = listener.resolve_path("data/downloads/Интервью 1975 publisher.wav");
-        let modified_time = path.metadata().unwrap().modified().unwrap() - Duration::from_hours(2);
-        File::options().write(true).open(&path).unwrap().set_modified(modified_time).unwrap();
         if is_started {
             listener.run(PASSPHRASE_OPTIONS);
             listener.wait_for_indexing();
         }
-        let arguments = [&["wipe", "--yes", "--downloads"], PASSPHRASE_OPTIONS].concat();
+        let arguments = [&["wipe", "--yes", "--downloads"], options, PASSPHRASE_OPTIONS].concat();
         let (status, stderr) = run_command(listener, &arguments);
-        assert!(path.exists(), "deleted with is_started = {is_started}: {stderr}");
-        assert_eq!(status, Some(1), "{stderr}");
-        assert!(stderr.contains("publisher.wav (it may be your own file)"), "{stderr}");
-        assert!(!listener.resolve_path("data/downloads/Голоса").exists(), "{stderr}");
+        let is_kept = options.is_empty();
+        for path in ["Интервью 1975 publisher.wav", "Голоса/episode 1.wav"] {
+            let exists = listener.resolve_path("data/downloads").join(path).exists();
+            let is_named = stderr.contains(&format!("{path} (it may be your own file)"));
+            assert_eq!([exists, is_named], [is_kept; 2], "is_started = {is_started}: {stderr}");
+        }
+        assert_eq!(status, Some(is_kept.into()), "{stderr}");
     }
 }

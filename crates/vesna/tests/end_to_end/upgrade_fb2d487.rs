@@ -193,7 +193,6 @@ fn is_original_kept(offset_s: i64, is_started: bool) -> bool {
     }
     let (status, stderr) =
         run_command(listener, &[&["wipe", "--yes", "--downloads"], PASSPHRASE_OPTIONS].concat());
-    assert!(!listener.resolve_path("data/downloads/Голоса").exists(), "{stderr}");
     let is_named = status == Some(1) && stderr.contains("publisher.wav (it may be your own file)");
     assert_eq!(is_named, path.exists(), "{stderr}");
     path.exists()
@@ -201,21 +200,20 @@ fn is_original_kept(offset_s: i64, is_started: bool) -> bool {
 
 #[test]
 fn original_that_replaced_a_download_before_the_upgrade_is_named_and_kept() {
-    for (offset_s, is_started) in [(-3600, false), (-3600, true), (60, false), (60, true)] {
+    for (offset_s, is_started) in [-3600, -60, -5, 60].into_iter().flat_map(|offset_s| [(offset_s, false), (offset_s, true)]) {
         assert!(is_original_kept(offset_s, is_started), "deleted: {offset_s}, {is_started}");
     }
 }
 
 #[test]
-fn original_written_a_minute_before_its_download_by_0_2_0_is_named_and_kept() {
+fn wipe_deletes_the_downloads_once_that_is_confirmed() {
     for is_started in [false, true] {
-        assert!(is_original_kept(-60, is_started), "deleted with is_started = {is_started}");
+        let Fixture { listener, .. } = &mut Fixture::extract();
+        if is_started {
+            listener.run(PASSPHRASE_OPTIONS);
+            listener.wait_for_indexing();
+        }
+        listener.expect_success(&[&["wipe", "--yes", "--downloads", "--unproven"], PASSPHRASE_OPTIONS].concat());
+        assert!(!listener.resolve_path("data").exists(), "is_started = {is_started}");
     }
-}
-
-/// A download that was restored with its times has the same record and the same metadata.
-#[test]
-#[should_panic(expected = "known issue: the original is deleted")]
-fn known_issue_original_written_just_before_its_download_by_0_2_0_is_deleted() {
-    assert!(is_original_kept(-5, true), "known issue: the original is deleted");
 }
