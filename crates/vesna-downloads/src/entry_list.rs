@@ -58,7 +58,7 @@ impl EntryList {
             self.finished_file_counts.insert(id, file_count);
             self.finished_file_count += file_count;
         }
-        self.unfinished_count += usize::from(!entry.state.is_finished());
+        self.unfinished_count += usize::from(is_unfinished(&entry));
         self.entries.insert(id, entry);
     }
 
@@ -88,7 +88,7 @@ impl EntryList {
         }
         self.link_request_ids.remove(&id);
         self.finished_file_count -= self.finished_file_counts.remove(&id).unwrap_or(0);
-        self.unfinished_count -= usize::from(!entry.state.is_finished());
+        self.unfinished_count -= usize::from(is_unfinished(&entry));
         Some(entry)
     }
 
@@ -160,6 +160,10 @@ impl EntryList {
     ) -> Vec<u64> {
         self.iter_by_hash(hash).filter(|entry| predicate(entry)).map(|entry| entry.id).collect()
     }
+}
+
+fn is_unfinished(entry: &Entry) -> bool {
+    !entry.state.is_finished() && entry.state != DownloadState::Cancelled
 }
 
 fn find_output_file(entry: &Entry) -> Option<&Path> {

@@ -82,7 +82,7 @@ impl Downloads {
         }
         self.start_removals(now, &file_ids, removal);
         for id in collection_ids {
-            let member_ids = self.entries.list_member_ids(id);
+            let mut member_ids = self.entries.list_member_ids(id);
             let has_file = self.entries.iter_members(id).any(Entry::has_file);
             if keeps_files && has_file && self.entries.iter_members(id).any(Entry::needs_content) {
                 member_ids.into_iter().for_each(|id| self.cancel_member(now, id));
@@ -93,6 +93,12 @@ impl Downloads {
             });
             self.entries.stale_collections.insert(id);
             if keeps_files {
+                // A cancelled file stays selected, so that the next request fetches it.
+                member_ids.retain(|&id| {
+                    self.entries
+                        .get(id)
+                        .is_some_and(|member| member.state != DownloadState::Cancelled)
+                });
                 self.start_removals(now, &member_ids, Removal::KeepFile);
                 file_ids.extend(member_ids);
             }
@@ -131,14 +137,14 @@ impl Downloads {
     pub fn handle_removed(&mut self, now: Time, id: u64, is_removed: bool) {
         let Some(entry) = self.entries.get(id) else { return };
         let kept_record = entry.to_record().filter(|_| entry.find_deletion().is_none());
-        let is_member = entry.get_membership().is_some();
+        let collection_id = entry.get_membership().map(|membership| membership.id);
         if !is_removed {
             let is_running = entry.state == DownloadState::Running;
             self.entries.update(id, |entry| entry.removal = None);
             if is_running {
                 self.change_state(now, id, DownloadState::Paused);
             }
-        } else if is_member && kept_record.is_some() {
+        } else if collection_id.is_some() && kept_record.is_some() {
             self.entries.update(id, |entry| {
                 entry.removal = None;
                 kept_record.into_iter().for_each(|record| entry.set_record(record));
@@ -147,10 +153,20 @@ impl Downloads {
         } else {
             self.decline_member(id);
             self.drop_entry(now, id);
+            collection_id.into_iter().for_each(|id| self.drop_emptied_collection(now, id));
             // Unless another request has the file, it gets a cleared entry.
             kept_record.into_iter().for_each(|record| self.apply_record(now, record));
         }
         self.refresh_collections(now);
+    }
+
+    /// Erases the collection `id` if it has no member and is unsigned. A signed one stays listed, so
+    /// that its next edition fetches no declined file.
+    fn drop_emptied_collection(&mut self, now: Time, id: u64) {
+        let is_unsigned = self.get_collection(id).is_some_and(|own| own.listing.publisher_key.is_none());
+        if is_unsigned && self.entries.get_members(id).is_none() {
+            self.drop_entry(now, id);
+        }
     }
 
     /// Declines `id` if it is a listed file, unless its whole collection is being taken off the list.
@@ -193,9 +209,13 @@ impl Downloads {
     /// Ends a removal of the collection `id`, none of whose members is being removed.
     pub(crate) fn finish_collection_removal(&mut self, now: Time, id: u64) {
         let Some(entry) = self.entries.get(id) else { return };
-        let is_cleared = self.is_cleared(entry);
-        if self.entries.get_members(id).is_none() && (is_cleared || entry.removal.is_some()) {
-            return self.drop_entry(now, id);
+        if (self.is_cleared(entry) || entry.removal.is_some())
+            && self.entries.iter_members(id).all(|member| member.file.is_none())
+        {
+            for dropped_id in self.entries.list_member_ids(id).into_iter().chain([id]) {
+                self.drop_entry(now, dropped_id);
+            }
+            return;
         }
         if entry.is_being_cleared() {
             for cleared_id in self.entries.list_member_ids(id).into_iter().chain([id]) {

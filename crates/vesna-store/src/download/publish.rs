@@ -23,6 +23,7 @@ use crate::{DataDirectory, Error, platform};
 const BUFFER_LEN: usize = 128 * 1024;
 
 /// One attempt to save the content of `hash`.
+#[derive(Clone)]
 pub(super) struct SaveAttempt<'a> {
     pub(super) directory: &'a DataDirectory,
     pub(super) directories: &'a Directories,
@@ -33,6 +34,8 @@ pub(super) struct SaveAttempt<'a> {
     /// The path of [`vesna_downloads::Target::saved_file`].
     pub(super) saved_path: Option<PathBuf>,
     pub(super) destination: &'a Destination,
+    /// Whether `share_downloads` may offer the file.
+    pub(super) allows_offer: bool,
     pub(super) is_cancelled: &'a AtomicBool,
 }
 
@@ -115,7 +118,7 @@ impl SaveAttempt<'_> {
         });
         let created_directory_count = self.destination.count_created_directories(self.records);
         let new_file =
-            NewFile { source, hash: self.hash, created_directory_count, is_output_created };
+            NewFile { source, hash: self.hash, created_directory_count, is_output_created, allows_offer: self.allows_offer };
         let mut last_path = PathBuf::new();
         for path in self.destination.iter_paths() {
             let file = self.destination.to_saved_file(path.clone(), self.size.unwrap_or(0));

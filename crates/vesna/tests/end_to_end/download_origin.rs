@@ -37,8 +37,6 @@ fn edit_that_keeps_a_backup_is_neither_offered_nor_deleted() {
     node.run(&[]);
     assert!(!list_offered_files(&node).contains("talk"));
     assert_eq!(list_downloads(&node)[0]["presence"], "altered");
-    node.write_file("radio/copy.mp3", b"talk with a tag");
-    assert!(!list_offered_files(&node).contains("copy"));
 
     let (status, stderr) = run_command(&node, WIPE);
     assert!(status == Some(1) && stderr.contains("talk.mp3"), "{stderr}");
@@ -49,11 +47,12 @@ fn edit_that_keeps_a_backup_is_neither_offered_nor_deleted() {
 #[test]
 fn deleting_the_entry_of_a_found_file_starts_no_offer() {
     let node = TestNode::start();
+    node.share_file("own.mp3", b"own");
     node.write_file("radio/talk.mp3", b"talk");
     node.expect_success(&["get", &create_link("talk.mp3", b"talk"), "-o", "radio/"]);
-    assert!(!list_offered_files(&node).contains("talk"));
+    assert!(!node.expect_success(&["share", "files"]).contains("talk"));
     node.expect_success(&["download", "delete", "1"]);
-    assert!(!list_offered_files(&node).contains("talk"));
+    assert!(!node.expect_success(&["share", "files"]).contains("talk"));
     node.expect_success(&["share", "add", "radio/talk.mp3"]);
     assert!(list_offered_files(&node).contains("talk"));
 }

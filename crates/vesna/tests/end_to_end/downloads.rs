@@ -71,6 +71,8 @@ fn recording_without_a_name_gets_the_extension_of_its_format() {
     let [third, downloader, source] = &start_line();
     share_downloads(downloader);
     let hash = source.share_file("a.flac", &[b"fLaC", &generate_content(1000)[..]].concat());
+    // Its malformed metadata is flagged, so only naming the file accepts it.
+    source.expect_success(&["share", "add", "radio/a.flac"]);
     downloader.expect_success(&["get", &hash]);
     source.expect_success(&["share", "remove", "radio"]);
     let download = third.query_json(&["get", &hash]).remove(0);
@@ -224,6 +226,7 @@ fn name_in_the_link_is_used_and_made_safe() {
             Path::new(path.trim_end()),
             downloader.resolve_path("data/downloads").join(expected)
         );
+        downloader.expect_success(&["download", "delete", &list_downloads(downloader)[0]["id"].to_string()]);
     }
 }
 
@@ -319,7 +322,8 @@ fn downloads_of_the_first_release_are_not_offered_and_can_be_deleted() {
     for node in [&fixture.plain, &fixture.encrypted] {
         let completed = list_downloads(node).remove(0);
         assert!(completed["offered_until_unix_s"].is_null() && completed["is_in_library"] == false);
-        node.expect_success(&["download", "delete", "1", "2"]);
+        node.expect_failure(&["download", "delete", "1"], "may be your own");
+        node.expect_success(&["download", "delete", "1", "2", "--force"]);
         assert!(!Path::new(completed["path"].as_str().unwrap()).exists());
         assert_eq!(fs::read_dir(node.resolve_path("data/partial")).unwrap().count(), 0);
     }

@@ -257,8 +257,7 @@ fn fetching_all_results_again_saves_no_copy_under_the_directory_of_another_holde
 }
 
 #[test]
-#[should_panic(expected = "known issue: the file is saved twice")]
-fn known_issue_piping_a_search_into_get_again_saves_a_second_copy() {
+fn piping_a_search_into_get_again_saves_no_second_copy() {
     let [boris, anna, vera] = start_line();
     for (holder, directory) in [(&boris, "Радио"), (&vera, "Архив")] {
         holder.write_file(&format!("radio/{directory}/хроника.mp3"), b"episode");
@@ -272,5 +271,5 @@ fn known_issue_piping_a_search_into_get_again_saves_a_second_copy() {
     }
     assert_eq!(anna.read_file("saved/Радио/хроника.mp3"), b"episode");
     let has_second_copy = anna.resolve_path("saved/Архив/хроника.mp3").exists();
-    assert!(!has_second_copy, "known issue: the file is saved twice");
+    assert!(!has_second_copy, "the file is saved twice");
 }
