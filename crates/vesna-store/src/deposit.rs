@@ -13,6 +13,7 @@ mod look_up;
 mod sources;
 pub mod tables;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -60,7 +61,10 @@ impl DepositStore {
         directory.visit_rows(tables::RECORDS, |(id, _), record| records.push((id, record)))?;
         let depositor = Depositor::new(secret, header.unwrap_or_default(), records, seed);
         let mut rows = Vec::new();
-        directory.visit_rows(tables::HELD_ROWS, |(id, _), row| rows.push((id, row)))?;
+        let keys = BTreeMap::from_iter(directory.load_rows(tables::COPY_KEYS)?);
+        directory.visit_rows(tables::HELD_ROWS, |(id, _), sealed| {
+            rows.extend(keys.get(&id).and_then(|key| key.open_row(&sealed)).map(|row| (id, row)));
+        })?;
         let custodian = Custodian::new(directory.load_rows(tables::ACCOUNTS)?, rows);
 
         let store = Self {

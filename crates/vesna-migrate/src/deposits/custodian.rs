@@ -4,6 +4,7 @@
 //! changed are copies whose deletion the custodian had confirmed without that disk.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 
@@ -72,7 +73,7 @@ pub(super) fn import(directory: &DataDirectory, changes: &mut Changeset) -> Resu
             disk.read_directory(&path, kind, key)?;
         }
         changes.put(COPY_KEYS, &id, key);
-        disk.put_account(id, quota_bytes, changes);
+        disk.put_account(id, quota_bytes, key, changes).map_err(create_error(&path))?;
         if !disk.is_complete() {
             changes.put(UNREAD_DISKS, &id, &disk);
         }
@@ -100,7 +101,8 @@ pub(crate) fn import_returned_disks(directory: &DataDirectory) -> Result<(), Err
         }
         disk.read_directory(&path, kind, &key)?;
         if !account.has_manifest() {
-            disk.put_account(id, account.quota_bytes(), &mut changes);
+            disk.put_account(id, account.quota_bytes(), &key, &mut changes)
+                .map_err(create_error(&path))?;
         }
         if disk.is_complete() {
             changes.delete(UNREAD_DISKS, &id);
@@ -126,8 +128,7 @@ impl UnreadDisk {
         CopyKey(key): &CopyKey,
     ) -> Result<(), Error> {
         let store = CopyStore::new(path.to_owned(), key);
-        let convert_error = |cause| Error::Io { action: "read", path: path.to_owned(), cause };
-        store.load(&AtomicBool::new(false)).map_err(convert_error)?;
+        store.load(&AtomicBool::new(false)).map_err(create_error(path))?;
         let mut copies = store.list_copies();
         copies.retain(|copy| copy.state != CopyState::Partial);
         let offered = copies.iter().filter(|copy| copy.state.is_offered());
@@ -158,7 +159,13 @@ impl UnreadDisk {
         Ok(())
     }
 
-    fn put_account(&self, id: DepositId, quota_bytes: u64, changes: &mut Changeset) {
+    fn put_account(
+        &self,
+        id: DepositId,
+        quota_bytes: u64,
+        key: &CopyKey,
+        changes: &mut Changeset,
+    ) -> io::Result<()> {
         let mut copies: Vec<_> = self.copies.values().collect();
         copies.sort_by_key(|copy| copy.serial);
         let copies = copies
@@ -166,8 +173,15 @@ impl UnreadDisk {
             .map(|copy| ImportedCopy { file: copy.file.clone(), state: copy.state });
         let (account, rows) = import_account(quota_bytes, self.schedule, copies.collect());
         changes.put(ACCOUNTS, &id, &account);
-        rows.iter().for_each(|row| changes.put(HELD_ROWS, &(id, row.key()), row));
+        for row in &rows {
+            changes.put(HELD_ROWS, &(id, row.key()), &key.seal_row(row)?);
+        }
+        Ok(())
     }
+}
+
+fn create_error(path: &Path) -> impl FnOnce(io::Error) -> Error {
+    |cause| Error::Io { action: "import", path: path.to_owned(), cause }
 }
 
 /// Returns which of a deposit's directories is at `path`, if one is.

@@ -38,6 +38,9 @@ impl DepositWorker {
         if self.deposits.depositor.get_progress().quota_bytes.is_none() {
             return Err(DepositError::CustodianUnavailable.into());
         }
+        if self.store.has_unread_waiting_file(&self.deposits.depositor) {
+            return Err(DepositError::ReleaseNeedsScan.into());
+        }
         let result = self.deposits.depositor.release_files(&mut self.store);
         result.map_err(|cause| self.create_write_error(cause))
     }

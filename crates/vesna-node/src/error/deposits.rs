@@ -49,8 +49,8 @@ pub(crate) enum DepositError {
     )]
     DepositHasWithdrawnFile { hash: ContentHash },
     #[error(
-        "nothing was released, because the scan of your shares has not ended, and a deleted file \
-         might be released; try again when `vesna status` shows no indexing"
+        "nothing was released, because a waiting file may have changed and has not been read yet; \
+         close it in other programs, and try again when `vesna status` shows no indexing"
     )]
     ReleaseNeedsScan,
     #[error(

@@ -97,11 +97,12 @@ impl CustodianStorage for DepositStore {
         account: &Account,
         rows: &[(RowKey, Option<&HeldRow>)],
     ) -> io::Result<()> {
+        let copy_key = self.load_copy_key(id)?;
         let mut changes = Changeset::default();
         changes.put(ACCOUNTS, &id, account);
         for &(key, row) in rows {
             match row {
-                Some(row) => changes.put(HELD_ROWS, &(id, key), row),
+                Some(row) => changes.put(HELD_ROWS, &(id, key), &copy_key.seal_row(row)?),
                 None => changes.delete(HELD_ROWS, &(id, key)),
             }
         }

@@ -11,6 +11,7 @@ use vesna_proto::ContentHash;
 use super::commands::Command;
 use super::tables::{COMMANDS, RETRACTED_FILES};
 use super::{DepositStore, Location};
+use crate::library::EntryState;
 use crate::{Changeset, DataDirectory, Error, Library};
 
 #[derive(Default)]
@@ -112,6 +113,16 @@ impl DepositStore {
     /// Returns whether a share offers `hash`, or it is a current list or shard.
     pub fn is_offered(&self, hash: &ContentHash) -> bool {
         matches!(self.look_up_file(hash, &[]), LibraryState::Offered(_))
+    }
+
+    /// Returns whether the path of a waiting file has changed on the disk, and is not hashed yet.
+    pub fn has_unread_waiting_file(&self, depositor: &Depositor) -> bool {
+        let files = depositor.iter_files().take_while(|file| file.is_missing);
+        let waiting_files =
+            files.filter(|file| file.state == FileState::Waiting && !file.is_pinned);
+        waiting_files
+            .filter_map(|waiting| self.sources.library.find_entry(&waiting.file.hash))
+            .any(|entry| entry.state == EntryState::Unknown && entry.path.is_file())
     }
 
     /// Returns whether a withdrawal or a hidden directory name hides `hash` even if it is pinned.

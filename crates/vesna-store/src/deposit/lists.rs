@@ -1,9 +1,10 @@
 //! The collections, catalogs, shards and statements of the user's deposit.
 //!
 //! A released list is served until its successor is, so a new or empty custodian needs its content.
-//! The library keeps the user's earlier collections. The other lists are retained here.
+//! The library keeps the user's earlier editions. Any list but an own collection is also retained
+//! here, since a statement or a fetched collection has no history, and a catalog's shards must stay.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::path::PathBuf;
 
@@ -23,14 +24,38 @@ pub(super) struct Lists {
     current: HashMap<ContentHash, DepositList>,
     /// The hashes of `current`, in the library's order.
     order: Vec<ContentHash>,
-    /// The shards of the catalogs in `current`.
-    shards: HashSet<ContentHash>,
-    /// The oldest and the newest edition of each directory in `current`.
-    histories: HashMap<PathBuf, (ContentHash, ContentHash)>,
+    /// The oldest and the newest edition of each series in `current`.
+    histories: HashMap<Series, History>,
+    /// The shards of the catalogs in `current`, and whether a newest edition names each.
+    shards: BTreeMap<ContentHash, bool>,
     /// The rows of [`RETAINED_LISTS`].
     retained: BTreeMap<ContentHash, RetainedList>,
     /// The tree of the list whose chunk was last read.
     cached_tree: Option<Tree>,
+}
+
+/// What the editions that succeed each other have in common.
+#[derive(PartialEq, Eq, Hash)]
+enum Series {
+    Directory(PathBuf),
+    Catalog(String),
+    Statement(ContentHash),
+}
+
+#[derive(Clone, Copy)]
+struct History {
+    oldest: ContentHash,
+    newest: ContentHash,
+}
+
+impl From<&DepositList> for Series {
+    fn from(list: &DepositList) -> Self {
+        match &list.directory {
+            Some(directory) => Self::Directory(directory.clone()),
+            None if is_catalog(&list.file) => Self::Catalog(list.file.name.clone()),
+            None => Self::Statement(list.file.hash),
+        }
+    }
 }
 
 impl Lists {
@@ -41,7 +66,7 @@ impl Lists {
 
     /// Returns the current shards, and then the current lists.
     pub(super) fn list_hashes(&self) -> Vec<ContentHash> {
-        let mut hashes: Vec<_> = BTreeSet::from_iter(&self.shards).into_iter().copied().collect();
+        let mut hashes: Vec<_> = self.shards.keys().copied().collect();
         hashes.extend(&self.order);
         hashes
     }
@@ -57,6 +82,10 @@ impl Lists {
         let tree = self.cached_tree.get_or_insert_with(|| Tree::build(content));
         tree.append_chunk(content, index, &mut encoded_chunk);
         Some(encoded_chunk)
+    }
+
+    fn is_newest(&self, hash: &ContentHash) -> bool {
+        self.current.get(hash).is_some_and(|list| self.histories[&list.into()].newest == *hash)
     }
 
     /// Returns the first edition of each title that the target of the redirect `file` has signed.
@@ -91,12 +120,8 @@ impl DepositStore {
         let mut changes = Changeset::default();
         for list in self.sources.library.list_deposit_lists() {
             let hash = list.file.hash;
-            if FileKind::from_name(&list.file.name) == FileKind::Catalog {
-                self.lists.shards.extend(&list.members);
-            }
-            if let Some(directory) = &list.directory {
-                self.lists.histories.entry(directory.clone()).or_insert((hash, hash)).1 = hash;
-            }
+            let history = History { oldest: hash, newest: hash };
+            self.lists.histories.entry((&list).into()).or_insert(history).newest = hash;
             let is_own_collection = list.directory.is_some() && !list.members.is_empty();
             if !is_own_collection && !self.lists.retained.contains_key(&hash) {
                 let retained = RetainedList {
@@ -112,21 +137,31 @@ impl DepositStore {
                 self.lists.order.push(hash);
             }
         }
+        for (hash, list) in self.lists.current.iter().filter(|(_, list)| is_catalog(&list.file)) {
+            let is_newest = self.lists.is_newest(hash);
+            for shard in &list.members {
+                *self.lists.shards.entry(*shard).or_default() |= is_newest;
+            }
+        }
         // After a failure and a restart, only the custodian has a list that was replaced meanwhile.
         let _ = self.commit(changes);
         self.retain_shards();
 
         let mut hashes = self.lists.list_hashes();
-        hashes.retain(|hash| !old.shards.contains(hash));
-        hashes.extend(old.shards.difference(&self.lists.shards));
+        hashes.retain(|hash| {
+            self.lists.shards.get(hash).is_none_or(|is_new| old.shards.get(hash) != Some(is_new))
+        });
+        hashes.extend(old.shards.keys().filter(|hash| !self.lists.shards.contains_key(hash)));
         hashes.extend(old.order.iter().filter(|hash| !self.lists.current.contains_key(hash)));
         hashes
     }
 
     /// Returns the state of `hash`, if the library has it as a list or as the shard of one.
     pub(super) fn look_up_current_list(&self, hash: &ContentHash) -> Option<LibraryState> {
-        if self.lists.shards.contains(hash) {
-            return self.describe_shard(hash).map(LibraryState::Offered);
+        match self.lists.shards.get(hash) {
+            Some(true) => return self.describe_shard(hash).map(LibraryState::Offered),
+            Some(false) => return self.describe_shard(hash).map(LibraryState::Superseded),
+            None => {}
         }
         let list = self.lists.current.get(hash)?;
         if list.state == ListState::Hidden {
@@ -144,7 +179,7 @@ impl DepositStore {
             members,
             is_urgent: !list.replaces.is_empty(),
         };
-        if list.directory.as_ref().is_some_and(|path| self.lists.histories[path].1 != *hash) {
+        if !self.lists.is_newest(hash) {
             return Some(LibraryState::Superseded(file));
         }
         Some(LibraryState::Offered(file))
@@ -199,8 +234,7 @@ impl DepositStore {
         let is_released =
             |hash| depositor.get_file(hash).is_some_and(|found| found.state == FileState::Released);
         for (hash, list) in &self.lists.current {
-            let history = list.directory.as_ref().map(|path| self.lists.histories[path]);
-            if history.is_some_and(|(oldest, _)| oldest != *hash) && is_released(hash) {
+            if self.lists.histories[&list.into()].oldest != *hash && is_released(hash) {
                 // The next call tries again.
                 let _ = self.sources.library.discard_editions_before(hash);
             }
@@ -246,24 +280,29 @@ impl DepositStore {
                 .is_some_and(|found| found.kind == EditionKind::Catalog && found.title == title);
             if is_target
                 && edition.state != FileState::Released
-                && !self.lists.current.contains_key(&edition.file.hash)
+                && !self.lists.is_newest(&edition.file.hash)
             {
                 hashes.push(edition.file.hash);
             }
         }
-        depositor.remove_files(self, &hashes)
+        // The library keeps them until the next release, and a new custodian must not get them.
+        depositor.withdraw_files(self, &hashes)
     }
 
     /// Keeps the shards of the retained catalogs from being deleted with their editions.
     pub(super) fn retain_shards(&self) {
         let mut hashes = HashSet::new();
         for list in self.lists.retained.values() {
-            if FileKind::from_name(&list.file.name) == FileKind::Catalog {
+            if is_catalog(&list.file) {
                 hashes.extend(&list.members);
             }
         }
         self.sources.catalogs.set_deposited_shards(hashes);
     }
+}
+
+fn is_catalog(file: &FileInfo) -> bool {
+    FileKind::from_name(&file.name) == FileKind::Catalog
 }
 
 /// Returns whether `new` replaces `old`. Each is an edition or a statement, and its location.

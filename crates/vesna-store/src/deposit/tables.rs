@@ -1,11 +1,17 @@
 //! The tables of deposits in the state database. They are public for `vesna-migrate`.
 
+use std::io;
+
+use data_encoding::BASE64_NOPAD;
 use serde::{Deserialize, Serialize};
 use vesna_deposit::{Account, DepositId, DepositorHeader, HeldRow, Record, RowKey};
 use vesna_proto::{ContentHash, FileInfo};
 
 use super::commands::Command;
 use crate::Table;
+use crate::directory::Cipher;
+
+const ROW_LABEL: &str = "manifest row";
 
 /// The user's custodians and schedule. It has a row from the first `deposit request` on.
 pub const DEPOSITOR: Table<(), DepositorHeader> = Table::new("depositor");
@@ -26,7 +32,7 @@ pub(super) const COMMANDS: Table<u64, Command> = Table::new("depositor_commands"
 pub const ACCOUNTS: Table<DepositId, Account> = Table::new("custodian_accounts");
 
 /// The manifest and the released set of each accepted deposit.
-pub const HELD_ROWS: Table<(DepositId, RowKey), HeldRow> = Table::new("custodian_rows");
+pub const HELD_ROWS: Table<(DepositId, RowKey), SealedRow> = Table::new("custodian_rows");
 
 /// The key of each deposit's copies. It has a row once the directory of the copies was created.
 pub const COPY_KEYS: Table<DepositId, CopyKey> = Table::new("custodian_keys");
@@ -49,6 +55,29 @@ pub struct RetainedList {
 /// The key of a [`CopyStore`](crate::CopyStore).
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CopyKey(#[serde(with = "hex")] pub [u8; 32]);
+
+/// A [`HeldRow`] under its deposit's key, so that no file is named in plain text even without a
+/// passphrase.
+#[derive(Serialize, Deserialize)]
+pub struct SealedRow(String);
+
+impl CopyKey {
+    /// Returns `row` as it is stored.
+    pub fn seal_row(&self, row: &HeldRow) -> io::Result<SealedRow> {
+        let sealed = self.create_cipher().seal(ROW_LABEL, &serde_json::to_vec(row)?)?;
+        Ok(SealedRow(BASE64_NOPAD.encode(&sealed)))
+    }
+
+    /// Returns `None` if `row` is under another key.
+    pub(super) fn open_row(&self, row: &SealedRow) -> Option<HeldRow> {
+        let sealed = BASE64_NOPAD.decode(row.0.as_bytes()).ok()?;
+        serde_json::from_slice(&self.create_cipher().open(ROW_LABEL, &sealed)?).ok()
+    }
+
+    fn create_cipher(&self) -> Cipher {
+        Cipher::from_key(self.0.into())
+    }
+}
 
 impl Drop for CopyKey {
     fn drop(&mut self) {

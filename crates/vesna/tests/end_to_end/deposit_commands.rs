@@ -42,6 +42,20 @@ fn replace_file(publisher: &TestNode, content: &[u8]) -> File {
     file
 }
 
+/// Runs `deposit release` while `file` is open. If that is refused, it closes it and tries again.
+fn release_during_a_write(publisher: &TestNode, file: File) {
+    let try_release = || {
+        let output = publisher.build_command(&["deposit", "release"]).output().unwrap();
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success() || stderr.contains("has not been read yet"), "{stderr}");
+        output.status.success()
+    };
+    if !try_release() {
+        drop(file);
+        wait_until(try_release);
+    }
+}
+
 /// Returns the state of `hash` when the custodian has confirmed what `deposit status` shows.
 fn get_confirmed_state(publisher: &TestNode, hash: &str) -> String {
     wait_until(|| get_status(publisher)["own"]["state"] == "complete");
@@ -62,8 +76,7 @@ fn release_right_after_a_replacement_withholds_the_original() {
     for content in ["cut", "redacted"] {
         let [publisher, custodian] = &start_line();
         let hash = deposit_waiting_file(publisher, custodian);
-        let _open_file = replace_file(publisher, content.as_bytes());
-        publisher.expect_success(&["deposit", "release"]);
+        release_during_a_write(publisher, replace_file(publisher, content.as_bytes()));
         assert_eq!(get_confirmed_state(publisher, &hash), "withheld", "{content}");
     }
 }
@@ -120,8 +133,7 @@ fn deleted_file_is_hidden_and_kept_unless_it_is_pinned() {
 fn file_that_is_rewritten_with_the_same_content_is_not_withheld() {
     let [publisher, custodian] = &start_line();
     let hash = deposit_waiting_file(publisher, custodian);
-    let _open_file = replace_file(publisher, b"original");
-    publisher.expect_success(&["deposit", "release"]);
+    release_during_a_write(publisher, replace_file(publisher, b"original"));
     assert_eq!(get_confirmed_state(publisher, &hash), "released");
 }
 

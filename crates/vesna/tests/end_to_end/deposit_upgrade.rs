@@ -3,6 +3,7 @@
 
 use std::fs::{self, File};
 use std::path::Path;
+use std::thread;
 
 use serde_json::{Value, json};
 
@@ -35,14 +36,15 @@ fn start_listener(custodian: &TestNode) -> TestNode {
     listener
 }
 
-/// Returns the sorted names of the recordings that `listener` finds, without `listed.wav`, which
-/// the mirror has.
+/// Returns the sorted names of the publisher's recordings that `listener` finds.
 fn list_served_recordings(listener: &TestNode) -> Vec<String> {
-    let mut names = Vec::new();
-    for word in ["episode", "copy", "unreleased", "taken", "publisher"] {
-        let results = listener.query_json(&["search", word, "--timeout", "3"]);
-        names.extend(results.iter().map(|row| row["name"].as_str().unwrap().to_owned()));
-    }
+    let search_word = |word| listener.query_json(&["search", word]);
+    let results: Vec<_> = thread::scope(|scope| {
+        let searches = ["episode", "copy", "unreleased", "taken", "publisher"]
+            .map(|word| scope.spawn(move || search_word(word)));
+        searches.into_iter().flat_map(|search| search.join().unwrap()).collect()
+    });
+    let mut names = Vec::from_iter(results.iter().map(|row| row["name"].as_str().unwrap().into()));
     names.sort();
     names
 }
@@ -99,7 +101,7 @@ fn user_of_an_upgraded_custodian_resumes_its_releases() {
     let (_lock_file, [mut custodian]) = extract_nodes("4fc8f42", ["custodian"]);
     custodian.run(PASSPHRASE_OPTIONS);
     let id = get_status(&custodian)["stored"][0]["id"].take();
-    custodian.expect_failure(&["deposit", "resume", "00000000"], "is not the ID");
+    assert_eq!(get_status(&custodian)["stored"][0]["is_paused"], true);
     custodian.expect_success(&["deposit", "resume", id.as_str().unwrap()]);
     custodian.kill();
     custodian.run(PASSPHRASE_OPTIONS);
@@ -125,7 +127,7 @@ fn old_backups_of_both_sides_keep_the_consent_and_serve_no_library() {
 }
 
 /// The disk has the released files `present`, `deleted`, `withdrawn` and `edited`, and `waiting`.
-/// The directory below its mount point has `present`, `waiting`, and the new version of `edited`.
+/// The directory below its mount point has `present`, `waiting`, and both versions of `edited`.
 #[test]
 fn disk_that_is_absent_at_the_upgrade_gets_its_retractions_when_it_returns() {
     for is_absent_at_upgrade in [true, false] {
@@ -135,7 +137,7 @@ fn disk_that_is_absent_at_the_upgrade_gets_its_retractions_when_it_returns() {
             ["data/deposits", "disk", "covered"].map(|name| custodian.resolve_path(name));
         if is_absent_at_upgrade {
             custodian.run(&[]);
-            wait_until(|| count_stored_files(&custodian) == 3);
+            wait_until(|| count_stored_files(&custodian) == 4);
             custodian.stop_process();
         }
         fs::rename(&path, covered_path).unwrap();

@@ -108,7 +108,7 @@ fn later_file_waits_for_its_release_and_only_a_withdrawal_removes_one() {
 
     let [path, unmounted_path] = ["radio", "unmounted"].map(|name| publisher.resolve_path(name));
     fs::rename(&path, &unmounted_path).unwrap();
-    wait_for_deposit(publisher, "complete", [0, 0, 3, 3]);
+    wait_for_deposit(publisher, "complete", [0, 0, 3, 2]);
     assert!(!publisher.build_command(&["deposit", "stop"]).output().unwrap().status.success());
     fs::rename(&unmounted_path, &path).unwrap();
     publisher.expect_success(&["share", "add", "radio"]);

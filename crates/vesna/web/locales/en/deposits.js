@@ -138,7 +138,7 @@ export const DEPOSITS = {
   "error.deposit_has_withheld_edition":
     "Your node would publish “{name}”, which names a file that you took back. Make that collection again, or remove it. If it is a catalog, remove that file from it.",
   "error.release_needs_scan":
-    "Nothing was released: your shares are still being scanned, so a deleted file might be released. Try again later.",
+    "Nothing was released: a waiting file may have changed, and has not been read yet. Close it in other programs, and try again later.",
   "error.deposit_needs_scan":
     "Nothing was withdrawn: your shares are still being scanned, so it is unknown which files are gone. Try again later.",
   "error.deposit_has_withdrawn_file":
