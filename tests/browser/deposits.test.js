@@ -1,7 +1,7 @@
 // A publisher asks in English, and its custodian agrees in Russian.
 
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
+import { readFile, rm } from "node:fs/promises";
 import { after, before, test } from "node:test";
 import { ENGLISH } from "../../crates/vesna/web/locales/en.js";
 import { RUSSIAN } from "../../crates/vesna/web/locales/ru.js";
@@ -96,6 +96,26 @@ test("the old version of an edited recording is shown, saved and withdrawn", asy
   await confirmDialog(page, ENGLISH["common.close"]);
 });
 
+test("a deleted recording is served again once it is pinned", async () => {
+  await publisher.shareFiles({ "Эфир 3.wav": createWave(6) });
+  await page.getByText("not released yet: 2").waitFor();
+  await publisher.runCommand("deposit", "release");
+  await page.getByText("Released: 3").waitFor();
+  const files = (await publisher.sendRequest("GET", "library")).files;
+  await rm(files.find((file) => file.name === "Эфир 3.wav").path);
+  await page.getByText("Released: 2").waitFor();
+  await clickButton(page, ENGLISH["deposit.files"]);
+  const row = findRow(page.getByRole("dialog"), "Эфир 3.wav");
+  await clickButton(row, ENGLISH["deposit.file.pin"]);
+  await clickButton(page.locator("dialog form"), ENGLISH["deposit.file.pin"]);
+  await row.getByText(/released · gone from your library · pinned/).waitFor();
+  await checkLayout(page, "deposit-files");
+  await clickButton(row, ENGLISH["deposit.file.unpin"]);
+  await row.getByText(ENGLISH["deposit.file.withheld"]).waitFor();
+  await confirmDialog(page, ENGLISH["common.close"]);
+  await publisher.runCommand("deposit", "withdraw", "--missing");
+});
+
 test("a file that goes missing while the dialog is open is not withdrawn", async () => {
   const getMissingCount = async () =>
     (await publisher.sendRequest("GET", "deposits")).own.missing.file_count;
@@ -148,6 +168,20 @@ test("the list shows the previous page after the last page's only file is withdr
   await page.locator("dialog .pager").waitFor({ state: "hidden" });
   await findRow(page, "50.mp3").waitFor({ state: "detached" });
   assert.equal(await page.locator("dialog .row").count(), 50);
+});
+
+test("a deleted deposit starts again in both pages, and a request can be declined", async () => {
+  await clickButton(custodianPage, RUSSIAN["custody.delete"]);
+  await confirmDialog(custodianPage, RUSSIAN["custody.delete"]);
+  await clickButton(page, ENGLISH["deposit.askAgain"]);
+  await clickButton(custodianPage, RUSSIAN["custody.decline"]);
+  await page.locator(".alerts").getByText(ENGLISH["deposit.state.declined"]).waitFor();
+  await checkLayout(custodianPage, "deposit-declined");
+  await clickButton(custodianPage, RUSSIAN["custody.restart"]);
+  await custodianPage.getByLabel(RUSSIAN["mirror.quota"]).fill("0,5");
+  await confirmDialog(custodianPage, RUSSIAN["mirror.agree"]);
+  await page.getByText(ENGLISH["deposit.state.complete"]).waitFor();
+  await findRow(custodianPage, "Anna").getByText("Файлов: 2").waitFor();
 });
 
 test("a deleted deposit is reported, and only the user makes the node serve", async () => {
