@@ -1,5 +1,5 @@
 //! After the import, each node of each release offers exactly what it offered before.
-#![cfg(unix)]
+#![cfg(all(test, unix))]
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};

@@ -120,8 +120,6 @@ pub struct Library {
     /// Locked for a [`transaction::Transaction`].
     journal: Mutex<Journal>,
     cache: ScanCache,
-    /// Whether the cache's log has a name that must not stay in it.
-    is_purge_requested: AtomicBool,
     schedule: Arc<Schedule>,
     scan_history: Mutex<ScanHistory>,
     jobs: HashQueue,
@@ -175,7 +173,6 @@ impl Library {
             table: RwLock::new(table),
             journal: Mutex::default(),
             cache,
-            is_purge_requested: AtomicBool::new(false),
             schedule: Arc::default(),
             scan_history: Mutex::default(),
             jobs: HashQueue::default(),
@@ -199,9 +196,7 @@ impl Library {
                 table.load_scanned_file(file, Vec::new());
             }
         });
-        let bodies: [(&str, fn(&Self)); 2] =
-            [("scan", Self::run_scanner), ("index", Self::run_hasher)];
-        for (name, run) in bodies {
+        for (name, run) in [("scan", Self::run_scanner as fn(&Self)), ("index", Self::run_hasher)] {
             let library = self.clone();
             match thread::Builder::new().name(name.into()).spawn(move || run(&library)) {
                 Ok(thread) => self.threads.lock().push(thread),
@@ -222,9 +217,7 @@ impl Library {
         for thread in threads {
             let _ = thread.join();
         }
-        // A name that the user has withdrawn, deleted or retagged must not outlast a quick shutdown.
-        self.request_purge();
-        self.collect_garbage();
+        self.collect_garbage(true);
     }
 
     /// Returns whether held files are offered by hash.

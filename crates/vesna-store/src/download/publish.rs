@@ -117,8 +117,13 @@ impl SaveAttempt<'_> {
             self.directories.is_claimed(path) || self.records.is_created_directory(path)
         });
         let created_directory_count = self.destination.count_created_directories(self.records);
-        let new_file =
-            NewFile { source, hash: self.hash, created_directory_count, is_output_created, allows_offer: self.allows_offer };
+        let new_file = NewFile {
+            source,
+            hash: self.hash,
+            created_directory_count,
+            is_output_created,
+            allows_offer: self.allows_offer,
+        };
         let mut last_path = PathBuf::new();
         for path in self.destination.iter_paths() {
             let file = self.destination.to_saved_file(path.clone(), self.size.unwrap_or(0));

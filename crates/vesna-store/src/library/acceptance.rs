@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsStr;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -22,7 +23,7 @@ use super::state::{Entry, Exclusion, ShareRule};
 use super::status::{Observation, Offer};
 use super::transaction::Transaction;
 use super::{Library, OmissionReason, ShareOptions, Totals};
-use crate::{Error, IndexProgress};
+use crate::{Error, Event, IndexProgress};
 
 /// The result of [`Library::add_share`] and [`Library::accept_files`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,7 +171,7 @@ impl Library {
         self.describe_accepted_files(&root);
         self.maintain_collections();
         drop(command);
-        self.events.push(crate::Event::LibraryChanged);
+        self.events.push(Event::LibraryChanged);
         Ok(self.summarize_path(root, share.path, accepted, progress.get_sums()))
     }
 
@@ -333,25 +334,29 @@ impl Transaction<'_> {
         if table.find_known_path(path).is_some() {
             self.known_paths.push((self.rules.key.hash_path(path), None));
         }
-        let other_entries: Vec<(Arc<OsStr>, Option<Entry>)> = (table.find_entries(&file.hash))
-            .filter(|slot| slot.path != file.path)
-            .map(|slot| (slot.path.clone(), slot.facts.entry))
-            .collect();
+        let has_other_path = table.find_by_hash(&file.hash).nth(1).is_some();
         drop(table);
-        for (other_path, other_entry) in other_entries {
-            let old_path = Path::new(&other_path);
-            let is_absent = old_path
-                .symlink_metadata()
-                .is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound);
-            if is_absent
-                && let Some(share) = self.rules.find_share(old_path)
-                && let Absence::Deleted =
-                    classify_absence(old_path, other_entry.as_ref(), devices.get_device(share))
-            {
-                self.entries.push((other_path, None));
-            }
+        if has_other_path && self.copied_hashes.insert(file.hash) {
+            self.remove_deleted_entries(&file.hash, devices);
         }
         self.entries.push((file.path.clone(), Some(entry)));
+    }
+
+    fn remove_deleted_entries(&mut self, hash: &ContentHash, devices: &mut ShareDevices) {
+        let table = self.library.table.read();
+        let entries: Vec<_> =
+            table.find_entries(hash).map(|slot| (slot.path.clone(), slot.facts.entry)).collect();
+        drop(table);
+        for (key, entry) in entries {
+            let path = Path::new(&key);
+            if path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound)
+                && let Some(share) = self.rules.find_share(path)
+                && let Absence::Deleted =
+                    classify_absence(path, entry.as_ref(), devices.get_device(share))
+            {
+                self.entries.push((key, None));
+            }
+        }
     }
 
     /// Makes the entries at and below `root` agree with the options that have changed there.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use super::acceptance::{HashedFile, ShareDevices};
 use super::file_table::FileTable;
+use super::stamp::Stamp;
 use super::state::{KnownPath, ShareRule};
 use super::status::Observation;
 use super::{Library, names};
@@ -52,7 +53,7 @@ impl Library {
             if self.schedule.has_command(|root| path.starts_with(root)) {
                 continue;
             }
-            let Some(stamp) = super::stamp::Stamp::read(path) else { continue };
+            let Some(stamp) = Stamp::read(path) else { continue };
             if stamp.state() != file.stamp.state() {
                 continue;
             }

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
@@ -56,7 +55,7 @@ impl Library {
         while !self.schedule.is_stopping() {
             let mut paths = self.jobs.take_ready_jobs(|| self.schedule.is_stopping());
             if paths.is_empty() {
-                self.collect_garbage();
+                self.collect_garbage(false);
                 continue;
             }
             paths.retain(|path| {
@@ -74,25 +73,26 @@ impl Library {
         }
     }
 
-    pub(super) fn collect_garbage(&self) {
-        if self.schedule.has_command(|_| true) && !self.schedule.is_stopping() {
+    /// With `is_final`, no name of a withdrawn or deleted file stays in the cache. Otherwise the
+    /// delay until then grows with the library, as the time for a rewrite does.
+    pub(super) fn collect_garbage(&self, is_final: bool) {
+        if !is_final && self.schedule.has_command(|_| true) {
             return;
         }
         // A running scan may still find a vanished file under another path.
         if let Some(_history) = self.scan_history.try_lock() {
             self.delete_unused_trees();
         }
-        FileTable::compact(&self.table);
-        let erases_names = self.is_purge_requested.swap(false, Ordering::Relaxed);
-        if let Err(error) = self.compact_cache(erases_names) {
+        if !is_final {
+            FileTable::compact(&self.table);
+        }
+        if let Err(error) = self.compact_cache(is_final) {
             tracing::debug!(cause = %error.kind(), "cannot rewrite the library index");
-            self.is_purge_requested.fetch_or(erases_names, Ordering::Relaxed);
         }
     }
 
-    /// Erases the names and the trees of the files that have left the file table, soon.
+    /// Has the hashing thread look for the names and the trees that have left the file table.
     pub(super) fn request_purge(&self) {
-        self.is_purge_requested.store(true, Ordering::Relaxed);
         self.jobs.add_jobs(Vec::new());
     }
 }

@@ -3,7 +3,8 @@
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsString;
 use std::fs;
-use std::path::Path;
+use std::ops::Bound;
+use std::path::{Path, PathBuf};
 
 use super::fingerprint::{Fingerprint, FingerprintKey};
 use super::names;
@@ -17,6 +18,8 @@ use crate::{Changeset, DataDirectory, Error};
 pub(super) struct Rules {
     pub(super) key: FingerprintKey,
     shares: HashMap<OsString, ShareRule>,
+    /// The keys of `shares`, in which a directory is followed by all that is below it.
+    share_paths: BTreeSet<PathBuf>,
     withdrawn_paths: BTreeSet<Fingerprint>,
     unnamed_directories: BTreeSet<Fingerprint>,
 }
@@ -41,6 +44,7 @@ impl Rules {
         };
         let mut rules = Self { key, ..Self::default() };
         directory.visit_rows(SHARES, |_, share| {
+            rules.share_paths.insert(share.path.clone());
             rules.shares.insert(share.path.clone().into(), share);
         })?;
         directory.visit_rows(WITHDRAWN_PATHS, |path, ()| _ = rules.withdrawn_paths.insert(path))?;
@@ -80,6 +84,18 @@ impl Rules {
     /// Returns the shares at and above `path`, the innermost first.
     pub(super) fn iter_enclosing_shares(&self, path: &Path) -> impl Iterator<Item = &ShareRule> {
         path.ancestors().filter_map(|ancestor| self.get_share(ancestor))
+    }
+
+    /// Returns the shares below `path`, but not one at it.
+    pub(super) fn iter_inner_shares<'a>(
+        &'a self,
+        path: &'a Path,
+    ) -> impl Iterator<Item = &'a ShareRule> {
+        let later_paths =
+            self.share_paths.range::<Path, _>((Bound::Excluded(path), Bound::Unbounded));
+        later_paths
+            .take_while(move |inner| inner.starts_with(path))
+            .filter_map(|inner| self.get_share(inner))
     }
 
     /// Returns whether exactly `path` is withdrawn.
@@ -157,11 +173,14 @@ impl Rules {
             self.unnamed_directories.insert(fingerprint);
         }
         self.withdrawn_paths.remove(&fingerprint);
+        self.share_paths.insert(share.path.clone());
         self.shares.insert(share.path.clone().into(), share);
     }
 
     pub(super) fn remove_shares(&mut self, is_removed: impl Fn(&ShareRule) -> bool) {
-        self.shares.retain(|_, share| !is_removed(share));
+        for (_, share) in self.shares.extract_if(|_, share| is_removed(share)) {
+            self.share_paths.remove(&share.path);
+        }
     }
 
     pub(super) fn set_withdrawn(&mut self, path: &Path, is_withdrawn: bool) {

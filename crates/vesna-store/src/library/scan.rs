@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use super::cache::ScannedFile;
 use super::file_table::FileTable;
+use super::log::MAX_BATCH_LEN;
 use super::rules::Rules;
 use super::stamp::{FileState, Stamp};
 use super::state::{Entry, ShareRule};
@@ -137,7 +138,7 @@ impl Scan<'_> {
                 if library.schedule.is_stopping() {
                     return false;
                 }
-                let batch = items.by_ref().take(super::log::MAX_BATCH_LEN);
+                let batch = items.by_ref().take(MAX_BATCH_LEN);
                 let findings = Vec::from_iter(batch.map(|item| self.convert_item(item)));
                 self.apply_findings(findings);
             }
@@ -302,7 +303,7 @@ impl Scan<'_> {
         }))
         .peekable();
         while slots.peek().is_some() && !library.schedule.is_stopping() {
-            let batch = slots.by_ref().take(super::log::MAX_BATCH_LEN);
+            let batch = slots.by_ref().take(MAX_BATCH_LEN);
             let findings = batch.map(|(path, facts)| {
                 let finding = self.classify_unfound_slot(Path::new(&path), &facts);
                 (path, finding)

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use super::Library;
 use super::schedule::Task;
 use super::watcher::Watcher;
+use crate::Event;
 
 /// The time between scans while every share is watched. Network file systems notify nobody.
 const WATCHED_SCAN_INTERVAL: Duration = Duration::from_secs(600);
@@ -38,7 +39,7 @@ impl Library {
                 Task::ScanAll => {
                     if self.scan_paths(None) {
                         self.schedule.finish_full_scan();
-                        self.events.push(crate::Event::LibraryChanged);
+                        self.events.push(Event::LibraryChanged);
                     }
                     let pause = started_at.elapsed() * PERIODIC_PAUSE_FACTOR;
                     let pause = pause.clamp(UNWATCHED_SCAN_INTERVAL, 6 * WATCHED_SCAN_INTERVAL);

@@ -3,7 +3,7 @@
 //! A change that offers more takes effect only once it is stored. One that offers less takes effect
 //! even if the disk refuses it, and is stored with the next transaction.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ffi::OsStr;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
@@ -13,6 +13,7 @@ use vesna_proto::ContentHash;
 
 use super::Library;
 use super::fingerprint::Fingerprint;
+use super::log::MAX_BATCH_LEN;
 use super::rules::Rules;
 use super::state::{ENTRIES, EXCLUSIONS, Entry, EntryPath, Exclusion, KEY, KNOWN_PATHS, KnownPath};
 use crate::{Changeset, Error};
@@ -71,6 +72,8 @@ pub(super) struct Transaction<'a> {
     pub(super) known_paths: Vec<(Fingerprint, Option<KnownPath>)>,
     /// The paths at and below which the rules have changed.
     pub(super) changed_roots: Vec<PathBuf>,
+    /// The accepted contents whose other entries have been looked at.
+    pub(super) copied_hashes: HashSet<ContentHash>,
     pub(super) effect: CommandEffect,
 }
 
@@ -91,6 +94,7 @@ impl Library {
             exclusions: BTreeMap::new(),
             known_paths: Vec::new(),
             changed_roots: Vec::new(),
+            copied_hashes: HashSet::new(),
             effect: CommandEffect::default(),
         }
     }
@@ -184,9 +188,12 @@ impl Transaction<'_> {
         if self.rules != *library.get_rules() {
             library.table.write().set_rules(Arc::new(self.rules.clone()));
         }
-        library.update_table(std::mem::take(&mut self.entries), |table, (path, entry)| {
-            table.update_slot(&path, |facts| facts.entry = entry);
-        });
+        for batch in std::mem::take(&mut self.entries).chunks(MAX_BATCH_LEN) {
+            library.update_table(batch, |table, (path, entry)| {
+                table.update_slot(path, |facts| facts.entry = *entry);
+            });
+            library.append_cache_records();
+        }
         library.update_table(removed, |table, (hash, _)| table.set_exclusion(&hash, None));
         library.update_table(std::mem::take(&mut self.known_paths), |table, (key, known_path)| {
             match known_path {

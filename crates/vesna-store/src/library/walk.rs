@@ -30,9 +30,7 @@ pub(super) fn walk_tree<'a>(
     is_requested: &'a dyn Fn(&Path) -> bool,
 ) -> impl Iterator<Item = Item> + 'a {
     let outer_share = rules.iter_enclosing_shares(root).next().map(|share| (share, root));
-    let inner_shares = (rules.iter_shares())
-        .filter(move |share| share.path != root && share.path.starts_with(root))
-        .map(|share| (share, share.path.as_path()));
+    let inner_shares = rules.iter_inner_shares(root).map(|share| (share, share.path.as_path()));
     let walks = outer_share.into_iter().chain(inner_shares).filter(|(share, _)| share.is_present());
     walks.flat_map(move |(share, root)| {
         let entries = WalkDir::new(root).follow_root_links(false).into_iter();

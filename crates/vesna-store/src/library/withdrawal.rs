@@ -50,6 +50,26 @@ fn is_zero(count: &u64) -> bool {
     *count == 0
 }
 
+/// Returns the paths that have a name in a legacy encoding, and differ from `displayed` only in those.
+fn list_possible_namesakes(displayed: &Path) -> Vec<PathBuf> {
+    let mut paths = vec![PathBuf::new()];
+    for name in displayed {
+        // A legacy name is never displayed as ASCII.
+        if name.is_ascii() {
+            paths.iter_mut().for_each(|path| path.push(name));
+            continue;
+        }
+        let entries = paths.iter().flat_map(std::fs::read_dir).flatten().flatten();
+        let is_namesake = |own: &OsStr| own == name || own.to_str().is_none();
+        paths = entries
+            .filter(|entry| is_namesake(&entry.file_name()))
+            .map(|entry| entry.path())
+            .collect();
+    }
+    paths.retain(|path| path.to_str().is_none());
+    paths
+}
+
 /// What [`Transaction::withdraw_paths`] has found.
 #[derive(Default)]
 pub(super) struct WithdrawnFiles {
@@ -71,37 +91,15 @@ impl Library {
     pub fn remove_displayed_path(&self, path: &Path) -> Result<ShareRemoval, Error> {
         let target = self.resolve_known_path(path);
         let displayed = decode_path(&target);
-        let mut targets = BTreeSet::from([target.clone()]);
-        // A legacy name is never displayed as ASCII.
-        if let Some(root) = displayed.ancestors().find(|ancestor| ancestor.as_os_str().is_ascii())
-            && root != displayed
-        {
-            let mut directories = vec![root.to_owned()];
-            for _ in root.iter().count()..displayed.iter().count() {
-                let name =
-                    displayed.iter().nth(directories.first().map_or(0, |path| path.iter().count()));
-                directories = directories
-                    .iter()
-                    .flat_map(|directory| self.list_namesakes(directory, name))
-                    .collect();
-            }
-            for candidate in directories {
-                let mut paths = self.iter_slots(Some(&candidate), |slot| {
-                    slot.facts.entry.map(|_| slot.path.clone())
-                });
-                if paths.any(|path| decode_path(Path::new(&path)).starts_with(&displayed)) {
-                    targets.insert(candidate.clone());
-                }
+        let mut targets = BTreeSet::from([target]);
+        for namesake in list_possible_namesakes(&displayed) {
+            let mut paths = self
+                .iter_slots(Some(&namesake), |slot| slot.facts.entry.map(|_| slot.path.clone()));
+            if paths.any(|path| decode_path(Path::new(&path)).starts_with(&displayed)) {
+                targets.insert(namesake.clone());
             }
         }
         self.remove_known_paths(path, targets.into_iter().collect())
-    }
-
-    /// Returns the paths in `directory` that have `name`, or a name that is not valid Unicode.
-    fn list_namesakes(&self, directory: &Path, name: Option<&OsStr>) -> Vec<PathBuf> {
-        let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
-        let is_namesake = |own: &OsStr| own.to_str().is_none() || Some(own) == name;
-        entries.filter(|entry| is_namesake(&entry.file_name())).map(|entry| entry.path()).collect()
     }
 
     /// Withdraws each entry with `hash`, and excludes the hash even if there is none.

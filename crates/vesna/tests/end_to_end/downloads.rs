@@ -226,7 +226,11 @@ fn name_in_the_link_is_used_and_made_safe() {
             Path::new(path.trim_end()),
             downloader.resolve_path("data/downloads").join(expected)
         );
-        downloader.expect_success(&["download", "delete", &list_downloads(downloader)[0]["id"].to_string()]);
+        downloader.expect_success(&[
+            "download",
+            "delete",
+            &list_downloads(downloader)[0]["id"].to_string(),
+        ]);
     }
 }
 

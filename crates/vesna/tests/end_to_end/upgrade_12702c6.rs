@@ -170,7 +170,10 @@ fn restored_backup_fetches_its_signed_collection_from_the_mirror() {
 /// That release recorded a file that a request had found like one that it had saved.
 #[test]
 fn wipe_names_and_keeps_the_downloads_unless_deleting_them_is_confirmed() {
-    for (is_started, options) in [false, true].into_iter().flat_map(|is_started| [(is_started, &[][..]), (is_started, &["--unproven"])]) {
+    for (is_started, options) in [false, true]
+        .into_iter()
+        .flat_map(|is_started| [(is_started, &[][..]), (is_started, &["--unproven"])])
+    {
         let Fixture { listener, .. } = &mut Fixture::extract();
         if is_started {
             listener.run(PASSPHRASE_OPTIONS);

@@ -200,7 +200,9 @@ fn is_original_kept(offset_s: i64, is_started: bool) -> bool {
 
 #[test]
 fn original_that_replaced_a_download_before_the_upgrade_is_named_and_kept() {
-    for (offset_s, is_started) in [-3600, -60, -5, 60].into_iter().flat_map(|offset_s| [(offset_s, false), (offset_s, true)]) {
+    for (offset_s, is_started) in
+        [-3600, -60, -5, 60].into_iter().flat_map(|offset_s| [(offset_s, false), (offset_s, true)])
+    {
         assert!(is_original_kept(offset_s, is_started), "deleted: {offset_s}, {is_started}");
     }
 }
@@ -213,7 +215,9 @@ fn wipe_deletes_the_downloads_once_that_is_confirmed() {
             listener.run(PASSPHRASE_OPTIONS);
             listener.wait_for_indexing();
         }
-        listener.expect_success(&[&["wipe", "--yes", "--downloads", "--unproven"], PASSPHRASE_OPTIONS].concat());
+        listener.expect_success(
+            &[&["wipe", "--yes", "--downloads", "--unproven"], PASSPHRASE_OPTIONS].concat(),
+        );
         assert!(!listener.resolve_path("data").exists(), "is_started = {is_started}");
     }
 }

@@ -149,7 +149,10 @@ fn lost_records_fail_the_export_and_the_wipe() {
         if is_restarted {
             node.run(&[]);
         }
-        expect_incomplete_wipe(&node, if is_deleted { "unrecorded downloads" } else { "state.vesna" });
+        expect_incomplete_wipe(
+            &node,
+            if is_deleted { "unrecorded downloads" } else { "state.vesna" },
+        );
     }
 }
 

@@ -161,8 +161,7 @@ impl DownloadRecords {
             {
                 self.erase_missing_records(old_directory, &hash)?;
                 let file = SavedFile { path, size: state.stat.size, directory_count };
-                downloads
-                    .extend(self.get_download(&self.complete_file(&file, hash, None)?.path));
+                downloads.extend(self.get_download(&self.complete_file(&file, hash, None)?.path));
             }
         }
         Ok(downloads)

@@ -402,16 +402,6 @@ fn tag_of_a_joined_part_is_unchecked_without_a_xing_header() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a tag inside the audio is not seen")]
-fn known_issue_tag_of_a_joined_part_is_missed_if_the_xing_header_covers_it() {
-    let mut joined = [CLEAN_MP3, &build_mp3(&[("COMM", b"\0eng\0Ivan Petrov")])].concat();
-    let index = joined.windows(4).position(|name| matches!(name, b"Xing" | b"Info")).unwrap();
-    let len = (joined.len() - index) as u32;
-    joined[index + 12..index + 16].copy_from_slice(&len.to_be_bytes());
-    assert!(!list_flags(&joined).is_empty(), "known issue: a tag inside the audio is not seen");
-}
-
-#[test]
 fn header_of_an_ape_tag_is_not_read_as_id3v1() {
     // The `TAG` of the header's `APETAGEX` lies 128 bytes before the end.
     let title = "t".repeat(53);
@@ -514,7 +504,6 @@ fn aac_file_is_read_a_bounded_number_of_times() {
     let start_bytes = get_read_bytes();
     let tags = read_metadata(&file, Path::new("a.aac"), true).0.unwrap();
     let read_bytes = get_read_bytes() - start_bytes;
-    // lofty estimates the 200 s from a rounded bit rate.
     assert_eq!(tags.duration_s, 200);
     assert!(read_bytes < 4 * content.len(), "{read_bytes} bytes read of {}", content.len());
 }
