@@ -26,6 +26,8 @@ mod download_imports;
 #[cfg(target_os = "linux")]
 mod download_memory;
 mod download_origin;
+#[cfg(unix)]
+mod download_upgrade;
 mod downloads;
 mod edited_downloads;
 mod edition_directory;
