@@ -121,6 +121,7 @@ fn list_is_offline_until_a_full_disk_allows_its_next_edition() {
 #[test]
 fn editing_a_file_whose_withdrawal_was_undone_leaves_its_collection_offered() {
     let (node, path) = (TestNode::start(), "radio/Эфир/1.mp3");
+    publish_episode(&node, "0.mp3");
     publish_episode(&node, "1.mp3");
     node.expect_success(&["share", "remove", path]);
     node.expect_success(&["share", "add", path]);
@@ -139,7 +140,7 @@ fn next_edition_is_not_offered_after_each_episode_was_withdrawn() {
     listener.expect_success(&["share", "remove", &format!("{directory}/1.mp3")]);
     publish_episode(publisher, "2.mp3");
     listener.expect_success(&["get", &link]);
-    listener.expect_success(&["share", "add", &directory]);
+    listener.expect_success(&["share", "accept", &directory]);
     assert_eq!(listener.query_json(&["share", "files"]), [Value::Null; 0]);
 }
 

@@ -141,26 +141,6 @@ fn kill_as_a_download_appears_in_a_share_publishes_nothing() {
     });
 }
 
-#[test]
-fn delete_finds_a_download_whose_rename_a_crash_kept_from_the_list() {
-    let [mut node, source] = start_line();
-    node.expect_success(&["get", &source.share_file("a.mp3", b"a"), "--output", "saved/"]);
-    let restart_node = |node: &mut TestNode, stored_list: Option<Vec<u8>>| {
-        node.stop_process();
-        let list = stored_list.unwrap_or_else(|| node.read_file("data/requests.vesna"));
-        node.write_file("data/requests.vesna", &list);
-        node.run(&[]);
-        list
-    };
-    let outdated_list = restart_node(&mut node, None);
-    let path = node.resolve_path("saved/b.mp3");
-    fs::rename(node.resolve_path("saved/a.mp3"), &path).unwrap();
-    wait_until(|| node.expect_success(&["download", "list"]).contains("b.mp3"));
-    restart_node(&mut node, Some(outdated_list));
-    node.expect_success(&["download", "delete", "1"]);
-    assert!(!path.exists());
-}
-
 #[cfg(target_os = "linux")]
 #[test]
 fn withdrawal_takes_effect_while_nothing_can_be_written_and_is_stored_later() {

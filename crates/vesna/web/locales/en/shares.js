@@ -113,6 +113,7 @@ export const SHARES = {
 
   "omissions.title": "Left out",
   "omissions.count": "{count} left out",
+  "omissions.withdraw": "Never share it",
   "omissions.share": "Share…",
 
   "omission.changed": "Changed or damaged",

@@ -126,6 +126,7 @@ export const SHARES = {
 
   "omissions.title": "Не раздаётся",
   "omissions.count": "Не раздаётся: {count}",
+  "omissions.withdraw": "Никогда не раздавать",
   "omissions.share": "Поделиться…",
 
   "omission.changed": "Изменён или повреждён",

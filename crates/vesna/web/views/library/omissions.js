@@ -4,7 +4,7 @@ import { KeyedList, createElement } from "../../lib/dom.js";
 import { sanitizeText } from "../../lib/format.js";
 import { translate } from "../../lib/i18n.js";
 import { Pager } from "../../lib/pager.js";
-import { Dialog, createButton, createRowElement } from "../../lib/widgets.js";
+import { Dialog, createButton, createIconButton, createRowElement } from "../../lib/widgets.js";
 import { library } from "./state.js";
 
 /** @import { Omission } from "./state.js" */
@@ -19,6 +19,9 @@ const SHAREABLE_REASONS = [
   "download",
   "not_recording",
 ];
+
+/** The reasons of the files that wait for a decision, or that a custodian may still have. */
+const WITHDRAWABLE_REASONS = ["changed", "unreviewed", "pending", "missing"];
 
 /**
  * @param {Omission} omission
@@ -35,7 +38,7 @@ function createOmissionLines({ reason, path }, root) {
 /**
  * @param {string} root The path of the share.
  * @param {(path: string) => unknown} onShare Called when the user asks to share a path.
- * @param {(paths: string[]) => unknown} onWithdraw Called when the user withdraws a missing file.
+ * @param {(paths: string[]) => unknown} onWithdraw Called when the user withdraws a path.
  */
 export async function openOmissionsDialog(root, onShare, onWithdraw) {
   const dialog = new Dialog(translate("omissions.title"));
@@ -46,8 +49,8 @@ export async function openOmissionsDialog(root, onShare, onWithdraw) {
       const actions = [
         SHAREABLE_REASONS.includes(reason) &&
           createButton("omissions.share", () => onShare(path), { icon: "plus" }),
-        reason === "missing" &&
-          createButton("shares.remove", () => onWithdraw([path]), { icon: "close" }),
+        WITHDRAWABLE_REASONS.includes(reason) &&
+          createIconButton("omissions.withdraw", "close", () => onWithdraw([path])),
       ];
       return {
         element: createRowElement(undefined, createOmissionLines(omission, root), actions),
