@@ -164,6 +164,8 @@ impl Custodian {
             let inventory = self.inventories.entry(id).or_insert(Inventory::new(id, account));
             inventory.refresh_copies(storage);
         }
+        // The first check reads the clock, from which the first release time follows.
+        self.check_at = Time::ZERO;
         self.send_notices(Some(id));
         Ok(())
     }

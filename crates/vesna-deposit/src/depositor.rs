@@ -7,6 +7,7 @@
 mod commands;
 mod ending;
 mod library;
+mod lists;
 mod merge;
 mod recovery;
 mod replica;

@@ -117,6 +117,19 @@ pub(crate) struct Entry {
     pub(crate) members: Vec<RowKey>,
     #[serde(with = "bytes")]
     pub(crate) sealed_location: Vec<u8>,
+    pub(crate) directory_names: DirectoryNames,
+    /// For a collection, the exclusive or of a digest of each rename of a member since it was listed.
+    /// It is not released unless this is zero, as it is again after the renames are undone.
+    pub(crate) rename_digest: u64,
+}
+
+/// Whether a recording, or any member of a collection when it was listed, had directory names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum DirectoryNames {
+    None,
+    Published,
+    /// The recording is in a subdirectory of a share that does not send them.
+    Hidden,
 }
 
 /// What the library last knew of a file, from the least restrictive to the most.
@@ -201,6 +214,8 @@ impl Entry {
             pin_change_count: 0,
             members: Vec::new(),
             sealed_location: Vec::new(),
+            directory_names: DirectoryNames::None,
+            rename_digest: 0,
         }
     }
 
@@ -220,6 +235,10 @@ impl Entry {
         if self.is_pinned() != is_pinned {
             self.pin_change_count += 1;
         }
+    }
+
+    pub(crate) fn is_releasable(&self) -> bool {
+        self.is_visible() && self.rename_digest == 0
     }
 
     pub(crate) fn is_list(&self) -> bool {

@@ -115,6 +115,9 @@ pub trait DepositorStorage {
     /// Returns the state of `hash`. `location` is that of its entry, or empty if it has none.
     fn look_up_file(&self, hash: &ContentHash, location: &[u8]) -> LibraryState;
 
+    /// Returns whether the recording `file` is in a subdirectory of a share that hides directory names.
+    fn has_hidden_directory(&self, file: &LibraryFile) -> bool;
+
     /// Returns whether the edition or statement `new` replaces `old`. Each is a description and a
     /// location.
     fn is_successor(&self, new: (&FileInfo, &[u8]), old: (&FileInfo, &[u8])) -> bool;

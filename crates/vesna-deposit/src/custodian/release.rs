@@ -89,6 +89,7 @@ impl Inventory {
             for key in candidates {
                 if let Some(slot) = self.slots.get(key).filter(|slot| !slot.held.is_released)
                     && let Some(entry) = slot.get_available_entry()
+                    && entry.is_releasable()
                     && !keys.contains(key)
                     && self.are_members_released(entry, &keys)
                 {

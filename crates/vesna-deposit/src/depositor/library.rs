@@ -6,13 +6,19 @@ use vesna_proto::{ContentHash, FileKind};
 
 use super::replica::{Presence, Replica, Slot, Standing};
 use crate::key::ManifestKeys;
-use crate::manifest::{Body, Cause, Entry, Phase, RowKey, Timing, Visibility};
+use crate::manifest::{Body, Cause, DirectoryNames, Entry, Phase, RowKey, Timing, Visibility};
 use crate::{DepositorStorage, LibraryFile, LibraryState};
 
 /// Returns the entry of `file`.
 pub(crate) fn build_entry(keys: &ManifestKeys, file: LibraryFile, order: u64) -> Entry {
     let members = BTreeSet::from_iter(file.members.iter().map(|hash| keys.compute_row_key(hash)));
+    let has_directory = !file.file.directory.is_empty();
     Entry {
+        directory_names: if has_directory {
+            DirectoryNames::Published
+        } else {
+            DirectoryNames::None
+        },
         timing: if file.is_urgent { Timing::Replacement } else { Timing::Scheduled },
         members: members.into_iter().collect(),
         sealed_location: keys.seal_location(&file.location),
@@ -26,9 +32,9 @@ impl Replica {
         let mut changed_keys = BTreeSet::new();
         for hash in hashes {
             let key = self.keys.compute_row_key(hash);
-            let was_excluded = self.is_excluded(&key);
+            let old_restrictions = self.get_restrictions(&key);
             self.update_file(storage, key, hash);
-            if self.is_excluded(&key) != was_excluded {
+            if self.get_restrictions(&key) != old_restrictions {
                 changed_keys.insert(key);
             }
         }
@@ -159,69 +165,8 @@ impl Replica {
         }
     }
 
-    /// Removes the editions whose successors are released, and the shards that no catalog names.
-    /// It removes none that the library offers. A closed deposit does not wait for the release.
-    pub(super) fn retire_lists(&mut self, storage: &impl DepositorStorage) {
-        if !self.have_lists_changed || self.header.is_list_lost {
-            return;
-        }
-        let is_served = |slot: &Slot| slot.is_release_confirmed() && self.is_stored(slot);
-        let editions = self.iter_editions().filter(|(slot, edition)| {
-            slot.presence != Presence::Offered
-                && self.has_successor(storage, edition, |new| self.is_closed() || is_served(new))
-        });
-        for key in Vec::from_iter(editions.map(|(slot, _)| slot.record.key())) {
-            self.put_tombstone(key, Cause::Removed);
-        }
-        let catalogs = self.iter_editions().filter(|(_, entry)| entry.kind == FileKind::Catalog);
-        let catalogs = Vec::from_iter(catalogs.map(|(_, catalog)| &catalog.members));
-        // An adopted catalog has no known members, and may name any shard.
-        let is_named =
-            |key| catalogs.iter().any(|it| it.is_empty() || it.binary_search(key).is_ok());
-        let shard_keys = self.replaced_shards.iter().filter(|key| !is_named(key));
-        for key in Vec::from_iter(shard_keys.copied()) {
-            self.put_tombstone(key, Cause::Removed);
-        }
-        self.have_lists_changed = false;
-    }
-
-    /// Returns whether a later edition that `is_eligible` replaces `old`.
-    pub(super) fn has_successor(
-        &self,
-        storage: &impl DepositorStorage,
-        old: &Entry,
-        is_eligible: impl Fn(&Slot) -> bool,
-    ) -> bool {
-        let old_location = self.keys.open_location(&old.sealed_location);
-        self.iter_editions().any(|(slot, new)| {
-            new.order > old.order && is_eligible(slot) && {
-                let new_location = self.keys.open_location(&new.sealed_location);
-                storage.is_successor((&new.file, &new_location), (&old.file, &old_location))
-            }
-        })
-    }
-
-    pub(super) fn iter_collections_naming(
-        &self,
-        keys: &BTreeSet<RowKey>,
-    ) -> impl Iterator<Item = (&Slot, &Entry)> {
-        self.iter_editions().filter(|(_, entry)| {
-            entry.kind == FileKind::Collection
-                && if keys.len() < entry.members.len() {
-                    keys.iter().any(|key| entry.members.binary_search(key).is_ok())
-                } else {
-                    entry.members.iter().any(|key| keys.contains(key))
-                }
-        })
-    }
-
     pub(super) fn is_withdrawn(&self, key: &RowKey) -> bool {
         self.slots.get(key).is_some_and(|slot| slot.record.row.has_cause(Cause::Withdrawn))
-    }
-
-    fn is_excluded(&self, key: &RowKey) -> bool {
-        let entry = self.slots.get(key).and_then(Slot::entry);
-        entry.is_some_and(|entry| entry.visibility == Visibility::Excluded)
     }
 
     fn update_collections_naming(
@@ -245,58 +190,51 @@ impl Replica {
         let has_tombstone = slot.is_some_and(|slot| slot.record.is_tombstone());
         let was_released = slot.is_some_and(|slot| slot.record.was_released);
         let old_entry = slot.and_then(Slot::entry).cloned();
+        let is_new = old_entry.is_none();
         if self.is_closed() {
-            if old_entry.is_none() {
+            if is_new {
                 return;
             }
             // A damaged file may have been repaired, so it is hashed again.
             self.change_count += 1;
         }
         let location = old_entry.as_ref().map(|it| self.keys.open_location(&it.sealed_location));
-        let (presence, visibility, file) =
-            match storage.look_up_file(hash, &location.unwrap_or_default()) {
-                LibraryState::Offered(file) => {
-                    (Presence::Offered, Some(Visibility::Visible), Some(file))
-                }
-                LibraryState::Superseded(_) if has_tombstone => (Presence::Absent, None, None),
-                LibraryState::Superseded(file) => {
-                    (Presence::Superseded, Some(Visibility::Visible), Some(file))
-                }
-                LibraryState::Missing => (Presence::Absent, Some(Visibility::Missing), None),
-                LibraryState::Excluded => (Presence::Absent, Some(Visibility::Excluded), None),
-                LibraryState::Unknown => (Presence::Absent, None, None),
-            };
+        let state = storage.look_up_file(hash, &location.unwrap_or_default());
+        let is_unknown = state == LibraryState::Unknown;
         self.refused_files.remove(&key);
-        let is_new = old_entry.is_none();
-        let mut entry = match (old_entry, file) {
-            (None, None) => return,
-            (Some(old), None) => old,
-            (None, Some(file)) => self.build_new_entry(file),
-            (Some(old), Some(file)) => {
-                let new = build_entry(&self.keys, file, old.order);
-                let timing = old.timing.max(new.timing);
-                Entry { timing, pin_change_count: old.pin_change_count, ..new }
+        let (presence, mut entry) = match (state, old_entry) {
+            (LibraryState::Offered(file), old) => {
+                (Presence::Offered, self.describe_file(storage, file, old))
             }
+            (LibraryState::Superseded(file), old) if !has_tombstone => {
+                (Presence::Superseded, self.describe_file(storage, file, old))
+            }
+            (_, None) => return,
+            (LibraryState::Missing, Some(old)) => {
+                (Presence::Absent, Entry { visibility: Visibility::Missing, ..old })
+            }
+            (LibraryState::Excluded, Some(old)) => {
+                (Presence::Absent, Entry { visibility: Visibility::Excluded, ..old })
+            }
+            (_, Some(old)) => (Presence::Absent, old),
         };
-        entry.visibility = visibility.unwrap_or(entry.visibility);
-        if entry.visibility == Visibility::Excluded {
-            entry.set_pinned(false);
-        }
-        let members = if entry.kind == FileKind::Collection { &entry.members[..] } else { &[] };
-        if self.is_withdrawn(&key) || members.iter().any(|member| self.is_withdrawn(member)) {
+        if self.is_withdrawn(&key) || self.names_withdrawn_file(&entry) {
             if !is_new {
-                self.put_tombstone(key, Cause::Removed);
+                self.remove_collection(key, &entry);
             }
             if presence == Presence::Offered {
                 self.refused_files.insert(key, entry.file);
             }
             return;
         }
-        if members.iter().any(|member| self.is_excluded(member)) {
-            entry.visibility = Visibility::Excluded;
+        if entry.kind == FileKind::Collection {
+            entry.visibility = self.restrict_collection(&entry, is_unknown);
+        }
+        if entry.visibility == Visibility::Excluded {
+            entry.set_pinned(false);
         }
         // Otherwise the file would appear at the moment of its return, which shows the user online.
-        if !entry.is_visible() && !was_released && entry.timing == Timing::Immediate {
+        if !entry.is_releasable() && !was_released && entry.timing == Timing::Immediate {
             entry.timing = Timing::Scheduled;
         }
         if is_new {
@@ -307,12 +245,39 @@ impl Replica {
         self.set_presence(key, presence);
     }
 
-    fn build_new_entry(&mut self, file: LibraryFile) -> Entry {
-        let order = self.take_order();
-        let mut entry = build_entry(&self.keys, file, order);
-        if !entry.is_list() && self.has_released_recording_at(&entry.sealed_location) {
-            entry.timing = entry.timing.max(Timing::Correction);
+    /// Returns the visible entry of `file`, which replaces `old`.
+    fn describe_file(
+        &mut self,
+        storage: &impl DepositorStorage,
+        file: LibraryFile,
+        old: Option<Entry>,
+    ) -> Entry {
+        let has_hidden_directory =
+            file.kind == FileKind::Recording && storage.has_hidden_directory(&file);
+        let mut entry = build_entry(&self.keys, file, 0);
+        if has_hidden_directory {
+            entry.directory_names = DirectoryNames::Hidden;
         }
-        entry
+        let Some(old) = old else {
+            entry.order = self.take_order();
+            if entry.kind == FileKind::Collection {
+                self.record_member_names(&mut entry);
+            } else if self.has_released_recording_at(&entry.sealed_location) {
+                entry.timing = entry.timing.max(Timing::Correction);
+            }
+            return entry;
+        };
+        if entry.is_list() {
+            entry.directory_names = old.directory_names;
+        } else {
+            self.record_rename(&old.file, &entry.file);
+        }
+        Entry {
+            order: old.order,
+            timing: old.timing.max(entry.timing),
+            pin_change_count: old.pin_change_count,
+            rename_digest: old.rename_digest,
+            ..entry
+        }
     }
 }

@@ -186,6 +186,9 @@ fn merge_row(local: &Slot, remote: &Row) -> Row {
         if local.epoch == remote.epoch {
             entry.pin_change_count =
                 local_entry.pin_change_count.max(remote_entry.pin_change_count);
+            if !is_confirmed && entry.rename_digest == 0 {
+                entry.rename_digest = local_entry.rename_digest;
+            }
             if !was_sent {
                 entry.order = remote_entry.order;
             }

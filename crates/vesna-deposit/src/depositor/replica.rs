@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use vesna_proto::{ContentHash, FileKind};
+use vesna_proto::{ContentHash, FileInfo, FileKind};
 
 use crate::key::ManifestKeys;
 use crate::manifest::{
@@ -130,7 +130,7 @@ impl Slot {
         let Some(entry) = self.entry() else {
             return Some((Priority::Tombstone, 0, self.record.key()));
         };
-        let priority = if !entry.is_visible() {
+        let priority = if !entry.is_releasable() {
             Priority::Hiding
         } else if self.record.remote.is_some() || is_urgent(entry) {
             Priority::Change
@@ -192,8 +192,11 @@ pub(super) struct Replica {
     pub(super) have_lists_changed: bool,
     /// The hashes of the copies that the custodian's manifest did not list at the last merge.
     pub(super) unlisted: BTreeMap<RowKey, ContentHash>,
+    /// The unreleased members of the collections that had a renamed member when a withdrawal removed
+    /// them. A replacement that names one of these has the old names too.
+    pub(super) outdated_members: BTreeSet<RowKey>,
     /// The files that the library offers, and that a withdrawal keeps out of the manifest.
-    pub(super) refused_files: BTreeMap<RowKey, vesna_proto::FileInfo>,
+    pub(super) refused_files: BTreeMap<RowKey, FileInfo>,
 }
 
 impl Replica {
@@ -217,6 +220,7 @@ impl Replica {
             urgent_upload_count: 0,
             have_lists_changed: false,
             unlisted: BTreeMap::new(),
+            outdated_members: BTreeSet::new(),
             refused_files: BTreeMap::new(),
         }
     }

@@ -10,7 +10,7 @@ use vesna_proto::deposit_channel::WINDOW;
 use vesna_proto::{CHUNK_LEN, ContentHash, Time};
 
 use super::ending::Verifier;
-use super::replica::{Priority, Replica, Standing};
+use super::replica::{Presence, Priority, Replica, Standing};
 use super::upload::{Upload, Uploader};
 use crate::manifest::{
     Cause, CopyStatus, Head, MAX_ROW_COUNT, Phase, RowKey, Settings, Tag, TaggedHead,
@@ -123,7 +123,9 @@ impl Session {
             && replica.header.confirmed_settings == Some(settings)
             && replica.unsent.is_empty()
             && self.uploader.is_drained(replica)
-            && !self.uploader.has_unreadable_files
+&& !self.uploader.has_failed_reads()
+// A backlog waits for an absent disk.
+&& !(self.uploader.has_unreadable_files && settings.phase == Phase::Backlog)
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Time> {
@@ -303,7 +305,9 @@ impl Session {
             return Some((Request::Start(keys), Pending::Start(batch)));
         }
         if self.is_backlog_sent(replica, context) {
-            replica.release_entries(|slot| slot.record.get_status().is_stored);
+            replica.release_entries(|slot| {
+                slot.record.get_status().is_stored && slot.presence != Presence::Absent
+            });
             return self.poll_change(replica, context);
         }
         None

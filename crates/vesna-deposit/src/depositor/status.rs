@@ -7,7 +7,7 @@ use vesna_proto::{ContentHash, FileInfo, FileKind, LinkId};
 
 use super::replica::{Presence, Priority, Replica, Slot, Standing};
 use super::{Deposit, Depositor};
-use crate::manifest::{Cause, Entry, Phase};
+use crate::manifest::{Cause, Entry, Phase, Timing};
 use crate::{DepositorStorage, LibraryState, Refusal};
 
 /// What a depositor and its custodian are doing.
@@ -357,9 +357,10 @@ impl Replica {
 
     /// Returns the files that either side has. A shard is as missing as its catalog.
     fn iter_views(&self) -> impl Iterator<Item = FileView<'_>> {
-        let entries = self
-            .iter_entries()
-            .filter(|(slot, _)| slot.presence != Presence::Absent || self.is_only_copy(slot));
+        let entries = self.iter_entries().filter(|(slot, entry)| {
+            let delays_backlog = self.header.phase == Phase::Backlog && entry.is_visible();
+            slot.presence != Presence::Absent || self.is_only_copy(slot) || delays_backlog
+        });
         let refused_views = self.refused_files.values().map(|file| FileView {
             file,
             state: FileState::Withdrawn,
@@ -369,10 +370,28 @@ impl Replica {
         entries.map(|(slot, entry)| self.build_view(slot, entry)).chain(refused_views)
     }
 
+    /// Returns whether `slot` is an unreleased list that only a change of the library can release.
+    fn is_blocked(&self, slot: &Slot) -> bool {
+        let Some(list) = slot.entry().filter(|_| !slot.record.was_released) else { return false };
+        let is_blocking = |member: &Slot| {
+            let was_released = member.record.was_released || member.record.get_status().is_released;
+            if list.timing == Timing::Replacement && was_released {
+                return false;
+            }
+            !member.record.row.is_visible()
+                || (list.kind == FileKind::Catalog && self.is_blocked(member))
+        };
+        list.rename_digest != 0
+            || list
+                .members
+                .iter()
+                .any(|key| self.slots.get(key).map_or(list.kind != FileKind::Shard, is_blocking))
+    }
+
     fn build_view<'a>(&self, slot: &Slot, entry: &'a Entry) -> FileView<'a> {
         // Before its first manifest, a custodian from before an upgrade has what it had.
         let is_imported = self.header.generation == 0 && slot.record.was_stored;
-        let state = if !entry.is_visible() || self.is_closed() {
+        let state = if !entry.is_visible() || self.is_closed() || self.is_blocked(slot) {
             FileState::Withheld
         } else if !self.is_stored(slot) && !is_imported {
             FileState::Queued

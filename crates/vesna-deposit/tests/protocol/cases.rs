@@ -185,6 +185,41 @@ fn only_a_replacement_may_name_a_file_that_went_missing_after_its_release() {
 }
 
 #[test]
+fn waiting_collection_and_its_replacement_do_not_release_the_old_name_of_a_file() {
+    let (mut network, [renamed, withdrawn]) = Network::with_waiting_files();
+    let edition = network.add_list(FileKind::Collection, &[renamed, withdrawn], false);
+    for (name, expected_state) in [
+        ("a.mp3", FileState::Withheld),
+        ("000000.mp3", FileState::Waiting),
+        ("b.mp3", FileState::Withheld),
+    ] {
+        network.library_mut().get_file_mut(&renamed).described.file.name = name.into();
+        network.set_condition(renamed, Condition::Intact);
+        assert_eq!(network.depositor().get_file(&edition).unwrap().state, expected_state);
+    }
+    network.withdraw_file(withdrawn);
+    network.add_list(FileKind::Collection, &[renamed], true);
+    network.pass_day();
+    network.assert_served(&[renamed]);
+    let new_edition = network.add_list(FileKind::Collection, &[renamed], false);
+    network.pass_day();
+    network.assert_served(&[renamed, new_edition]);
+}
+
+#[test]
+fn collection_that_the_library_does_not_know_follows_the_directory_names_of_its_files() {
+    let (mut network, [episode]) = Network::with_waiting_files();
+    let edition = network.add_list(FileKind::Collection, &[episode], false);
+    network.pass_day();
+    network.library_mut().depositor.decisions.remove(&edition);
+    for (directory, expected) in [("", &[episode][..]), ("radio", &[episode, edition])] {
+        network.library_mut().get_file_mut(&episode).described.file.directory = directory.into();
+        network.set_condition(episode, Condition::Intact);
+        network.assert_served(expected);
+    }
+}
+
+#[test]
 fn catalog_waits_for_a_hidden_file_of_its_own_but_not_for_foreign_ones() {
     let (mut network, [own]) = Network::with_waiting_files();
     let shard = network.add_list(FileKind::Shard, &[own, ContentHash([5; 32])], false);

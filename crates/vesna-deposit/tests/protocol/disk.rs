@@ -136,7 +136,8 @@ impl Disk {
             FileKind::Shard => String::new(),
             _ => format!("{index:06}.vesna-collection"),
         };
-        let (directory, tags) = ("radio".into(), Tags::default());
+        let directory = if kind == FileKind::Recording { "radio" } else { "" }.into();
+        let tags = Tags::default();
         let file = FileInfo { hash, name, directory, size: tree.size(), tags };
         let location = format!("{HOME_DIRECTORY}{path}").into_bytes();
         if matches!(kind, FileKind::Collection | FileKind::Catalog) {
@@ -225,6 +226,10 @@ impl DepositorStorage for Disk {
             _ if file.condition == Condition::Deleted => LibraryState::Missing,
             Decision::Accepted => LibraryState::Offered(file.described.clone()),
         }
+    }
+
+    fn has_hidden_directory(&self, file: &LibraryFile) -> bool {
+        file.file.directory.is_empty()
     }
 
     fn is_successor(&self, new: (&FileInfo, &[u8]), old: (&FileInfo, &[u8])) -> bool {

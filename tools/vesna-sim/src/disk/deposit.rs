@@ -233,6 +233,10 @@ impl DepositorStorage for Disk {
         })
     }
 
+    fn has_hidden_directory(&self, _file: &LibraryFile) -> bool {
+        false
+    }
+
     fn is_successor(&self, _new: (&FileInfo, &[u8]), _old: (&FileInfo, &[u8])) -> bool {
         false
     }

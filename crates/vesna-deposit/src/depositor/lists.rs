@@ -1,0 +1,163 @@
+//! How collections and catalogs depend on their members and their successors.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use vesna_proto::{FileInfo, FileKind};
+
+use super::replica::{Presence, Replica, Slot};
+use crate::DepositorStorage;
+use crate::encoding::encode_value;
+use crate::key::truncate_digest;
+use crate::manifest::{Cause, DirectoryNames, Entry, RowKey, Timing, Visibility};
+
+/// The state of a member that hides the collections which name it.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Restrictions {
+    is_excluded: bool,
+    has_hidden_directory: bool,
+}
+
+impl Replica {
+    /// Removes the editions whose successors are released, and the shards that no catalog names.
+    /// It removes none that the library offers. A closed deposit does not wait for the release.
+    pub(super) fn retire_lists(&mut self, storage: &impl DepositorStorage) {
+        if !self.have_lists_changed || self.header.is_list_lost {
+            return;
+        }
+        let is_served = |slot: &Slot| slot.is_release_confirmed() && self.is_stored(slot);
+        let editions = self.iter_editions().filter(|(slot, edition)| {
+            slot.presence != Presence::Offered
+                && self.has_successor(storage, edition, |new| self.is_closed() || is_served(new))
+        });
+        for key in Vec::from_iter(editions.map(|(slot, _)| slot.record.key())) {
+            self.put_tombstone(key, Cause::Removed);
+        }
+        let catalogs = self.iter_editions().filter(|(_, entry)| entry.kind == FileKind::Catalog);
+        let catalogs = Vec::from_iter(catalogs.map(|(_, catalog)| &catalog.members));
+        // An adopted catalog has no known members, and may name any shard.
+        let is_named =
+            |key| catalogs.iter().any(|it| it.is_empty() || it.binary_search(key).is_ok());
+        let shard_keys = self.replaced_shards.iter().filter(|key| !is_named(key));
+        for key in Vec::from_iter(shard_keys.copied()) {
+            self.put_tombstone(key, Cause::Removed);
+        }
+        self.have_lists_changed = false;
+    }
+
+    /// Returns whether a later edition that `is_eligible` replaces `old`.
+    pub(super) fn has_successor(
+        &self,
+        storage: &impl DepositorStorage,
+        old: &Entry,
+        is_eligible: impl Fn(&Slot) -> bool,
+    ) -> bool {
+        let old_location = self.keys.open_location(&old.sealed_location);
+        self.iter_editions().any(|(slot, new)| {
+            new.order > old.order && is_eligible(slot) && {
+                let new_location = self.keys.open_location(&new.sealed_location);
+                storage.is_successor((&new.file, &new_location), (&old.file, &old_location))
+            }
+        })
+    }
+
+    pub(super) fn iter_collections_naming(
+        &self,
+        keys: &BTreeSet<RowKey>,
+    ) -> impl Iterator<Item = (&Slot, &Entry)> {
+        self.iter_editions().filter(|(_, entry)| {
+            entry.kind == FileKind::Collection
+                && if keys.len() < entry.members.len() {
+                    keys.iter().any(|key| entry.members.binary_search(key).is_ok())
+                } else {
+                    entry.members.iter().any(|key| keys.contains(key))
+                }
+        })
+    }
+
+    pub(super) fn get_restrictions(&self, key: &RowKey) -> Restrictions {
+        self.slots.get(key).and_then(Slot::entry).map_or_else(Restrictions::default, |entry| {
+            Restrictions {
+                is_excluded: entry.visibility == Visibility::Excluded,
+                has_hidden_directory: entry.directory_names == DirectoryNames::Hidden,
+            }
+        })
+    }
+
+    pub(super) fn names_withdrawn_file(&self, entry: &Entry) -> bool {
+        entry.kind == FileKind::Collection && entry.members.iter().any(|key| self.is_withdrawn(key))
+    }
+
+    /// Returns the visibility of `collection` that its members allow.
+    ///
+    /// If it `is_unknown` to the library, as after a restore, its members also decide whether it
+    /// shows directory names that are hidden by now.
+    pub(super) fn restrict_collection(&self, collection: &Entry, is_unknown: bool) -> Visibility {
+        let restrictions =
+            Vec::from_iter(collection.members.iter().map(|key| self.get_restrictions(key)));
+        if restrictions.iter().any(|member| member.is_excluded) {
+            return Visibility::Excluded;
+        }
+        if !is_unknown || collection.directory_names != DirectoryNames::Published {
+            return collection.visibility;
+        }
+        if restrictions.iter().any(|member| member.has_hidden_directory) {
+            return Visibility::Excluded;
+        }
+        let mut members = collection.members.iter().filter_map(|key| self.slots.get(key));
+        if members.any(|slot| slot.presence == Presence::Offered && publishes_directory(slot)) {
+            return Visibility::Visible;
+        }
+        collection.visibility
+    }
+
+    /// Records in the new `collection` what it shows of its members.
+    pub(super) fn record_member_names(&self, collection: &mut Entry) {
+        if collection.members.iter().filter_map(|key| self.slots.get(key)).any(publishes_directory)
+        {
+            collection.directory_names = DirectoryNames::Published;
+        }
+        let is_outdated = collection.members.iter().any(|key| self.outdated_members.contains(key));
+        if collection.timing == Timing::Replacement && is_outdated {
+            collection.rename_digest = 1;
+        }
+    }
+
+    /// Holds back the unreleased collections that name a recording, if `old` and `new` differ in its
+    /// path. More or fewer leading directories are no rename.
+    pub(super) fn record_rename(&mut self, old: &FileInfo, new: &FileInfo) {
+        let [old_directory, new_directory] = [old, new].map(|file| Path::new(&file.directory));
+        let is_same_directory =
+            old_directory.ends_with(new_directory) || new_directory.ends_with(old_directory);
+        if old.name == new.name && is_same_directory {
+            return;
+        }
+        let digest = compute_path_digest(old) ^ compute_path_digest(new);
+        let keys = BTreeSet::from([self.keys.compute_row_key(&old.hash)]);
+        let collections =
+            self.iter_collections_naming(&keys).filter(|(slot, _)| !slot.record.was_released);
+        for key in Vec::from_iter(collections.map(|(slot, _)| slot.record.key())) {
+            self.modify_entry(key, |collection| collection.rename_digest ^= digest);
+        }
+    }
+
+    /// Removes `collection`, which names a withdrawn file.
+    pub(super) fn remove_collection(&mut self, key: RowKey, collection: &Entry) {
+        if collection.rename_digest != 0 {
+            let is_unreleased =
+                |key: &&RowKey| self.slots.get(key).is_some_and(|it| !it.record.was_released);
+            let keys = Vec::from_iter(collection.members.iter().filter(is_unreleased).copied());
+            self.outdated_members.extend(keys);
+        }
+        self.put_tombstone(key, Cause::Removed);
+    }
+}
+
+fn publishes_directory(slot: &Slot) -> bool {
+    slot.entry().is_some_and(|entry| entry.directory_names == DirectoryNames::Published)
+}
+
+fn compute_path_digest(file: &FileInfo) -> u64 {
+    let bytes = encode_value(&(file.hash.0, &file.directory, &file.name));
+    u64::from_le_bytes(truncate_digest(blake3::hash(&bytes).into()))
+}
