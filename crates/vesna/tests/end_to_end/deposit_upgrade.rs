@@ -54,13 +54,14 @@ const RELEASED_RECORDINGS: [&str; 4] =
 
 #[test]
 fn upgraded_custodian_serves_the_same_files_and_waits_for_a_manifest() {
-    let (_lock_file, [mut publisher, mut custodian]) =
-        extract_nodes("4fc8f42", ["publisher", "custodian"]);
+    let (_lock_file, [mut publisher, mut custodian, mut listener]) =
+        extract_nodes("4fc8f42", ["publisher", "custodian", "listener"]);
     let old_summary = read_objects(&custodian, "deposit.jsonl")[0]["stored"][0].take();
     custodian.run(PASSPHRASE_OPTIONS);
     wait_until(|| get_status(&custodian)["stored"][0]["file_count"] == old_summary["file_count"]);
     assert!(custodian.expect_success(&["deposit", "status"]).contains("Paused"));
-    let listener = start_listener(&custodian);
+    listener.run(PASSPHRASE_OPTIONS);
+    listener.wait_for_friends();
     assert_eq!(list_served_recordings(&listener), RELEASED_RECORDINGS);
 
     publisher.run(&[]);
