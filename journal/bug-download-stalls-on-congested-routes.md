@@ -1,4 +1,4 @@
-# A download got no byte for 43 s on congested routes (open)
+# A download reported congestion after 40 s
 
 **Found by** the checker, on seed 5 of `faults` at 2fc988c. The harness was on time.
 
@@ -6,13 +6,21 @@
 next chunk arrived at 69.8 s. The limit is 30 s. One run each at 9e23426 and 9f3e819 had no stall. At 7f0a45b, the simulator showed it on
 the same scenario with one of six `--seed` values, 5, for two downloads from the same holder, whose uplink of 1.8 Mbit/s was full.
 
-**Cause.** In the simulator, each circuit had passed only keepalives for 18 and 23 s when a link went down. The next circuit has its own
-`CHUNK_TIMEOUT` of 25 s, so the first `congested` came 33 and 35 s after the last chunk. By the code, the status says `congested` from 14 s
-until the break. The real run was not traced.
+**Cause.** In the simulator, each circuit had passed only keepalives for 18 and 23 s when a link went down. That break was reported in time.
+But the next circuit had its own 14 s until the status said `congested`, and its own 25 s until the event did. The real run was not traced.
 
-**Fix.** None. Carrying the time over to the next circuit would leave a healthy new route about 2 s, and then delay it by 15 to 29 s: the
-report would be earlier, and the bytes later.
+| Option | Result |
+| --- | --- |
+| Break every circuit after 14 s without a chunk | [Tried earlier](bug-starved-download-shows-no-reason.md): one of 2,000 healthy circuits broke by chance, against the promise about rotations. |
+| Carry all of the time over to the next circuit | Not built. It leaves a healthy new route about 2 s, and then delays it by 15 to 29 s. |
+| **Carry over less than 14 s, and report a longer time with the break** | The successor always has 11 s. With a break after 4, 9, 13, 18 or 22 s of starvation, the event comes within 30 s of the last chunk, the retry included. The first of these took 31.45 s before. |
 
-**Cost.** None.
+The inherited time counts only once the successor has received a cell, so a dead route is still reported as `timeout`.
 
-**Test.** `known_issue_break_of_a_starved_circuit_restarts_its_timeout`
+**What stays.** An intact circuit without capacity is shown in the status after 14 s, and its event follows at 25 s. It is not broken before that.
+
+**What a liar gains.** A source or a relay could always end a circuit as `congested`. A successor that is starved too now closes up to
+14 s earlier, which tells a relay that it has replaced another circuit.
+
+**Tests.** `break_of_a_starved_circuit_does_not_postpone_the_report_of_congestion`, and
+`route_that_follows_a_starved_circuit_has_time_for_its_first_chunk`, which guards against the second option.

@@ -1,15 +1,34 @@
-# In a busy network, a holder that returns is found late (open)
+# In a busy network, a holder that returned was found after up to 45 minutes
 
 **Found by** an independent check of clients' histories.
 
-**Symptom.** At 70 locators a second, a holder returned after 100 s. Five of eight downloads were still `not_found` 32 s later.
+**Symptom.** At 70 locators a second, a holder returned after 100 s. Five of eight downloads were still `not_found` 32 s later. In the
+third hour of a wait at the peak, one download's locators were 1,895 s apart.
 
-**Cause.** The interval between a download's locators grows with the time waited and the network's load, up to about 30 minutes.
+**Cause.** The interval between a download's locators grew with the time waited and the network's load, up to 30 minutes times a factor of
+0.5 to 1.5.
 
-**Fix.** None. A maximum below 30 s was tried. One waiting download then floods 3,052 locators a day instead of under 110, and
-`waiting_download_never_stops_and_slows_with_the_load_of_the_network` fails. Repeating all locators when one is answered was not built: the
-holder who answers would see which other files the same user waits for.
+**The bound.** A relay may not remember a search, and a holder that announced its return would give away its online times. So a download must
+poll, and each poll costs every node a query: *W* waiting downloads and *B* locators a second give a mean interval of *W* ÷ *B*.
 
-**Cost.** None.
+| Option | Result |
+| --- | --- |
+| A maximum below 30 s | Tried. One download floods 3,052 locators a day, and 8,000 of them 280 a second, half of the peak's queries. |
+| 2 minutes for each download | One waiting series of 300 episodes floods 2.5 a second (calculated), so 32 such users fill the budget that mirrors copy with. |
+| Repeat all of a node's locators when one is answered | Not built. A holder could test at will which other files the same user waits for. |
+| **2 minutes for each node**, shared by its waiting downloads | One download is found within 188 s, and *n* within 3*n* minutes, at most 45 as before. Of a series, some episode is asked for every 2 minutes. |
 
-**Test.** `known_issue_returned_holder_is_found_late_in_a_busy_network`.
+Above 160 locators a second, the reference peak, the interval grows with the fourth power of the rate. If each of 40,000 nodes had one waiting
+download at the peak, they would then add 73 a second instead of 333 (calculated).
+
+**Cost.** A node with 1 to 15 waiting downloads floods about 700 locators a day in a busy network, where it flooded 55 for each. 4,000 such
+nodes add 33 a second, which slows the mirrors outside the peak (calculated). With 15 or more, nothing changes.
+
+**Anonymity.** A quiet network already gave an entry's friends 1,000 samples a day of one locator, which is still the worst case. The interval
+now also hints at how many downloads wait, up to 15, and the random factor blurs that. A member that floods locators restores the 30 minutes,
+which it could cause before.
+
+**What stays.** The last episode of a long waiting series can take 45 minutes. One locator for a whole collection needs a change of the wire.
+
+**Tests.** `download_that_has_waited_for_hours_searches_every_3_minutes_at_the_peak`, and
+`waiting_downloads_share_their_locators_and_yield_to_an_overload`, which bounds the cost and also passed before.

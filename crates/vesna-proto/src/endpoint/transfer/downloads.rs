@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use super::DropReason;
 use super::download::{
-    CircuitTable, Download, DownloadKey, Owner, Resume, Source, TURN_INTERVAL, rotate_circuits,
+    CircuitTable, Download, DownloadKey, LocatorLoad, Owner, Resume, Source, TURN_INTERVAL,
+    rotate_circuits,
 };
 use super::hit_cache::HitCache;
 use super::locator_budget::{LocatorBudget, Priority};
@@ -145,8 +146,8 @@ impl DownloadTable {
             self.rotate_at = now + TURN_INTERVAL;
             rotate_circuits(context, &mut self.table, self.downloads.values_mut().map(Box::as_mut));
         }
-        let network_load =
-            (context.network.locator_rate / context.tuning.max_locators_per_s).min(1.0);
+        let waiting = self.downloads.values().filter(|download| download.is_waiting_for_holder());
+        let load = LocatorLoad::new(context.network.locator_rate, waiting.count(), context.tuning);
         let mut due: Vec<_> =
             self.downloads.values_mut().filter(|download| download.poll_at <= now).collect();
         due.iter_mut().for_each(|download| download.poll_writes(context, &mut self.table));
@@ -163,7 +164,7 @@ impl DownloadTable {
 
         let mut searching = Vec::with_capacity(running.len());
         searching.extend(running.into_iter().filter_map(|download| {
-            Some((download.poll(context, &mut self.table, network_load)?, download))
+            Some((download.poll(context, &mut self.table, load)?, download))
         }));
         // A stable sort would copy the list, which has megabytes if thousands of downloads wait.
         searching.sort_unstable_by(|left, right| {

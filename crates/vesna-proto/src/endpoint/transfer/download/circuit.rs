@@ -48,6 +48,8 @@ pub(super) struct Circuit {
     pub(super) source: Source,
     pub(super) controller: Controller,
     pub(super) opened_at: Time,
+    /// How long the circuit that this one replaces had passed only keepalives.
+    pub(super) inherited_starvation: Duration,
     /// Whether a chunk from this circuit has been stored. Until then, its hit is only a claim.
     pub(super) is_proven: bool,
     /// When the newest chunk arrived.
@@ -65,6 +67,7 @@ impl Circuit {
             source,
             controller: Controller::new(rate, round_trip),
             opened_at: context.now,
+            inherited_starvation: Duration::ZERO,
             is_proven: false,
             delivered_at: None,
             pending: VecDeque::new(),
@@ -75,6 +78,16 @@ impl Circuit {
     pub(super) fn is_overdue(&self, now: Time) -> bool {
         let round_trip = self.source.path.hops.round_trip + INITIAL_REMOTE_ROUND_TRIP;
         !self.is_proven && now - self.opened_at >= round_trip + OVERDUE_MARGIN
+    }
+
+    /// Returns how long the download, which last advanced at `advanced_at`, has waited on this circuit
+    /// and the one before it. The latter counts only once a cell has shown that this route works.
+    pub(super) fn measure_starvation(&self, now: Time, advanced_at: Time) -> Duration {
+        let own_duration = now - advanced_at.max(self.opened_at);
+        match self.channel.heard_at.is_some() && advanced_at <= self.opened_at {
+            true => own_duration + self.inherited_starvation,
+            false => own_duration,
+        }
     }
 
     /// Handles a status or data cell.

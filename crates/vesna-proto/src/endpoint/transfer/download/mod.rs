@@ -7,6 +7,7 @@ use self::circuit::{Circuit, Reply};
 use self::discovery::{Discovery, DueLocator, SourceState};
 use self::progress::ChunkProgress;
 use super::DropReason;
+use super::liveness::KEEPALIVE_INTERVAL;
 use super::locator_budget::Answer;
 use crate::endpoint::Context;
 use crate::rate::MBIT;
@@ -29,7 +30,7 @@ mod source;
 mod table;
 mod turns;
 
-pub(super) use discovery::HIT_TIMEOUT;
+pub(super) use discovery::{HIT_TIMEOUT, LocatorLoad};
 pub use progress::Resume;
 pub(crate) use source::Source;
 pub(super) use table::CircuitTable;
@@ -101,6 +102,9 @@ pub(super) struct Download {
     received_chunk_count: u32,
     /// When a chunk was last stored.
     advanced_at: Time,
+    /// How long circuits that have broken for other reasons had passed only keepalives, since the last
+    /// chunk or report of congestion. Below [`STARVATION_TIMEOUT`].
+    unreported_starvation: Duration,
     last_break: Option<BreakReason>,
     write_error: Option<WriteError>,
     /// The description for [`Event::DownloadStarted`], while the first chunk is being written.
@@ -137,6 +141,7 @@ impl Download {
             sources: Vec::new(),
             received_chunk_count: 0,
             advanced_at: context.now,
+            unreported_starvation: Duration::ZERO,
             last_break: None,
             write_error: None,
             unreported_file: None,
@@ -205,7 +210,7 @@ impl Download {
         &mut self,
         context: &mut Context<'_>,
         table: &mut CircuitTable,
-        network_load: f64,
+        load: LocatorLoad,
     ) -> Option<DueLocator> {
         let now = context.now;
         let write_check_at =
@@ -222,12 +227,12 @@ impl Download {
             .filter(|_| self.circuits.is_empty());
         if self.stall_reason.is_none() && now >= self.paused_until {
             self.update_circuits(context, table);
-            let state = self.assess_sources(context, network_load);
+            let state = self.assess_sources(context, load.network_share);
             if let Some(error) = self.discovery.poll_error(now, state) {
                 self.owner
                     .report_event(context, Event::DownloadUnavailable { hash: self.hash, error });
             }
-            locator = self.discovery.find_due_locator(now, state, network_load, context.tuning);
+            locator = self.discovery.find_due_locator(now, state, load, context.tuning);
             locator = self.discovery.apply_hold(now, locator);
             // The mirror decides for itself when a copy that found no source is tried again.
             if self.owner != Owner::Mirror
@@ -271,6 +276,11 @@ impl Download {
     /// Returns the last locator, once, when a chunk has followed it.
     pub(super) fn take_answer(&mut self) -> Option<Answer> {
         self.discovery.answer.take()
+    }
+
+    /// Returns whether the download repeats its locator for as long as it has no route.
+    pub(super) fn is_waiting_for_holder(&self) -> bool {
+        self.owner != Owner::Mirror && self.stall_reason == Some(StallReason::NotFound)
     }
 
     pub(super) fn has_searched_since(&self, time: Time) -> bool {
@@ -335,7 +345,7 @@ impl Download {
     fn is_starved(&self, now: Time) -> bool {
         !self.is_disk_congested
             && self.circuits.iter().any(|circuit| {
-                now - self.advanced_at.max(circuit.opened_at) >= STARVATION_TIMEOUT
+                circuit.measure_starvation(now, self.advanced_at) >= STARVATION_TIMEOUT
                     && circuit.channel.liveness.has_recent_ack(now)
             })
     }
@@ -350,7 +360,7 @@ impl Download {
                 self.close_circuit(context, table, index, None);
             } else if let Err(reason) = circuit.check_timers(context, progress) {
                 self.break_circuit(context, table, index, reason);
-            } else if now - self.advanced_at.max(circuit.opened_at) >= CHUNK_TIMEOUT {
+            } else if circuit.measure_starvation(now, self.advanced_at) >= CHUNK_TIMEOUT {
                 self.break_circuit(context, table, index, BreakReason::Congested);
             }
         }
@@ -407,8 +417,10 @@ impl Download {
         }
         if matches!(reason, BreakReason::SourceBusy | BreakReason::Congested) {
             self.discovery.end_silence(context.now);
+            self.unreported_starvation = Duration::ZERO;
         } else {
             self.grant_recovery_turn(context.now, index);
+            self.carry_starvation(context, index);
         }
         let source = self.close_circuit(context, table, index, Some(reason));
         // Whoever caused the break must not learn the true round trip from the next locator.
@@ -418,6 +430,27 @@ impl Download {
         }
         self.schedule_retry(context, source, reason, is_proven);
         (self.last_break, self.poll_at) = (Some(reason), context.now);
+        self.report_break(context, reason);
+    }
+
+    /// Passes the time for which the circuit at `index` was starved on to its successor, so that a
+    /// break for another reason does not postpone the report of congestion.
+    ///
+    /// A long time is reported at once instead, since it would leave the successor too little.
+    fn carry_starvation(&mut self, context: &mut Context<'_>, index: usize) {
+        let circuit = &self.circuits[index];
+        let Some(heard_at) = circuit.channel.heard_at else { return };
+        let alive_until = context.now.min(heard_at + KEEPALIVE_INTERVAL);
+        let starvation = circuit.measure_starvation(alive_until, self.advanced_at);
+        if starvation < STARVATION_TIMEOUT {
+            self.unreported_starvation = starvation;
+        } else {
+            self.unreported_starvation = Duration::ZERO;
+            self.report_break(context, BreakReason::Congested);
+        }
+    }
+
+    fn report_break(&self, context: &mut Context<'_>, reason: BreakReason) {
         let (hash, role) = (self.hash, Role::Downloader);
         self.owner.report_event(context, Event::CircuitBroken { hash, role, reason });
     }

@@ -141,21 +141,71 @@ fn circuit_that_passes_only_keepalives_shows_as_congested_within_15_s_and_stays_
 }
 
 #[test]
-#[should_panic(expected = "known issue: no chunk and no `congested` break in 30 s")]
-fn known_issue_break_of_a_starved_circuit_restarts_its_timeout() {
+fn break_of_a_starved_circuit_does_not_postpone_the_report_of_congestion() {
+    for starved_s in [4.0, 9.0, 13.0, 18.0, 22.0] {
+        let mut testbed = Testbed::new(1);
+        let key = (Owner::User, start_slow_download(&mut testbed).hash);
+        let get_stall = |testbed: &Testbed| testbed.downloads.get_status(key).unwrap().stall;
+        let get_breaks = |testbed: &Testbed| list_breaks(&testbed.downloader.resources.events);
+        testbed.is_delivered = |cell| cell.kind != Kind::Data;
+        testbed.run_for(starved_s);
+        testbed.refusal = Some(BreakReason::LinkDown);
+        let mut elapsed_s =
+            starved_s + testbed.wait_until(6.0, |testbed| !get_breaks(testbed).is_empty());
+        testbed.refusal = None;
+        elapsed_s += testbed.wait_until(30.0, |testbed| {
+            assert!(get_stall(testbed).is_some(), "the status shows no reason");
+            get_breaks(testbed).contains(&BreakReason::Congested)
+        });
+        assert!(elapsed_s < 30.0, "{elapsed_s} s with a break after {starved_s} s");
+    }
+}
+
+#[test]
+fn route_that_follows_a_starved_circuit_has_time_for_its_first_chunk() {
+    for starved_s in [13.0, 22.0] {
+        let mut testbed = Testbed::new(1);
+        let key = (Owner::User, start_slow_download(&mut testbed).hash);
+        let count_breaks =
+            |testbed: &Testbed| list_breaks(&testbed.downloader.resources.events).len();
+        testbed.is_delivered = |cell| cell.kind != Kind::Data;
+        testbed.run_for(starved_s);
+        testbed.refusal = Some(BreakReason::LinkDown);
+        testbed.wait_until(6.0, |testbed| count_breaks(testbed) > 0);
+        testbed.refusal = None;
+        let break_count = count_breaks(&testbed);
+        testbed.run_for(6.0);
+        testbed.is_delivered = |_| true;
+        testbed
+            .wait_until(8.0, |testbed| testbed.downloads.get_status(key).unwrap().stall.is_none());
+        assert_eq!(count_breaks(&testbed), break_count);
+    }
+}
+
+/// Returns the seconds between the locators of `download_count` downloads in their third hour.
+fn list_locator_intervals(download_count: u16, locator_rate: f64) -> Vec<f64> {
     let mut testbed = Testbed::new(1);
-    start_slow_download(&mut testbed);
-    testbed.is_delivered = |cell| cell.kind != Kind::Data;
-    testbed.run_for(18.0);
-    testbed.refusal = Some(BreakReason::LinkDown);
-    testbed
-        .wait_until(6.0, |testbed| !list_breaks(&testbed.downloader.resources.events).is_empty());
-    testbed.refusal = None;
-    testbed.run_for(12.0);
-    assert!(
-        list_breaks(&testbed.downloader.resources.events).contains(&BreakReason::Congested),
-        "known issue: no chunk and no `congested` break in 30 s"
-    );
+    testbed.downloader.locator_rate = locator_rate;
+    (0..download_count).for_each(|index| testbed.start_download(create_hash(index)));
+    testbed.run_for(7200.0);
+    testbed.locators.drain(..testbed.locators.len() - 1);
+    testbed.run_for(3600.0);
+    let times = testbed.locators.iter().map(|&(sent_at, _)| sent_at);
+    times.clone().zip(times.skip(1)).map(|(left, right)| (right - left).as_secs_f64()).collect()
+}
+
+#[test]
+fn download_that_has_waited_for_hours_searches_every_3_minutes_at_the_peak() {
+    let intervals = list_locator_intervals(1, 160.0);
+    assert!(intervals.len() > 18 && intervals.iter().all(|&s| s < 190.0), "{intervals:?}");
+}
+
+#[test]
+fn waiting_downloads_share_their_locators_and_yield_to_an_overload() {
+    let shared_count = list_locator_intervals(10, 160.0).len();
+    assert!((20..=45).contains(&shared_count), "{shared_count} locators an hour");
+    let overloaded_count = list_locator_intervals(1, 320.0).len();
+    assert!(overloaded_count <= 4, "{overloaded_count} locators an hour");
 }
 
 #[test]
