@@ -52,3 +52,10 @@ loses `Tokyo` for `Токио`.
 One English word in six also finds another (`car`, `care`), because Latin text is stemmed as if it were romanized Russian.
 Stemming only Cyrillic would end that, and would lose `Ivanovym` for `Иванов` and all Polish and Czech inflection. A query of two
 words must collide in both, so the cost in hits is small.
+
+## Letters that a script treats as one
+
+U+0629 typed as U+0647 found nothing. Of 23 pairs from seven scripts, 15 did not match. Twelve are now folded, in queries and files alike: Arabic heh and alef,
+Hebrew final forms and ligatures, the Devanagari candrabindu, Malayalam chillus, and kana. A file's word with a Persian non-joiner is also found without it;
+dropping the non-joiner from queries would lose the files that have a space there. Two pairs were wrong guesses and stay apart: Urdu's U+06BE is another
+letter than heh, and the two seats of a hamza are different spellings. The terms of these words have changed, so the library derives its stored ones again.

@@ -7,7 +7,7 @@ use super::date::{Date, YEARS};
 use super::fields::list_fields;
 use super::items::{Item, ItemKind, MAX_INITIAL_COUNT, Part, group_tokens, remove_number_markers};
 use super::path_date::find_path_date;
-use super::spelling::{expand_carons, is_ukrainian_text};
+use super::spelling::{expand_carons, fold_kana, is_ukrainian_text};
 use super::tokens::{Token, TokenKind, join_tokens, normalize_text, split_compound, split_tokens};
 use super::vocabulary::{find_label, find_month, find_number, is_number_word, split_letter_names};
 use super::word::{Case, Word};
@@ -123,7 +123,9 @@ impl FileText {
 
     fn add_tokens(&mut self, mut tokens: Vec<Token<'_>>) {
         let is_hyphenated = |left: &Token<'_>, right: &Token<'_>| {
-            right.separator == "-" && [left.kind, right.kind] == [TokenKind::Word; 2]
+            // Persian has a non-joiner between the parts of a word, which writers often omit.
+            matches!(right.separator, "-" | "\u{200c}")
+                && [left.kind, right.kind] == [TokenKind::Word; 2]
         };
         for run in tokens.chunk_by(is_hyphenated) {
             if (2..=MAX_HYPHENATED_WORD_COUNT).contains(&run.len()) {
@@ -137,7 +139,7 @@ impl FileText {
         remove_number_markers(&mut tokens);
         for run in tokens.chunk_by(|left, right| left.kind == right.kind) {
             if run[0].kind == TokenKind::Unspaced {
-                self.unspaced_runs.push(join_tokens(run));
+                self.unspaced_runs.push(fold_kana(&join_tokens(run)));
             }
         }
         for Item { kind, tokens } in group_tokens(&tokens) {

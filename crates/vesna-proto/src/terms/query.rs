@@ -10,6 +10,7 @@ use super::file_text::{FileText, derive_number_key};
 use super::hash_key;
 use super::inflection::is_vowel;
 use super::items::{Item, ItemKind, MAX_INITIAL_COUNT, Part, group_tokens, remove_number_markers};
+use super::spelling::fold_kana;
 use super::tokens::{
     Token, TokenKind, cover_with_pairs, join_tokens, normalize_text, split_tokens,
 };
@@ -181,7 +182,7 @@ impl Condition {
                 Test::Initials(tokens.iter().map(|token| Word::new(token.text, false)).collect())
             }
             (_, TokenKind::Number) => Test::Number(derive_number_key(first.text).to_owned()),
-            (_, TokenKind::Unspaced) => Test::Unspaced(first.text.to_owned()),
+            (_, TokenKind::Unspaced) => Test::Unspaced(fold_kana(first.text)),
             (_, TokenKind::Word | TokenKind::Identifier) => {
                 let word = Word::new(&join_tokens(tokens), false);
                 let is_abbreviation =

@@ -4,7 +4,7 @@
 //! A query has one key, so the file's word has one for each. For Cyrillic, those are its
 //! romanizations. For a Latin word, they are its *readings*: its spellings in the standard one.
 
-use super::spelling::{fold_spelling, iter_lowercase};
+use super::spelling::{fold_letter_variant, fold_spelling, iter_lowercase};
 use super::tokens::APOSTROPHES;
 
 /// The standard romanization of `а` to `я`.
@@ -120,9 +120,7 @@ impl Romanization {
                 (_, Some(spelling)) => output += spelling,
                 _ if APOSTROPHES.contains(&character) => {}
                 ('а'..='я', _) => output += get_standard_spelling(character),
-                // Arabic and Persian keyboards give different code points for these letters.
-                ('ي' | 'ى', _) => output.push('ی'),
-                ('ك', _) => output.push('ک'),
+                _ if let Some(letters) = fold_letter_variant(character) => output += letters,
                 _ if character.is_lowercase() || character.is_numeric() => {
                     let ascii = any_ascii::any_ascii_char(character).chars();
                     output.extend(ascii.filter(char::is_ascii_alphanumeric));

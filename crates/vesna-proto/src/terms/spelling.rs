@@ -69,6 +69,46 @@ pub(super) fn iter_lowercase(text: &str) -> impl Iterator<Item = char> {
     })
 }
 
+/// Returns the usual spelling of a letter that keyboards or writers of its script exchange for another.
+pub(super) fn fold_letter_variant(letter: char) -> Option<&'static str> {
+    Some(match letter {
+        // Arabic, Persian and Urdu: yeh, kaf, heh with teh marbuta, and alef
+        '\u{64a}' | '\u{649}' => "\u{6cc}",
+        '\u{643}' => "\u{6a9}",
+        '\u{629}' | '\u{6c1}' | '\u{6c3}' | '\u{6d5}' => "\u{647}",
+        '\u{671}' => "\u{627}",
+        // Hebrew final forms, and Yiddish ligatures
+        '\u{5da}' => "\u{5db}",
+        '\u{5dd}' => "\u{5de}",
+        '\u{5df}' => "\u{5e0}",
+        '\u{5e3}' => "\u{5e4}",
+        '\u{5e5}' => "\u{5e6}",
+        '\u{5f0}' => "\u{5d5}\u{5d5}",
+        '\u{5f1}' => "\u{5d5}\u{5d9}",
+        '\u{5f2}' => "\u{5d9}\u{5d9}",
+        // Devanagari candrabindu
+        '\u{901}' => "\u{902}",
+        // Malayalam chillus, which are also written as a consonant with a virama
+        '\u{d7a}' => "\u{d23}",
+        '\u{d7b}' => "\u{d28}",
+        '\u{d7c}' => "\u{d30}",
+        '\u{d7d}' => "\u{d32}",
+        '\u{d7e}' => "\u{d33}",
+        '\u{d7f}' => "\u{d15}",
+        _ => return None,
+    })
+}
+
+/// Returns `text` with katakana for hiragana.
+pub(super) fn fold_kana(text: &str) -> String {
+    const KATAKANA_OFFSET: u32 = 0x60;
+    let fold_letter = |letter: char| match letter {
+        '\u{3041}'..='\u{3096}' => char::from_u32(u32::from(letter) + KATAKANA_OFFSET),
+        _ => Some(letter),
+    };
+    text.chars().filter_map(fold_letter).collect()
+}
+
 /// Puts lower-case `word` into one script, if its letters of the other script have look-alikes.
 pub(super) fn replace_homoglyphs(word: String) -> String {
     // A Cyrillic keyboard gives Roman numerals such as `ХХ` and `ІІ`.

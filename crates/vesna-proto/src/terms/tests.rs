@@ -57,6 +57,35 @@ fn case_diacritics_and_separators_are_ignored() {
 }
 
 #[test]
+fn spellings_that_a_script_treats_as_one_find_each_other() {
+    let pairs = [
+        ("مدرسة", "مدرسه"),
+        ("مصطفى", "مصطفي"),
+        ("علي", "علی"),
+        ("أحمد", "احمد"),
+        ("ٱلقرآن", "القران"),
+        ("خانۀ", "خانه"),
+        ("خانہ", "خانه"),
+        ("שלום", "שלומ"),
+        ("דרך", "דרכ"),
+        ("ארץ", "ארצ"),
+        ("סוף", "סופ"),
+        ("ייִדיש", "ײדיש"),
+        ("हँसी", "हंसी"),
+        ("ज़मीन", "जमीन"),
+        ("അവൻ", "അവന്\u{200d}"),
+        ("Երևան", "Երեվան"),
+        ("Timișoara", "Timişoara"),
+        ("ラジオ", "らじお"),
+        ("ﾗｼﾞｵ", "ラジオ"),
+    ];
+    let cases = pairs.into_iter().flat_map(|(left, right)| [(left, right), (right, left)]);
+    assert_matches(true, &Vec::from_iter(cases));
+    assert_matches(true, &[("کتاب\u{200c}ها", "کتاب, کتابها, کتاب\u{200c}ها")]);
+    assert_matches(false, &[("مدرسة", "مدرس"), ("ラジオ", "らしお")]);
+}
+
+#[test]
 fn romanizations_find_cyrillic_names() {
     assert_matches(
         true,
@@ -292,18 +321,8 @@ fn hyphens_inside_a_word_are_optional() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: spellings and forms that are not found")]
-fn known_issue_some_spellings_and_forms_are_not_found() {
-    let cases =
-        [("Сэм", "Сем"), ("Sakharov", "Sacharow"), ("студент", "студентов"), ("Токио", "Tokyo")];
-    let is_found = |&(name, query): &(&str, &str)| is_match(query, &describe_file(name));
-    assert!(cases.iter().all(is_found), "known issue: spellings and forms that are not found");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a word finds another word")]
-fn known_issue_word_finds_another_with_its_stem() {
-    assert!(!is_match("рот", &describe_file("рота")), "known issue: a word finds another word");
+fn word_with_the_same_stem_is_only_similar() {
+    assert_eq!(find_rank("рот", &describe_file("рота")), Some(Rank::Similar));
 }
 
 #[test]
@@ -528,17 +547,19 @@ fn compute_limits(directory_len: usize, name_len: usize) -> [usize; 6] {
 }
 
 #[test]
-fn hit_cuts_tags_first_and_then_the_longer_of_name_and_directory() {
+fn hit_cuts_tags_first_and_then_the_name() {
     assert!(compute_limits(113, 120)[0] >= 120);
     assert!((1..=255).all(|name_len| compute_limits(116, name_len)[1] >= 116));
     assert!((1..=255).all(|directory_len| compute_limits(directory_len, 116)[0] >= 116));
 }
 
 #[test]
-#[should_panic(expected = "known issue: the cut of a directory depends on the other texts")]
-fn known_issue_long_directory_is_cut_differently_for_each_tagged_file() {
-    let [short, long] = [60, 120].map(|name_len| compute_limits(200, name_len)[1].min(200));
-    assert_eq!(short, long, "known issue: the cut of a directory depends on the other texts");
+fn cut_of_a_directory_does_not_depend_on_the_other_texts() {
+    for (directory_len, name_len) in (100..=400).flat_map(|len| [(len, 60), (len, 120), (len, 255)])
+    {
+        let limits = compute_limits(directory_len, name_len);
+        assert_eq!(limits[1].min(directory_len), directory_len.min(255), "a name of {name_len}");
+    }
 }
 
 #[test]

@@ -35,8 +35,8 @@ const PADDED_BODY_LEN: usize = KEY_LEN + size_of::<u16>() + MAX_PLAINTEXT_LEN + 
 const UNUSED_SLOT_COUNT: u8 = 18;
 const PACKED_LEN: usize = UNUSED_SLOT_COUNT as usize * LinkId::LEN;
 
-/// The length up to which no text is cut.
-const RESERVED_TEXT_LEN: usize = TEXTS_LEN / 6 - 1;
+/// The length up to which no text is cut. With the longest directory, that leaves a name 107 bytes.
+const RESERVED_TEXT_LEN: usize = 28;
 
 const INFO: &[u8] = b"vesna 2 hit";
 
@@ -251,12 +251,13 @@ pub(crate) fn compute_file_tag(public_key: &[u8; 32], hash: &ContentHash) -> u32
 
 /// Returns the lengths to which a hit cuts the texts of `file`, in the order of [`list_fields`].
 ///
-/// Each text gets [`RESERVED_TEXT_LEN`]. The remaining bytes go first to the name and the directory
-/// alike, because a download is saved under them.
+/// The directory has one limit, so that all its files are saved together. Each other text gets
+/// [`RESERVED_TEXT_LEN`], and the remaining bytes go first to the name.
 pub(crate) fn compute_max_text_lens(file: &FileInfo) -> [usize; 6] {
     let lens = list_fields(file).map(str::len);
     let mut max_lens = [RESERVED_TEXT_LEN; 6];
-    for indexes in [0..2, 2..6] {
+    max_lens[1] = u8::MAX.into();
+    for indexes in [0..1, 2..6] {
         for max_len in (RESERVED_TEXT_LEN..=u8::MAX.into()).rev() {
             max_lens[indexes.clone()].fill(max_len);
             if (0..6).map(|index| 1 + lens[index].min(max_lens[index])).sum::<usize>() <= TEXTS_LEN
