@@ -16,6 +16,7 @@ mod error;
 mod event;
 mod jobs;
 mod library;
+mod link_text;
 mod lru;
 mod mirror;
 mod panic;
@@ -54,6 +55,7 @@ pub use library::{
     RECORDING_EXTENSIONS, SavedDownload, Share, ShareOptions, ShareRemoval, Totals, UnsketchedFile,
     provision_shares,
 };
+pub use link_text::{decode_link_text, encode_link_text};
 pub use mirror::{MIRROR_PURGES, has_mirror, read_mirror_purges};
 pub use panic::install_panic_hook;
 pub use store::Store;

@@ -2,17 +2,15 @@
 
 use std::fmt;
 
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{PublisherKey, check_title, normalize_title};
-
-/// No punctuation is left in a link, so that a sentence's cannot be mistaken for part of it.
-const ENCODED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-');
+use crate::{decode_link_text, encode_link_text};
 
 /// Names the newest edition that a key has signed under a title.
 ///
-/// Displayed and serialized as `vesna:KEY/TITLE`, with the title percent-encoded.
+/// Displayed and serialized as `vesna:KEY:TITLE/CHECKSUM`, with the title percent-encoded.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct StableLink {
     /// The key that signs the editions, or that redirects to the one that does.
@@ -31,6 +29,23 @@ impl StableLink {
     pub fn decode(key: PublisherKey, title: &str) -> Option<Self> {
         let title = percent_decode_str(title).decode_utf8().ok()?;
         check_title(&title).is_ok().then(|| Self::new(key, &title))
+    }
+
+    /// Reads the `:TITLE/CHECKSUM` that follows `key` and starts `text`, and returns the rest too.
+    pub fn read_checked(key: PublisherKey, text: &str) -> Option<(Self, &str)> {
+        let (title, rest) = decode_link_text(&key.0, text)?;
+        check_title(&title).is_ok().then(|| (Self::new(key, &title), rest))
+    }
+
+    /// Reads a link that this or an earlier release has stored.
+    fn from_stored(text: &str) -> Option<Self> {
+        let text = text.strip_prefix("vesna:")?;
+        let (key, rest) = text.split_at(text.find([':', '/'])?);
+        let key = PublisherKey::from_stored(key)?;
+        match rest.strip_prefix('/') {
+            Some(title) => Self::decode(key, title),
+            None => Self::read_checked(key, rest).map(|(link, _)| link),
+        }
     }
 
     /// Returns the search text that finds the editions which `self.key` itself has signed.
@@ -62,20 +77,7 @@ fn derive_search_text(context: &str, subject: &[u8]) -> String {
 
 impl fmt::Display for StableLink {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut title = utf8_percent_encode(&self.title, ENCODED_CHARACTERS).to_string();
-        // After a line break, the `Free` of `RadioFree` would look like the start of a sentence.
-        let start = self.title.trim_end_matches(|last: char| {
-            last.is_ascii_lowercase() || last.is_ascii_digit() || last == '-'
-        });
-        let suffix = &self.title[start.len()..];
-        if let [.., previous, capital @ b'A'..=b'Z'] = *start.as_bytes()
-            && (previous.is_ascii_alphanumeric() || previous == b'-')
-            && suffix.contains(|letter: char| letter.is_ascii_lowercase())
-        {
-            let index = title.len() - suffix.len() - 1;
-            title.replace_range(index..=index, &format!("%{capital:02X}"));
-        }
-        write!(formatter, "vesna:{}/{title}", self.key)
+        write!(formatter, "vesna:{}{}", self.key, encode_link_text(&self.key.0, &self.title))
     }
 }
 
@@ -87,10 +89,7 @@ impl Serialize for StableLink {
 
 impl<'de> Deserialize<'de> for StableLink {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        (String::deserialize(deserializer)?.split_once('/'))
-            .and_then(|(key, title)| {
-                Self::decode(PublisherKey::from_stored(key.strip_prefix("vesna:")?)?, title)
-            })
-            .ok_or_else(|| serde::de::Error::custom("expected a link of the form vesna:KEY/TITLE"))
+        Self::from_stored(&String::deserialize(deserializer)?)
+            .ok_or_else(|| serde::de::Error::custom("expected a stable link"))
     }
 }

@@ -9,7 +9,7 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::{ContentLink, Link, NextEpisode, SearchOptions, StableLink};
+use vesna_node::{ContentHash, ContentLink, Link, NextEpisode, SearchOptions, StableLink};
 
 use super::content::find_media_type;
 use super::error::ApiError;
@@ -44,6 +44,21 @@ pub struct LinkList {
     pub stable_links: Vec<StableLink>,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct LinkedFile {
+    hash: ContentHash,
+    #[serde(default)]
+    directory: String,
+    #[serde(default)]
+    name: String,
+}
+
+#[derive(Serialize)]
+struct FormattedLink {
+    link: String,
+}
+
 /// Holds some thousands of links.
 const MAX_PASTED_BODY_LEN: usize = 1 << 20;
 
@@ -51,6 +66,7 @@ pub(super) fn build_router() -> AppRouter {
     Router::new()
         .route("/api/search", post(start_search))
         .route("/api/links", post(find_links).layer(DefaultBodyLimit::max(MAX_PASTED_BODY_LEN)))
+        .route("/api/links/format", post(format_link))
         .route("/api/downloads/{id}/next", get(find_next_episode))
 }
 
@@ -71,6 +87,11 @@ async fn find_links(Input(pasted): Input<PastedText>) -> JsonResult<LinkList> {
         }
     }
     Ok(Json(list))
+}
+
+async fn format_link(Input(file): Input<LinkedFile>) -> Json<FormattedLink> {
+    let link = ContentLink::from_path(file.hash, &file.directory, &file.name).to_string();
+    Json(FormattedLink { link })
 }
 
 async fn start_search(app: App, Input(search): Input<SearchRequest>) -> Result<Response, ApiError> {

@@ -71,7 +71,8 @@ fn title_in_another_unicode_form_has_the_same_link() {
     publish_directory(colleague, "Вечерний эфир", "2.mp3");
     assert_eq!(show_files(listener, &get_stable_link(&edition)), ["2.mp3"]);
 
-    let typed_link = format!("vesna:{}/Вечерний эфир", edition["publisher_key"].as_str().unwrap());
+    let typed_link =
+        format!("vesna:{}/Вечерний%20эфир", edition["publisher_key"].as_str().unwrap());
     listener.expect_success(&["get", &typed_link]);
     assert_eq!(listener.read_file("data/downloads/Вечерний эфир/2.mp3"), b"2.mp3");
 }

@@ -1,4 +1,4 @@
-// `vesna:` links, which name a recording or a publisher's newest edition. Only the node parses them.
+// `vesna:` links, which name a recording or a publisher's newest edition. Only the node knows their syntax.
 
 import { sendRequest } from "./api.js";
 
@@ -12,9 +12,11 @@ export function findLinks(text) {
 }
 
 /**
- * @param {string} hash
- * @param {string | null} name
+ * Resolves to the link of a file, whose name includes its directories.
+ * @param {{ hash: string, name: string | null, directory?: string }} file
+ * @returns {Promise<string>}
  */
-export function formatLink(hash, name) {
-  return name ? `vesna:${hash}?${new URLSearchParams({ name })}` : `vesna:${hash}`;
+export async function formatLink({ hash, name, directory = "" }) {
+  const body = { hash, directory, name: name ?? "" };
+  return (await sendRequest("POST", "/api/links/format", body)).link;
 }

@@ -62,22 +62,7 @@ export function setButtonLabel(button, label, icon) {
 
 /** @param {Partial<HTMLInputElement>} properties */
 export function createInput(properties = {}) {
-  return createElement("input", { ...PRIVATE_INPUT, onpaste: keepLineBreaks, ...properties });
-}
-
-/**
- * Pastes a message with a stable link so that the node sees where its lines end. An input turns
- * line feeds into spaces, but keeps line separators.
- * @param {ClipboardEvent} event
- */
-function keepLineBreaks(event) {
-  const input = /** @type {HTMLInputElement} */ (event.target);
-  const text = event.clipboardData?.getData("text/plain").trim() ?? "";
-  if (!/vesna:\/*vesna-key-[^]*\n/i.test(text) || !["text", "search"].includes(input.type)) return;
-  event.preventDefault();
-  const [start, end] = [input.selectionStart ?? 0, input.selectionEnd ?? 0];
-  input.setRangeText(text.replace(/\r?\n/g, "\u2028"), start, end, "end");
-  input.dispatchEvent(new Event("input", { bubbles: true }));
+  return createElement("input", { ...PRIVATE_INPUT, ...properties });
 }
 
 /**

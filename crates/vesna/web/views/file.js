@@ -9,7 +9,7 @@ import { downloads } from "../lib/resources.js";
 import { createIconButton, showToast } from "../lib/widgets.js";
 
 /** @import { FileInfo } from "../lib/api.js" */
-/** @typedef {{ hash: string, name: string | null, id?: number }} FileReference */
+/** @typedef {{ hash: string, name: string | null, directory?: string, id?: number }} FileReference */
 /** @typedef {{ first: number, last: number }} Gap */
 
 /** In a link, it tells a collection from a file. */
@@ -56,10 +56,9 @@ export async function copyLink(link) {
 
 /** @param {() => FileReference} getFile */
 export function createCopyLinkButton(getFile) {
-  return createIconButton("file.copyLink", "link", () => {
-    const { hash, name } = getFile();
-    return copyLink(formatLink(hash, name));
-  });
+  return createIconButton("file.copyLink", "link", async () =>
+    copyLink(await formatLink(getFile())),
+  );
 }
 
 /**

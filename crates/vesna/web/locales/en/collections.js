@@ -106,7 +106,7 @@ export const COLLECTIONS = {
     "No entry friend is online, or your monthly traffic limit is used up, so the link cannot be opened.",
   "error.unexpected_catalog": "This is the link of a catalog. It is meant for a mirror.",
   "error.damaged_stable_link":
-    "The link is incomplete or mistyped. Copy it again, without the next line.",
+    "The link is incomplete or mistyped. Copy all of it again, on one line.",
   "error.unexpected_stable_link": "This is a permanent link. The link of one file is needed here.",
   "error.no_stable_link": "This is not a permanent link. Only a signed collection has one.",
 };
