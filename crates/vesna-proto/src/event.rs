@@ -68,7 +68,7 @@ pub enum Event {
     KeySaveFailed(std::io::ErrorKind),
 }
 
-/// Whether a search has found all that matches.
+/// What the holders that answered a search have said. It cannot know who did not answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SearchState {

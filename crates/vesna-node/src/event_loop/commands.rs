@@ -112,10 +112,12 @@ impl EventLoop {
         let to_bits_per_s = |limit: Option<u64>| {
             limit.filter(|&kbit| kbit > 0).map(|kbit| kbit.saturating_mul(1000))
         };
+        let download_bits_per_s = to_bits_per_s(config.download_limit_kbit);
         context.links.set_rate_limits(RateLimits {
             upload_bits_per_s: to_bits_per_s(config.upload_limit_kbit),
-            download_bits_per_s: to_bits_per_s(config.download_limit_kbit),
+            download_bits_per_s,
         });
+        context.protocol.set_download_limit(context.time, download_bits_per_s);
         context.protocol.storage_mut().set_share_downloads(config.share_downloads);
         context.protocol.storage_mut().set_download_directory(&config.download_directory);
         self.reachability.set_port_mapping_enabled(config.port_mapping);

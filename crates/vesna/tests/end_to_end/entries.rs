@@ -121,3 +121,18 @@ fn known_issue_wrong_clock_finds_nothing_through_a_leaf_entry() {
     let results = searcher.query_json(&["search", "interview"]);
     assert!(!results.is_empty(), "known issue: a wrong clock finds nothing through a leaf entry");
 }
+
+#[test]
+fn entry_with_a_download_limit_gives_way_to_one_without() {
+    let [mut limited, node, mut other] = start_line();
+    other.stop_process();
+    limited.stop_process();
+    let config = String::from_utf8(limited.read_file("data/config.toml")).unwrap();
+    let config = config.replace("download_limit_kbit = 0", "download_limit_kbit = 500");
+    limited.write_file("data/config.toml", config.as_bytes());
+    limited.run(&[]);
+    wait_until(|| node.query_json(&["status"])[0]["active_entry"] == "previous");
+    wait_until(|| node.query_json(&["friend", "list"])[1]["uplink_kbit"] == 500);
+    other.run(&[]);
+    wait_until(|| node.query_json(&["status"])[0]["active_entry"] == "next");
+}

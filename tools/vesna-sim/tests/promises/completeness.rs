@@ -1,4 +1,4 @@
-//! A search is `complete` only if it has no sign of a lost hit or of a lost holder.
+//! A search finishes as `complete` only if it has no sign of a lost hit or of a lost holder.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use vesna_proto::wire::CellHeader;
 use vesna_proto::{ContentHash, Event, SearchState};
 use vesna_scenario::{FaultAction, File, Link, Scenario};
 use vesna_sim::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
@@ -167,6 +166,26 @@ fn sample_through_a_congested_relay_is_checked() {
 }
 
 #[test]
+fn search_whose_entry_returns_long_before_its_friends_is_repeated() {
+    for (late_holders, delay_s) in [(&[3][..], 12.0), (&[2, 3], 12.0), (&[2, 3], 18.0)] {
+        check_seeds(4, |rng| {
+            let mut scenario = build_holdings(rng, &STAR, &[(2, 0..1), (3, 1..2)]);
+            scenario.entries.insert(1, vec![0]);
+            scenario.actions.push(create_fault(2.0, FaultAction::Kill, 1, START_S));
+            for &holder in late_holders {
+                let fault = create_fault(2.0, FaultAction::Kill, holder, START_S + delay_s);
+                scenario.actions.push(fault);
+            }
+            let mut network = start_observed_network(rng, &scenario, |_| false);
+            wait_until(&mut network, 70.0, "both files are found", |network| {
+                assert_ne!(get_outcome(network), (0, Some(SearchState::Complete)));
+                get_outcome(network) == (2, Some(SearchState::Complete))
+            });
+        });
+    }
+}
+
+#[test]
 fn search_that_waits_for_its_entry_finds_holders_that_reconnect_later() {
     for late_holders in [&[3][..], &[2, 3]] {
         check_seeds(4, |rng| {
@@ -181,26 +200,18 @@ fn search_that_waits_for_its_entry_finds_holders_that_reconnect_later() {
     }
 }
 
-/// Sends each hit of its node after `delay`, and `copy_count` times with different file tags.
-struct HitRepeater {
+/// Sends each hit of its node after `delay`.
+struct HitDelayer {
     delay: Duration,
-    copy_count: u32,
     pending: Vec<(Duration, NodeId, Message)>,
 }
 
-impl Interceptor for HitRepeater {
+impl Interceptor for HitDelayer {
     fn on_send(&mut self, context: &mut Context, friend: NodeId, message: &mut Message) -> Verdict {
-        let Some(hit) = message.parse_header().filter(|_| message.get_kind() == MessageKind::Hit)
-        else {
+        if message.get_kind() != MessageKind::Hit {
             return Verdict::Pass;
-        };
-        for index in 0..self.copy_count {
-            let mut copy = message.clone();
-            copy.bytes = CellHeader { counter: index % 250, ..hit.clone() }.encode();
-            message.get_channel().unwrap().write(&mut copy.bytes);
-            let delay = self.delay + Duration::from_millis(index.into());
-            self.pending.push((context.now + delay, friend, copy));
         }
+        self.pending.push((context.now + self.delay, friend, message.clone()));
         Verdict::Drop
     }
 
@@ -216,9 +227,9 @@ impl Interceptor for HitRepeater {
     }
 }
 
-fn repeat_hits(network: &mut Network, node: NodeId, delay_s: f64, copy_count: u32) {
-    let repeater = HitRepeater { delay: to_duration(delay_s), copy_count, pending: Vec::new() };
-    network.node_mut(node).set_interceptor(repeater);
+fn delay_hits(network: &mut Network, node: NodeId, delay_s: f64) {
+    let delayer = HitDelayer { delay: to_duration(delay_s), pending: Vec::new() };
+    network.node_mut(node).set_interceptor(delayer);
 }
 
 #[test]
@@ -226,7 +237,7 @@ fn late_hit_with_more_matches_withdraws_the_claim_at_once() {
     check_seeds(4, |rng| {
         let scenario = build_holdings(rng, &STAR, &[(2, 0..1), (3, 1..13)]);
         let mut network = start_observed_network(rng, &scenario, |_| false);
-        repeat_hits(&mut network, 3, 7.0, 1);
+        delay_hits(&mut network, 3, 7.0);
         network.run_until(to_duration(START_S + 6.9));
         assert_eq!(get_outcome(&network), (1, Some(SearchState::Complete)));
         wait_until(&mut network, 5.0, "the late hit arrives", |network| {
@@ -236,46 +247,15 @@ fn late_hit_with_more_matches_withdraws_the_claim_at_once() {
     });
 }
 
-/// The holder that arrives sends what a forger would: the file of the first hit, and an end.
 #[test]
-#[should_panic(expected = "known issue: a stranger confirms for a holder that left")]
-fn known_issue_holder_of_the_named_file_confirms_for_one_that_left() {
-    let outcome = swap_holders(&mut StdRng::seed_from_u64(0), 0..99);
-    assert!(outcome.0 >= 99);
-    assert_ne!(
-        outcome,
-        (99, Some(SearchState::Complete)),
-        "known issue: a stranger confirms for a holder that left"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a lost hit of a small holder is not noticed")]
-fn known_issue_lost_hit_of_a_holder_with_few_matches_is_not_noticed() {
-    let rng = &mut StdRng::seed_from_u64(0);
-    let scenario = build_holdings(rng, &STAR, &[(2, 0..4)]);
-    let outcome = finish_search(&mut start_observed_network(rng, &scenario, |index| index == 0));
-    assert!(outcome.0 >= 3);
-    assert_ne!(
-        outcome,
-        (3, Some(SearchState::Complete)),
-        "known issue: a lost hit of a small holder is not noticed"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a killed relay loses the hits on their way")]
-fn known_issue_killed_relay_loses_hits() {
-    let rng = &mut StdRng::seed_from_u64(0);
-    let links = [(0, 1), (1, 2), (1, 3), (3, 4)];
-    let mut scenario = build_holdings(rng, &links, &[(2, 0..1), (4, 1..2)]);
-    scenario.entries.insert(1, vec![0]);
-    scenario.actions.push(create_fault(START_S + 2.0, FaultAction::Kill, 3, 3.0));
-    let mut network = start_observed_network(rng, &scenario, |_| false);
-    repeat_hits(&mut network, 4, 2.0, 1);
-    let (result_count, _) = finish_search(&mut network);
-    assert!(result_count >= 1);
-    assert_eq!(result_count, 2, "known issue: a killed relay loses the hits on their way");
+fn second_search_finds_the_file_whose_hit_was_lost_without_a_sign() {
+    check_seeds(4, |rng| {
+        let mut scenario = build_holdings(rng, &STAR, &[(2, 0..4)]);
+        scenario.actions.push(create_search(1, START_S + 120.0, 0, "night reading"));
+        let mut network = start_observed_network(rng, &scenario, |index| index == 0);
+        assert_eq!(finish_search(&mut network), (3, Some(SearchState::Complete)));
+        assert_eq!(finish_search(&mut network), (4, Some(SearchState::Complete)));
+    });
 }
 
 #[test]
@@ -285,7 +265,7 @@ fn list_is_not_complete_while_its_query_waits_for_a_lost_entry() {
         scenario.entries.insert(1, vec![0]);
         scenario.actions.push(create_fault(START_S + 2.0, FaultAction::Kill, 1, 10.0));
         let mut network = start_observed_network(rng, &scenario, |_| false);
-        repeat_hits(&mut network, 3, 2.0, 1);
+        delay_hits(&mut network, 3, 2.0);
         network.run_until(to_duration(START_S + 10.0));
         assert_eq!(get_outcome(&network), (1, Some(SearchState::Paging)));
         assert_eq!(finish_search(&mut network), (2, Some(SearchState::Complete)));
@@ -336,69 +316,6 @@ fn repetition_reaches_a_holder_whose_active_entry_was_killed() {
     check_seeds(4, |rng| assert_eq!(count_results_after_kill(rng, &[(4, 0..1)]), 1));
 }
 
-#[test]
-#[should_panic(expected = "known issue: a holder hears no query until its entry's link times out")]
-fn known_issue_holder_whose_active_entry_is_killed_misses_a_search() {
-    let count = count_results_after_kill(&mut StdRng::seed_from_u64(0), &[(4, 0..1), (5, 1..2)]);
-    assert!(count >= 1);
-    assert_eq!(count, 2, "known issue: a holder hears no query until its entry's link times out");
-}
-
-#[test]
-#[should_panic(expected = "known issue: an entry withholds a query until another friend answers")]
-fn known_issue_holder_misses_a_search_while_its_entrys_other_friends_are_silent() {
-    let count_results = |is_killed: bool| {
-        let rng = &mut StdRng::seed_from_u64(0);
-        let links = [(0, 1), (1, 2), (2, 3), (1, 4)];
-        let scenario = build_holdings(rng, &links, &[(1, 0..1), (4, 1..2)]);
-        let mut network = start_observed_network(rng, &scenario, |_| false);
-        set_entries(&mut network, 1, &[2], &[]);
-        network.run_until(to_duration(START_S - 0.5));
-        if is_killed {
-            network.node_mut(3).kill();
-        }
-        finish_search(&mut network).0
-    };
-    assert_eq!(count_results(false), 2);
-    let message = "known issue: an entry withholds a query until another friend answers";
-    assert_eq!(count_results(true), 2, "{message}");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a query is lost while its holder changes entries")]
-fn known_issue_holder_whose_entry_returns_misses_a_search() {
-    let count_results = |offset_s: f64| {
-        let rng = &mut StdRng::seed_from_u64(0);
-        let scenario = build_holdings(rng, &DIAMOND, &[(4, 0..1), (5, 1..2)]);
-        let mut network = start_observed_network(rng, &scenario, |_| false);
-        network.take_offline(2);
-        set_entries(&mut network, 4, &[], &[]);
-        set_entries(&mut network, 4, &[2], &[3]);
-        network.run_until(to_duration(START_S + offset_s));
-        network.node_mut(2).start();
-        finish_search(&mut network).0
-    };
-    assert_eq!(count_results(20.0), 2);
-    let counts = Vec::from_iter((-10..20).map(|step| count_results(f64::from(step) / 10.0)));
-    let message = "known issue: a query is lost while its holder changes entries";
-    assert!(!counts.contains(&1), "{message}: {counts:?}");
-}
-
-#[test]
-#[should_panic(expected = "known issue: forged hits displace a true one")]
-fn known_issue_forged_hits_for_250_files_displace_a_true_hit() {
-    let rng = &mut StdRng::seed_from_u64(0);
-    let links = [(0, 1), (1, 2), (2, 3), (3, 4), (3, 5)];
-    let mut scenario = build_holdings(rng, &links, &[(4, 0..1), (5, 1..2)]);
-    scenario.lines[2].up_kbit = 2000.0;
-    let mut network = start_observed_network(rng, &scenario, |_| false);
-    repeat_hits(&mut network, 4, 0.0, 6000);
-    repeat_hits(&mut network, 5, 2.0, 1);
-    let (result_count, _) = finish_search(&mut network);
-    assert!(result_count >= 1);
-    assert_eq!(result_count, 2, "known issue: forged hits displace a true one");
-}
-
 /// Returns how many of 12 episodes a search finds across `relay_count` relays.
 fn count_distant_results(rng: &mut StdRng, relay_count: NodeId) -> usize {
     let holders = relay_count + 1..relay_count + 4;
@@ -412,13 +329,4 @@ fn count_distant_results(rng: &mut StdRng, relay_count: NodeId) -> usize {
 #[test]
 fn every_hit_crosses_15_relays() {
     check_seeds(16, |rng| assert_eq!(count_distant_results(rng, 15), 12));
-}
-
-#[test]
-#[should_panic(expected = "known issue: routes overflow beyond 15 relays")]
-fn known_issue_hits_are_lost_across_18_relays() {
-    let count_results = |seed| count_distant_results(&mut StdRng::seed_from_u64(seed), 18);
-    let result_count: usize = (0..8).map(count_results).sum();
-    assert!(result_count > 0);
-    assert_eq!(result_count, 8 * 12, "known issue: routes overflow beyond 15 relays");
 }

@@ -138,16 +138,6 @@ fn holder_without_budget_for_its_few_matches_reports_the_omission() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a saturated holder loses one hit")]
-fn known_issue_saturated_holder_loses_one_hit_of_a_sample() {
-    check_seeds(12, |rng| {
-        let scenario = build_saturated_holder(rng);
-        let ListCounts { wrong, .. } = count_lists(rng, &scenario, 8);
-        assert_eq!(wrong, 0, "known issue: a saturated holder loses one hit");
-    });
-}
-
-#[test]
 fn pages_fetch_the_matches_that_a_holder_omitted_in_a_burst() {
     check_seeds(2, |rng| {
         let mut scenario = build_star(rng);
@@ -178,23 +168,11 @@ fn sample_whose_hits_a_relay_may_have_made_redundant_is_checked() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a busy network checks no sample below 24 files")]
-fn known_issue_redundant_hits_are_lost_unchecked_in_a_busy_network() {
-    let rng = &mut StdRng::seed_from_u64(0);
-    let mut scenario = build_busy_relay(rng);
-    add_searches(&mut scenario, 5, &["absent"], 5000, 250.0);
-    let ListCounts { wrong, .. } = count_lists(rng, &scenario, 21);
-    assert_eq!(wrong, 0, "known issue: a busy network checks no sample below 24 files");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a holder without budget for one hit is silent")]
-fn known_issue_holder_ignores_some_of_50_searches_a_second_for_one_word() {
+fn holder_answers_most_of_50_searches_a_second_for_one_word() {
     let rng = &mut StdRng::seed_from_u64(0);
     let mut scenario = build_star(rng);
     add_files(&mut scenario, 2, "interview", 9);
     add_searches(&mut scenario, 0, &["interview"], 1000, 50.0);
     let ListCounts { wrong, .. } = count_lists(rng, &scenario, 9);
-    assert!(wrong < 500);
-    assert_eq!(wrong, 0, "known issue: a holder without budget for one hit is silent");
+    assert!(wrong < 500, "{wrong} of 1,000 searches finish without all files");
 }

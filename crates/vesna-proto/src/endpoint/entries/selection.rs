@@ -193,17 +193,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: the partitioned entry stays active")]
-    fn known_issue_partitioned_entry_stays_active_in_a_quiet_network() {
-        let selector = &mut Selector { is_relaying: false, ..Selector::default() };
-        let mut candidates = create_candidates(100, &[90, 2]);
-        assert_eq!(select_index(selector, 0, &candidates), 0);
-        candidates[1].status.query_rate = 4;
-        let indexes = [30, 60].map(|second| select_index(selector, second, &candidates));
-        assert_eq!(indexes[1], 1, "known issue: the partitioned entry stays active");
-    }
-
-    #[test]
     fn partitioned_entry_gives_way_after_the_timeout_but_not_to_a_sample() {
         let (selector, mut candidates) =
             (&mut Selector::default(), create_candidates(100, &[90, 2]));

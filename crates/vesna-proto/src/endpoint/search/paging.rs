@@ -191,6 +191,10 @@ impl Paging {
         self.round.is_unreliable = true;
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.found_hashes.is_empty()
+    }
+
     /// Returns whether the list has so many files that a relay may treat further hits as redundant.
     pub(super) fn has_reached_narrow_limit(&self) -> bool {
         self.found_hashes.len() >= MIN_NARROW_HIT_COUNT.into()

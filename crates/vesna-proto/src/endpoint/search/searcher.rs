@@ -1,7 +1,10 @@
 //! Sending the endpoint's queries, and opening their hits.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
+
+use rand::RngExt;
 
 use super::paging::{MIN_CHECKED_COUNT, Paging};
 use crate::endpoint::transfer::Source;
@@ -32,6 +35,10 @@ const MAX_TIMER_DELAY: Duration = Duration::from_secs(2);
 
 /// A search that has waited this long for an entry may reach it before its other friends do.
 const MIN_ENTRY_WAIT: Duration = Duration::from_millis(500);
+
+/// When such a search asks once more, after the entry's return. The time is random, so that a friend
+/// of the entry cannot tell the query from those of distant nodes.
+const RETRY_DELAY_S: Range<f64> = 20.0..30.0;
 
 /// The queries per second in the network from which a sample is not checked on suspicion: half of the
 /// reference peak, so that the checks never exceed it.
@@ -103,6 +110,10 @@ struct Search {
     has_more_own_files: bool,
     /// Since when the round's query has waited for an entry.
     waiting_since: Option<Time>,
+    /// When a search that has waited for an entry asks again, for the holders that connected later.
+    retry_at: Option<Time>,
+    /// Whether the search sends no query, since nobody reads its results.
+    is_paused: bool,
     expires_at: Time,
 }
 
@@ -111,7 +122,7 @@ enum Phase {
     /// The round's query waits for an entry.
     Due,
     Collecting,
-    /// The search is complete or incomplete.
+    /// The search is complete or incomplete, or has found nothing and waits for its retry.
     Idle,
 }
 
@@ -173,6 +184,8 @@ impl Searcher {
             state: None,
             has_more_own_files: own_matches.is_truncated,
             waiting_since: None,
+            retry_at: None,
+            is_paused: false,
             expires_at,
         };
         self.searches.insert(id, search);
@@ -180,15 +193,20 @@ impl Searcher {
         Ok(id)
     }
 
-    /// Resumes an incomplete search, and returns whether it can find more.
+    /// Resumes a paused or incomplete search, and returns whether it can find more.
     pub(crate) fn continue_search(&mut self, context: &mut Context<'_>, id: SearchId) -> bool {
         let Some(search) = self.searches.get_mut(&id) else { return false };
+        search.is_paused = false;
         if search.state == Some(SearchState::Incomplete) && search.paging.renew_allowances() {
             search.set_state(context, id, SearchState::Paging);
         }
-        let is_running = search.phase != Phase::Idle;
+        let is_running = search.phase != Phase::Idle || search.state == Some(SearchState::Paging);
         self.advance_search(context, id);
         is_running
+    }
+
+    pub(crate) fn pause_search(&mut self, search: SearchId) {
+        self.searches.entry(search).and_modify(|search| search.is_paused = true);
     }
 
     pub(crate) fn stop_search(&mut self, search: SearchId) {
@@ -334,16 +352,32 @@ impl Searcher {
                 search.paging.mark_unreliable();
             }
             let state = search.paging.end_round();
-            search.set_state(context, id, state);
+            if state == SearchState::Complete
+                && search.retry_at.is_some()
+                && search.paging.is_empty()
+            {
+                search.phase = Phase::Idle;
+                search.report_state(context, id, SearchState::Paging);
+            } else {
+                search.set_state(context, id, state);
+            }
+        }
+        // An incomplete search goes on only at the user's request.
+        if search.phase == Phase::Idle
+            && search.retry_at.take_if(|retry_at| *retry_at <= now).is_some()
+            && search.state != Some(SearchState::Incomplete)
+        {
+            search.phase = Phase::Due;
         }
         if search.phase == Phase::Due && search.state == Some(SearchState::Complete) {
-            // The entry was lost, and with it the hits that were on their way.
+            // The entry was lost, and with it the hits that were on their way, or the retry is due.
             search.report_state(context, id, SearchState::Paging);
         }
         let mut query = None;
-        if search.phase == Phase::Due && context.entries.get_active().is_none() {
+        let is_due = search.phase == Phase::Due && !search.is_paused;
+        if is_due && context.entries.get_active().is_none() {
             search.waiting_since.get_or_insert(now);
-        } else if search.phase == Phase::Due {
+        } else if is_due {
             let (key, public_key) = QueryKey::generate(context.rng);
             let mut body =
                 QueryBody::new(Scope::SAMPLE, public_key, Target::from_terms(&search.terms));
@@ -364,6 +398,8 @@ impl Searcher {
             search.paging.start_round(now, query_id);
             if search.waiting_since.take().is_some_and(|since| now - since >= MIN_ENTRY_WAIT) {
                 search.paging.mark_unreliable();
+                let delay = Duration::from_secs_f64(context.rng.random_range(RETRY_DELAY_S));
+                search.retry_at = Some(now + delay);
             }
         }
         self.poll_at = self.poll_at.into_iter().chain([search.get_timeout()]).min();
@@ -407,13 +443,10 @@ impl Search {
 
     /// Lets the round of a complete search collect a late hit, and withdraws the claim if it must.
     fn reopen_list(&mut self, context: &mut Context<'_>, id: SearchId) {
-        if self.state != Some(SearchState::Complete) {
-            return;
-        }
-        if self.phase == Phase::Idle {
+        if self.phase == Phase::Idle && self.state != Some(SearchState::Incomplete) {
             self.phase = Phase::Collecting;
         }
-        if self.paging.needs_next_round() {
+        if self.state == Some(SearchState::Complete) && self.paging.needs_next_round() {
             self.report_state(context, id, SearchState::Paging);
         }
     }
@@ -435,7 +468,8 @@ impl Search {
             Phase::Collecting => {
                 self.paging.get_repeat_time().unwrap_or(self.paging.get_round_end())
             }
-            Phase::Due | Phase::Idle => self.expires_at,
+            Phase::Idle => self.retry_at.unwrap_or(self.expires_at),
+            Phase::Due => self.expires_at,
         }
     }
 }

@@ -19,7 +19,7 @@ mod confinement;
 mod denial;
 mod ends;
 mod holders;
-mod known_issues;
+mod limits;
 mod searchers;
 
 /// The time by which every node has attached to its entry.

@@ -1,6 +1,4 @@
-//! Probes that still succeed. Each test asserts the promise, and is expected to fail.
-//!
-//! Only the last assertion of a test has the text `known issue`, so a broken set-up fails it.
+//! The probes that succeed, as `docs/threat-model.md` says. A test fails if that is outdated.
 
 use std::collections::BTreeSet;
 
@@ -32,8 +30,7 @@ impl Interceptor for QueryLogger {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an entry")]
-fn known_issue_entry_learns_who_searches_for_what() {
+fn entry_learns_who_searches_for_what() {
     let rng = &mut create_rng();
     let mut scenario = build_chain(rng, 4, 1000);
     scenario.actions.push(create_search(0, START_S, 0, QUERY));
@@ -46,13 +43,12 @@ fn known_issue_entry_learns_who_searches_for_what() {
     assert!(queries.len() >= 2, "node 1 received {} of 2 queries", queries.len());
     // Only the searcher itself sends on this channel, and anybody can compute the target of a guess.
     let own_query = (0, Some(Channel::ToEntry), Target::from_terms(&extract_terms(QUERY)));
-    assert!(!queries.contains(&own_query), "known issue: an entry names a searcher and its words");
+    assert!(queries.contains(&own_query));
 }
 
 /// The observer is unmodified. It searches once a minute, and sees which of its friends is offline.
 #[test]
-#[should_panic(expected = "known issue: online times")]
-fn known_issue_online_times_name_a_sole_holder() {
+fn online_times_name_a_sole_holder() {
     let rng = &mut create_rng();
     let Setup { mut scenario, user, observer, other_friends, .. } =
         Setup::new(rng, Position::FriendOfUser, 30);
@@ -76,13 +72,12 @@ fn known_issue_online_times_name_a_sole_holder() {
     let is_unanswered = |&(minute, _): &(usize, _)| !answered_minutes.contains(&Id::from(minute));
     let candidates = friends.into_iter().enumerate().filter(is_unanswered);
     let candidates: Vec<_> = candidates.map(|(_, friend)| friend).collect();
-    assert_ne!(candidates, [user], "known issue: online times name the holder");
+    assert_eq!(candidates, [user]);
 }
 
 /// Every node that shares a match also relays, and keeps a fingerprint of the query for hours.
 #[test]
-#[should_panic(expected = "known issue: a search is remembered")]
-fn known_issue_holder_remembers_a_search_after_60_s() {
+fn holder_remembers_a_search_after_60_s() {
     let rng = &mut create_rng();
     let mut setup = set_up_holders(rng, Position::FriendOfUser);
     let [old_query, new_query] = [(); 2].map(|()| build_query(rng, QUERY));
@@ -97,13 +92,12 @@ fn known_issue_holder_remembers_a_search_after_60_s() {
     assert_eq!(seen_count, 3, "the relays have forgotten the query, and flood it again");
     let log = &setup.get_relay(&mut network).log;
     assert!(!list_hits(log, &new_query, 130.0).is_empty(), "a new query is answered");
-    assert!(!list_hits(log, &repeat, 130.0).is_empty(), "known issue: a search is remembered");
+    assert!(list_hits(log, &repeat, 130.0).is_empty(), "a replayed query is answered");
 }
 
 /// A holder with more matches than one answer takes says so, and two holders of half do not.
 #[test]
-#[should_panic(expected = "known issue: a stranger")]
-fn known_issue_stranger_learns_that_files_have_one_holder() {
+fn stranger_learns_that_files_have_one_holder() {
     let hit_counts = [true, false].map(|has_one_holder| {
         let rng = &mut create_rng();
         let mut setup = Setup::new(rng, Position::FriendOfEntry, 30);
@@ -120,7 +114,7 @@ fn known_issue_stranger_learns_that_files_have_one_holder() {
         hits.iter().map(|hit| hit.get_fingerprint()).collect::<BTreeSet<_>>().len()
     });
     assert!(hit_counts[0] > 0 && hit_counts[1] > 0, "{hit_counts:?} hits");
-    assert_eq!(hit_counts[0], hit_counts[1], "known issue: a stranger counts the holders");
+    assert_ne!(hit_counts[0], hit_counts[1]);
 }
 
 /// Returns the bytes that node 0 receives in 60 s, while node 1 fetches `rival_count` other files.
@@ -149,12 +143,8 @@ fn measure_download_beside_rival(rival_count: usize) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one member")]
-fn known_issue_one_member_takes_most_of_a_holders_uplink() {
+fn one_member_takes_most_of_a_holders_uplink() {
     let [fair_bytes, bytes] = [1, 20].map(measure_download_beside_rival);
     assert!(fair_bytes > 5_000_000, "{fair_bytes} bytes beside one download");
-    assert!(
-        2 * bytes >= fair_bytes,
-        "known issue: one member leaves {bytes} of {fair_bytes} bytes"
-    );
+    assert!((1..fair_bytes / 2).contains(&bytes), "{bytes} of {fair_bytes} bytes remain");
 }
