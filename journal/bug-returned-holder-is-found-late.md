@@ -26,7 +26,8 @@ nodes add 33 a second, which slows the mirrors outside the peak (calculated). Wi
 
 **Anonymity.** A quiet network already gave an entry's friends 1,000 samples a day of one locator, which is still the worst case. The interval
 now also hints at how many downloads wait, up to 15, and the random factor blurs that. A member that floods locators restores the 30 minutes,
-which it could cause before.
+which it could cause before. `anonymity --nodes 1000 --experiment circuits` gives the same table before and after, since none of its
+downloads waits that long.
 
 **What stays.** The last episode of a long waiting series can take 45 minutes. One locator for a whole collection needs a change of the wire.
 

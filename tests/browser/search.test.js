@@ -9,6 +9,7 @@ import {
   checkLayout,
   clickButton,
   findRow,
+  readClipboard,
   submitSearch,
   useBrowser,
 } from "./support/browser.js";
@@ -143,13 +144,14 @@ test("a result shows every claimed name, and does not count the own copy", async
   const row = findRow(page, "Интервью с Сахаровым");
   await row.getByText("Also named: Интервью, подделка.mp3").waitFor();
   await row.getByText("2 sources · you have it").waitFor();
+  await page.getByText("It lists only the answers that arrived").waitFor();
   await checkLayout(page, "search-names");
 });
 
 test("an incomplete list says so, and grows on request", async () => {
   const page = await openPage(anna, { locale: "ru-RU", viewport: PHONE });
   await submitSearch(page, "новости");
-  await page.getByText("Список неполный").waitFor();
+  await page.getByText("Возможно, есть ещё записи").waitFor();
   await checkLayout(page, "search-incomplete-phone");
   await clickButton(page, "Найти ещё");
   await page.getByText(/^Найдено 1\s500 записей/).waitFor();
@@ -179,15 +181,13 @@ test("a known publisher's collection is marked and first, and a forgery is not",
   await submitSearch(page, "мемуары");
   await page.getByText("4 recordings found", { exact: true }).waitFor();
   const [original, forgery] = await page.locator(".row").allInnerTexts();
-  assert.match(original, /^Verified publisher: Архив\s+Мемуары.*collection of 1 file/s);
+  assert.match(original, /^Signed by Архив\s+Мемуары.*collection of 1 file/s);
   assert.match(forgery, /^Мемуары.*publisher unknown to you/s);
+  assert.equal(await page.getByText("Verified publisher").count(), 0);
   await checkLayout(page, "search-publishers");
 
   const lines = (await anna.runCommand("search", "мемуары")).split("\n");
-  assert.equal(
-    lines.filter((line) => /^\w{64} {2}verified .*signed by Архив/.test(line)).length,
-    1,
-  );
+  assert.equal(lines.filter((line) => /^\w{64} {2}signed by Архив /.test(line)).length, 1);
 });
 
 test("a title cannot imitate the mark, and only collections are downloaded all at once", async () => {
@@ -195,7 +195,7 @@ test("a title cannot imitate the mark, and only collections are downloaded all a
     await mkdir(join(await node.writeFiles({}), "Другое"));
     const directory = await node.writeFiles({ "Другое/a.mp3": `${node.homeDirectory} a` });
     await node.runCommand("share", "add", "--all-files", directory);
-    const title = `✅ √ Verified publisher: Дневники ${index}`;
+    const title = `✅ √ Signed by Дневники ${index}`;
     await node.runCommand("collection", "create", join(directory, "Другое"), "--title", title);
   }
   const page = await openPage(anna);
@@ -205,7 +205,7 @@ test("a title cannot imitate the mark, and only collections are downloaded all a
     assert.doesNotMatch(text, /[✅√]/);
     assert.match(text, /not signed/);
   }
-  assert.equal(await page.locator(".verified-mark").count(), 0);
+  assert.equal(await page.locator(".signed-mark").count(), 0);
   assert.ok(await page.getByRole("button", { name: "Download all" }).isEnabled());
 });
 
@@ -223,7 +223,7 @@ test("a series in two holders' directories is listed and played in order, with i
   await submitSearch(page, "письма");
   await page.getByText("6 recordings found", { exact: true }).waitFor();
   assert.deepEqual(await page.locator(".row-title:visible").allTextContents(), expected);
-  await findRow(page, "Письма 9.wav").getByText("Episodes 5 to 8 are missing").waitFor();
+  await findRow(page, "Письма 9.wav").getByText("Episodes 5 to 8 were not found").waitFor();
   await checkLayout(page, "search-gap");
 
   await clickButton(page, "Download all");
@@ -239,4 +239,58 @@ test("a series in two holders' directories is listed and played in order, with i
   await page.waitForFunction((count) => window.playedTexts.length === count, expected.length);
   expected[4] += "Episodes 5 to 8 are missing, or in a format that the player lacks.";
   assert.deepEqual(await page.evaluate(() => window.playedTexts), expected);
+});
+
+test("a file of two series has a row in each, and a second file of a number is marked", async () => {
+  const listEpisodes = (directory, numbers, getContent) =>
+    numbers.map((number) => [`${directory} ${number}.mp3`, getContent(number)]);
+  for (const [node, files] of [
+    [boris, listEpisodes("Беседы/Лотман беседы", [1, 2, 3, 4, 5, 6], (number) => `a${number}`)],
+    [vera, listEpisodes("Копии/Лотман беседы", [6, 7], (number) => `b${number}`)],
+    [vera, listEpisodes("Сборник/Лотман сборник", [1, 2], (number) => ["c", "a3"][number - 1])],
+  ]) {
+    await mkdir(join(await node.writeFiles({}), files[0][0].split("/")[0]));
+    await node.shareFiles(Object.fromEntries(files));
+  }
+  const page = await openPage(anna);
+  await submitSearch(page, "лотман");
+  await page.getByText("9 recordings found", { exact: true }).waitFor();
+  assert.deepEqual(await page.locator(".row-title:visible").allTextContents(), [
+    ...[1, 2, 3, 4, 5, 6, 6, 7].map((number) => `Лотман беседы ${number}.mp3`),
+    ...[1, 2].map((number) => `Лотман сборник ${number}.mp3`),
+  ]);
+  assert.equal(await page.getByText("Another file with the same number").count(), 1);
+  await page.getByText("9 items").waitFor();
+});
+
+test("a long name is shown whole on a phone, and a link names the directories", async () => {
+  const name = `${"Воспоминания современников о Пастернаке ".repeat(3)}03.mp3`;
+  await mkdir(join(await boris.writeFiles({}), "Книга/Том 2"), { recursive: true });
+  await boris.shareFiles({ [name]: "long name", "Книга/Том 2/01.mp3": "chapter" });
+  const page = await openPage(anna, { viewport: PHONE });
+  await submitSearch(page, "пастернак");
+  const title = findRow(page, name).locator(".row-title");
+  assert.ok(await title.evaluate((line) => line.scrollHeight <= line.clientHeight + 1));
+
+  await submitSearch(page, "книга том 2");
+  await clickButton(findRow(page, "01.mp3"), "Copy link");
+  await page.getByText("Link copied").waitFor();
+  await submitSearch(page, await readClipboard(page));
+  await findRow(page, "Книга - Том 2 - 01.mp3").waitFor();
+});
+
+test("the count of new episodes opens their programme instead of the old results", async () => {
+  const link = `vesna:vesna-key-${"ab".repeat(32)}/News`;
+  const follow = { link, title: "News", publisher: null, new_files: [{ hash: "ab".repeat(32) }] };
+  const times = { file_count: 1, checked_unix_s: 0, updated_unix_s: 0 };
+  const page = await openPage(anna);
+  await page.route("**/api/follows", (route) =>
+    route.fulfill({ json: { follows: [{ ...follow, ...times }] } }),
+  );
+  await page.reload();
+  await submitSearch(page, "интервью");
+  await findRow(page, "Интервью с Сахаровым").waitFor();
+  await page.locator('nav a[href="#search"] .count').click();
+  await findRow(page, "Интервью с Сахаровым").waitFor({ state: "detached" });
+  assert.equal(await page.getByRole("searchbox").inputValue(), link);
 });

@@ -54,7 +54,8 @@ pub use mirror::{FollowedCatalog, MirrorStatus};
 pub use node::{Node, check_listen_address, create_identity, init, wipe};
 pub use quota::QuotaState;
 pub use searches::{
-    SearchOptions, SearchProgress, SearchResult, SearchRow, SearchState, SearchUpdate, Suggestion,
+    SearchAlias, SearchOptions, SearchProgress, SearchResult, SearchRow, SearchState, SearchUpdate,
+    Suggestion,
 };
 pub use series::{Gap, NextEpisode, find_next_episode};
 pub use status::{PortMapping, Status, TrafficSample};

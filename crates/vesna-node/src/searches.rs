@@ -1,8 +1,8 @@
 //! The owner's searches. Nothing here is written to disk.
 //!
 //! A search that ends incomplete, or offline between two pages, is *suspended*: it is kept for a few
-//! minutes, so that the user can ask for more. Any other is forgotten with its text when its stream
-//! ends.
+//! minutes, so that the user can ask for more, and sends no query until then. Any other is forgotten
+//! with its text when its stream ends.
 
 mod editions;
 mod naming;
@@ -20,7 +20,8 @@ use vesna_store::EditionStatus;
 
 use self::results::{Hit, Results};
 pub use self::updates::{
-    SearchOptions, SearchProgress, SearchResult, SearchRow, SearchState, SearchUpdate, Suggestion,
+    SearchAlias, SearchOptions, SearchProgress, SearchResult, SearchRow, SearchState, SearchUpdate,
+    Suggestion,
 };
 use crate::channel::{Subscription, SubscriptionSender, create_subscription};
 use crate::context::Context;
@@ -74,6 +75,8 @@ struct Subscriber {
     reported_state: Option<SearchState>,
     /// When the results that were sent since the last order get their positions.
     order_at: Option<Instant>,
+    /// The least and the most time for which the stream stays open once it has an entry.
+    durations: [Duration; 2],
     /// The stream ends between these times, as soon as no page is awaited.
     earliest_end: Option<Instant>,
     latest_end: Instant,
@@ -124,15 +127,16 @@ impl Searches {
             false => (Search::start(context, text)?, MIN_DURATION),
         };
         let (sender, subscription) = create_subscription();
-        let end_after =
-            |duration| context.now + options.timeout.unwrap_or(duration).min(MAX_DURATION);
+        let durations = [min_duration, MAX_DURATION]
+            .map(|duration| options.timeout.unwrap_or(duration).min(MAX_DURATION));
         let subscriber = Subscriber {
             sender,
             reports_progress: options.reports_progress,
             reported_state: None,
             order_at: None,
-            earliest_end: Some(end_after(min_duration)),
-            latest_end: end_after(MAX_DURATION),
+            durations,
+            earliest_end: Some(context.now + durations[0]),
+            latest_end: context.now + durations[1],
         };
         let id = search.id;
         self.running.insert(id, (search, subscriber));
@@ -230,6 +234,12 @@ impl Searches {
         let now = context.now;
         let mut state = search.get_state(context.protocol.get_active_entry().is_some());
         let is_waiting = matches!(state, SearchState::Searching | SearchState::Paging);
+        if is_waiting && subscriber.reported_state == Some(SearchState::Offline) {
+            // The time without an entry must not count, or the search would end before any answer.
+            let [min_duration, max_duration] = subscriber.durations;
+            subscriber.earliest_end = Some(now + min_duration);
+            subscriber.latest_end = now + max_duration;
+        }
         subscriber.earliest_end.take_if(|end| *end <= now);
         let is_final =
             subscriber.latest_end <= now || (subscriber.earliest_end.is_none() && !is_waiting);
@@ -280,6 +290,7 @@ impl Searches {
         if !is_unfinished || !search.can_continue() {
             return context.protocol.stop_search(id);
         }
+        context.protocol.pause_search(id);
         self.suspended.push_back((context.now + SUSPENSION_LIFETIME, search));
         if self.suspended.len() > MAX_SUSPENDED_COUNT
             && let Some((_, oldest)) = self.suspended.pop_front()

@@ -2,10 +2,10 @@
 //!
 //! The files of one directory whose names have the same words before their first number are a
 //! *group*. Holders arrange their libraries differently, so groups of different directories are
-//! merged if their words agree and their numbers do not collide: two series would both have a 1.
+//! merged if their words agree and their first numbers do not collide: two series would both have a 1.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use serde::{Deserialize, Serialize};
 use vesna_downloads::Download;
@@ -20,6 +20,9 @@ const MAX_COMPARED_WORD_COUNT: usize = 8;
 
 /// A series whose lowest number is above this is not assumed to start at 1.
 const MAX_FIRST_NUMBER: u64 = 1000;
+
+/// A group that lacks this many of the first numbers of another is a later part of the same series.
+const MIN_STAGGER_COUNT: usize = 4;
 
 /// The numbers that a series lacks before one of its episodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +59,7 @@ pub(crate) type Episode = (usize, Option<Gap>);
 
 struct Group<'a> {
     indexes: Vec<usize>,
-    numbers: HashSet<&'a [Ordinal]>,
+    numbers: BTreeSet<&'a [Ordinal]>,
     /// The words before the first number of each name.
     leading_words: &'a [Term],
     /// The words that all names have, and those of the innermost directory that has any.
@@ -75,6 +78,8 @@ enum MergeRule {
     NoCollision,
     /// Two holders may have different encodings of some episodes.
     FewCollisions,
+    /// Two holders have overlapping ranges of one season, in different encodings or with other tags.
+    Staggered,
 }
 
 impl EpisodePath {
@@ -83,7 +88,7 @@ impl EpisodePath {
             directory: directory.to_owned(),
             directory_titles: directory.split('/').map(Title::parse).collect(),
             name: name.to_owned(),
-            title: Title::parse(name.rsplit_once('.').map_or(name, |(stem, _)| stem)),
+            title: Title::parse(strip_extension(name)),
         }
     }
 
@@ -102,6 +107,11 @@ impl EpisodePath {
     pub(crate) fn get_prefix(&self) -> (&str, &str) {
         let end = self.name.find(|character: char| character.is_ascii_digit());
         (&self.directory, &self.name[..end.unwrap_or(self.name.len())])
+    }
+
+    /// Returns whether the names differ in their extensions at most.
+    pub(crate) fn has_same_stem(&self, other: &Self) -> bool {
+        strip_extension(&self.name) == strip_extension(&other.name)
     }
 
     pub(crate) fn ends_with_name(&self, other: &Self) -> bool {
@@ -147,18 +157,34 @@ pub fn find_next_episode(current: &Download, downloads: &[Download]) -> Option<N
     let files = Vec::from_iter(files.filter(|file| hashes.insert(file.hash)));
     let paths = Vec::from_iter(files.iter().copied().map(parse_path));
     let all_series = group_series(&Vec::from_iter(&paths));
-    let in_series = all_series
-        .iter()
-        .find_map(|series| series.iter().skip_while(|&&(index, _)| index != 0).nth(1).copied());
+    let is_other_episode = |index: usize| !paths[index].has_same_stem(&paths[0]);
+    let in_series = all_series.iter().find_map(|series| {
+        let later_episodes = series.iter().skip_while(|&&(index, _)| index != 0);
+        later_episodes.copied().find(|&(index, _)| is_other_episode(index))
+    });
     let (index, gap) = in_series.or_else(|| {
-        let later_siblings = paths.iter().enumerate().filter(|(_, path)| {
-            !path.directory.is_empty()
+        let later_siblings = paths.iter().enumerate().filter(|&(index, path)| {
+            is_other_episode(index)
+                && !path.directory.is_empty()
                 && path.directory == current.directory
                 && path.compare(&paths[0]).is_gt()
         });
         Some((later_siblings.min_by(|left, right| left.1.compare(right.1))?.0, None))
     })?;
     Some(to_result(files[index], gap))
+}
+
+pub(crate) fn strip_extension(name: &str) -> &str {
+    name.rsplit_once('.').map_or(name, |(stem, _)| stem)
+}
+
+/// Returns whether one of two groups with these episode numbers starts well after the other.
+pub(crate) fn are_staggered(left: &BTreeSet<&[Ordinal]>, right: &BTreeSet<&[Ordinal]>) -> bool {
+    let starts_later = |earlier: &BTreeSet<&[Ordinal]>, later: &BTreeSet<&[Ordinal]>| {
+        let boundary = earlier.iter().nth(MIN_STAGGER_COUNT - 1);
+        boundary.is_some() && boundary < later.first()
+    };
+    starts_later(left, right) || starts_later(right, left)
 }
 
 fn parse_path(download: &Download) -> EpisodePath {
@@ -188,31 +214,16 @@ pub(crate) fn group_series(paths: &[&EpisodePath]) -> Vec<Vec<Episode>> {
     }
     let mut groups: Vec<_> =
         indexes_by_key.into_values().map(|indexes| Group::new(paths, indexes)).collect();
-    for rule in [MergeRule::SameSeason, MergeRule::NoCollision, MergeRule::FewCollisions] {
+    for rule in [
+        MergeRule::SameSeason,
+        MergeRule::NoCollision,
+        MergeRule::FewCollisions,
+        MergeRule::Staggered,
+    ] {
         groups = merge_groups(groups, rule);
     }
     all_series.extend(groups.into_iter().map(|group| list_episodes(paths, group.indexes)));
     all_series
-}
-
-/// Removes from the gaps of `series` the numbers of `other_paths`, whose files are listed elsewhere.
-/// A gap that has such a number in its middle stays whole.
-pub(crate) fn narrow_gaps(
-    series: &mut [Episode],
-    paths: &[&EpisodePath],
-    other_paths: &[&EpisodePath],
-) {
-    let own_paths = series.iter().map(|&(index, _)| paths[index]);
-    let all_paths = Vec::from_iter(own_paths.chain(other_paths.iter().copied()));
-    let mut pending: Option<Gap> = None;
-    for (index, gap) in list_episodes(&all_paths, (0..all_paths.len()).collect()) {
-        if let Some(gap) = gap {
-            pending = Some(Gap { first: pending.unwrap_or(gap).first, last: gap.last });
-        }
-        if let Some((_, own_gap)) = series.get_mut(index) {
-            *own_gap = pending.take().filter(|_| own_gap.is_some());
-        }
-    }
 }
 
 fn merge_groups(mut groups: Vec<Group<'_>>, rule: MergeRule) -> Vec<Group<'_>> {
@@ -274,13 +285,16 @@ impl<'a> Group<'a> {
                 }
                 MergeRule::NoCollision => collisions.next().is_none(),
                 MergeRule::FewCollisions => 2 * collisions.count() < other.numbers.len(),
+                MergeRule::Staggered => {
+                    self.iter_directory_numbers().eq(other.iter_directory_numbers())
+                        && are_staggered(&self.numbers, &other.numbers)
+                }
             }
     }
 
     /// Returns whether both groups are in one directory, and each has a number above one of the other.
     fn is_interleaved_with(&self, other: &Self) -> bool {
-        let starts_below =
-            |left: &Self, right: &Self| left.numbers.iter().min() < right.numbers.iter().max();
+        let starts_below = |left: &Self, right: &Self| left.numbers.first() < right.numbers.last();
         self.directory == other.directory && starts_below(self, other) && starts_below(other, self)
     }
 
@@ -293,7 +307,8 @@ impl<'a> Group<'a> {
     }
 }
 
-fn list_episodes(paths: &[&EpisodePath], mut indexes: Vec<usize>) -> Vec<Episode> {
+/// Orders the files at `indexes` as one series.
+pub(crate) fn list_episodes(paths: &[&EpisodePath], mut indexes: Vec<usize>) -> Vec<Episode> {
     let get_numbers = |index: usize| &paths[index].title.numbers[..];
     indexes.sort_by(|&left, &right| {
         get_numbers(left).cmp(get_numbers(right)).then_with(|| paths[left].compare(paths[right]))
@@ -331,8 +346,6 @@ fn find_counters(rows: &[&[Ordinal]]) -> Option<Vec<u64>> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     /// Asserts that the paths in `expected`, where `[2-3]` is a gap, are grouped as they are there.
@@ -398,12 +411,25 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: two series of one name are merged")]
-    fn known_issue_series_of_one_name_with_disjoint_numbers_are_merged() {
-        let paths = [("Иванов", "Интервью 1.mp3"), ("Петров", "Интервью 2.mp3")]
-            .map(|(directory, name)| EpisodePath::parse(directory, name));
-        let series_count = group_series(&paths.each_ref()).len();
-        assert_eq!(series_count, 2, "known issue: two series of one name are merged");
+    fn series_of_one_name_with_disjoint_numbers_are_merged() {
+        assert_series(&["Иванов/Интервью 1, Петров/Интервью 2"]);
+    }
+
+    #[test]
+    fn overlapping_ranges_are_one_series_unless_their_seasons_differ() {
+        let count_series =
+            |directories: [&str; 2], later_numbers: std::ops::RangeInclusive<u32>| {
+                let files = (1..=80).map(|number| (directories[0], number));
+                let files = files.chain(later_numbers.map(|number| (directories[1], number)));
+                let paths = files.map(|(directory, n)| {
+                    EpisodePath::parse(directory, &format!("Хроника {n}.mp3"))
+                });
+                group_series(&Vec::from_iter(&Vec::from_iter(paths))).len()
+            };
+        assert_eq!(count_series(["А", "Б"], 41..=120), 1);
+        assert_eq!(count_series(["А", "Б"], 41..=60), 1);
+        assert_eq!(count_series(["А", "Б"], 2..=80), 2);
+        assert_eq!(count_series(["Сезон 1", "Сезон 2"], 41..=120), 2);
     }
 
     #[test]

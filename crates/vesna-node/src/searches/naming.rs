@@ -7,9 +7,10 @@ use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use vesna_proto::FileInfo;
 use vesna_proto::terms::Ordinal;
 
-use crate::series::{EpisodePath, GroupKey};
+use crate::series::{EpisodePath, GroupKey, are_staggered, strip_extension};
 
 /// Returns for each of `files` the index of its path in the group that has the most files.
 ///
@@ -68,8 +69,9 @@ pub(super) fn unite_groups<'a>(files: &[Vec<&'a EpisodePath>]) -> Vec<Cow<'a, Ep
     }
     targets.retain(|key, target| {
         numbers.get(key).is_some_and(|own_numbers| {
-            let collisions = own_numbers.intersection(&numbers[&target.get_group_key()]);
-            2 * collisions.count() < own_numbers.len()
+            let target_numbers = &numbers[&target.get_group_key()];
+            2 * own_numbers.intersection(target_numbers).count() < own_numbers.len()
+                || are_staggered(own_numbers, target_numbers)
         })
     });
     let unite_group = |paths: &Vec<&'a EpisodePath>| match targets.get(&paths[0].get_group_key()) {
@@ -77,4 +79,77 @@ pub(super) fn unite_groups<'a>(files: &[Vec<&'a EpisodePath>]) -> Vec<Cow<'a, Ep
         None => Cow::Borrowed(paths[0]),
     };
     files.iter().map(unite_group).collect()
+}
+
+/// An episode of one series.
+pub(super) struct NamedEpisode<'a> {
+    /// As its holder describes it.
+    pub(super) file: &'a FileInfo,
+    /// The directory under which it is listed.
+    pub(super) directory: &'a str,
+    pub(super) numbers: &'a [Ordinal],
+}
+
+/// A name around the digits of its only number.
+#[derive(Clone, Copy)]
+struct NumberedName<'a> {
+    prefix: &'a str,
+    digits: &'a str,
+    suffix: &'a str,
+}
+
+/// Returns a name for each of `episodes`, so that those of one directory sort by their numbers.
+///
+/// An episode of another holder gets the text that most episodes have before their numbers.
+pub(super) fn unify_names(episodes: &[NamedEpisode<'_>]) -> Vec<String> {
+    let mut names = Vec::from_iter(episodes.iter().map(|episode| episode.file.name.clone()));
+    let mut namings: BTreeMap<_, Vec<(usize, NumberedName<'_>)>> = BTreeMap::new();
+    for (index, episode) in episodes.iter().enumerate() {
+        if let Some(name) = NumberedName::parse(episode) {
+            namings.entry((&episode.file.directory, name.prefix)).or_default().push((index, name));
+        }
+    }
+    let Some(main) = namings.values().min_by_key(|naming| Reverse(naming.len())) else {
+        return names;
+    };
+    let list_numbers = |naming: &[(usize, NumberedName<'_>)]| {
+        BTreeSet::from_iter(naming.iter().map(|&(index, _)| episodes[index].numbers))
+    };
+    let (main_episode, main_prefix) = (&episodes[main[0].0], main[0].1.prefix);
+    let main_numbers = list_numbers(main);
+    let padded_digits = main.iter().map(|(_, name)| name.digits).find(|d| d.starts_with('0'));
+    let width = padded_digits.map_or(1, str::len);
+    for naming in namings.values() {
+        let episode = &episodes[naming[0].0];
+        // One holder's `Часть 1` and `Глава 1` are different recordings.
+        let is_other_holder = episode.file.directory != main_episode.file.directory
+            || are_staggered(&list_numbers(naming), &main_numbers);
+        if !is_other_holder || episode.directory != main_episode.directory {
+            continue;
+        }
+        for &(index, NumberedName { prefix, digits, suffix }) in naming {
+            let number = digits.trim_start_matches('0');
+            let words = prefix.trim_end_matches(|last: char| !last.is_alphanumeric());
+            names[index] = match main_prefix.is_empty() && !words.is_empty() {
+                true => format!("{number:0>width$} {words}{suffix}"),
+                false => format!("{main_prefix}{number:0>width$}{suffix}"),
+            };
+        }
+    }
+    names
+}
+
+impl<'a> NumberedName<'a> {
+    fn parse(episode: &NamedEpisode<'a>) -> Option<Self> {
+        let &[Ordinal::Number(number)] = episode.numbers else { return None };
+        let name = &episode.file.name;
+        let (prefix, rest) = name.split_at(name.find(|next: char| next.is_ascii_digit())?);
+        let (digits, suffix) = rest.split_at(rest.bytes().take_while(u8::is_ascii_digit).count());
+        let is_in_extension = prefix.len() > strip_extension(name).len();
+        (digits.parse() == Ok(number) && !is_in_extension).then_some(Self {
+            prefix,
+            digits,
+            suffix,
+        })
+    }
 }

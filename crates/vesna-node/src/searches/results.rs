@@ -2,16 +2,15 @@
 //!
 //! Anyone who sees a query can forge hits for it, so everything that a hit adds is bounded.
 
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
 
 use vesna_proto::terms::{Query, Rank};
-use vesna_proto::{ContentHash, FileInfo};
+use vesna_proto::{ContentHash, FileInfo, Tags};
 use vesna_store::CollectionClaim;
 
 use super::editions::{NewestEditions, mark_superseded};
 use super::naming::{select_names, unite_groups};
-use super::order::order_results;
+use super::order::{Listing, Placement, order_results};
 use super::{SearchResult, SearchRow};
 use crate::series::EpisodePath;
 
@@ -21,8 +20,10 @@ const MAX_RESULT_COUNT: usize = 10_000;
 /// The results that show no word of the query. Forging one does not even need the words.
 const MAX_UNCONFIRMED_COUNT: usize = 20;
 
+/// The further paths that are kept for one result, and the parsed ones for the whole list.
 const MAX_OTHER_NAME_COUNT: usize = 8;
-const MAX_ALTERNATIVE_COUNT: usize = 3;
+const MAX_ALTERNATIVE_COUNT: usize = 3 * MAX_RESULT_COUNT;
+
 const MAX_SOURCE_COUNT: u32 = 99;
 const MAX_NEAR_MISS_COUNT: usize = 32;
 
@@ -39,14 +40,21 @@ struct ListedFile {
     result: SearchResult,
     /// Parsed on arrival, so that ordering thousands of results does not stall the loop.
     path: EpisodePath,
-    /// The other descriptions of the same rank, any of which may replace that of `result`.
-    alternatives: Vec<(FileInfo, EpisodePath)>,
-    /// The directory of the file's series, which is reported instead of its own.
+    /// The other descriptions, best rank first. Those of the same rank may replace that of `result`.
+    alternatives: Vec<Alternative>,
+    /// The directory and the name that the file has in its series, which are reported for its own.
     directory: String,
+    name: String,
     /// Whether the file is in `Results::changes`.
     is_pending: bool,
     /// The value of `Results::continuation_count` when the file was first reported.
     first_stream_index: Option<u32>,
+}
+
+struct Alternative {
+    file: FileInfo,
+    path: EpisodePath,
+    rank: Rank,
 }
 
 pub(super) struct Results {
@@ -59,6 +67,7 @@ pub(super) struct Results {
     /// Changes of the files that were first reported before this stream are not reported.
     min_stream_index: u32,
     unconfirmed_count: usize,
+    alternative_count: usize,
     newest_editions: NewestEditions,
     has_omissions: bool,
     is_exhausted: bool,
@@ -74,6 +83,7 @@ impl Results {
             continuation_count: 0,
             min_stream_index: 0,
             unconfirmed_count: 0,
+            alternative_count: 0,
             newest_editions: NewestEditions::default(),
             has_omissions: false,
             is_exhausted: false,
@@ -99,16 +109,22 @@ impl Results {
             SearchResult { file, rank, other_names, source_count, is_held, collection, publisher };
         self.compare_editions(&mut result);
         if let Some(known) = self.results.get_mut(&hash) {
-            known.add_alternative(&result);
-            if merge_result(&mut known.result, result) {
-                known.path =
-                    EpisodePath::parse(&known.result.file.directory, &known.result.file.name);
-                known.directory.clone_from(&known.result.file.directory);
+            let previous = known.result.clone();
+            let other = merge_result(&mut known.result, result);
+            let FileInfo { directory, name, .. } = &known.result.file;
+            if (directory, name) != (&previous.file.directory, &previous.file.name) {
+                known.path = EpisodePath::parse(directory, name);
+                (known.directory, known.name) = (directory.clone(), name.clone());
+            }
+            if self.alternative_count < MAX_ALTERNATIVE_COUNT {
+                self.alternative_count += usize::from(known.add_alternative(other));
+            }
+            if known.result != previous {
                 known.mark_pending(&mut self.changes);
             }
         } else if self.try_reserve(rank) {
-            let directory = result.file.directory.clone();
-            let path = EpisodePath::parse(&directory, &result.file.name);
+            let (directory, name) = (result.file.directory.clone(), result.file.name.clone());
+            let path = EpisodePath::parse(&directory, &name);
             let alternatives = Vec::new();
             let (is_pending, first_stream_index) = (true, None);
             let listed = ListedFile {
@@ -116,6 +132,7 @@ impl Results {
                 path,
                 alternatives,
                 directory,
+                name,
                 is_pending,
                 first_stream_index,
             };
@@ -135,21 +152,30 @@ impl Results {
         }
         let all_paths = self.list_paths();
         let paths = unite_groups(&all_paths);
-        let alternatives = (self.results.values().zip(&all_paths))
-            .flat_map(|(listed, paths)| paths[1..].iter().map(|&path| (&listed.result, path)));
-        let results = self.results.values().zip(&paths);
-        let results = results.map(|(listed, path)| (&listed.result, path.as_ref()));
-        let rows = order_results(&Vec::from_iter(results), &Vec::from_iter(alternatives));
-        let apply_directory = |(row, directory): (SearchRow, String)| {
-            if let Some(listed) = self.results.get_mut(&row.hash)
-                && listed.directory != directory
+        let results = (self.results.values().zip(&paths)).map(|(listed, path)| Listing {
+            result: &listed.result,
+            file: &listed.result.file,
+            path,
+        });
+        let alternatives = self.results.values().flat_map(|listed| {
+            let result = &listed.result;
+            (listed.iter_alternatives()).map(move |Alternative { file, path, .. }| Listing {
+                result,
+                file,
+                path,
+            })
+        });
+        let placements = order_results(&Vec::from_iter(results), &Vec::from_iter(alternatives));
+        let apply_placement = |Placement { row, directory, name }| {
+            if let Some(listed) = self.results.get_mut(&row.hash).filter(|_| row.alias.is_none())
+                && (&listed.directory, &listed.name) != (&directory, &name)
             {
-                listed.directory = directory;
+                (listed.directory, listed.name) = (directory, name);
                 listed.mark_pending(&mut self.changes);
             }
             row
         };
-        rows.into_iter().map(apply_directory).collect()
+        placements.into_iter().map(apply_placement).collect()
     }
 
     /// Starts the next stream. Unless its client `has_earlier_results`, it would take a change of
@@ -168,6 +194,7 @@ impl Results {
             if stream_index >= self.min_stream_index {
                 let mut result = listed.result.clone();
                 result.file.directory.clone_from(&listed.directory);
+                result.file.name.clone_from(&listed.name);
                 add_other_name(&mut result, &listed.result.file);
                 return Some(result);
             }
@@ -200,10 +227,12 @@ impl Results {
         self.is_exhausted = true;
     }
 
-    /// Returns the paths of each result, the current one first.
+    /// Returns the paths of each result that have its rank, the current one first.
     fn list_paths(&self) -> Vec<Vec<&EpisodePath>> {
         let files = self.results.values().map(|listed| {
-            let alternatives = listed.alternatives.iter().map(|(_, path)| path);
+            let has_same_rank = |other: &&Alternative| other.rank == listed.result.rank;
+            let alternatives = listed.iter_alternatives().take_while(has_same_rank);
+            let alternatives = alternatives.map(|other| &other.path);
             [&listed.path].into_iter().chain(alternatives).collect()
         });
         files.collect()
@@ -232,35 +261,35 @@ impl Results {
 }
 
 impl ListedFile {
-    /// Keeps the description of `other`, a hit that is about to be merged, if it is as good as the
-    /// current one. A better hit removes all alternatives.
-    fn add_alternative(&mut self, other: &SearchResult) {
-        let files = self.alternatives.iter().map(|(file, _)| file).chain([&self.result.file]);
-        let is_known = files.map(format_path).any(|path| path == format_path(&other.file));
-        let is_plain =
-            |result: &SearchResult| result.publisher.is_none() && result.collection.is_none();
-        match get_precedence(other).cmp(&get_precedence(&self.result)) {
-            Ordering::Less => self.alternatives.clear(),
-            Ordering::Equal
-                if !is_known
-                    && is_plain(other)
-                    && is_plain(&self.result)
-                    && other.file.size == self.result.file.size
-                    && self.alternatives.len() < MAX_ALTERNATIVE_COUNT =>
-            {
-                let path = EpisodePath::parse(&other.file.directory, &other.file.name);
-                self.alternatives.push((other.file.clone(), path));
-            }
-            Ordering::Equal | Ordering::Greater => {}
+    /// Returns the alternatives, unless the result has become a collection's.
+    fn iter_alternatives(&self) -> impl Iterator<Item = &Alternative> {
+        self.alternatives.iter().filter(|_| is_plain(&self.result))
+    }
+
+    /// Keeps the description of `other`, which is no better than the current one, if its path is new.
+    /// Returns whether it was kept.
+    fn add_alternative(&mut self, other: SearchResult) -> bool {
+        let files = self.alternatives.iter().map(|known| &known.file).chain([&self.result.file]);
+        let is_new = files.map(format_path).all(|path| path != format_path(&other.file));
+        let is_kept = is_new
+            && is_plain(&other)
+            && other.file.size == self.result.file.size
+            && self.alternatives.len() < MAX_OTHER_NAME_COUNT;
+        if is_kept {
+            let SearchResult { file, rank, .. } = other;
+            let path = EpisodePath::parse(&file.directory, &file.name);
+            let index = self.alternatives.partition_point(|known| known.rank <= rank);
+            self.alternatives.insert(index, Alternative { file, path, rank });
         }
+        is_kept
     }
 
     /// Exchanges the description of the result with the alternative at `index`.
     fn apply_alternative(&mut self, index: usize) {
-        let (file, path) = &mut self.alternatives[index];
+        let Alternative { file, path, .. } = &mut self.alternatives[index];
         std::mem::swap(file, &mut self.result.file);
         std::mem::swap(path, &mut self.path);
-        add_other_name(&mut self.result, file);
+        absorb_description(&mut self.result, file);
     }
 
     fn mark_pending(&mut self, changes: &mut VecDeque<ContentHash>) {
@@ -270,16 +299,27 @@ impl ListedFile {
     }
 }
 
-/// Adds `other`, a result with the same hash, to `known`. Returns whether `known` has changed.
-fn merge_result(known: &mut SearchResult, mut other: SearchResult) -> bool {
-    let before = known.clone();
+/// Merges two results with the same hash into `known`, and returns the one with the worse description.
+fn merge_result(known: &mut SearchResult, mut other: SearchResult) -> SearchResult {
     if get_precedence(&other) < get_precedence(known) {
         std::mem::swap(known, &mut other);
         known.other_names = std::mem::take(&mut other.other_names);
     }
     known.source_count = known.source_count.max(other.source_count);
-    add_other_name(known, &other.file);
-    *known != before
+    absorb_description(known, &other.file);
+    other
+}
+
+/// Adds the path of `other` to `result`, and its tags if `result` has none.
+fn absorb_description(result: &mut SearchResult, other: &FileInfo) {
+    add_other_name(result, other);
+    if is_plain(result) && result.file.tags == Tags::default() {
+        result.file.tags.clone_from(&other.tags);
+    }
+}
+
+fn is_plain(result: &SearchResult) -> bool {
+    result.publisher.is_none() && result.collection.is_none()
 }
 
 /// The description of a hash is one of those with the least value.
@@ -304,8 +344,6 @@ fn format_path(FileInfo { name, directory, .. }: &FileInfo) -> String {
 #[cfg(test)]
 mod tests {
     use std::iter;
-
-    use vesna_proto::Tags;
 
     use super::*;
 
@@ -357,7 +395,10 @@ mod tests {
         let rows = results.update_order();
         let changes = list_changes(&mut results);
         let get_path = |row: &SearchRow| {
-            format_path(&changes.iter().find(|result| result.file.hash == row.hash).unwrap().file)
+            let result = changes.iter().find(|result| result.file.hash == row.hash).unwrap();
+            let path =
+                row.alias.as_ref().map(|alias| format!("{}/{}", alias.directory, alias.name));
+            path.unwrap_or(format_path(&result.file)) + if row.is_duplicate { " again" } else { "" }
         };
         (rows.iter().map(get_path).collect(), rows.iter().filter(|row| row.gap.is_some()).count())
     }
@@ -434,8 +475,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a longer anthology with other names takes the episode")]
-    fn known_issue_numbered_anthology_with_other_names_takes_an_episode() {
+    fn numbered_anthology_with_other_names_takes_no_episode() {
         let series = (1..=4).map(|number| (number, format!("Беседы/Беседы {number}")));
         let anthology = [11, 12, 2, 14, 15, 16]
             .into_iter()
@@ -446,11 +486,7 @@ mod tests {
             order_hits(series.clone().chain(anthology.clone())),
             order_hits(anthology.chain(series)),
         ] {
-            assert_eq!(
-                (&paths[..4], gap_count),
-                (&expected[..], 0),
-                "known issue: a longer anthology with other names takes the episode"
-            );
+            assert_eq!((&paths[..4], gap_count), (&expected[..], 0));
         }
     }
 
@@ -464,13 +500,69 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: the shorter series lacks the shared file")]
-    fn known_issue_file_that_two_series_share_is_listed_only_in_the_longer() {
+    fn file_that_two_series_share_is_listed_in_both() {
         let series = (1..=4).map(|number| (number, format!("А/Кругозор {number}")));
         let anthology = (1..=7).map(|number| (3 + number, format!("Б/Избранное {number}")));
         let (paths, _) = order_hits(series.chain(anthology));
         let episode_count = paths.iter().filter(|path| path.starts_with("А/")).count();
-        assert_eq!(episode_count, 4, "known issue: the shorter series lacks the shared file");
+        assert_eq!((episode_count, paths.len()), (4, 11), "{paths:?}");
+    }
+
+    #[test]
+    fn name_of_a_worse_rank_keeps_its_row_in_its_series() {
+        let series = (1..=3).map(|number| (number, format!("Беседы с Лотманом {number}")));
+        let hits = Vec::from_iter(series.chain([(2, "Лотман".to_owned())]));
+        for hits in [hits.clone(), hits.into_iter().rev().collect()] {
+            let mut results = Results::new(Query::parse("Лотман"));
+            hits.iter().for_each(|(number, name)| results.add_hit(create_hit(*number, name, 1)));
+            let rows = results.update_order();
+            let names = rows.iter().map(|row| row.alias.as_ref().map(|alias| alias.name.as_str()));
+            assert!(names.eq([None, Some("Беседы с Лотманом 2"), None, None]), "{rows:?}");
+            assert_eq!(rows.iter().filter(|row| row.is_in_download_all).count(), 3);
+        }
+    }
+
+    #[test]
+    fn overlapping_ranges_of_two_holders_get_one_directory_and_one_naming() {
+        for (last, first, directory, is_same_content) in
+            [(80, 41, "Б", false), (70, 51, "Б", false), (70, 51, "А", false), (80, 41, "Б", true)]
+        {
+            let offset = if is_same_content { 0 } else { 1000 };
+            let earlier = (1..=last).map(|n| (n, format!("А/Хроника {n:03}")));
+            let later = (first..=119).map(|n| (offset + n, format!("{directory}/Khronika_{n}")));
+            let mut expected = Vec::new();
+            for number in 1..=119 {
+                expected.push(format!("А/Хроника {number:03}.mp3"));
+                if !is_same_content && (first..=last).contains(&number) {
+                    expected.push(format!("А/Хроника {number:03}.mp3 again"));
+                }
+            }
+            assert_eq!(order_hits(later.chain(earlier)), (expected, 0));
+        }
+    }
+
+    #[test]
+    fn different_labels_of_one_directory_keep_their_names() {
+        let names = ["Книга глава 1", "Книга часть 1", "Книга глава 2"];
+        let (paths, _) = order_hits(names.iter().map(|name| format!("А/{name}")).enumerate());
+        assert_eq!(paths, names.map(|name| format!("А/{name}.mp3")));
+    }
+
+    #[test]
+    fn hit_without_tags_displaces_no_tags() {
+        let tags = Tags { title: "Прага".into(), duration_s: 60, ..Tags::default() };
+        for (tagged_name, plain_name) in [("Сахаров", "Сахаров"), ("о Сахарове", "Сахаров")]
+        {
+            for is_tagged_first in [true, false] {
+                let mut hits = [tagged_name, plain_name].map(|name| create_hit(0, name, 1));
+                hits[0].file.tags = tags.clone();
+                hits.rotate_left(usize::from(!is_tagged_first));
+                let mut results = Results::new(Query::parse("Сахаров"));
+                hits.into_iter().for_each(|hit| results.add_hit(hit));
+                results.update_order();
+                assert_eq!(list_changes(&mut results)[0].file.tags, tags);
+            }
+        }
     }
 
     #[test]
@@ -491,7 +583,7 @@ mod tests {
             })
         };
         let (paths, _) = order_hits(list_season(1).chain(list_season(2)));
-        assert_eq!(paths.iter().filter(|path| path.starts_with("Сезон 2")).count(), 3, "{paths:?}");
+        assert_eq!(paths.iter().filter(|path| path.starts_with("Сезон 2")).count(), 4, "{paths:?}");
     }
 
     #[test]

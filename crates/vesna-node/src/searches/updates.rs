@@ -12,7 +12,8 @@ use crate::Gap;
 /// The options of [`crate::Handle::start_search`].
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SearchOptions {
-    /// When the stream ends, at most 60 s. Without it, that is after 10 s or the last page.
+    /// When the stream ends, at most 60 s. Without it, that is after 10 s or the last page. It starts
+    /// again when an entry comes online.
     pub timeout: Option<Duration>,
     /// Whether to ask for more results of the latest incomplete search with the same text.
     pub is_continuation: bool,
@@ -49,7 +50,7 @@ pub struct SearchResult {
     pub is_held: bool,
     /// What the file lists, if it is a collection.
     pub collection: Option<CollectionClaim>,
-    /// The user's name for the publisher that has signed the collection.
+    /// The user's name for the publisher that has signed the collection. No revocation was looked up.
     pub publisher: Option<String>,
 }
 
@@ -71,7 +72,7 @@ pub struct SearchProgress {
 }
 
 /// The position of a result in its list.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SearchRow {
     /// The hash of the result.
     pub hash: ContentHash,
@@ -79,9 +80,21 @@ pub struct SearchRow {
     pub gap: Option<Gap>,
     /// Whether a download of all results includes it.
     pub is_in_download_all: bool,
+    /// Whether it is another holder's file with the same number as the row before it.
+    pub is_duplicate: bool,
+    /// Present if the result has its own row elsewhere, and is also an episode of this series.
+    pub alias: Option<SearchAlias>,
 }
 
-/// Whether a search's list is complete.
+/// The path under which a second series has a result.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are those of a result")]
+pub struct SearchAlias {
+    pub directory: String,
+    pub name: String,
+}
+
+/// What a search has observed. It cannot know of a holder whose answer never arrived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SearchState {
@@ -89,9 +102,9 @@ pub enum SearchState {
     Searching,
     /// Holders have more, and are being asked for it. Never final.
     Paging,
-    /// No holder that answered has more.
+    /// The search has finished, and no holder that answered has said that it has more.
     Complete,
-    /// More files match than were listed, or the timeout came first.
+    /// More may be available: a holder has said so or has stopped answering, or the timeout came first.
     Incomplete,
     /// No entry friend is online, so the query cannot be sent.
     Offline,

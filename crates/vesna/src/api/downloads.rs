@@ -36,6 +36,7 @@ const SEARCH_RESULT_FIELDS: &[&str] = &[
     "duration_s",
     "gap",
     "is_complete",
+    "is_duplicate",
     "is_held",
     "other_names",
     "publisher",

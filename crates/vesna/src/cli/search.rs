@@ -1,7 +1,7 @@
 //! `search`.
 //!
-//! Each file is printed once, and a batch of them in order. A terminal and `--json` get a batch
-//! when the node has judged whether the list is complete, since only then are the order and the
+//! Each row is printed once, and a batch of them in order. A terminal and `--json` get a batch
+//! when the search has finished or paused, since only then are the order and the
 //! counts known. Plain text in a pipe is printed at once, so that a script can fetch the first line.
 
 use std::collections::{HashMap, HashSet};
@@ -12,8 +12,8 @@ use clap::Args;
 use serde::Serialize;
 use ureq::http::Method;
 use vesna_node::{
-    ContentHash, Gap, Rank, SearchProgress, SearchResult, SearchRow, SearchState, SearchUpdate,
-    Suggestion, Tags,
+    ContentHash, Gap, Rank, SearchAlias, SearchProgress, SearchResult, SearchRow, SearchState,
+    SearchUpdate, Suggestion, Tags,
 };
 
 use super::output::{Format, can_prompt, format_count, format_size, print_notice, prompt_text};
@@ -34,7 +34,7 @@ pub(super) struct SearchArguments {
     /// How long to wait for results, at most 60 [default: 10, and then while pages arrive]
     #[arg(long = "timeout", value_name = "SECONDS", value_parser = parse_search_timeout)]
     timeout_s: Option<f64>,
-    /// Print further results of the last search for these words, if that was incomplete
+    /// Print further results of the last search for these words, if more were available
     #[arg(long)]
     more: bool,
 }
@@ -44,9 +44,10 @@ pub(super) struct SearchArguments {
 struct ResultLine<'a> {
     #[serde(flatten)]
     result: &'a SearchResult,
-    /// Whether no holder that had answered had further matches.
+    /// Whether the search had finished, and no holder that had answered had further matches.
     is_complete: bool,
     gap: Option<Gap>,
+    is_duplicate: bool,
 }
 
 /// The results of a search that was continued for as long as it found more.
@@ -74,18 +75,32 @@ pub(super) fn run_search(
     };
     let request = SearchRequest { query, timeout_s, progress: true, more, search_id: None };
     let is_pipe = format == Format::Text && !io::stdout().is_terminal();
-    let (mut results, mut printed) = (HashMap::new(), HashSet::new());
+    let mut results = HashMap::new();
+    let mut printed_paths: HashMap<_, HashSet<_>> = HashMap::new();
     let progress = read_updates(client, &request, &mut results, |progress, results| {
         if !is_pipe && matches!(progress.state, SearchState::Searching | SearchState::Paging) {
             return Ok(());
         }
-        for &SearchRow { hash, gap, .. } in &progress.order {
-            if let Some(result) = results.get(&hash).filter(|_| printed.insert(hash)) {
+        // A line of JSON has all names of its file. Text has a line for each series that has the file.
+        let alias_rows = progress.order.iter().filter(|row| row.alias.is_some());
+        let aliased_hashes: HashSet<_> = alias_rows.map(|row| row.hash).collect();
+        for row @ &SearchRow { hash, gap, is_duplicate, .. } in &progress.order {
+            let Some(result) = results.get(&hash) else { continue };
+            let is_due = match format {
+                Format::Text => {
+                    aliased_hashes.contains(&hash) || !printed_paths.contains_key(&hash)
+                }
+                _ => row.alias.is_none() && !printed_paths.contains_key(&hash),
+            };
+            if !is_due {
+                continue;
+            }
+            let result = &apply_alias(result, row);
+            let path = (result.file.directory.clone(), result.file.name.clone());
+            if printed_paths.entry(hash).or_default().insert(path) {
                 let is_complete = progress.state == SearchState::Complete;
-                format.print_result(
-                    &ResultLine { result, is_complete, gap },
-                    describe_result(result),
-                )?;
+                let line = ResultLine { result, is_complete, gap, is_duplicate };
+                format.print_result(&line, describe_result(result, is_duplicate))?;
             }
         }
         Ok(())
@@ -94,12 +109,12 @@ pub(super) fn run_search(
     match progress.state {
         SearchState::Complete if results.is_empty() => print_notice(format_args!("{nothing}.")),
         SearchState::Complete | SearchState::Offline => {}
-        _ if progress.can_continue => print_notice(
-            "The list is incomplete. Add a word, or repeat the command with --more for the rest.",
-        ),
+        _ if progress.can_continue => {
+            print_notice("More may be available. Add a word, or repeat the command with --more.")
+        }
         _ if results.is_empty() => print_notice(format_args!("{nothing} before the search ended.")),
         _ if timeout_s.is_some() => print_notice("More may be found without --timeout."),
-        _ => print_notice("The list is incomplete. Add a word to narrow it."),
+        _ => print_notice("More may be available. Add a word to narrow the search."),
     }
     report_outcome(&progress, &results)
 }
@@ -124,7 +139,7 @@ pub(super) fn collect_results(client: &Client, query: String) -> Result<ResultLi
     let (collections, unconfirmed): (Vec<_>, Vec<_>) =
         results.values().partition(|result| result.collection.is_some());
     for result in &unconfirmed {
-        print_notice(format_args!("Leaving out {}", describe_result(result)));
+        print_notice(format_args!("Leaving out {}", describe_result(result, false)));
     }
     let collection_count = collections.len();
     if collection_count > 0 {
@@ -170,7 +185,8 @@ fn report_outcome(progress: &SearchProgress, results: &ResultsByHash) -> Result<
     }
     // In an incomplete list, a gap says nothing about the network.
     let rows = progress.order.iter().filter(|_| progress.state == SearchState::Complete);
-    let mut gaps = rows.filter_map(|row| Some((row.gap?, &results.get(&row.hash)?.file.name)));
+    let mut gaps = rows
+        .filter_map(|row| Some((row.gap?, apply_alias(results.get(&row.hash)?, row).file.name)));
     for (Gap { first, last }, name) in gaps.by_ref().take(MAX_GAP_NOTICE_COUNT) {
         print_notice(match first == last {
             true => format!("Gap: number {first} was not found, before \"{name}\"."),
@@ -189,11 +205,20 @@ fn report_outcome(progress: &SearchProgress, results: &ResultsByHash) -> Result<
     Ok(())
 }
 
-/// The verdict on a signature precedes the size, where a forger's text cannot be.
-fn describe_result(result: &SearchResult) -> String {
+/// Returns `result` under the path that `row` gives it.
+fn apply_alias(result: &SearchResult, row: &SearchRow) -> SearchResult {
+    let mut result = result.clone();
+    if let Some(SearchAlias { directory, name }) = row.alias.clone() {
+        (result.file.directory, result.file.name, result.other_names) = (directory, name, vec![]);
+    }
+    result
+}
+
+/// The signer precedes the size, where a forger's text cannot be.
+fn describe_result(result: &SearchResult, is_duplicate: bool) -> String {
     let SearchResult { file, collection, publisher, other_names, rank, .. } = result;
     let size = format_size(collection.as_ref().map_or(file.size, |claim| claim.total_size));
-    let mark = publisher.as_ref().map(|name| format!("verified (signed by {name}) "));
+    let mark = publisher.as_ref().map(|name| format!("signed by {name} "));
     let mark = mark.unwrap_or_default();
     let separator = if file.directory.is_empty() { "" } else { "/" };
     let path = format!("{}{separator}{}", file.directory, file.name);
@@ -202,7 +227,10 @@ fn describe_result(result: &SearchResult) -> String {
     let mut facts = vec![title, artist, album, date];
     facts.extend((duration_s > 0).then(|| format_duration(duration_s)));
     facts.extend(collection.as_ref().map(|claim| format_count(claim.file_count.into(), "file")));
-    facts.extend((collection.is_some() && publisher.is_none()).then(|| "not verified".to_owned()));
+    facts.extend(
+        (collection.is_some() && publisher.is_none()).then(|| "no known publisher".to_owned()),
+    );
+    facts.extend(is_duplicate.then(|| "another file of the same number".to_owned()));
     facts.extend(other_names.iter().map(|name| format!("also named {name}")));
     facts.extend((*rank >= Rank::Partial).then(|| "text cut: may not match".to_owned()));
     facts.extend(collection.as_ref().map(|claim| match claim.edition_status {
@@ -221,7 +249,7 @@ pub(super) fn parse_result_line(line: &str) -> Option<ContentHash> {
     let mut words = rest.split_whitespace();
     let (first, second) = (words.next()?, words.next()?);
     let is_size = first.parse::<f64>().is_ok() && second.len() <= 2 && second.ends_with('B');
-    hash.parse().ok().filter(|_| is_size || (first, second) == ("verified", "(signed"))
+    hash.parse().ok().filter(|_| is_size || (first, second) == ("signed", "by"))
 }
 
 fn format_duration(duration_s: u32) -> String {
@@ -253,9 +281,9 @@ mod tests {
     #[test]
     fn description_omits_absent_tags() {
         let mut result = create_result("a.mp3", Rank::Exact);
-        assert!(describe_result(&result).ends_with("0    5.00 MB  a.mp3"));
+        assert!(describe_result(&result, false).ends_with("0    5.00 MB  a.mp3"));
         result.file.tags =
             Tags { artist: "Иванов".to_owned(), duration_s: 3725, ..Tags::default() };
-        assert!(describe_result(&result).ends_with("a.mp3  [Иванов, 1:02:05]"));
+        assert!(describe_result(&result, false).ends_with("a.mp3  [Иванов, 1:02:05]"));
     }
 }

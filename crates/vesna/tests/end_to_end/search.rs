@@ -1,8 +1,9 @@
 //! Searches and links on the command line.
 
 use std::collections::HashSet;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
@@ -127,6 +128,53 @@ fn continuation_while_offline_keeps_the_search() {
 }
 
 #[test]
+fn search_sends_no_query_between_its_timeout_and_its_continuation() {
+    const FILE_COUNT: usize = 300;
+    let [anna, boris] = start_line();
+    share_files(&boris, (1..=FILE_COUNT).map(|number| format!("новости {number}.mp3")));
+    let count_queries = || anna.query_json(&["status"])[0]["counters"]["own_query_count"].as_u64();
+    let mut results = anna.query_json(&["search", "новости", "--timeout", "10"]);
+    let query_count = count_queries().unwrap();
+    // Longer than a round.
+    std::thread::sleep(Duration::from_secs(8));
+    assert_eq!(count_queries(), Some(query_count));
+    append_remaining_pages(&anna, "новости", &mut results);
+    assert_eq!(results.len(), FILE_COUNT);
+}
+
+#[test]
+fn timeout_starts_again_when_an_entry_comes_online() {
+    let [anna, boris] = start_line();
+    boris.share_file("interview.mp3", b"content");
+    anna.share_file("own interview.mp3", b"own content");
+    anna.expect_success(&["entry", "remove", "next"]);
+    let mut command = anna.build_command(&["search", "interview", "--timeout", "15"]);
+    let mut process = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
+    assert!(lines.next().unwrap().unwrap().ends_with("own interview.mp3"));
+    std::thread::sleep(Duration::from_secs(1));
+    let added_at = Instant::now();
+    anna.expect_success(&["entry", "add", "next"]);
+    assert_eq!(lines.count(), 1);
+    assert!(process.wait().unwrap().success());
+    assert!(added_at.elapsed() >= Duration::from_secs(15), "{:?}", added_at.elapsed());
+}
+
+#[test]
+fn file_of_two_series_is_printed_in_both_and_once_as_json() {
+    let [anna, boris, vera] = start_line();
+    share_files(&boris, (1..=3).map(|number| format!("Беседы/Лотман беседы {number}.mp3")));
+    vera.write_file("radio/Сборник/Лотман сборник 5.mp3", "Беседы/Лотман беседы 2.mp3".as_bytes());
+    share_files(&vera, (1..=4).map(|number| format!("Сборник/Лотман сборник {number}.mp3")));
+    wait_until(|| anna.query_json(&["search", "лотман"]).len() == 7);
+    let text = anna.expect_success(&["search", "лотман"]);
+    for path in ["  Беседы/Лотман беседы 2.mp3", "  Сборник/Лотман сборник 5.mp3"]
+    {
+        assert!(text.contains(path), "{text}");
+    }
+}
+
+#[test]
 fn concurrent_long_searches_do_not_truncate_each_other() {
     const FILE_COUNT: usize = 2600;
     let words = ["alpha", "bravo", "charlie", "delta", "foxtrot", "hotel"];
@@ -215,6 +263,21 @@ fn series_in_two_directories_is_listed_as_one_with_its_gaps() {
     let gaps = results.iter().filter(|result| !result["gap"].is_null());
     let gaps = Vec::from_iter(gaps.map(|result| [&result["name"], &result["gap"]]));
     assert_eq!(json!(gaps), json!([["Хроника 9.mp3", { "first": 5, "last": 8 }]]));
+}
+
+#[test]
+fn overlapping_parts_of_a_series_are_saved_in_one_directory_in_order() {
+    let [anna, boris, vera] = start_line();
+    share_files(&boris, (1..=9).map(|number| format!("Радио/Хроника {number:02}.mp3")));
+    share_files(&vera, (5..=12).map(|number| format!("Архив/Khronika_{number}.mp3")));
+    wait_until(|| !anna.query_json(&["search", "хроника 12", "--timeout", "3"]).is_empty());
+    let results = anna.query_json(&["search", "хроника"]);
+    assert!(results.iter().all(|result| result["gap"].is_null()));
+    assert_eq!(results.iter().filter(|result| result["is_duplicate"] == true).count(), 5);
+
+    anna.expect_success(&["get", "--search", "хроника", "--output", "saved"]);
+    assert_eq!(std::fs::read_dir(anna.resolve_path("saved/Радио")).unwrap().count(), 17);
+    assert_eq!(anna.read_file("saved/Радио/Хроника 12.mp3"), "Архив/Khronika_12.mp3".as_bytes());
 }
 
 #[test]

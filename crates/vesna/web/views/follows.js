@@ -31,9 +31,17 @@ export const follows = new Resource(
   () => POLL_INTERVAL_MS,
 );
 
-/** Returns the count of new episodes for the navigation, and announces each increase. */
-export function createNewEpisodeCount() {
-  const element = createElement("span", { className: "count", hidden: true });
+/**
+ * Returns the count of new episodes for the navigation, and announces each increase.
+ * @param {(link: string) => unknown} openLink Gets the link of the only programme that has new
+ *   episodes, or else an empty text, for the list of all.
+ */
+export function createNewEpisodeCount(openLink) {
+  const onclick = () => {
+    const updated = follows.value?.filter(({ new_files }) => new_files.length > 0) ?? [];
+    openLink(updated.length === 1 ? updated[0].link : "");
+  };
+  const element = createElement("span", { className: "count", hidden: true, onclick });
   /** @type {Set<string>} */
   const announcedHashes = new Set();
   let count = 0;

@@ -11,6 +11,7 @@ const ICONS = /** @type {const} */ ({
   gap: "warning",
   muted: "warning",
   "verified-mark": "shield",
+  "signed-mark": "shield",
 });
 
 /**
@@ -24,4 +25,9 @@ export function createNote(kind, text) {
 /** @param {string} name The user's name for a known publisher. */
 export function createPublisherMark(name) {
   return createNote("verified-mark", translate("search.verified", { name: sanitizeText(name) }));
+}
+
+/** @param {string} name That name, for a signature whose key may have been revoked. */
+export function createSignerMark(name) {
+  return createNote("signed-mark", translate("search.signed", { name: sanitizeText(name) }));
 }

@@ -12,7 +12,14 @@ import { ORDERS, createResultRow, getTotalSize, isRequested } from "./search-res
 
 /** @import { Download } from "../lib/api.js" */
 /** @import { Hit, Result } from "./search-result.js" */
-/** @typedef {{ hash: string, gap: import("./file.js").Gap | null, is_in_download_all: boolean }} Position */
+/**
+ * @typedef {object} Position
+ * @property {string} hash
+ * @property {import("./file.js").Gap | null} gap
+ * @property {boolean} is_in_download_all
+ * @property {boolean} is_duplicate
+ * @property {{ directory: string, name: string } | null} alias
+ */
 
 /** Bounds what strangers can make the page store. */
 const MAX_RESULT_COUNT = 5000;
@@ -28,6 +35,8 @@ export class SearchList {
   #results = new Map();
   /** @type {Map<string, Position & { index: number }>} The newest results have none yet. */
   #positions = new Map();
+  /** @type {(Position & { index: number })[]} The further rows of results that several series have. */
+  #aliases = [];
   /** @type {Set<string>} */
   #selection = new Set();
   #lastClickedHash = "";
@@ -58,11 +67,15 @@ export class SearchList {
   );
   /** @type {KeyedList<Result>} */
   #list = new KeyedList(
-    ({ file }) => file.hash,
+    ({ key }) => key,
     (result) => createResultRow(result, this.#handleSelect.bind(this)),
   );
   #pager = new Pager(() => this.render());
   elements = [this.#toolbar, this.#list.element, this.#pager.element];
+
+  constructor() {
+    this.#list.element.classList.add("search-results");
+  }
 
   get count() {
     return this.#results.size;
@@ -70,7 +83,7 @@ export class SearchList {
 
   clear() {
     this.#results.clear();
-    this.#positions.clear();
+    this.setOrder([]);
     this.#selection.clear();
     this.#pager.offset = 0;
     this.isFull = false;
@@ -87,7 +100,9 @@ export class SearchList {
 
   /** @param {Position[]} order */
   setOrder(order) {
-    this.#positions = new Map(order.map((row, index) => [row.hash, { ...row, index }]));
+    const rows = order.map((row, index) => ({ ...row, index }));
+    this.#positions = new Map(rows.filter((row) => !row.alias).map((row) => [row.hash, row]));
+    this.#aliases = rows.filter((row) => row.alias);
   }
 
   /** @param {boolean} isGrowing While results arrive, no row moves from under the pointer. */
@@ -95,7 +110,7 @@ export class SearchList {
     const files = [...this.#results.values()];
     if (!isGrowing || !this.#list.element.matches(":hover")) {
       /** @param {Hit} file */
-      const getIndex = ({ hash }) => this.#positions.get(hash)?.index ?? this.#positions.size;
+      const getIndex = ({ hash }) => this.#positions.get(hash)?.index ?? Number.MAX_VALUE;
       files.sort((left, right) => getIndex(left) - getIndex(right));
       files.sort(ORDERS[ORDER_KEYS[this.#order.selectedIndex]]);
       this.#results = new Map(files.map((file) => [file.hash, file]));
@@ -103,13 +118,18 @@ export class SearchList {
     const present = downloads.value?.filter(({ state }) => state !== "missing");
     this.#downloads = new Map(present?.map((download) => [download.hash, download]));
     this.#checkDownloadedFiles(files);
-    const showsGaps = !this.isSearching && this.#order.selectedIndex === 0;
+    const showsSeries = !this.isSearching && this.#order.selectedIndex === 0;
+    const rows = showsSeries
+      ? this.#listSeriesRows(files)
+      : files.map((file) => ({ file, position: undefined }));
     this.#list.setItems(
-      this.#pager.selectPage(files).map((file) => ({
+      this.#pager.selectPage(rows).map(({ file, position }) => ({
+        key: JSON.stringify([file.hash, position?.alias ?? null]),
         file,
         download: this.#downloads.get(file.hash),
         isSelected: this.#selection.has(file.hash),
-        gap: showsGaps ? this.#positions.get(file.hash)?.gap : null,
+        gap: position?.gap,
+        isDuplicate: position?.is_duplicate,
       })),
     );
 
@@ -130,6 +150,23 @@ export class SearchList {
       size > 0 && formatSize(size),
     ];
     setText(this.#amount, targets.length > 0 ? amounts.filter(Boolean).join(" · ") : "");
+  }
+
+  /**
+   * Returns the rows of `files` with their positions, and their aliases between them.
+   * @param {Hit[]} files
+   */
+  #listSeriesRows(files) {
+    const rows = files.map((file) => ({ file, position: this.#positions.get(file.hash) }));
+    for (const position of this.#aliases) {
+      const file = this.#results.get(position.hash);
+      if (file) rows.push({ file: { ...file, ...position.alias, other_names: [] }, position });
+    }
+    /** @param {(typeof rows)[number]} row */
+    const getIndex = ({ position }) => position?.index ?? Number.MAX_VALUE;
+    return this.#aliases.length > 0
+      ? rows.sort((left, right) => getIndex(left) - getIndex(right))
+      : rows;
   }
 
   /**

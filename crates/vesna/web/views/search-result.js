@@ -18,7 +18,7 @@ import {
   formatName,
   startDownloads,
 } from "./file.js";
-import { createNote, createPublisherMark } from "./notes.js";
+import { createNote, createSignerMark } from "./notes.js";
 import { isPlayable, playFile } from "./player.js";
 
 /** @import { Download, FileInfo } from "../lib/api.js" */
@@ -47,7 +47,15 @@ import { isPlayable, playFile } from "./player.js";
  * @property {string | null} publisher
  */
 /** @typedef {FileInfo & Claims} Hit */
-/** @typedef {{ file: Hit, download?: Download, isSelected: boolean, gap?: Gap | null }} Result */
+/**
+ * @typedef {object} Result
+ * @property {string} key Identifies the row. A file that two series have has two.
+ * @property {Hit} file
+ * @property {Download} [download]
+ * @property {boolean} isSelected
+ * @property {Gap | null} [gap]
+ * @property {boolean} [isDuplicate]
+ */
 
 /**
  * Each is applied to the node's order, which decides ties.
@@ -155,12 +163,13 @@ function createLines(result) {
   const createLine = (className, ...children) => createElement("p", { className }, ...children);
   return [
     result.gap && createNote("gap", describeGap(result.gap)),
-    publisher && createPublisherMark(publisher),
+    publisher && createSignerMark(publisher),
     directory && createLine("muted result-directory", isolate(directory)),
     ...createFileLines(
       { ...file, name: title, size: getTotalSize(file) },
       ...facts.map((fact) => fact || ""),
     ),
+    result.isDuplicate && createNote("muted", translate("search.duplicate")),
     ...other_names.map((name) =>
       createLine("muted", translate("search.otherName"), " ", isolate(name)),
     ),

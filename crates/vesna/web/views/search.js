@@ -1,4 +1,4 @@
-// Search, and what is known about its completeness. The query is never in a URL or in storage.
+// Search, and what it has observed. The query is never in a URL or in storage.
 
 import { readStream } from "../lib/api.js";
 import { createBox, createElement, setChildren, setText } from "../lib/dom.js";
@@ -55,6 +55,7 @@ export class SearchView {
   #summary = createElement("p", { role: "status" });
   #toolbar = createBox("cluster toolbar", this.#spinner, this.#summary);
   #list = new SearchList();
+  #finished = createElement("p", { className: "muted" }, translate("search.finished"));
   #claims = createElement("p", { className: "muted" }, translate("search.claims"));
   #suggestions = createBox("cluster suggestions");
   #noResults = createEmptyState("search", "search.none", "search.noneHint");
@@ -83,6 +84,7 @@ export class SearchView {
     this.#toolbar,
     this.#incomplete,
     ...this.#list.elements,
+    this.#finished,
     this.#claims,
     this.#noResults,
     this.#follows,
@@ -218,6 +220,7 @@ export class SearchView {
     this.#offline.hidden = state !== "offline";
     this.#incomplete.hidden = state !== "incomplete" && !isFull;
     this.#more.hidden = !this.#canContinue || isFull;
+    this.#finished.hidden = state !== "complete" || count === 0 || isFull;
     this.#claims.hidden = count === 0 || state === "link";
     this.#noResults.hidden = state !== "complete" || count > 0;
     this.#follows.hidden = this.#guide.hidden = state !== "idle";

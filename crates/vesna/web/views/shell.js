@@ -31,7 +31,7 @@ export function showApplication(link) {
     createRoute("friends", new FriendsView()),
     createRoute("settings", new SettingsView()),
   ];
-  routes[0].anchor.append(createNewEpisodeCount());
+  routes[0].anchor.append(createNewEpisodeCount((link) => search.submitText(link)));
   routes[1].anchor.append(downloadCount);
   const connection = createElement("a", { className: "connection", href: "#friends" });
   const alerts = createAlerts();
