@@ -9,6 +9,7 @@ mod catalogs;
 mod chunk_io;
 mod collection;
 mod copy_store;
+mod database;
 mod deposit;
 mod directory;
 mod download;
@@ -33,13 +34,15 @@ pub use collection::{
     Resolution, SigningKey, StableLink, describe_unsigned, provision_signing_key,
 };
 pub use copy_store::{CopyDescription, CopyStore, CopyUsage};
+pub use database::{Changeset, SealedSnapshot, Snapshot, Table};
 pub use deposit::{DepositStore, read_custodian_choice};
 pub use directory::{
     ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat,
     FRIENDS, IDENTITY, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS, SHARES,
     WipeMarkers, add_passphrase, change_passphrase, check_passphrase, create_recorded_file,
-    destroy_keys, discard_volatile_state, has_passphrase, has_unrecorded_downloads, is_initialized,
-    list_covered_directories, list_unreachable_paths, seal_archive, unseal_archive, wipe,
+    destroy_keys, discard_volatile_state, has_old_file, has_passphrase, has_unrecorded_downloads,
+    is_initialized, list_covered_directories, list_unreachable_paths, may_have_only_copies,
+    seal_archive, unseal_archive, wipe,
 };
 pub use download::{
     DownloadEvent, Output, OutputKind, RecordedFile, RecordedFileList, Relocation,
@@ -56,6 +59,7 @@ pub use library::{
     provision_shares,
 };
 pub use link_text::{decode_link_text, encode_link_text};
+pub use mirror::{MIRROR_PENDING_HIDES, MIRROR_PURGES, has_mirror, read_mirror_purges};
 pub use mirror::{MIRROR_PURGES, has_mirror, read_mirror_purges};
 pub use panic::install_panic_hook;
 pub use store::Store;
