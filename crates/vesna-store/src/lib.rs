@@ -60,7 +60,6 @@ pub use library::{
 };
 pub use link_text::{decode_link_text, encode_link_text};
 pub use mirror::{MIRROR_PENDING_HIDES, MIRROR_PURGES, has_mirror, read_mirror_purges};
-pub use mirror::{MIRROR_PURGES, has_mirror, read_mirror_purges};
 pub use panic::install_panic_hook;
 pub use store::Store;
 pub use vesna_downloads::path_format;
