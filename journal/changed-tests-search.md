@@ -17,3 +17,4 @@
 | `stable_link_may_have_a_typed_or_partly_decoded_title`, `decoded_punctuation_does_not_cut_a_title`; the case `?x=1&name=` of `other_spellings_are_accepted`; the typed link of `title_in_another_unicode_form_has_the_same_link` | A title with unencoded spaces or punctuation is no link, and no release printed another parameter. The end-to-end test types `%20`. | `title_without_a_checksum_may_be_decoded_and_is_refused_if_it_seems_cut` |
 | `link_is_found_in_a_message`, `markup_does_not_extend_a_title`, `rest_of_a_message_does_not_extend_a_title`, `known_issue_remark_joins_a_title_of_one_word` | Merged, for links of every release. The remark no longer joins a title. The case `LINK(new)` was dropped: a link without a checksum is refused there. | `link_of_any_release_is_found_in_a_message` |
 | `tests/browser/search.test.js` | Expects the new labels: *Signed by*, *were not found*, and *more may be available* in Russian | |
+| `assert_same_fields` of the upgrade tests | Compares stable links by key and title, since they are now printed with a checksum | |

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use serde_json::Value;
+use vesna_node::StableLink;
 
 use crate::harness::{TestNode, wait_until};
 
@@ -60,8 +61,14 @@ pub(crate) fn read_objects(node: &TestNode, path: &str) -> Vec<Value> {
 
 #[track_caller]
 pub(crate) fn assert_same_fields(actual: &[Value], expected: &[Value], fields: &[&str]) {
+    // Earlier releases printed a stable link without its checksum.
+    let normalize = |value: &Value| match serde_json::from_value::<StableLink>(value.clone()) {
+        Ok(link) => link.to_string().into(),
+        Err(_) => value.clone(),
+    };
     let select_fields = |objects: &[Value]| -> Vec<Value> {
-        objects.iter().flat_map(|object| fields.iter().map(|field| object[field].clone())).collect()
+        let values = objects.iter().flat_map(|object| fields.iter().map(|field| &object[field]));
+        values.map(normalize).collect()
     };
     assert_eq!(select_fields(actual), select_fields(expected));
 }
