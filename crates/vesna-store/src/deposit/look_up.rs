@@ -106,6 +106,17 @@ impl DepositorStorage for DepositStore {
         }
     }
 
+    fn has_hidden_directory(&self, file: &LibraryFile) -> bool {
+        let Some(Location { path, directory_depth }) = Location::decode(&file.location) else {
+            return false;
+        };
+        self.sources.library.list_enclosing_shares(&path).iter().any(|share| {
+            let component_count =
+                path.strip_prefix(&share.path).map_or(0, |rest| rest.iter().count());
+            !share.directory_names && directory_depth + 1 < component_count
+        })
+    }
+
     fn is_successor(&self, new: (&FileInfo, &[u8]), old: (&FileInfo, &[u8])) -> bool {
         lists::is_successor(new, old)
     }

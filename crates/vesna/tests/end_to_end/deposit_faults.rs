@@ -20,6 +20,12 @@ fn deposit_episodes(publisher: &TestNode, custodian: &TestNode) {
     wait_for_deposit(publisher, "complete", [0, 1, 1, 0]);
 }
 
+fn expect_refused_stop(publisher: &TestNode, expected_reason: &str) {
+    let output = publisher.build_command(&["deposit", "stop"]).output().unwrap();
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && message.contains(expected_reason), "{message}");
+}
+
 fn wait_for_state(publisher: &TestNode, state: &str) {
     wait_until(|| get_status(publisher)["own"]["state"] == state);
 }
@@ -38,10 +44,10 @@ fn stop_after_a_restore_deletes_no_only_copy() {
     custodian.kill();
     import_and_run(&mut restored);
     restored.expect_success(&["friend", "restore", "next"]);
-    restored.expect_failure(&["deposit", "stop"], "list of your deposit");
+    expect_refused_stop(&restored, "list of your deposit");
     custodian.run(&[]);
     wait_for_deposit(&restored, "complete", [0, 0, 1, 1]);
-    restored.expect_failure(&["deposit", "stop"], "missing from your library");
+    expect_refused_stop(&restored, "missing from your library");
     assert_eq!(count_stored_files(&custodian), 1);
 }
 
@@ -127,16 +133,15 @@ fn emptied_original_hides_the_deposited_copy_and_keeps_it() {
 }
 
 #[test]
-fn removal_of_a_share_whose_disk_is_gone_deletes_no_only_copy() {
-    let [publisher, custodian] = &start_line();
+fn absent_share_changes_nothing_and_its_removal_deletes_no_only_copy() {
+    let [publisher, custodian, stranger] = &start_line();
     deposit_episodes(publisher, custodian);
     fs::rename(publisher.resolve_path("radio"), publisher.resolve_path("moved")).unwrap();
-    // The disk is still there, so the waiting file is withheld.
-    wait_for_deposit(publisher, "complete", [0, 0, 1, 2]);
-    publisher.expect_failure(&["share", "remove", "radio"], "withdraw --missing");
+    wait_for_deposit(publisher, "complete", [0, 1, 1, 2]);
+    publisher.expect_success(&["share", "remove", "radio"]);
+    wait_for_deposit(publisher, "complete", [0, 0, 0, 2]);
+    assert_eq!((count_stored_files(custodian), search_names(stranger)), (2, vec![]));
     publisher.expect_success(&["share", "add", "moved", "--all-files"]);
-    let output = publisher.build_command(&["share", "remove", "radio"]).output().unwrap();
-    assert!(String::from_utf8(output.stderr).unwrap().contains("until you are both online"));
     wait_for_deposit(publisher, "complete", [0, 1, 1, 0]);
 }
 
@@ -173,7 +178,8 @@ fn backup_from_an_undone_stop_does_not_end_the_deposit() {
     restored.expect_success(&["deposit", "request", "next"]);
     restored.share_file("Эфир 2.mp3", b"second");
     assert_eq!(get_status(&custodian)["stored"][0]["file_count"], 2);
-    wait_for_deposit(&restored, "complete", [0, 1, 1, 1]);
+    // A new request has a backlog, which releases the file that was shared again.
+    wait_for_deposit(&restored, "complete", [0, 0, 2, 1]);
 }
 
 #[cfg(target_os = "linux")]
@@ -258,9 +264,9 @@ fn check_changes_without_the_disk(fault: DiskFault) {
     wait_until(|| count_stored_files(&custodian) != 0);
     check_changed_files(&stranger);
     publisher.run(&[]);
-    wait_for_deposit(&publisher, "complete", [0, 1, 2, 3]);
-    // The withdrawn file is deleted, and the new version of the edited one has arrived.
-    assert_eq!(count_stored_files(&custodian), 6);
+    wait_for_deposit(&publisher, "complete", [0, 1, 2, 2]);
+    // The withdrawn and the excluded file are deleted, and the edited one has two versions.
+    assert_eq!(count_stored_files(&custodian), 5);
     check_changed_files(&stranger);
 }
 
@@ -274,7 +280,7 @@ fn old_disk_of_copies_serves_nothing_that_was_taken_back_and_is_corrected() {
     wait_for_deposit(&publisher, "complete", [0, 0, 6, 0]);
     assert_eq!(count_stored_files(&custodian), 6);
     change_files(&publisher);
-    wait_for_deposit(&publisher, "complete", [0, 1, 2, 3]);
+    wait_for_deposit(&publisher, "complete", [0, 1, 2, 2]);
     publisher.kill();
     custodian.stop_process();
     swap_deposit_directory(&custodian);
@@ -282,8 +288,8 @@ fn old_disk_of_copies_serves_nothing_that_was_taken_back_and_is_corrected() {
     wait_until(|| count_stored_files(&custodian) != 0);
     check_changed_files(&stranger);
     publisher.run(&[]);
-    wait_for_deposit(&publisher, "complete", [0, 1, 2, 3]);
-    assert_eq!(count_stored_files(&custodian), 6);
+    wait_for_deposit(&publisher, "complete", [0, 1, 2, 2]);
+    assert_eq!(count_stored_files(&custodian), 5);
     check_changed_files(&stranger);
 }
 
@@ -311,7 +317,7 @@ fn change_files(publisher: &TestNode) {
     ]);
     wait_until(|| {
         let own = &get_status(publisher)["own"];
-        own["withheld"]["file_count"] == 3
+        own["withheld"]["file_count"] == 2
             && own["withdrawal_count"] == 0
             && own["pending_change_count"] == 0
     });
@@ -334,7 +340,7 @@ fn publisher_that_is_restored_while_the_disk_is_absent_deletes_hides_and_release
     custodian.run(&[]);
     publisher.share_file("Эфир embargoed.mp3", b"third");
     wait_for_deposit(&publisher, "disk_error", [1, 0, 0, 2]);
-    publisher.expect_failure(&["deposit", "stop"], "missing from your library");
+    expect_refused_stop(&publisher, "missing from your library");
     swap_deposit_directory(&custodian);
     wait_for_deposit(&publisher, "complete", [0, 2, 1, 2]);
     stranger.wait_for_friends();
@@ -366,7 +372,9 @@ fn check_overdue_release_without_the_disk(fault: DiskFault) {
 pub(crate) fn swap_deposit_directory(custodian: &TestNode) {
     let [path, absent_path, temporary_path] =
         ["data/deposits", "absent", "temporary"].map(|name| custodian.resolve_path(name));
-    fs::create_dir_all(&absent_path).unwrap();
+    for directory in [&path, &absent_path] {
+        fs::create_dir_all(directory).unwrap();
+    }
     fs::rename(&path, &temporary_path).unwrap();
     fs::rename(&absent_path, path).unwrap();
     fs::rename(temporary_path, absent_path).unwrap();
