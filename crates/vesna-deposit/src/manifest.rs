@@ -118,8 +118,8 @@ pub(crate) struct Entry {
     #[serde(with = "bytes")]
     pub(crate) sealed_location: Vec<u8>,
     pub(crate) directory_names: DirectoryNames,
-    /// For a collection, the exclusive or of a digest of each rename of a member since it was listed.
-    /// It is not released unless this is zero, as it is again after the renames are undone.
+    /// For a collection, zero unless a member has left the path that it lists, which holds back its
+    /// release. While the library does not know the collection, each rename toggles a digest in it.
     pub(crate) rename_digest: u64,
 }
 

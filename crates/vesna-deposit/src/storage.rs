@@ -118,6 +118,9 @@ pub trait DepositorStorage {
     /// Returns whether the recording `file` is in a subdirectory of a share that hides directory names.
     fn has_hidden_directory(&self, file: &LibraryFile) -> bool;
 
+    /// Returns whether the collection `hash` names a file under a path that the file has left.
+    fn has_moved_member(&self, hash: &ContentHash) -> bool;
+
     /// Returns whether the edition or statement `new` replaces `old`. Each is a description and a
     /// location.
     fn is_successor(&self, new: (&FileInfo, &[u8]), old: (&FileInfo, &[u8])) -> bool;

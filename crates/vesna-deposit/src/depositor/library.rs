@@ -220,7 +220,7 @@ impl Replica {
         };
         if self.is_withdrawn(&key) || self.names_withdrawn_file(&entry) {
             if !is_new {
-                self.remove_collection(key, &entry);
+                self.put_tombstone(key, Cause::Removed);
             }
             if presence == Presence::Offered {
                 self.refused_files.insert(key, entry.file);
@@ -228,7 +228,13 @@ impl Replica {
             return;
         }
         if entry.kind == FileKind::Collection {
-            entry.visibility = self.restrict_collection(&entry, is_unknown);
+            let has_moved_member = presence != Presence::Absent && storage.has_moved_member(hash);
+            if presence != Presence::Absent {
+                let is_held =
+                    has_moved_member && !was_released && !self.replaces_released_edition(&entry);
+                entry.rename_digest = is_held.into();
+            }
+            entry.visibility = self.restrict_collection(&entry, is_unknown || has_moved_member);
         }
         if entry.visibility == Visibility::Excluded {
             entry.set_pinned(false);
@@ -261,7 +267,7 @@ impl Replica {
         let Some(old) = old else {
             entry.order = self.take_order();
             if entry.kind == FileKind::Collection {
-                self.record_member_names(&mut entry);
+                entry.directory_names = self.find_directory_names(&entry);
             } else if self.has_released_recording_at(&entry.sealed_location) {
                 entry.timing = entry.timing.max(Timing::Correction);
             }

@@ -90,15 +90,15 @@ impl Replica {
 
     /// Returns the visibility of `collection` that its members allow.
     ///
-    /// If it `is_unknown` to the library, as after a restore, its members also decide whether it
+    /// If it `is_detached` from their paths, as after a restore or a move, they also decide whether it
     /// shows directory names that are hidden by now.
-    pub(super) fn restrict_collection(&self, collection: &Entry, is_unknown: bool) -> Visibility {
+    pub(super) fn restrict_collection(&self, collection: &Entry, is_detached: bool) -> Visibility {
         let restrictions =
             Vec::from_iter(collection.members.iter().map(|key| self.get_restrictions(key)));
         if restrictions.iter().any(|member| member.is_excluded) {
             return Visibility::Excluded;
         }
-        if !is_unknown || collection.directory_names != DirectoryNames::Published {
+        if !is_detached || collection.directory_names != DirectoryNames::Published {
             return collection.visibility;
         }
         if restrictions.iter().any(|member| member.has_hidden_directory) {
@@ -111,20 +111,28 @@ impl Replica {
         collection.visibility
     }
 
-    /// Records in the new `collection` what it shows of its members.
-    pub(super) fn record_member_names(&self, collection: &mut Entry) {
-        if collection.members.iter().filter_map(|key| self.slots.get(key)).any(publishes_directory)
-        {
-            collection.directory_names = DirectoryNames::Published;
-        }
-        let is_outdated = collection.members.iter().any(|key| self.outdated_members.contains(key));
-        if collection.timing == Timing::Replacement && is_outdated {
-            collection.rename_digest = 1;
+    /// Returns what the new `collection` shows of its members' directories.
+    pub(super) fn find_directory_names(&self, collection: &Entry) -> DirectoryNames {
+        let mut members = collection.members.iter().filter_map(|key| self.slots.get(key));
+        if members.any(publishes_directory) {
+            DirectoryNames::Published
+        } else {
+            DirectoryNames::None
         }
     }
 
-    /// Holds back the unreleased collections that name a recording, if `old` and `new` differ in its
-    /// path. More or fewer leading directories are no rename.
+    /// Returns whether `collection` replaces a released edition, and so shows no new name.
+    pub(super) fn replaces_released_edition(&self, collection: &Entry) -> bool {
+        let was_released = |key| {
+            self.slots.get(key).is_some_and(|slot| {
+                slot.record.was_released || slot.record.get_status().is_released
+            })
+        };
+        collection.timing == Timing::Replacement && collection.members.iter().all(was_released)
+    }
+
+    /// Holds back the unreleased collections that name a recording and are unknown to the library, if
+    /// `old` and `new` differ in its path. More or fewer leading directories are no rename.
     pub(super) fn record_rename(&mut self, old: &FileInfo, new: &FileInfo) {
         let [old_directory, new_directory] = [old, new].map(|file| Path::new(&file.directory));
         let is_same_directory =
@@ -134,22 +142,12 @@ impl Replica {
         }
         let digest = compute_path_digest(old) ^ compute_path_digest(new);
         let keys = BTreeSet::from([self.keys.compute_row_key(&old.hash)]);
-        let collections =
-            self.iter_collections_naming(&keys).filter(|(slot, _)| !slot.record.was_released);
+        let collections = self
+            .iter_collections_naming(&keys)
+            .filter(|(slot, _)| slot.presence == Presence::Absent && !slot.record.was_released);
         for key in Vec::from_iter(collections.map(|(slot, _)| slot.record.key())) {
             self.modify_entry(key, |collection| collection.rename_digest ^= digest);
         }
-    }
-
-    /// Removes `collection`, which names a withdrawn file.
-    pub(super) fn remove_collection(&mut self, key: RowKey, collection: &Entry) {
-        if collection.rename_digest != 0 {
-            let is_unreleased =
-                |key: &&RowKey| self.slots.get(key).is_some_and(|it| !it.record.was_released);
-            let keys = Vec::from_iter(collection.members.iter().filter(is_unreleased).copied());
-            self.outdated_members.extend(keys);
-        }
-        self.put_tombstone(key, Cause::Removed);
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use vesna_proto::FileKind;
 
-use super::replica::{Record, RemoteRow, Replica, Slot, Standing};
+use super::replica::{Presence, Record, RemoteRow, Replica, Slot, Standing};
 use crate::manifest::{
     Body, Cause, CopyStatus, Entry, Epoch, Row, RowKey, Tag, Timing, Visibility,
 };
@@ -166,6 +166,7 @@ impl Replica {
 fn merge_row(local: &Slot, remote: &Row) -> Row {
     let is_confirmed = local.is_confirmed();
     let was_sent = local.record.remote.is_some();
+    let is_offered = local.presence == Presence::Offered;
     let local = &local.record.row;
     if local.has_cause(Cause::Ended) && remote.entry().is_some() {
         // The local copy may have been lost since it was hashed.
@@ -191,6 +192,10 @@ fn merge_row(local: &Slot, remote: &Row) -> Row {
             }
             if !was_sent {
                 entry.order = remote_entry.order;
+            }
+            if !was_sent && is_offered {
+                // The library replaces this again, which shows whether the file was renamed.
+                entry.file.clone_from(&remote_entry.file);
             }
             if !is_confirmed && entry.is_visible() {
                 entry.timing = entry.timing.max(local_entry.timing);

@@ -192,9 +192,7 @@ pub(super) struct Replica {
     pub(super) have_lists_changed: bool,
     /// The hashes of the copies that the custodian's manifest did not list at the last merge.
     pub(super) unlisted: BTreeMap<RowKey, ContentHash>,
-    /// The unreleased members of the collections that had a renamed member when a withdrawal removed
-    /// them. A replacement that names one of these has the old names too.
-    pub(super) outdated_members: BTreeSet<RowKey>,
+
     /// The files that the library offers, and that a withdrawal keeps out of the manifest.
     pub(super) refused_files: BTreeMap<RowKey, FileInfo>,
 }
@@ -220,7 +218,7 @@ impl Replica {
             urgent_upload_count: 0,
             have_lists_changed: false,
             unlisted: BTreeMap::new(),
-            outdated_members: BTreeSet::new(),
+
             refused_files: BTreeMap::new(),
         }
     }

@@ -185,25 +185,32 @@ fn only_a_replacement_may_name_a_file_that_went_missing_after_its_release() {
 }
 
 #[test]
-fn waiting_collection_and_its_replacement_do_not_release_the_old_name_of_a_file() {
-    let (mut network, [renamed, withdrawn]) = Network::with_waiting_files();
-    let edition = network.add_list(FileKind::Collection, &[renamed, withdrawn], false);
-    for (name, expected_state) in [
-        ("a.mp3", FileState::Withheld),
-        ("000000.mp3", FileState::Waiting),
-        ("b.mp3", FileState::Withheld),
-    ] {
+fn moved_member_holds_back_a_waiting_replacement_but_not_that_of_the_released_edition() {
+    let (mut network, [released, waiting]) = Network::with_waiting_files();
+    network.pass_day();
+    network.set_connected(CUSTODIAN, false);
+    let editions = [&[released][..], &[released, waiting]]
+        .map(|members| network.add_list(FileKind::Collection, members, true));
+    network.library_mut().outdated_lists.extend(editions);
+    network.run_command(|it, disk| it.update_all_files(disk));
+    network.set_connected(CUSTODIAN, true);
+    network.pass_day();
+    network.assert_served(&[released, waiting, editions[0]]);
+}
+
+#[test]
+fn rename_holds_back_a_collection_that_the_library_does_not_know() {
+    let (mut network, [renamed]) = Network::with_waiting_files();
+    let edition = network.add_list(FileKind::Collection, &[renamed], false);
+    network.run_for(2.0);
+    network.library_mut().depositor.decisions.remove(&edition);
+    network.run_command(|it, disk| it.update_all_files(disk));
+    for (name, expected) in [("a.mp3", &[renamed][..]), ("000000.mp3", &[renamed, edition])] {
         network.library_mut().get_file_mut(&renamed).described.file.name = name.into();
         network.set_condition(renamed, Condition::Intact);
-        assert_eq!(network.depositor().get_file(&edition).unwrap().state, expected_state);
+        network.pass_day();
+        network.assert_served(expected);
     }
-    network.withdraw_file(withdrawn);
-    network.add_list(FileKind::Collection, &[renamed], true);
-    network.pass_day();
-    network.assert_served(&[renamed]);
-    let new_edition = network.add_list(FileKind::Collection, &[renamed], false);
-    network.pass_day();
-    network.assert_served(&[renamed, new_edition]);
 }
 
 #[test]

@@ -68,6 +68,8 @@ pub(crate) struct Disk {
     pub(crate) files: Vec<File>,
     indexes: BTreeMap<ContentHash, usize>,
     pub(crate) is_share_absent: bool,
+    /// The collections that have a moved member.
+    pub(crate) outdated_lists: BTreeSet<ContentHash>,
     pub(crate) depositor: DepositorState,
     pub(crate) custodian: CustodianState,
     pub(crate) copies: BTreeMap<ContentHash, StoredCopy>,
@@ -230,6 +232,10 @@ impl DepositorStorage for Disk {
 
     fn has_hidden_directory(&self, file: &LibraryFile) -> bool {
         file.file.directory.is_empty()
+    }
+
+    fn has_moved_member(&self, hash: &ContentHash) -> bool {
+        self.outdated_lists.contains(hash)
     }
 
     fn is_successor(&self, new: (&FileInfo, &[u8]), old: (&FileInfo, &[u8])) -> bool {

@@ -71,6 +71,15 @@ impl Lists {
         hashes
     }
 
+    /// Returns whether a path of the list `hash` lacks its file, although all its files are offered.
+    pub(super) fn has_moved_member(&self, library: &crate::Library, hash: &ContentHash) -> bool {
+        let is_offered =
+            |hash| library.find_entry(hash).is_some_and(|entry| entry.state == EntryState::Offered);
+        self.current.get(hash).is_some_and(|list| {
+            list.state == ListState::Incomplete && list.members.iter().all(is_offered)
+        })
+    }
+
     /// Returns the encoded chunk `index` of the current or retained list `hash`.
     pub(super) fn read_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {
         let content = match self.current.get(hash) {

@@ -117,6 +117,10 @@ impl DepositorStorage for DepositStore {
         })
     }
 
+    fn has_moved_member(&self, hash: &ContentHash) -> bool {
+        self.lists.has_moved_member(&self.sources.library, hash)
+    }
+
     fn is_successor(&self, new: (&FileInfo, &[u8]), old: (&FileInfo, &[u8])) -> bool {
         lists::is_successor(new, old)
     }

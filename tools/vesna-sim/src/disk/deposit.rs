@@ -237,6 +237,10 @@ impl DepositorStorage for Disk {
         false
     }
 
+    fn has_moved_member(&self, _hash: &ContentHash) -> bool {
+        false
+    }
+
     fn is_successor(&self, _new: (&FileInfo, &[u8]), _old: (&FileInfo, &[u8])) -> bool {
         false
     }
