@@ -29,16 +29,20 @@ pub(crate) fn build_entry(keys: &ManifestKeys, file: LibraryFile, order: u64) ->
 impl Replica {
     /// Applies the library's state of `hashes`, and of the collections that this affects.
     pub(super) fn update_files(&mut self, storage: &impl DepositorStorage, hashes: &[ContentHash]) {
+        let mut keys = BTreeSet::new();
         let mut changed_keys = BTreeSet::new();
         for hash in hashes {
             let key = self.keys.compute_row_key(hash);
             let old_restrictions = self.get_restrictions(&key);
             self.update_file(storage, key, hash);
+            keys.insert(key);
             if self.get_restrictions(&key) != old_restrictions {
                 changed_keys.insert(key);
             }
         }
-        self.update_collections_naming(storage, &changed_keys);
+        self.update_collections_naming(storage, &changed_keys, |_| true);
+        // A member may have moved.
+        self.update_collections_naming(storage, &keys, |slot| !slot.record.was_released);
     }
 
     /// Applies the library's state of every entry, and of every file that it offers.
@@ -62,7 +66,7 @@ impl Replica {
             self.put_tombstone(key, Cause::Withdrawn);
         }
         self.update_files(storage, hashes);
-        self.update_collections_naming(storage, &keys);
+        self.update_collections_naming(storage, &keys, |_| true);
     }
 
     pub(super) fn readmit_files(
@@ -173,11 +177,12 @@ impl Replica {
         &mut self,
         storage: &impl DepositorStorage,
         keys: &BTreeSet<RowKey>,
+        is_selected: impl Fn(&Slot) -> bool,
     ) {
         if keys.is_empty() {
             return;
         }
-        let collections = self.iter_collections_naming(keys);
+        let collections = self.iter_collections_naming(keys).filter(|(slot, _)| is_selected(slot));
         for (key, hash) in
             Vec::from_iter(collections.map(|(slot, it)| (slot.record.key(), it.file.hash)))
         {

@@ -16,7 +16,7 @@ use vesna_proto::{ContentHash, FileInfo};
 use super::tables::{RETAINED_LISTS, RetainedList};
 use super::{DepositStore, Location};
 use crate::library::{DepositList, EntryState, ListState};
-use crate::{Announcement, Changeset, DataDirectory, EditionKind, Error};
+use crate::{Announcement, Changeset, DataDirectory, EditionKind, Error, Library};
 
 #[derive(Default)]
 pub(super) struct Lists {
@@ -71,13 +71,9 @@ impl Lists {
         hashes
     }
 
-    /// Returns whether a path of the list `hash` lacks its file, although all its files are offered.
-    pub(super) fn has_moved_member(&self, library: &crate::Library, hash: &ContentHash) -> bool {
-        let is_offered =
-            |hash| library.find_entry(hash).is_some_and(|entry| entry.state == EntryState::Offered);
-        self.current.get(hash).is_some_and(|list| {
-            list.state == ListState::Incomplete && list.members.iter().all(is_offered)
-        })
+    /// Returns whether the current list `hash` names a file that the library offers elsewhere.
+    pub(super) fn has_moved_member(&self, library: &Library, hash: &ContentHash) -> bool {
+        self.current.get(hash).is_some_and(|list| library.has_moved_member(list))
     }
 
     /// Returns the encoded chunk `index` of the current or retained list `hash`.

@@ -10,7 +10,7 @@ use vesna_proto::{ContentHash, FileInfo};
 use super::offering::Offering;
 use super::record::StoredEdition;
 use super::storage::Ending;
-use crate::library::Library;
+use crate::library::{EntryState, Library};
 use crate::{Collection, Edition, Error};
 
 /// An edition of a collection or a catalog, or a statement.
@@ -58,6 +58,20 @@ impl Library {
             }
         }
         lists
+    }
+
+    /// Returns whether a file of the user's own collection `list` is offered now, but not at its path.
+    pub(crate) fn has_moved_member(&self, list: &DepositList) -> bool {
+        let Some(root) = list.directory.as_ref().filter(|_| !list.members.is_empty()) else {
+            return false;
+        };
+        let Ok(listed) = Collection::parse(&list.content) else { return false };
+        listed.members.iter().any(|member| {
+            !self.is_complete(root, std::slice::from_ref(member))
+                && self
+                    .find_entry(&member.hash)
+                    .is_some_and(|entry| entry.state == EntryState::Offered)
+        })
     }
 
     fn append_own_editions(&self, offering: &Offering, lists: &mut Vec<DepositList>) {
