@@ -107,7 +107,6 @@ impl Listing {
     ///
     /// The author of an unsigned collection must not learn from corrections what was declined.
     fn find_predecessors(&self, earlier: &Self, declined: &BTreeSet<usize>) -> Vec<Option<usize>> {
-        let hashes: HashSet<ContentHash> = self.files.iter().map(|file| file.hash).collect();
         let (mut indexes_by_path, mut indexes_by_hash) = (HashMap::new(), HashMap::new());
         for (index, file) in earlier.files.iter().enumerate() {
             indexes_by_path.insert(&file.path, index);
@@ -116,12 +115,20 @@ impl Listing {
                 indexes_by_hash.insert(file.hash, index);
             }
         }
+        let is_repeated = |file: &&ListedFile| {
+            indexes_by_path
+                .get(&file.path)
+                .is_some_and(|&index| earlier.files[index].hash == file.hash)
+        };
+        // Other content under the former path of one of these is a new file.
+        let moved_hashes: HashSet<ContentHash> =
+            self.files.iter().filter(|file| !is_repeated(file)).map(|file| file.hash).collect();
         let find_predecessor = |file: &ListedFile| {
             let same_path = indexes_by_path.get(&file.path).copied();
-            let repeated = same_path.filter(|&index| earlier.files[index].hash == file.hash);
+            let repeated = same_path.filter(|_| is_repeated(&file));
             let renamed = indexes_by_hash.get(&file.hash).copied();
             let corrected = same_path.filter(|&index| {
-                self.publisher_key.is_some() && !hashes.contains(&earlier.files[index].hash)
+                self.publisher_key.is_some() && !moved_hashes.contains(&earlier.files[index].hash)
             });
             repeated.or(renamed).or(corrected)
         };

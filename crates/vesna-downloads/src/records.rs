@@ -57,17 +57,25 @@ impl Downloads {
         // All entries are found first, because two files may have exchanged their names.
         let mut renames = Vec::new();
         for (old_path, record) in &changes {
-            match record {
-                Some(record) if record.file.path != *old_path => {
-                    let entries = self
-                        .entries
-                        .iter_by_path(old_path)
-                        .filter(|entry| entry.hash == record.hash);
-                    renames.extend(entries.map(|entry| (entry.id, record.file.clone())));
-                }
-                Some(_) => {}
-                None => self.release_path(now, old_path, |_| true),
+            let Some(record) = record else {
+                self.release_path(now, old_path, |_| true);
+                continue;
+            };
+            if record.file.path == *old_path {
+                continue;
             }
+            // A member keeps its file only while that is in its collection's directory.
+            let collection_id = self.find_enclosing_collection(&record.file.path).map(|(id, _)| id);
+            let keeps_file = |entry: &Entry| match entry.role {
+                Role::Member { membership, .. } => Some(membership.id) == collection_id,
+                _ => !entry.is_record_only(),
+            };
+            self.release_path(now, old_path, |entry| {
+                entry.hash == record.hash && !keeps_file(entry)
+            });
+            let entries =
+                self.entries.iter_by_path(old_path).filter(|entry| entry.hash == record.hash);
+            renames.extend(entries.map(|entry| (entry.id, record.file.clone())));
         }
         for (id, file) in renames {
             self.set_file(id, file);

@@ -163,7 +163,8 @@ impl Downloads {
     /// Erases the collection `id` if it has no member and is unsigned. A signed one stays listed, so
     /// that its next edition fetches no declined file.
     fn drop_emptied_collection(&mut self, now: Time, id: u64) {
-        let is_unsigned = self.get_collection(id).is_some_and(|own| own.listing.publisher_key.is_none());
+        let is_unsigned =
+            self.get_collection(id).is_some_and(|own| own.listing.publisher_key.is_none());
         if is_unsigned && self.entries.get_members(id).is_none() {
             self.drop_entry(now, id);
         }

@@ -132,3 +132,23 @@ fn edited_episode_stays_in_place_and_is_listed_beside_its_original() {
     assert_eq!(edited.path, Some(format!("{DIRECTORY}/0.mp3").into()));
     assert_eq!(harness.get_state(id), DownloadState::Completed);
 }
+
+#[test]
+fn episode_is_a_member_only_while_its_record_is_in_the_directory() {
+    let mut harness = Harness::new();
+    let id = open_collection(&mut harness, 1000, create_signed(0..1, 1));
+    complete_episodes(&mut harness, 0..1);
+    let mut record = harness.records.values().next().unwrap().clone();
+    for (path, expected_state, cleared_count) in [
+        ("/downloads/Series/heard.mp3", DownloadState::Completed, 0),
+        ("/downloads/Podcasts/Series/0.mp3", DownloadState::Missing, 1),
+        ("/downloads/Series/0.mp3", DownloadState::Completed, 0),
+    ] {
+        let old_path = std::mem::replace(&mut record.file.path, path.into());
+        harness
+            .downloads
+            .handle_record_changes(harness.now, vec![(old_path, Some(record.clone()))]);
+        assert_eq!(harness.get_state(id), expected_state, "{path}");
+        assert_eq!(harness.downloads.list_cleared_downloads().len(), cleared_count, "{path}");
+    }
+}
