@@ -148,9 +148,7 @@ impl Operations {
         };
         let file = (target.saved_file.clone().filter(|file| file.path == path && !is_new))
             .unwrap_or_else(|| destination.to_saved_file(path, size));
-        // A local copy has no tree. Its offer would show that the node has held the file before.
-        let allows_offer = target.kind.allows_offer();
-        let file = self.records.complete_file(&file, target.hash, tree_path, allows_offer)?;
+        let file = self.records.complete_file(&file, target.hash, tree_path)?;
         partial.delete_files();
         Ok((file, is_new))
     }
@@ -163,7 +161,9 @@ impl Operations {
         attempt: &SaveAttempt,
         partial: &'a PartialPaths,
     ) -> Result<(PathBuf, Option<&'a Path>), Error> {
-        match partial.content.exists().then(|| attempt.move_from(&partial.content)) {
+        // An offer of a local copy would show that the node has held the file before.
+        let fetched = SaveAttempt { allows_offer: target.kind.allows_offer(), ..attempt.clone() };
+        match partial.content.exists().then(|| fetched.move_from(&partial.content)) {
             None | Some(Err(Error::ContentMismatch)) => {}
             Some(result) => return Ok((result?, Some(&partial.tree))),
         }
@@ -202,6 +202,7 @@ impl Operations {
             size,
             saved_path: target.saved_file.as_ref().map(|file| file.path.clone()),
             destination,
+            allows_offer: false,
             is_cancelled,
         }
     }

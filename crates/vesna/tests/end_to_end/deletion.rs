@@ -50,8 +50,8 @@ fn download_that_has_left_the_list_is_found_and_deleted() {
     let mut node = download_two_files();
     node.expect_success(&["download", "cancel", "1", "2"]);
     restart_node(&mut node);
-    let found = node.query_json(&["download", "list", "--all", "a.mp3"]);
-    assert_eq!(Vec::from_iter(found.iter().map(|download| &download["name"])), ["a.mp3"]);
+    let found = node.query_json(&["download", "list", "--all"]);
+    assert_eq!(Vec::from_iter(found.iter().map(|download| &download["name"])), ["a.mp3", "b.mp3"]);
     node.expect_success(&["download", "delete", &found[0]["id"].to_string()]);
     assert!(!node.resolve_path("usb/a.mp3").exists() && node.resolve_path("usb/b.mp3").exists());
 }
@@ -165,7 +165,8 @@ fn delete_names_the_other_copies_and_removes_them_on_request() {
     }
 
     downloader.expect_success(&["download", "delete", "4", "--all-copies"]);
-    assert!(!Path::new(directory.trim_end()).exists() && list_downloads(downloader).is_empty());
+    assert!(!Path::new(directory.trim_end()).exists());
+    assert_eq!(list_downloads(downloader), [] as [Value; 0]);
     assert!(!downloader.resolve_path("unlisted.mp3").exists());
     assert_eq!(downloader.expect_success(&["share", "files"]), "");
     assert_eq!(downloader.read_file("radio/own.mp3"), b"episode");
