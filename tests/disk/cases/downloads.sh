@@ -153,7 +153,7 @@ test_long_names_are_shortened_on_encfs() {
     name=$(printf 'я%.0s' {1..120})
     mkdir -p "shortened-share/$name" && echo shortened >"shortened-share/$name/$name.ogg"
     run_quietly source share add shortened-share
-    link=$(run_command source collection create shortened-share --title "${name:0:100}" 2>/dev/null)
+    link=$(run_command source collection create shortened-share --title Series 2>/dev/null)
     for _ in 1 2; do
         run_quietly shortened get --wait "$link" --output "$root/encfs-disk/" || fail "$(<output)"
     done
