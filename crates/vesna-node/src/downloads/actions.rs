@@ -94,7 +94,7 @@ impl DownloadDriver {
                 self.handle_collection_read(context, id, collection, content, vacant_directory);
             }
             DownloadEvent::RecordsChanged(changes) => self.handle_record_changes(context, changes),
-            DownloadEvent::Checked => self.queries.finish_check(),
+            DownloadEvent::Checked => self.finish_check(context),
             DownloadEvent::Removed { id, result } => {
                 self.handle_removed(context, id, result.map_err(Error::from));
             }

@@ -32,6 +32,8 @@ pub(super) struct Queries {
     ended_check_count: u64,
     start_time: Instant,
     next_check_time: Instant,
+    /// Whether a record has changed since the last check ended.
+    has_record_changed: bool,
 }
 
 struct Query {
@@ -49,16 +51,13 @@ impl Queries {
             ended_check_count: 0,
             start_time,
             next_check_time: start_time,
+            has_record_changed: false,
         }
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
         let check_time = Some(self.next_check_time).filter(|_| !self.is_checking());
         self.waiting.front().map(|query| query.deadline).into_iter().chain(check_time).min()
-    }
-
-    pub(super) fn finish_check(&mut self) {
-        self.ended_check_count += 1;
     }
 
     fn is_checking(&self) -> bool {
@@ -100,6 +99,19 @@ impl DownloadDriver {
         }
     }
 
+    /// Ends a check, after a commit if it has changed a record. A request that is still stored as
+    /// running would otherwise fetch a file again that a client has seen gone.
+    pub(super) fn finish_check(&mut self, context: &Context) {
+        if std::mem::take(&mut self.queries.has_record_changed) {
+            let finish = self
+                .jobs
+                .create_callback(|downloads, _, _| downloads.queries.ended_check_count += 1);
+            self.storage.run_after_commit(context.now, finish);
+        } else {
+            self.queries.ended_check_count += 1;
+        }
+    }
+
     pub(super) fn handle_record_changes(
         &mut self,
         context: &Context,
@@ -107,6 +119,7 @@ impl DownloadDriver {
     ) {
         let changes =
             changes.into_iter().map(|change| (change.path, change.download.map(to_record)));
+        self.queries.has_record_changed = true;
         self.machine.handle_record_changes(context.time, changes.collect());
     }
 
