@@ -1,6 +1,7 @@
 //! One entry of the list, as it is in memory.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use vesna_proto::{ContentHash, StallReason, Tags};
 
@@ -34,8 +35,8 @@ pub(crate) struct Entry {
 
 /// Why an entry exists.
 pub(crate) enum Role {
-    /// A request for a file, or for a collection that has not arrived.
-    Request(Request),
+    /// A request for a file, or for a collection that has not arrived. Equal ones share their memory.
+    Request(Arc<Request>),
     /// A request whose collection has arrived. Its state and its figures are those of its members.
     Collection(Box<Collection>),
     /// A selected or saved file that a collection lists.
@@ -191,7 +192,7 @@ impl Entry {
             && request.tags.is_none()
             && *tags != Tags::default()
         {
-            request.tags = Some(tags.clone().into());
+            Arc::make_mut(request).tags = Some(tags.clone().into());
         }
     }
 

@@ -1,6 +1,7 @@
 //! The state machine, and the commands that start, pause and resume requests.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use serde::Serialize;
@@ -46,6 +47,8 @@ pub enum RequestError {
 pub struct Downloads {
     pub(crate) last_id: u64,
     pub(crate) entries: EntryList,
+    /// The last result of [`Self::share_request`], while an entry has it.
+    pub(crate) shared_request: Weak<Request>,
     pub(crate) transfers: BTreeMap<ContentHash, Box<Transfer>>,
     /// The hash of each [`Action::Publish`] that is not answered, by the ID of its target.
     pub(crate) publishing_hashes: BTreeMap<u64, ContentHash>,
@@ -118,7 +121,13 @@ impl Downloads {
             return id;
         }
         self.replace_hash(now, id, new.hash, new.edition_rank.clone());
-        self.entries.update(id, |entry| update_request(entry, new));
+        if let Some(mut entry) = self.entries.remove(id) {
+            update_request(&mut entry, new);
+            if let Role::Request(request) = entry.role {
+                entry.role = Role::Request(self.share_request(request));
+            }
+            self.entries.insert(entry);
+        }
         self.mark_unstored(id, Duration::ZERO);
         self.resume_entry(now, id);
         id
@@ -133,8 +142,21 @@ impl Downloads {
         };
         let label = new.label.clone().or_else(|| new.default_label.clone()).unwrap_or_default();
         self.last_id += 1;
-        self.entries.insert(Entry::new(self.last_id, new.hash, label, Role::Request(request)));
+        self.entries.insert(Entry::new(
+            self.last_id,
+            new.hash,
+            label,
+            Role::Request(request.into()),
+        ));
         self.last_id
+    }
+
+    /// Returns `request`, or the last one if that is equal, as those of one command usually are.
+    pub(crate) fn share_request(&mut self, request: Arc<Request>) -> Arc<Request> {
+        let shared =
+            self.shared_request.upgrade().filter(|last| *last == request).unwrap_or(request);
+        self.shared_request = Arc::downgrade(&shared);
+        shared
     }
 
     fn repeat_collection(&mut self, now: Time, id: u64, selection: Option<Selection>) {
@@ -198,7 +220,7 @@ impl Downloads {
         }
         self.entries.update(id, |entry| {
             if let Role::Request(request) = &mut entry.role {
-                request.edition_rank = rank;
+                Arc::make_mut(request).edition_rank = rank;
             }
         });
         self.mark_unstored(id, Duration::ZERO);
@@ -367,6 +389,7 @@ impl Downloads {
 fn update_request(entry: &mut Entry, new: NewRequest) {
     entry.set_default_tags(&new.tags);
     let Role::Request(request) = &mut entry.role else { return };
+    let request = Arc::make_mut(request);
     if new.mount_point.is_some() {
         request.mount_point = new.mount_point;
     }

@@ -46,7 +46,7 @@ pub struct RequestRow {
     /// Its name.
     pub label: Label,
     /// What was asked.
-    pub request: Request,
+    pub request: Arc<Request>,
     /// What is known of the content.
     pub content: RowContent,
 }
@@ -60,7 +60,11 @@ pub enum RowContent {
         /// Absent once the request is completed.
         pending: Option<Pending>,
         /// The key of the record of its file. A completed request ends with that record.
-        #[serde(default, with = "crate::path_format::optional", skip_serializing_if = "Option::is_none")]
+        #[serde(
+            default,
+            with = "crate::path_format::optional",
+            skip_serializing_if = "Option::is_none"
+        )]
         record_path: Option<PathBuf>,
     },
     /// A collection that has a [`Listing`].
@@ -114,7 +118,7 @@ impl RequestRow {
             RowContent::File { record_path, .. } => record_path.as_mut(),
             RowContent::Collection(collection) => Some(&mut collection.directory),
         };
-        for path in self.request.output_path.iter_mut().chain(content_path) {
+        for path in Arc::make_mut(&mut self.request).output_path.iter_mut().chain(content_path) {
             let is_directory = path.to_string_lossy().ends_with(std::path::is_separator);
             *path = convert_path(path);
             if is_directory {
@@ -133,11 +137,17 @@ impl Downloads {
         for (id, RequestRow { hash, label, request, content }) in stored.rows {
             match (content, stored.listings.remove(&id)) {
                 (RowContent::File { pending, record_path }, _) => {
-                    let entry = Entry::new(id, hash, label, Role::Request(request));
+                    let entry = Entry::new(
+                        id,
+                        hash,
+                        label,
+                        Role::Request(downloads.share_request(request)),
+                    );
                     downloads.restore_file_request(now, entry, pending, record_path);
                 }
                 (RowContent::Collection(saved), Some(listing)) => {
-                    let (collection, selected) = Collection::from_saved(request, *saved, listing);
+                    let (collection, selected) =
+                        Collection::from_saved(Arc::unwrap_or_clone(request), *saved, listing);
                     let entry = Entry::new(id, hash, label, Role::Collection(collection.into()));
                     collections.push((entry, selected));
                 }
@@ -190,10 +200,11 @@ impl Downloads {
         RequestChanges { last_id: self.last_id, rows, listings: listings.collect() }
     }
 
-    /// Makes the next [`Self::take_changes`] return the rows of `changes`, which were not stored.
-    pub fn handle_store_failure(&mut self, changes: &RequestChanges) {
-        self.unstored_ids.extend(changes.rows.iter().map(|(id, _)| id));
-        self.unstored_listing_ids.extend(changes.listings.iter().map(|(id, _)| id));
+    /// Makes the next [`Self::take_changes`] return the rows and the listings of `ids`, whose
+    /// commit has failed.
+    pub fn handle_store_failure(&mut self, ids: &[u64]) {
+        self.unstored_ids.extend(ids);
+        self.unstored_listing_ids.extend(ids);
     }
 
     /// Makes the next [`Self::take_changes`] return the progress of the running transfers.
@@ -231,7 +242,10 @@ impl Downloads {
                 record_path: entry.get_saved_path().map(Into::into),
             },
         };
-        let request = entry.get_request()?.clone();
+        let request = match &entry.role {
+            Role::Request(request) => request.clone(),
+            _ => entry.get_request()?.clone().into(),
+        };
         Some(RequestRow { hash: entry.hash, label: entry.label.clone(), request, content })
     }
 }

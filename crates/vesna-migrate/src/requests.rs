@@ -42,7 +42,7 @@ pub(crate) fn import(directory: &DataDirectory, changeset: &mut Changeset) -> Re
         .into_iter()
         .map(|stored| (ContentHash::from_content(&stored.content), stored.content));
     let changes = convert_requests(document.last_id, &document.requests, &contents.collect());
-    changeset.append(directory.encode_request_changes(&changes));
+    changeset.append(directory.encode_request_changes(changes));
     Ok(())
 }
 
@@ -95,7 +95,12 @@ fn convert_requests(
                 RowContent::Collection(saved.into())
             }
         };
-        let row = RequestRow { hash: old.hash, label: old.label.clone(), request, content };
+        let row = RequestRow {
+            hash: old.hash,
+            label: old.label.clone(),
+            request: request.into(),
+            content,
+        };
         changes.rows.push((old.id, Some(row)));
     }
     changes

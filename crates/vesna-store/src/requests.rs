@@ -48,19 +48,19 @@ impl DataDirectory {
     }
 
     /// Returns the rows that store `changes`. Paths inside the data directory move with it.
-    pub fn encode_request_changes(&self, changes: &RequestChanges) -> Changeset {
+    pub fn encode_request_changes(&self, changes: RequestChanges) -> Changeset {
         let mut changeset = Changeset::default();
         changeset.put(LAST_ID, &(), &changes.last_id);
         for (id, listing) in &changes.listings {
             changeset.put(LISTINGS, id, listing);
         }
-        for (id, row) in &changes.rows {
-            if let Some(mut row) = row.clone() {
+        for (id, row) in changes.rows {
+            if let Some(mut row) = row {
                 row.replace_paths(|path: &Path| self.to_stored_path(path));
-                changeset.put(REQUESTS, id, &row);
+                changeset.put(REQUESTS, &id, &row);
             } else {
-                changeset.delete(REQUESTS, id);
-                changeset.delete(LISTINGS, id);
+                changeset.delete(REQUESTS, &id);
+                changeset.delete(LISTINGS, &id);
             }
         }
         changeset

@@ -25,8 +25,8 @@ type Waiter = Box<dyn FnOnce(Result<(), Error>) + Send>;
 pub(super) struct RequestStorage {
     directory: DataDirectory,
     jobs: JobQueue,
-    /// One item for each commit that has ended, with its changes if it has failed.
-    results: Arc<EventQueue<Option<RequestChanges>>>,
+    /// One item for each commit that has ended, with the IDs of its rows if it has failed.
+    results: Arc<EventQueue<Option<Vec<u64>>>>,
     /// When to commit, if there are changes.
     due_time: Option<Instant>,
     waiters: Vec<Waiter>,
@@ -67,8 +67,8 @@ impl RequestStorage {
     pub(super) fn handle_timeout(&mut self, now: Instant, machine: &mut Downloads) {
         while let Some(result) = self.results.pop() {
             self.is_committing = false;
-            if let Some(changes) = result {
-                machine.handle_store_failure(&changes);
+            if let Some(ids) = result {
+                machine.handle_store_failure(&ids);
                 self.schedule_commit(now + RETRY_DELAY);
             }
         }
@@ -92,15 +92,16 @@ impl RequestStorage {
         let (directory, results) = (self.directory.clone(), self.results.clone());
         self.jobs.submit((), move || {
             let mut result = Ok(());
-            if !changes.rows.is_empty()
-                && let Err(cause) = directory.commit(directory.encode_request_changes(&changes))
+            let ids = Vec::from_iter(changes.rows.iter().map(|&(id, _)| id));
+            if !ids.is_empty()
+                && let Err(cause) = directory.commit(directory.encode_request_changes(changes))
             {
                 tracing::warn!(cause = ?cause.kind(), "cannot store the download requests");
                 let mut error = Error::from(cause);
                 error.message += "; the change is in effect, and the node keeps trying to save it";
                 result = Err(error);
             }
-            results.push(result.is_err().then_some(changes));
+            results.push(result.is_err().then_some(ids));
             waiters.into_iter().for_each(|waiter| waiter(result.clone()));
         });
     }

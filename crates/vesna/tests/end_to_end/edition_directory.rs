@@ -61,7 +61,7 @@ fn deleted_download_directory_blocks_no_edition() {
 
 #[test]
 fn renamed_directory_is_missing_until_it_is_named_and_is_then_served_and_updated() {
-    let [mut listener, _relay, mut publisher] = start_line();
+    let [mut listener, relay, mut publisher] = start_line();
     let link = publish_edition(&publisher, &FIRST_EDITION[..2]);
     listener.expect_success(&["get", &link]);
     move_path(&listener, "News/01.mp3", "News/heard.mp3");
@@ -72,10 +72,11 @@ fn renamed_directory_is_missing_until_it_is_named_and_is_then_served_and_updated
     let output = "data/downloads/Evening";
     let printed = listener.expect_success(&["get", &link, "--output", output]);
     assert!(printed.trim_end().ends_with("Evening"), "{printed}");
-    listener.expect_success(&["share", "add", output]);
+    listener.expect_success(&["share", "add", output, "--downloads"]);
     let served = listener.query_json(&["collection", "list"]);
-    eprintln!("DEBUG {:?}", (listener.query_json(&["share", "files"]), listener.query_json(&["share", "omitted"]), list_downloads(&listener)));
     assert!(served.len() == 1 && served[0]["stable_link"].is_string(), "{served:?}");
+    let result = relay.search_first_line(&["news", "collection", "--json"]);
+    assert!(result.contains(served[0]["publisher_key"].as_str().unwrap()), "{result}");
     listener.kill();
     listener.run(&[]);
     publisher.run(&[]);

@@ -440,7 +440,8 @@ impl World {
     pub(super) fn commit(&mut self) {
         if self.is_disk_full {
             let changes = self.harness.downloads.take_changes();
-            return self.harness.downloads.handle_store_failure(&changes);
+            let ids = Vec::from_iter(changes.rows.iter().map(|&(id, _)| id));
+            return self.harness.downloads.handle_store_failure(&ids);
         }
         self.harness.commit_changes();
         self.committed = self.expected.clone();

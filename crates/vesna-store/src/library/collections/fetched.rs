@@ -37,6 +37,15 @@ impl Library {
             let adds_nothing = signed.is_none();
             let edition = StoredEdition::new(signed.unwrap_or(unsigned), content);
             let mut record = Record::new(Some(&root), &collection.title, edition);
+            // A list that was not fetched again has its announcement in another directory.
+            let is_copy = |other: &&Arc<Offering>| {
+                other.record.is_in_downloads()
+                    && other.record.edition.file.hash == record.edition.file.hash
+            };
+            if let Some(copy) = offerings.iter().find(is_copy).filter(|_| adds_nothing) {
+                record.edition = copy.record.edition.clone();
+                record.statements.clone_from(&copy.record.statements);
+            }
             if let Some(old) = old
                 && let Some(listed) = &old.collection
                 && listed.publisher_key == collection.publisher_key
