@@ -167,14 +167,16 @@ fn deletion_is_noticed_while_a_command_hashes() {
                 let _ = resumed.lock().recv();
             }
         };
-        library.add_share_with_progress(&root, ShareOptions::default(), &stall).unwrap()
+        let options =
+            ShareOptions { include: vec![root.join("large.ogg")], ..ShareOptions::default() };
+        library.add_share_with_progress(&root, options, &stall).unwrap()
     });
     entered.recv().unwrap();
     fs::remove_file(fixture.get_path("share/deleted.ogg")).unwrap();
     fixture
         .wait_until(|fixture| fixture.get_state("share/deleted.ogg") == Some(EntryState::Missing));
 
-    // The command began before this withdrawal, and so must not end it.
+    // The command names the content, but began before this withdrawal, and so must not end it.
     fixture.copy_file("share/large.ogg", "share/copy.ogg");
     fixture.remove_share("share/copy.ogg");
     drop(resume);
