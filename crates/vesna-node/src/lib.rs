@@ -55,7 +55,8 @@ pub use mirror::{FollowedCatalog, MirrorStatus};
 pub use node::{Node, add_passphrase, check_listen_address, create_identity, init, wipe};
 pub use quota::QuotaState;
 pub use searches::{
-    SearchOptions, SearchProgress, SearchResult, SearchRow, SearchState, SearchUpdate, Suggestion,
+    SearchAlias, SearchOptions, SearchProgress, SearchResult, SearchRow, SearchState, SearchUpdate,
+    Suggestion,
 };
 pub use series::{Gap, NextEpisode, find_next_episode};
 pub use status::{ListenState, PortMapping, Status, TrafficSample};
