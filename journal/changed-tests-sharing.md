@@ -44,6 +44,10 @@ and the preview tests of `library.test.js` and `preview.test.js`.
 
 | Test | Change |
 | --- | --- |
+| `preview.test.js`: going back and stopping the share | Unchecking a copy now withdraws the content, also for a file that was just checked. The page shows that. |
+| `privacy::delete_finds_a_download_whose_rename_a_crash_kept_from_the_list` | Deleted. It restored an old `requests.vesna` beside a newer record; both are now one database. |
+| `editing_a_file_whose_withdrawal_was_undone_leaves_its_collection_offered` | It has one more episode, since withdrawing the only one ends the list. |
+| `sharing::upgrade_*` | A text file that was not offered is hashed when it is named. |
 | `model/{steps,expectation}.rs` | Rewritten for the new rule. Downloads and the wipe have their own model. |
 | The notice of the upgrade from 0.1.0, in `sharing.rs` and `library.test.js` | The notice is deleted. |
 | `collection_is_listed_as_incomplete_after_one_of_its_files_is_renamed` | It has a second file, since the renamed one is now pending. |

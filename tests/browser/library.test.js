@@ -179,7 +179,7 @@ test("a damaged file is reported, and offered only after it is accepted", async 
   await utimes(resolvePath("Radio/Автор/Книга/02.wav"), 1e9, 1e9);
   await page.getByText("Changed or damaged: 1").waitFor();
   await page.getByText("It lists “02.wav”, which has changed").waitFor();
-  await findRow(page, "02.wav").waitFor({ state: "detached" });
+  await page.getByRole("heading", { name: "2 files" }).waitFor();
   await checkLayout(page, "library-faults");
   await clickButton(page, "4 left out");
   await findRow(dialog, "02.wav").waitFor();
@@ -189,12 +189,12 @@ test("a damaged file is reported, and offered only after it is accepted", async 
   await clickButton(dialog.last(), "Share");
   await findRow(dialog, "02.wav").waitFor({ state: "detached" });
   await clickButton(dialog.first(), "Close");
-  await findRow(page, "02.wav").waitFor();
+  await page.getByRole("heading", { name: "3 files" }).waitFor();
   await page.getByText("It lists “02.wav”, which has changed").waitFor();
 });
 
 test("a directory is withdrawn from one of its rows, and shared again from the omissions", async () => {
-  await clickButton(findRow(page, "02.wav"), "Stop offering");
+  await clickButton(findRow(page, "02.wav").last(), "Stop offering");
   await dialog.getByLabel("File or folder").selectOption(resolvePath("Radio/Автор"));
   await checkLayout(page, "withdraw");
   await clickButton(dialog, "Stop sharing");
@@ -212,7 +212,7 @@ test("a directory is withdrawn from one of its rows, and shared again from the o
 test("the library and the preview fit a phone, in Russian", async () => {
   const phone = await openPage(node, { viewport: PHONE, locale: "ru-RU" });
   await openView(phone, "library");
-  await findRow(phone, "02.wav").waitFor();
+  await findRow(phone, "02.wav").last().waitFor();
   await checkLayout(phone, "library-phone");
   await clickButton(phone, "Что получат другие");
   await phone.getByText("Место записи").first().waitFor();

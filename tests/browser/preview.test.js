@@ -77,12 +77,13 @@ test("going back and stopping the share both keep the choices", async () => {
   assert.deepEqual(await readCheckboxes(), [false, false]);
   await dialog.getByText("A copy of a file that you left out").waitFor();
 
-  // The node offers content, so the copy comes with the memo until it is unchecked.
+  // The node offers and withdraws content, so the copy comes and goes with the memo.
   await checkboxes[0].check();
   await dialog.getByText("Others will get 3 files").waitFor();
   await dialog.getByLabel("Share copy.wav").uncheck();
+  await dialog.getByText("Others will get 1 file").waitFor();
   await clickButton(dialog, "Share");
-  assert.deepEqual(await listOfferedNames(), ["episode.wav", "memo.wav"]);
+  assert.deepEqual(await listOfferedNames(), ["episode.wav"]);
 });
 
 test("nothing can be unchecked while the node reads the share", async () => {
@@ -116,7 +117,7 @@ test("one memo among 30,000 files is found, played and left out, and so is a dir
   await openPreview();
   context.diagnostic(`page and preview after ${Math.round(performance.now() - start)} ms`);
   const rows = dialog.getByRole("list", { name: "Files" }).getByRole("listitem");
-  assert.match(await dialog.getByText("more than a name and tags").innerText(), /^1 file/);
+  assert.match(await dialog.getByText("holds more than a name").innerText(), /^1 file/);
   assert.match(await rows.first().innerText(), /Кухня/);
   await checkLayout(page, "large-preview");
   await rows.first().getByRole("checkbox").check();

@@ -115,7 +115,8 @@ impl Library {
             if rules.classify_path(&root).0 == Coverage::BelowWithdrawn {
                 lifted_paths.extend(root.ancestors().map(|path| rules.key.hash_path(path)));
             }
-            options.downloads |= self.is_download_directory(&root);
+            // Only a new share stands for them, so that a repeated command accepts no later download.
+            options.downloads |= rules.get_share(&root).is_none() && self.is_download_directory(&root);
         } else if rules.find_share(&root).is_none() || find_walk_root(&rules, &root) != root {
             return Err(Error::NotShared { path: path.to_owned() });
         }

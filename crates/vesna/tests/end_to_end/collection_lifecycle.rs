@@ -140,7 +140,7 @@ fn next_edition_is_not_offered_after_each_episode_was_withdrawn() {
     listener.expect_success(&["share", "remove", &format!("{directory}/1.mp3")]);
     publish_episode(publisher, "2.mp3");
     listener.expect_success(&["get", &link]);
-    listener.expect_success(&["share", "accept", &directory]);
+    listener.expect_success(&["share", "add", &directory]);
     assert_eq!(listener.query_json(&["share", "files"]), [Value::Null; 0]);
 }
 

@@ -110,8 +110,7 @@ export class Selection {
    * @param {Item} item
    */
   isExcludedCopy({ path }) {
-    const isNamed = this.includedPaths.has(path) || this.#isExcluded(path);
-    return !isNamed && this.#excludedGroups.has(this.#copyGroups.get(path) ?? -1);
+    return !this.#isExcluded(path) && this.#excludedGroups.has(this.#copyGroups.get(path) ?? -1);
   }
 
   /** @param {string} path */
