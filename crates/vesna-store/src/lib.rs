@@ -17,6 +17,7 @@ mod error;
 mod event;
 mod jobs;
 mod library;
+mod link_text;
 mod lru;
 mod mirror;
 mod panic;
@@ -61,6 +62,7 @@ pub use library::{
     Preview, PreviewFile, PreviewItem, RECORDING_EXTENSIONS, Share, ShareOptions, ShareRemoval,
     ShareRule, Totals, provision_shares, state as library_state,
 };
+pub use link_text::{decode_link_text, encode_link_text};
 pub use mirror::{MIRROR_PENDING_HIDES, MIRROR_PURGES, has_mirror, read_mirror_purges};
 pub use panic::install_panic_hook;
 pub use store::Store;
