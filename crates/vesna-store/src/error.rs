@@ -60,8 +60,6 @@ pub enum Error {
     PreviewExpired,
     #[error("{path:?} is not shared")]
     NotShared { path: PathBuf },
-    #[error("{path:?} has no file that waits to be accepted")]
-    NotWithheld { path: PathBuf },
     #[error("{path:?} is not a directory in a share; share it first")]
     CollectionNotInShare { path: PathBuf },
     #[error("{path:?} is still being indexed; try again when that is done")]
@@ -166,10 +164,9 @@ impl Error {
             | Self::SavingAmongKeys { .. }
             | Self::SavingInCollection { .. }
             | Self::Collection(_) => ErrorKind::InvalidInput,
-            Self::NotInitialized { .. }
-            | Self::NotShared { .. }
-            | Self::NotWithheld { .. }
-            | Self::NoCollection { .. } => ErrorKind::NotFound,
+            Self::NotInitialized { .. } | Self::NotShared { .. } | Self::NoCollection { .. } => {
+                ErrorKind::NotFound
+            }
             Self::Exists { .. }
             | Self::DataWithoutIdentity { .. }
             | Self::Locked { .. }

@@ -116,7 +116,8 @@ impl Library {
                 lifted_paths.extend(root.ancestors().map(|path| rules.key.hash_path(path)));
             }
             // Only a new share stands for them, so that a repeated command accepts no later download.
-            options.downloads |= rules.get_share(&root).is_none() && self.is_download_directory(&root);
+            options.downloads |=
+                rules.get_share(&root).is_none() && self.is_download_directory(&root);
         } else if rules.find_share(&root).is_none() || find_walk_root(&rules, &root) != root {
             return Err(Error::NotShared { path: path.to_owned() });
         }

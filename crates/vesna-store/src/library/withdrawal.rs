@@ -168,7 +168,11 @@ impl Library {
             |copy: &LocalFile| !targets.iter().any(|target| copy.path.starts_with(target));
         let list_offered_copies = |hashes: &BTreeSet<ContentHash>| -> Vec<LocalFile> {
             let copies = hashes.iter().flat_map(|hash| self.list_copies(hash));
-            copies.filter(|copy| copy.offer != Offer::None && is_elsewhere(copy) && copy.path.exists()).collect()
+            copies
+                .filter(|copy| {
+                    copy.offer != Offer::None && is_elsewhere(copy) && copy.path.exists()
+                })
+                .collect()
         };
         let mut old_copy_count = list_offered_copies(&files.hashes).len();
         let mut is_saved = transaction.commit_withdrawal();
@@ -282,7 +286,7 @@ impl Library {
         }
         let copies = removal.hashes.iter().flat_map(|hash| self.list_copies(hash));
         removal.withdrawn_copy_count =
-            copies.filter(|copy| copy.offer != Offer::None).count() as u64;
+            copies.filter(|copy| copy.offer != Offer::None && copy.path.exists()).count() as u64;
         transaction.effect.intact = transaction.effect.withdrawn.clone();
         removal.is_saved = transaction.commit_withdrawal();
         removal

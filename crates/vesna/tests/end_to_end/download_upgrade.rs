@@ -32,7 +32,9 @@ fn wipe_listener(node: &TestNode, options: &[&str]) -> (String, bool) {
     let arguments = [&["wipe", "--yes", "--downloads"], options, PASSPHRASE_OPTIONS].concat();
     let (status, stderr) = run_command(node, &arguments);
     assert_eq!(status, Some(1), "{stderr}");
-    assert!(["saved/edited.wav", "saved/found.wav"].iter().all(|path| node.resolve_path(path).exists()));
+    assert!(
+        ["saved/edited.wav", "saved/found.wav"].iter().all(|path| node.resolve_path(path).exists())
+    );
     (stderr, DOWNLOAD_PATHS.iter().any(|path| node.resolve_path(path).exists()))
 }
 
@@ -46,7 +48,9 @@ fn wipe_deletes_the_downloads_of_0_2_1_without_a_question_before_and_after_the_i
         }
         let (stderr, has_download) = wipe_listener(node, &[]);
         assert!(!has_download && !stderr.contains("Not found"), "{stderr}");
-        for expected in ["edited.wav (it has changed", "found.wav (you had it", "deleted 3 downloads"] {
+        for expected in
+            ["edited.wav (it has changed", "found.wav (you had it", "deleted 3 downloads"]
+        {
             assert!(stderr.contains(expected), "is_started = {is_started}: {stderr}");
         }
     }
@@ -57,7 +61,8 @@ fn delete_removes_a_collection_of_0_2_1_with_its_renamed_episode() {
     let Listener { node, .. } = &mut extract_listener();
     node.run(PASSPHRASE_OPTIONS);
     let directory = node.resolve_path("data/downloads/Голоса");
-    let find_collection = || list_downloads(node).into_iter().find(|row| row["collection"].is_object());
+    let find_collection =
+        || list_downloads(node).into_iter().find(|row| row["collection"].is_object());
     let id = find_collection().unwrap()["id"].to_string();
     fs::rename(directory.join("episode 1.wav"), directory.join("renamed.wav")).unwrap();
     node.expect_success(&["download", "delete", &id]);
@@ -82,7 +87,9 @@ fn backup_of_0_2_1_lets_the_wipe_find_its_downloads() {
         let Listener { node, .. } = &extract_listener();
         for entry in fs::read_dir(node.resolve_path("data")).unwrap().flatten() {
             if !entry.path().ends_with("downloads") {
-                fs::remove_file(entry.path()).or_else(|_| fs::remove_dir_all(entry.path())).unwrap();
+                fs::remove_file(entry.path())
+                    .or_else(|_| fs::remove_dir_all(entry.path()))
+                    .unwrap();
             }
         }
         node.expect_success(&[&["backup", "import", "backup"], PASSPHRASE_OPTIONS].concat());

@@ -235,7 +235,10 @@ impl Sequence {
         self.decisions.accept_directory(COLLECTION.as_ref(), &self.files, false);
         let mut listed = self.decisions.list_offered(&self.files);
         listed.retain(|path, _| path.starts_with(COLLECTION));
-        if !listed.is_empty() {
+        // A list cannot name a withdrawn directory.
+        let has_hidden_name =
+            |path: &PathBuf| self.decisions.is_path_withdrawn(path.parent().unwrap());
+        if !listed.is_empty() && !listed.keys().any(has_hidden_name) {
             self.decisions.listed = listed;
         }
     }
