@@ -31,7 +31,7 @@ use self::partial::{OpenPartials, PartialPaths};
 pub use self::records::{
     CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange,
     DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat, InventoryFile,
-    InventoryFiles, SavedDownload, StoredPath, Tombstone, TombstoneLocation,
+    SavedDownload, StoredPath, Tombstone, TombstoneLocation,
 };
 use crate::chunk_io::ChunkWriter;
 use crate::directory::{PARTIAL_DIRECTORY, list_content_files};

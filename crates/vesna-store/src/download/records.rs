@@ -28,7 +28,7 @@ use vesna_proto::ContentHash;
 
 pub use self::check::CheckScope;
 pub use self::file_stat::FileStat;
-pub use self::inventory::{DownloadInventory, InventoryFile, InventoryFiles};
+pub use self::inventory::{DownloadInventory, InventoryFile};
 pub use self::record::{DayCount, DownloadOrigin, DownloadRecord};
 pub(super) use self::saving::NewFile;
 use self::state::{Edit, Entry, State};

@@ -68,10 +68,12 @@ fn directory_from_a_source_enters_no_link_or_data_directory() {
         assert_eq!(file.path, fixture.get_path(expected).join("01.mp3"));
 
         fixture.store.remove_download(1, recording.info.hash, Some(file), Some(Deletion::Checked));
-        fixture.wait_for_event(|event| match event {
-            Event::Download(DownloadEvent::Removed { result, .. }) => Some(result.unwrap()),
-            _ => None,
-        });
+        fixture
+            .wait_for_event(|event| match event {
+                Event::Download(DownloadEvent::Removed { result, .. }) => Some(result),
+                _ => None,
+            })
+            .unwrap();
         let top_directory = expected.split('/').next().unwrap();
         assert!(!fixture.get_path(top_directory).exists(), "{top_directory} is left");
     }

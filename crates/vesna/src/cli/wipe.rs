@@ -94,7 +94,7 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
 }
 
 /// Names `files`, and asks whether to delete them.
-fn confirm_unproven_files(files: &[&InventoryFile]) -> bool {
+fn confirm_unproven_files(files: &[InventoryFile]) -> bool {
     for file in files {
         print_notice(format_args!("May be your own file: {}", file.path.display()));
     }

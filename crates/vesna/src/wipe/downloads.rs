@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use vesna_migrate::SealedInventory;
 use vesna_node::Deletion;
-use vesna_store::{DownloadInventory, DownloadOrigin, Error, InventoryFile, InventoryFiles};
+use vesna_store::{DownloadInventory, DownloadOrigin, Error, InventoryFile};
 
 use crate::{config, setup};
 
@@ -66,22 +66,21 @@ impl DownloadRecords {
     pub(crate) fn delete_files(
         &self,
         inventory: &DownloadInventory,
-        confirm_unproven: impl FnOnce(&[&InventoryFile]) -> bool,
+        confirm_unproven: impl FnOnce(&[InventoryFile]) -> bool,
     ) -> WipeReport {
-        let InventoryFiles { files, missing_count } = inventory.find_files();
         let mut report = WipeReport::default();
         let mut unproven_files = Vec::new();
-        for file in &files {
-            match file.delete_file(Deletion::Checked) {
-                _ if file.record.origin == DownloadOrigin::Found => {
-                    report.own_files.push(file.path.display().to_string());
-                }
-                Err(Error::DownloadOriginUnknown { .. }) => unproven_files.push(file),
-                result => report.add_result(file, result),
+        let missing_count = inventory.visit_files(|file| {
+            if file.record.origin == DownloadOrigin::Found {
+                return report.own_files.push(file.path.display().to_string());
             }
-        }
+            match file.delete_file(Deletion::Checked) {
+                Err(Error::DownloadOriginUnknown { .. }) => unproven_files.push(file),
+                result => report.add_result(&file, result),
+            }
+        });
         let is_confirmed = !unproven_files.is_empty() && confirm_unproven(&unproven_files);
-        for file in unproven_files {
+        for file in &unproven_files {
             let deletion = if is_confirmed { Deletion::Confirmed } else { Deletion::Checked };
             report.add_result(file, file.delete_file(deletion));
         }

@@ -40,15 +40,6 @@ pub struct InventoryFile {
     pub record: DownloadRecord,
 }
 
-/// The result of [`DownloadInventory::find_files`].
-#[derive(Default)]
-pub struct InventoryFiles {
-    /// Those that exist, or may exist on an absent disk, the smallest first.
-    pub files: Vec<InventoryFile>,
-    /// How many others the user has deleted by hand, or moved elsewhere.
-    pub missing_count: u64,
-}
-
 impl DownloadRecords {
     /// Returns all records and tombstones.
     pub fn export_inventory(&self) -> DownloadInventory {
@@ -115,42 +106,44 @@ impl DownloadInventory {
         self.files.is_empty() && self.tombstones.iter().all(|(found, _)| found.location.is_none())
     }
 
-    /// Searches the disks for every file that is a download, or is at the path of one.
-    pub fn find_files(&self) -> InventoryFiles {
+    /// Passes `visit` every file that is a download or is at the path of one, also on an absent
+    /// disk. Returns how many others the user has deleted by hand, or moved elsewhere.
+    ///
+    /// Unchanged files come first, the smallest first, so that no search or hash holds them up.
+    pub fn visit_files(&self, mut visit: impl FnMut(InventoryFile)) -> u64 {
         let key = self.choose_key().unwrap_or_default();
-        let mut files = Vec::new();
-        let mut kept_paths = HashSet::new();
         let mut tombstones = Vec::from_iter(self.tombstones.iter().map(|(found, _)| found.clone()));
         let mut missing: HashSet<_> =
             tombstones.iter().filter(|found| found.location.is_some()).cloned().collect();
-        let mut altered_files = Vec::new();
+        let (mut unchanged_files, mut changed_files) = (Vec::new(), Vec::new());
         for file @ InventoryFile { path, record } in &self.files {
             let tombstone = Tombstone::from_record(key, path, record);
             match record.read_state(path) {
                 Err(Presence::Gone) if record.is_pending() => continue,
                 Err(Presence::Gone) => missing.extend(tombstone.clone()),
                 Ok(state) if record.verified_stat != Some(state.stat) && tombstone.is_some() => {
-                    altered_files.push(file);
+                    changed_files.push((resolve_parent(path), file));
                 }
-                _ => {
-                    kept_paths.insert(resolve_parent(path));
-                    files.push(file.clone());
-                }
+                _ => unchanged_files.push(file),
             }
             tombstones.extend(tombstone);
         }
+        let visited_paths: HashSet<_> =
+            unchanged_files.iter().map(|file| resolve_parent(&file.path)).collect();
+        unchanged_files.sort_by_key(|file| file.record.size);
+        unchanged_files.into_iter().cloned().for_each(&mut visit);
 
-        // The search hashes each file that may have changed, which may be another download by now.
-        let found_files = find_files(&tombstones, |path| kept_paths.contains(path), || false);
+        // The search hashes each changed file, which may be another download by now.
+        let mut found_files =
+            find_files(&tombstones, |path| visited_paths.contains(path), || false);
         let found_paths: HashSet<_> = found_files.iter().map(|found| &found.path).collect();
-        for file in altered_files {
-            if found_paths.contains(&resolve_parent(&file.path)) {
+        for (canonical_path, file) in changed_files {
+            if found_paths.contains(&canonical_path) {
                 missing.extend(Tombstone::from_record(key, &file.path, &file.record));
             } else {
-                files.push(file.clone());
+                visit(file.clone());
             }
         }
-        let mut found_files = found_files;
         for found in &mut found_files {
             if !found.tombstones.iter().any(|tombstone| tombstone.has_path(&found.path))
                 && self.share_paths.iter().any(|share| found.path.starts_with(share))
@@ -162,12 +155,10 @@ impl DownloadInventory {
         for tombstone in assign_tombstones(&found_files).into_iter().flatten() {
             missing.remove(tombstone);
         }
-        let found_files = found_files.into_iter();
-        files.extend(
-            found_files.map(|found| InventoryFile { path: found.path, record: found.record }),
-        );
-        files.sort_by_key(|file| file.record.size);
-        InventoryFiles { files, missing_count: missing.len() as u64 }
+        for found in found_files {
+            visit(InventoryFile { path: found.path, record: found.record });
+        }
+        missing.len() as u64
     }
 
     fn choose_key(&self) -> Result<FingerprintKey, Error> {
