@@ -73,18 +73,22 @@ impl Label {
 #[serde(default)]
 pub struct Request {
     /// If present, the hash is only the result of the last lookup of this link.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub stable_link: Option<Box<str>>,
     /// The rank of that result.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub edition_rank: Option<Box<EditionRank>>,
     /// See [`NewRequest::output_path`].
-    #[serde(with = "crate::path_format::optional")]
+    #[serde(with = "crate::path_format::optional", skip_serializing_if = "Option::is_none")]
     pub output_path: Option<PathBuf>,
     /// See [`NewRequest::mount_point`].
-    #[serde(with = "crate::path_format::optional")]
+    #[serde(with = "crate::path_format::optional", skip_serializing_if = "Option::is_none")]
     pub mount_point: Option<PathBuf>,
     /// The tags of a hit, which may have the words by which the user found the file.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub tags: Option<Box<Tags>>,
     /// What each waiting command has selected, for the case that the content is a collection.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub selections: Vec<Selection>,
 }
 
