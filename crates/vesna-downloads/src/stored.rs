@@ -60,7 +60,11 @@ pub enum RowContent {
         /// Absent once the request is completed.
         pending: Option<Pending>,
         /// The key of the record of its file. A completed request ends with that record.
-        #[serde(default, with = "crate::path_format::optional", skip_serializing_if = "Option::is_none")]
+        #[serde(
+            default,
+            with = "crate::path_format::optional",
+            skip_serializing_if = "Option::is_none"
+        )]
         record_path: Option<PathBuf>,
     },
     /// A collection that has a [`Listing`].

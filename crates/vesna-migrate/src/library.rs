@@ -75,6 +75,9 @@ struct Exclusions {
 pub(crate) fn import(directory: &DataDirectory, changes: &mut Changeset) -> Result<(), Error> {
     let rules: Option<OldRules> = directory.load(SHARES_FORMAT)?;
     let restrictions = Restrictions::read(directory)?;
+    if rules.is_none() && restrictions.is_none() {
+        return Ok(());
+    }
     let mut rules = rules.unwrap_or_default();
     let (restrictions, mut exclusions) = match restrictions {
         Some(restrictions) => {

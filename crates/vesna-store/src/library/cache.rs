@@ -12,10 +12,11 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, Tags, terms};
 
+use super::file_table::FileTable;
 use super::log::{Extent, Log, MAX_BATCH_LEN, read_batches};
 use super::stamp::Stamp;
 use super::state::Entry;
-use super::{Library, Offer, tags};
+use super::{Library, tags};
 use crate::DataDirectory;
 use crate::directory::{Format, HEADER_LEN, TREE_DIRECTORY, list_content_files};
 use crate::tree_file::TreeFile;
@@ -190,11 +191,10 @@ impl Library {
         if !log.is_rewrite_due(self.table.read().scanned_count(), erases_names) {
             return Ok(());
         }
-        let files =
-            self.iter_slots(None, |slot| Some((slot.facts.scanned.clone()?, slot.status.offer)));
-        log.rewrite(files.map(|(file, offer)| {
-            let terms = if offer == Offer::ByName { file.extract_terms() } else { Vec::new() };
-            Record::Insert(file, terms)
+        let file_terms = FileTable::collect_file_terms(&self.table);
+        log.rewrite(self.iter_table(None, |table, slot| {
+            let terms = table.find_file_id(&slot.path).and_then(|id| file_terms.get(id));
+            Some(Record::Insert(slot.facts.scanned.clone()?, terms.unwrap_or_default().to_vec()))
         }))
     }
 

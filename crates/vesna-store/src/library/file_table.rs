@@ -23,6 +23,7 @@ use super::rules::{Coverage, Rules};
 use super::search_index::{SearchIndex, SlotId};
 use super::state::{Exclusion, KnownPath};
 use super::status::{Observation, Offer, PathFacts, Status, compute_status};
+use super::term_index::{FileId, FileTerms, SHARD_COUNT};
 
 /// The most changes that [`FileTable::list_changes`] can return.
 const MAX_CHANGE_COUNT: usize = 4096;
@@ -367,6 +368,19 @@ impl FileTable {
         if let Some(mut index) = table.search_index.compact() {
             std::mem::swap(&mut RwLockUpgradableReadGuard::upgrade(table).search_index, &mut index);
         }
+    }
+
+    /// Returns the terms of the offered files, and locks `table` for one shard at a time. They are
+    /// valid for [`Self::find_file_id`] until the next [`Self::compact`].
+    pub(super) fn collect_file_terms(table: &RwLock<Self>) -> FileTerms {
+        let file_count = table.read().search_index.file_count();
+        let copy_shard = |index| table.read().search_index.terms().get_shard(index).clone();
+        FileTerms::from_shards(&Vec::from_iter((0..SHARD_COUNT).map(copy_shard)), file_count)
+    }
+
+    /// Returns the identifier that the offered file at `path` has in the search index.
+    pub(super) fn find_file_id(&self, path: &Arc<OsStr>) -> Option<FileId> {
+        self.search_index.get_file_id(*self.by_path.get(&PathKey(path.clone()))?)
     }
 
     pub(super) fn rules(&self) -> &Arc<Rules> {

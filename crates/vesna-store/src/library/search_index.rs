@@ -41,6 +41,19 @@ impl SearchIndex {
         }
     }
 
+    pub(super) fn terms(&self) -> &TermIndex {
+        &self.terms
+    }
+
+    /// Returns a bound on the identifiers so far.
+    pub(super) fn file_count(&self) -> usize {
+        self.slot_ids.len()
+    }
+
+    pub(super) fn get_file_id(&self, slot_id: SlotId) -> Option<FileId> {
+        *self.file_ids.get(slot_id as usize)?
+    }
+
     /// Returns the slots that have all of `terms`, from a position that `seed` selects.
     pub(super) fn find_slots(
         &self,
@@ -53,7 +66,7 @@ impl SearchIndex {
 
     /// Returns whether the slot has all of `terms`, of which there is at least one.
     pub(super) fn has_terms(&self, slot_id: SlotId, terms: &[Term]) -> bool {
-        let Some(&Some(file_id)) = self.file_ids.get(slot_id as usize) else { return false };
+        let Some(file_id) = self.get_file_id(slot_id) else { return false };
         !terms.is_empty() && terms.iter().all(|&term| self.terms.contains(term, file_id))
     }
 

@@ -4,6 +4,7 @@
 //! lists until they are renumbered, and the caller skips it.
 
 use std::collections::HashMap;
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use smallvec::SmallVec;
@@ -13,19 +14,58 @@ use vesna_proto::Term;
 pub(crate) type FileId = u32;
 
 /// Growing one hash table of all terms would block its readers for 100 ms at a million files.
-const SHARD_COUNT: usize = 64;
+pub(crate) const SHARD_COUNT: usize = 64;
 
 /// Most terms belong to few files, and four identifiers fit in place of a pointer.
 type Postings = SmallVec<[FileId; 4]>;
 
 #[derive(Clone)]
 pub(crate) struct TermIndex {
-    shards: Vec<HashMap<Term, Postings>>,
+    shards: Vec<Shard>,
 }
 
 impl Default for TermIndex {
     fn default() -> Self {
         Self { shards: vec![HashMap::new(); SHARD_COUNT] }
+    }
+}
+
+/// The terms of a part of the index, each with its files.
+pub(crate) type Shard = HashMap<Term, Postings>;
+
+/// The terms of all files, which are far faster to collect from an index than to derive.
+pub(crate) struct FileTerms {
+    /// Where the terms of each file start, and where those of the last one end.
+    offsets: Vec<usize>,
+    terms: Vec<NonZeroU32>,
+}
+
+impl FileTerms {
+    /// Collects the terms of the first `file_count` files from all `shards` of an index.
+    pub(crate) fn from_shards(shards: &[Shard], file_count: usize) -> Self {
+        let pairs = shards
+            .iter()
+            .flatten()
+            .flat_map(|(term, ids)| ids.iter().map(move |&id| (term, id as usize)));
+        let pairs = pairs.filter(|&(_, id)| id < file_count);
+        let mut offsets = vec![0; file_count + 1];
+        pairs.clone().for_each(|(_, id)| offsets[id] += 1);
+        let mut end = 0;
+        for offset in &mut offsets {
+            end += *offset;
+            *offset = end;
+        }
+        let mut terms = vec![NonZeroU32::MIN; end];
+        for (term, id) in pairs {
+            offsets[id] -= 1;
+            terms[offsets[id]] = term.0;
+        }
+        Self { offsets, terms }
+    }
+
+    pub(crate) fn get(&self, id: FileId) -> Option<&[NonZeroU32]> {
+        let end = *self.offsets.get(id as usize + 1)?;
+        Some(&self.terms[self.offsets[id as usize]..end])
     }
 }
 
@@ -39,6 +79,10 @@ impl TermIndex {
         for term in terms {
             self.shards[get_shard_index(term)].entry(term).or_default().push(id);
         }
+    }
+
+    pub(crate) fn get_shard(&self, index: usize) -> &Shard {
+        &self.shards[index]
     }
 
     fn get_postings(&self, term: Term) -> Option<&Postings> {
@@ -126,7 +170,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn intersection_equals_a_linear_scan(
+        fn intersection_and_inversion_equal_a_linear_scan(
             files in prop::collection::vec(any::<u8>(), 0..300),
             query: u8,
             start in 0u32..100,
@@ -140,6 +184,13 @@ mod tests {
             let expected: Vec<u32> = (start..end).filter(is_match).filter(|_| query != 0).collect();
             let found: Vec<u32> = index.intersect(&list_terms(query), start..end).collect();
             prop_assert_eq!(found, expected);
+
+            let file_terms = FileTerms::from_shards(&index.shards, files.len());
+            for (id, &mask) in (0..).zip(&files) {
+                let mut terms: Vec<Term> = file_terms.get(id).unwrap().iter().copied().map(Term).collect();
+                terms.sort();
+                prop_assert_eq!(terms, list_terms(mask));
+            }
         }
     }
 }

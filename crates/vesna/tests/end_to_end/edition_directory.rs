@@ -74,7 +74,14 @@ fn renamed_directory_is_missing_until_it_is_named_and_is_then_served_and_updated
     assert!(printed.trim_end().ends_with("Evening"), "{printed}");
     listener.expect_success(&["share", "add", output]);
     let served = listener.query_json(&["collection", "list"]);
-    eprintln!("DEBUG {:?}", (listener.query_json(&["share", "files"]), listener.query_json(&["share", "omitted"]), list_downloads(&listener)));
+    eprintln!(
+        "DEBUG {:?}",
+        (
+            listener.query_json(&["share", "files"]),
+            listener.query_json(&["share", "omitted"]),
+            list_downloads(&listener)
+        )
+    );
     assert!(served.len() == 1 && served[0]["stable_link"].is_string(), "{served:?}");
     listener.kill();
     listener.run(&[]);
