@@ -226,7 +226,7 @@ fn request_for_a_replaced_edition_completes_when_a_hash_link_opens_the_newest() 
     let [old, newest] = [&["1.mp3"][..], &["2.mp3", "3.mp3"]].map(|names| {
         names.iter().for_each(|name| _ = boris.share_file(name, 5000));
         let title = Some("News".to_owned());
-        boris.create_collection(boris.resolve_path("share"), title, true).wait().unwrap()
+        boris.create_collection(boris.resolve_path("share"), title, true, false).wait().unwrap()
     });
     let key = boris.list_publishers().wait().unwrap().1.unwrap();
     let stable_link = Some(StableLink::new(key, "News").to_string());
