@@ -28,6 +28,8 @@ const MAX_COPY_COUNT: usize = 500;
 pub struct NewEdition {
     /// Its content.
     pub listing: Arc<Listing>,
+    /// Its stable link, if it is signed.
+    pub stable_link: Option<String>,
     /// Who has chosen the files.
     pub origin: CollectionOrigin,
     /// Whether its key is revoked or redirected, so that anyone may have signed with it.
@@ -157,7 +159,7 @@ impl Downloads {
         let Some(mut request) = entry.get_request().cloned() else { return Ok(None) };
         let (hash, listing) = (entry.hash, &edition.listing);
         check_copy_counts(listing)?;
-        let selections = self.collect_selections(entry, listing)?;
+        let selections = self.collect_selections(entry, edition)?;
         let earlier_id = self.find_earlier_edition(id, edition);
         let earlier = earlier_id.and_then(|id| self.describe_earlier_edition(id));
         let choices = Choices::for_edition(listing, earlier.as_ref(), &selections);
@@ -217,13 +219,14 @@ impl Downloads {
         })
     }
 
-    /// Returns the valid selections of `entry`, and of the other requests that wait for the same
-    /// collection. Those are opened next, and must not find their files declined.
+    /// Returns the valid selections of `entry`, and of the other requests that wait for its hash or
+    /// its stable link. Those are opened later, and must not find their files declined.
     fn collect_selections(
         &self,
         entry: &Entry,
-        listing: &Listing,
+        edition: &NewEdition,
     ) -> Result<Vec<Selection>, DownloadFailure> {
+        let listing = &edition.listing;
         let get_output_path =
             |entry: &Entry| entry.get_request().map(|own| own.output_path.clone());
         let list_selections = |entry: &Entry| match entry.get_waiting_request() {
@@ -236,7 +239,11 @@ impl Downloads {
         if let Some([path, ..]) = unknown_paths.collect::<Option<Vec<_>>>().as_deref() {
             return Err(DownloadFailure::UnknownMember { path: (*path).to_owned() });
         }
-        for other in self.entries.iter_by_hash(entry.hash) {
+        let link_requests = self
+            .iter_link_requests()
+            .filter(|&(_, link)| Some(link) == edition.stable_link.as_deref());
+        let link_entries = link_requests.filter_map(|(id, _)| self.entries.get(id));
+        for other in self.entries.iter_by_hash(entry.hash).chain(link_entries) {
             if other.id != entry.id
                 && other.is_active()
                 && get_output_path(other) == get_output_path(entry)

@@ -30,7 +30,13 @@ pub(crate) fn create_listing(numbers: Range<usize>, publisher_key: Option<&str>)
 
 pub(crate) fn create_edition(listing: Listing, vacant_directory: PathBuf) -> NewEdition {
     let origin = CollectionOrigin::Stranger;
-    NewEdition { listing: listing.into(), origin, is_key_retired: false, vacant_directory }
+    NewEdition {
+        listing: listing.into(),
+        stable_link: None,
+        origin,
+        is_key_retired: false,
+        vacant_directory,
+    }
 }
 
 pub(crate) fn select_path(path: &str) -> Selection {

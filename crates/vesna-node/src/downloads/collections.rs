@@ -90,6 +90,7 @@ impl DownloadDriver {
         });
         NewEdition {
             listing: read.listing.clone(),
+            stable_link: collection.to_stable_link().map(|link| link.to_string()),
             origin: match find_origin(context, read) {
                 CollectionOrigin::KnownPublisher if is_key_retired => CollectionOrigin::Stranger,
                 origin => origin,

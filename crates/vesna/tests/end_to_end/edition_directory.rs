@@ -74,17 +74,6 @@ fn renamed_directory_is_missing_until_it_is_named_and_is_then_served_and_updated
     assert!(printed.trim_end().ends_with("Evening"), "{printed}");
     listener.expect_success(&["share", "add", output, "--downloads"]);
     let served = listener.query_json(&["collection", "list"]);
-<<<<<<< HEAD
-=======
-    eprintln!(
-        "DEBUG {:?}",
-        (
-            listener.query_json(&["share", "files"]),
-            listener.query_json(&["share", "omitted"]),
-            list_downloads(&listener)
-        )
-    );
->>>>>>> library
     assert!(served.len() == 1 && served[0]["stable_link"].is_string(), "{served:?}");
     let result = relay.search_first_line(&["news", "collection", "--json"]);
     assert!(result.contains(served[0]["publisher_key"].as_str().unwrap()), "{result}");
