@@ -217,6 +217,8 @@ test("the library and the preview fit a phone, in Russian", async () => {
   await clickButton(phone, "Что получат другие");
   await phone.getByText("Место записи").first().waitFor();
   await checkLayout(phone, "share-preview-phone");
+  const name = await phone.getByRole("dialog").getByText("Кухня.mp3").boundingBox();
+  assert.ok(name.width > name.height, "the name is squeezed into a column");
 });
 
 test("all other copies of a removed share can be withdrawn with it", async (context) => {

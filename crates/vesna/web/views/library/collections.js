@@ -67,6 +67,15 @@ export async function openCollectionDialog(path, updated) {
     const request = { path: shownPath, title: title.value, sign: sign.checked, offered_only: true };
     /** @type {OwnCollection} */
     const collection = await sendRequest("POST", "/api/collections/create", request);
+    // A signed collection takes the place of the one with its title by itself.
+    if (
+      moved &&
+      !moved.stable_link &&
+      moved.title === collection.title &&
+      moved.path !== collection.path
+    ) {
+      await sendRequest("POST", "/api/collections/remove", { path: moved.path });
+    }
     refreshLibrary();
     dialog.show(
       createBox(

@@ -137,12 +137,15 @@ class Preview {
       "stack preview",
       createBox("", this.#title, this.#summary),
       this.#warning,
-      this.#choices,
-      createElement("p", { className: "muted" }, translate("shares.warning")),
       createServingNotice(dialog.signal),
-      this.#progress,
-      this.#alert,
-      createBox("cluster actions", this.#backButton, this.#submit),
+      this.#choices,
+      createBox(
+        "stack preview preview-footer",
+        createElement("p", { className: "muted" }, translate("shares.warning")),
+        this.#progress,
+        this.#alert,
+        createBox("cluster actions", this.#backButton, this.#submit),
+      ),
     );
   }
 
@@ -237,7 +240,9 @@ class Preview {
     const omittedCount = selection.items.length - files.length;
     const parts = [
       translate("preview.summary", { count: files.length, size }),
-      selection.hasOfferedFiles && translate("preview.newCount", { count: newFiles.length }),
+      selection.hasOfferedFiles &&
+        newFiles.length > 0 &&
+        translate("preview.newCount", { count: newFiles.length }),
       omittedCount > 0 && translate("omissions.count", { count: omittedCount }),
     ];
     setText(this.#summary, parts.filter(Boolean).join(" · "));
@@ -248,6 +253,9 @@ class Preview {
       unreviewedCount > 0 && translate("preview.unreviewed", { count: unreviewedCount }),
       flaggedCount > 0 && translate("preview.flagged", { count: flaggedCount }),
       withdrawnPaths.length > 0 && translate("preview.withdrawn", { count: withdrawnPaths.length }),
+      withdrawnPaths.length > 0 &&
+        status.value?.deposit_state &&
+        translate("deposit.withdrawalNotice"),
     ];
     const notices = [
       ...texts.flatMap((text) => (text ? createNotice(text) : [])),
