@@ -40,13 +40,28 @@ and the preview tests of `library.test.js` and `preview.test.js`.
 | `collection_does_not_return_under_a_redirected_key` | `withdrawal_signs_nothing_with_a_redirected_key` |
 | store: `collection_that_names_a_withdrawn_file_is_erased` | `collection_that_names_a_withdrawn_file_is_replaced` |
 
+## A later edition's files are downloads
+
+In `shared_editions.rs`, no file is moved to a `(retracted)` directory, and a new episode waits for `--downloads`.
+
+| Test | Now |
+| --- | --- |
+| `edition_that_replaces_every_file_is_offered`, `new_share_that_includes_the_withdrawn_episode_offers_later_ones`, `retracted_file_shares_no_directory_*`, `known_issue_deleting_the_last_retracted_episode_ends_the_sharing` | `new_episode_of_a_shared_collection_waits_for_a_command` |
+| `original_of_an_edited_episode_is_not_offered`, `next_edition_keeps_retagged_and_renamed_episodes`, `known_issue_next_edition_unshares_an_edited_episode` | `next_edition_leaves_an_accepted_edit_offered_and_does_not_offer_its_original` |
+| `withdrawn_episode_does_not_return_after_it_was_deleted_and_fetched_again` | `--downloads` no longer ends a withdrawal; naming the file does. |
+| `removed_collection_returns_only_with_a_new_share`, `episode_that_was_withdrawn_after_its_retraction_does_not_return` | The retracted file stays in its directory. |
+
 ## Other causes
 
 | Test | Change |
 | --- | --- |
+| `preview.test.js`: going back and stopping the share | Unchecking a copy now withdraws the content, also for a file that was just checked. The page shows that. |
+| `privacy::delete_finds_a_download_whose_rename_a_crash_kept_from_the_list` | Deleted. It restored an old `requests.vesna` beside a newer record; both are now one database. |
+| `editing_a_file_whose_withdrawal_was_undone_leaves_its_collection_offered` | It has one more episode, since withdrawing the only one ends the list. |
+| `sharing::upgrade_*` | A text file that was not offered is hashed when it is named. |
 | `model/{steps,expectation}.rs` | Rewritten for the new rule. Downloads and the wipe have their own model. |
 | The notice of the upgrade from 0.1.0, in `sharing.rs` and `library.test.js` | The notice is deleted. |
 | `collection_is_listed_as_incomplete_after_one_of_its_files_is_renamed` | It has a second file, since the renamed one is now pending. |
 | store: two tests of titles that 0.2.0 stored | Deleted. The importer approves no title with hidden names that lacks a recorded approval, which ends that known issue. |
-| store: `known_issue_disk_image_is_restored_on_the_day_of_later_editions`; `known_issue_author_of_a_link_learns_that_the_node_holds_the_file` | Inherent limits. The first is in `docs/collections.md`, and the second is an ordinary test. |
+| store: `known_issue_disk_image_is_restored_on_the_day_of_later_editions`; both `known_issue_author_of_*` | Inherent limits. The first is in `docs/collections.md`, and the others are ordinary tests. |
 | Tests that read or blocked `collections.vesna`, `editions.vesna` or `shares.vesna`; `copy_group` and `file_id` | They use the state database, and the `copies` item. |
