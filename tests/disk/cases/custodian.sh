@@ -92,12 +92,12 @@ test_deposit_outlasts_its_absent_disk() {
     kill_node staying
     umount --lazy unplugged/data/deposits
     run_quietly leaving deposit stop
-    wait_until has_one_deposit unplugged
     kill_node unplugged
     start_node unplugged
-    wait_until compgen -G 'unplugged/data/deposits/*' >/dev/null
+    wait_until has_deposit_field unplugged '"is_available":false'
     mount --bind deposit-disk unplugged/data/deposits
     wait_until has_deposit_field unplugged '"file_count":1'
+    wait_until has_one_deposit unplugged
     kill_node leaving
     kill_node unplugged
 }
