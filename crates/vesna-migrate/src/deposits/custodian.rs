@@ -70,7 +70,7 @@ pub(super) fn import(directory: &DataDirectory, changes: &mut Changeset) -> Resu
         };
         let path = get_deposit_path(directory, id);
         if let Some(kind) = read_directory_kind(&path) {
-            disk.read_directory(&path, kind, key)?;
+            disk.read_directory(&path, kind, key);
         }
         changes.put(COPY_KEYS, &id, key);
         disk.put_account(id, quota_bytes, key, changes).map_err(create_error(&path))?;
@@ -99,7 +99,7 @@ pub(crate) fn import_returned_disks(directory: &DataDirectory) -> Result<(), Err
         if path.read_dir().is_ok_and(|mut entries| entries.next().is_none()) {
             continue;
         }
-        disk.read_directory(&path, kind, &key)?;
+        disk.read_directory(&path, kind, &key);
         if !account.has_manifest() {
             disk.put_account(id, account.quota_bytes(), &key, &mut changes)
                 .map_err(create_error(&path))?;
@@ -120,15 +120,13 @@ impl UnreadDisk {
                 || !self.retractions.has_covered_substitute())
     }
 
-    /// Applies the retractions to the copies in `path`, and adds the remaining ones.
-    fn read_directory(
-        &mut self,
-        path: &Path,
-        kind: DirectoryKind,
-        CopyKey(key): &CopyKey,
-    ) -> Result<(), Error> {
+    /// Applies the retractions to the copies in `path`, and adds the remaining ones. An unreadable
+    /// directory counts as absent.
+    fn read_directory(&mut self, path: &Path, kind: DirectoryKind, CopyKey(key): &CopyKey) {
         let store = CopyStore::new(path.to_owned(), key);
-        store.load(&AtomicBool::new(false)).map_err(create_error(path))?;
+        if store.load(&AtomicBool::new(false)).is_err() {
+            return;
+        }
         let mut copies = store.list_copies();
         copies.retain(|copy| copy.state != CopyState::Partial);
         let offered = copies.iter().filter(|copy| copy.state.is_offered());
@@ -156,7 +154,6 @@ impl UnreadDisk {
         // A deleted copy that returns after a power loss has no row, and so is not served.
         let _ = store.flush_deletions();
         self.read_kinds.push(kind);
-        Ok(())
     }
 
     fn put_account(

@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
+use crate::backup::PASSPHRASE;
 use crate::deposit_commands::get_file_state;
 use crate::deposit_withdrawals::{count_stored_files, wait_until_complete};
 use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
@@ -101,6 +102,25 @@ fn removal_of_a_deleted_original_takes_its_name_out_of_the_released_edition() {
     publisher.expect_success(&["share", "remove", "radio/Эфир 2.mp3"]);
     wait_until_complete(publisher);
     assert_eq!(list_episodes(listener, &link), [1, 3]);
+}
+
+#[test]
+fn new_key_keeps_the_programme_online_before_and_after_its_release() {
+    let [publisher, custodian, listener] = &start_line();
+    let link = release_programme(publisher, custodian);
+    publisher.write_file("key-passphrase.txt", PASSPHRASE.as_bytes());
+    publisher.expect_success(&[
+        "publisher",
+        "export",
+        "root.key",
+        "--key-passphrase-file",
+        "key-passphrase.txt",
+    ]);
+    publisher.expect_success(&["publisher", "redirect"]);
+    wait_until_complete(publisher);
+    assert_eq!(list_episodes(listener, &link), [1, 2, 3]);
+    release_files(publisher);
+    assert_eq!(list_episodes(listener, &link), [1, 2, 3]);
 }
 
 #[test]

@@ -101,7 +101,7 @@ export async function confirmMissingFilesWithdrawal() {
 }
 
 export async function openFilesDialog() {
-  const list = createElement("ul", { className: "rows" });
+  const list = createElement("ul", { className: "rows deposited-files" });
   const pager = new Pager(loadPage);
   async function loadPage() {
     /** @type {{ files: DepositedFile[] } | undefined} */
