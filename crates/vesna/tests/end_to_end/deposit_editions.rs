@@ -4,7 +4,6 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::backup::PASSPHRASE;
 use crate::deposit_commands::get_file_state;
 use crate::deposit_withdrawals::{count_stored_files, wait_until_complete};
 use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
@@ -108,7 +107,7 @@ fn removal_of_a_deleted_original_takes_its_name_out_of_the_released_edition() {
 fn new_key_keeps_the_programme_online_before_and_after_its_release() {
     let [publisher, custodian, listener] = &start_line();
     let link = release_programme(publisher, custodian);
-    publisher.write_file("key-passphrase.txt", PASSPHRASE.as_bytes());
+    publisher.write_file("key-passphrase.txt", b"five random words for a key");
     publisher.expect_success(&[
         "publisher",
         "export",
