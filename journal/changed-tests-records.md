@@ -14,12 +14,12 @@ The rule is in [download-record.md](download-record.md). `deletion_model` checks
 | `download_origin::newer_unshared_original_that_has_replaced_a_download_is_kept` | **Deleted: the behaviour has changed** | A later file with the downloaded hash at the recorded path is a download. It has the metadata of a restored one, which the wipe must delete. The manual says so. |
 | `download_origin::copied_directory_is_wiped_except_for_a_file_that_was_moved_into_it`, `wipe::own_file_in_a_newer_directory_that_replaces_a_download_is_kept` | The original exists before the download | The same |
 | `download_origin::known_issue_wipe_keeps_a_download_that_was_restored_without_its_times`, `edited_downloads::known_issue_own_file_is_copied_over_a_download` | Ordinary tests | Fixed |
-| `download_origin::edit_that_keeps_a_backup_is_neither_offered_nor_deleted` | A copy of the edit is no longer expected to be skipped | `share add` skips the path and the exact hash of a download. A copy of an edit is a new file. |
+| `download_origin::edit_that_keeps_a_backup_is_neither_offered_nor_deleted` | A copy of the edit is no longer expected to be skipped, and the wipe keeps the editor's backup | `share add` skips the path and the exact hash of a download. A copy of an edit is a new file. The backup is in a directory of the user's; the wipe still fails, and names the edit. |
 | `download_origin::deleting_the_entry_of_a_found_file_starts_no_offer` | Runs no `share add` in between | A found file is the user's own, so that command accepts it. Delete still offers nothing. |
 | The five other tests of `edited_downloads` | Replaced by three with `--auto` | They followed edits by inode and sketch, and relied on a share that accepts by itself. An edited and renamed download is `gone`. |
 | `downloads::name_in_the_link_is_used_and_made_safe` | Deletes each file before the next request | One hash with one output directory is one request. |
 | `downloads::recording_without_a_name_gets_the_extension_of_its_format` | Shares the file by name | Its malformed header is flagged. |
-| `downloads::downloads_of_the_first_release_are_not_offered_and_can_be_deleted` | Expects the refusal, and then confirms | The record is unproven. |
+| `downloads::downloads_of_the_first_release_are_not_offered_and_can_be_deleted`, `secrets::wipe_deletes_the_downloads_only_if_asked` | Confirm the deletion | The record is unproven. |
 | `upgrade_fb2d487`: three tests of an original, one a known issue; `upgrade_12702c6::own_file_that_is_hours_older_than_its_request_is_named_and_kept` | Merged; the other downloads need `--unproven` | Every record of those releases is unproven, which fixes the known issue. |
 | `wipe::wipe_after_an_import_deletes_or_counts_the_downloads_of_the_backup` | `share add` of the directory accepts one file, not two | A backup has no entries, so a download that was in the library must be named again. |
 | `wipe::lost_records_fail_the_export_and_the_wipe`, `wipe_fails_with_the_empty_records_of_a_node_without_shares` | Damage `state.vesna` | The records are there. |

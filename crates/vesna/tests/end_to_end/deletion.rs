@@ -50,7 +50,8 @@ fn download_that_has_left_the_list_is_found_and_deleted() {
     let mut node = download_two_files();
     node.expect_success(&["download", "cancel", "1", "2"]);
     restart_node(&mut node);
-    let found = node.query_json(&["download", "list", "--all"]);
+    let mut found = node.query_json(&["download", "list", "--all"]);
+    found.sort_by_key(|download| download["name"].to_string());
     assert_eq!(Vec::from_iter(found.iter().map(|download| &download["name"])), ["a.mp3", "b.mp3"]);
     node.expect_success(&["download", "delete", &found[0]["id"].to_string()]);
     assert!(!node.resolve_path("usb/a.mp3").exists() && node.resolve_path("usb/b.mp3").exists());

@@ -40,8 +40,12 @@ fn edit_that_keeps_a_backup_is_neither_offered_nor_deleted() {
 
     let (status, stderr) = run_command(&node, WIPE);
     assert!(status == Some(1) && stderr.contains("talk.mp3"), "{stderr}");
-    assert!(node.resolve_path("radio/talk.mp3").exists());
-    assert!(!node.resolve_path("radio/talk.mp3.bak").exists());
+    // The directory is the user's, so only the recorded path counts.
+    assert!(
+        ["talk.mp3", "talk.mp3.bak"]
+            .iter()
+            .all(|name| node.resolve_path("radio").join(name).exists())
+    );
 }
 
 #[test]

@@ -52,7 +52,8 @@ fn wipe_kills_a_node_that_does_not_respond() {
 fn wipe_deletes_the_downloads_only_if_asked() {
     let fixture = Fixture::extract();
     // The node is stopped, so its list of downloads is decrypted after the keys are destroyed.
-    let options = ["wipe", "--yes", "--downloads", "--passphrase-file", "../passphrase.txt"];
+    let options =
+        ["wipe", "--yes", "--downloads", "--unproven", "--passphrase-file", "../passphrase.txt"];
     fixture.encrypted.expect_success(&options);
     assert!(!fixture.encrypted.resolve_path("data").exists());
     assert!(fixture.encrypted.resolve_path("radio/notes.txt").exists());

@@ -1,7 +1,6 @@
 //! Data directories that commit 12702c6 wrote, by `tests/fixtures/generate-12702c6`.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::path::Path;
 
 use serde_json::Value;
