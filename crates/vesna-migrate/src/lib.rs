@@ -4,6 +4,7 @@
 //! writes any more, and changes nothing but the [`Changeset`] that it is given.
 
 mod collections;
+mod deposits;
 mod downloads;
 mod housekeeping;
 mod inventory;
@@ -23,18 +24,24 @@ pub use self::library::import_backup_exclusions;
 const IMPORTED: Table<(), ()> = Table::new("imported");
 
 /// The names of the files that each module replaces, without `.vesna`.
-const REPLACED_FILES: &[&[&str]] =
-    &[collections::FILES, housekeeping::FILES, library::FILES, requests::REPLACED_FILES];
+const REPLACED_FILES: &[&[&str]] = &[
+    collections::FILES,
+    deposits::FILES,
+    housekeeping::FILES,
+    library::FILES,
+    requests::REPLACED_FILES,
+];
 
 /// Imports the old files of `directory` in one transaction, and then erases them. After an error
 /// or a kill, either the old files or the new rows are whole, and the next call goes on.
 pub fn import(directory: &DataDirectory) -> Result<(), Error> {
     if !has_old_files(directory.path()) {
-        return Ok(());
+        return deposits::import_returned_disks(directory);
     }
     if directory.get_row(IMPORTED, &())?.is_none() {
         let mut changes = Changeset::default();
         collections::import(directory, &mut changes)?;
+        deposits::import(directory, &mut changes)?;
         downloads::import(directory, &mut changes)?;
         library::import(directory, &mut changes)?;
         requests::import(directory, &mut changes)?;

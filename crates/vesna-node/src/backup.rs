@@ -7,11 +7,10 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use vesna_link::Identity;
-use vesna_proto::deposit::{Accounts, Choice};
 use vesna_proto::mirror::MirrorState;
 use vesna_store::{
-    ACCOUNTS, CUSTODIAN, DataDirectory, DetachedDocument, DownloadInventory, IDENTITY,
-    LibraryBackup, PUBLISHERS, SealedSnapshot,
+    DataDirectory, DepositBackup, DetachedDocument, DownloadInventory, IDENTITY, LibraryBackup,
+    PUBLISHERS, SealedSnapshot,
 };
 use zeroize::Zeroizing;
 
@@ -31,10 +30,11 @@ struct Backup {
     friends: StoredFriends,
     /// The publishing key and the known publishers, as any version of that document.
     publishers: Option<serde_json::Value>,
-    /// Without it, a restored publisher would serve its library itself.
-    custodian: Option<Choice>,
-    /// The accepted deposits, which their publishers fill again.
-    accounts: Option<Accounts>,
+    #[serde(default)]
+    deposits: DepositBackup,
+    /// Before release 0.3.0, the documents of those names stood for `deposits`.
+    custodian: Option<serde_json::Value>,
+    accounts: Option<serde_json::Value>,
     /// The catalog that the mirror follows, as any version of that document.
     mirror_catalog: Option<serde_json::Value>,
     /// Without them, a restored mirror would copy the files that its user has purged.
@@ -72,8 +72,6 @@ pub fn export_backup(
     let friends =
         DetachedDocument::load(data_directory, format::FORMAT, passphrase)?.unwrap_or_default();
     let publishers = DetachedDocument::load(data_directory, PUBLISHERS, passphrase)?;
-    let custodian = vesna_store::read_custodian_choice(data_directory, passphrase)?;
-    let accounts = DetachedDocument::load(data_directory, ACCOUNTS, passphrase)?;
     let mirror_catalog =
         DetachedDocument::load(data_directory, Document::Mirror.get_format(), passphrase)?;
     let table_names = [&[USAGE.name()][..], &DownloadInventory::TABLE_NAMES];
@@ -84,8 +82,9 @@ pub fn export_backup(
         identity,
         friends,
         publishers,
-        custodian,
-        accounts,
+        deposits: DepositBackup::read(data_directory, passphrase)?,
+        custodian: None,
+        accounts: None,
         mirror_catalog,
         mirror_purges: vesna_store::read_mirror_purges(data_directory, passphrase)?,
         settings,
@@ -159,8 +158,9 @@ impl OpenedBackup {
             identity,
             mut friends,
             publishers,
+            deposits,
             custodian,
-            mut accounts,
+            accounts,
             mirror_catalog,
             mirror_purges,
             settings: _,
@@ -179,13 +179,12 @@ impl OpenedBackup {
         if !friends.records.is_empty() {
             friends.trust.entry_vacancy_count = 0;
         }
-        let custodian = custodian.map(Choice::into_restored);
-        accounts.iter_mut().flatten().for_each(|(_, account)| account.skip_missed_releases());
 
         directory.save(format::FORMAT, &friends)?;
         publishers.map_or(Ok(()), |document| directory.save(PUBLISHERS, &document))?;
-        custodian.map_or(Ok(()), |document| directory.save(CUSTODIAN, &document))?;
-        accounts.map_or(Ok(()), |document| directory.save(ACCOUNTS, &document))?;
+        custodian.map_or(Ok(()), |document| directory.save("custodian", &document))?;
+        accounts.map_or(Ok(()), |document| directory.save("accounts", &document))?;
+        deposits.restore(directory)?;
         mirror_catalog
             .map_or(Ok(()), |document| directory.save(Document::Mirror.get_format(), &document))?;
         mirror_purges

@@ -60,15 +60,15 @@ pub use searches::{
 };
 pub use series::{Gap, NextEpisode, find_next_episode};
 pub use status::{ListenState, PortMapping, Status, TrafficSample};
+pub use vesna_deposit::{
+    DepositedFile, FileState as DepositedFileState, FileTotals, Refusal as DepositRefusal,
+    Schedule as ReleaseSchedule, SessionState as DepositState,
+};
 pub use vesna_downloads::{
     CollectionSummary, Deletion, Download, DownloadFailure, DownloadState, FailureCause, Label,
     Membership, NewRequest, Presence, Removal, Selection,
 };
 pub use vesna_link::Transport;
-pub use vesna_proto::deposit::{
-    DepositedFile, FileState as DepositedFileState, FileTotals, Refusal as DepositRefusal,
-    Schedule as ReleaseSchedule, SessionState as DepositState,
-};
 pub use vesna_proto::mirror::CopyState;
 pub use vesna_proto::terms::Rank;
 pub use vesna_proto::{BreakReason, ContentHash, DownloadError, FileInfo, Role, StallReason, Tags};

@@ -62,10 +62,6 @@ pub const SHARES: &str = "shares";
 pub(crate) const PUBLISHERS: &str = "publishers";
 /// The name of the document with the downloads, without which their partial data is deleted.
 pub const REQUESTS: &str = "requests";
-/// The name of the document with the node's custodian, without which it would serve its library.
-pub const CUSTODIAN: &str = "custodian";
-/// The name of the document with the deposits that the user has accepted.
-pub const ACCOUNTS: &str = "accounts";
 /// The name of the document with the link that the mirror follows, and its newest announcements.
 pub const MIRROR_CATALOG: &str = "mirror-catalog";
 
@@ -91,8 +87,8 @@ const IRREPLACEABLE: [&str; 13] = [
     RESTRICTIONS,
     PUBLISHERS,
     REQUESTS,
-    CUSTODIAN,
-    ACCOUNTS,
+    "custodian",
+    "accounts",
     MIRROR_CATALOG,
     "collections",
     "editions",

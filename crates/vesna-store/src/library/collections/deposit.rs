@@ -4,15 +4,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use vesna_proto::deposit::FileOrigin;
 use vesna_proto::mirror::Catalog;
 use vesna_proto::{ContentHash, FileInfo};
 
 use super::offering::Offering;
 use super::record::StoredEdition;
 use super::storage::Ending;
-use crate::library::Library;
-use crate::{Announcement, Collection, Edition, EditionKind, Error};
+use crate::library::{EntryState, Library};
+use crate::{Collection, Edition, Error};
 
 /// An edition of a collection or a catalog, or a statement.
 pub(crate) struct DepositList {
@@ -59,6 +58,20 @@ impl Library {
             }
         }
         lists
+    }
+
+    /// Returns whether a file of the user's own collection `list` is offered now, but not at its path.
+    pub(crate) fn has_moved_member(&self, list: &DepositList) -> bool {
+        let Some(root) = list.directory.as_ref().filter(|_| !list.members.is_empty()) else {
+            return false;
+        };
+        let Ok(listed) = Collection::parse(&list.content) else { return false };
+        listed.members.iter().any(|member| {
+            !self.is_complete(root, std::slice::from_ref(member))
+                && self
+                    .find_entry(&member.hash)
+                    .is_some_and(|entry| entry.state == EntryState::Offered)
+        })
     }
 
     fn append_own_editions(&self, offering: &Offering, lists: &mut Vec<DepositList>) {
@@ -144,38 +157,6 @@ impl Library {
             }
             Ok(())
         })
-    }
-}
-
-/// Returns whether `new` replaces `old`. Each is an edition or a statement, and its origin if known.
-pub(crate) fn is_successor(
-    (new_file, new_origin): (&FileInfo, Option<&FileOrigin>),
-    (old_file, old_origin): (&FileInfo, Option<&FileOrigin>),
-) -> bool {
-    let directory = old_origin.and_then(FileOrigin::get_directory);
-    let has_same_directory =
-        directory.is_some() && directory == new_origin.and_then(FileOrigin::get_directory);
-    // This saves the verification of nearly all pairs of signatures.
-    let may_be_related = has_same_directory
-        || new_file.name == old_file.name
-        || new_file.tags.title == old_file.tags.title
-        || new_origin.and_then(FileOrigin::get_directory).is_none();
-    let announcements = may_be_related
-        .then(|| Announcement::from_file(new_file).zip(Announcement::from_file(old_file)));
-    let Some((new, old)) = announcements.flatten() else { return has_same_directory };
-    match (new.kind, old.kind) {
-        (_, EditionKind::Revocation) => false,
-        (EditionKind::Revocation, _) => new.key == old.key,
-        (EditionKind::Redirect { .. }, EditionKind::Redirect { .. }) => {
-            new.key == old.key && new.serial > old.serial
-        }
-        (EditionKind::Redirect { .. }, _) | (_, EditionKind::Redirect { .. }) => false,
-        _ if new.to_stable_link() == old.to_stable_link() => new.serial > old.serial,
-        // A new key signs the catalog again.
-        (EditionKind::Catalog, EditionKind::Catalog) => {
-            new.title == old.title && new.serial > old.serial
-        }
-        _ => has_same_directory,
     }
 }
 

@@ -1,0 +1,294 @@
+//! How the library and the user's commands change a manifest.
+
+use std::collections::BTreeSet;
+
+use vesna_proto::{ContentHash, FileKind};
+
+use super::replica::{Presence, Replica, Slot, Standing};
+use crate::key::ManifestKeys;
+use crate::manifest::{Body, Cause, DirectoryNames, Entry, Phase, RowKey, Timing, Visibility};
+use crate::{DepositorStorage, LibraryFile, LibraryState};
+
+/// Returns the entry of `file`.
+pub(crate) fn build_entry(keys: &ManifestKeys, file: LibraryFile, order: u64) -> Entry {
+    let members = BTreeSet::from_iter(file.members.iter().map(|hash| keys.compute_row_key(hash)));
+    let has_directory = !file.file.directory.is_empty();
+    Entry {
+        directory_names: if has_directory {
+            DirectoryNames::Published
+        } else {
+            DirectoryNames::None
+        },
+        timing: if file.is_urgent { Timing::Replacement } else { Timing::Scheduled },
+        members: members.into_iter().collect(),
+        sealed_location: keys.seal_location(&file.location),
+        ..Entry::new(file.file, file.kind, order)
+    }
+}
+
+impl Replica {
+    /// Applies the library's state of `hashes`, and of the collections that this affects.
+    pub(super) fn update_files(&mut self, storage: &impl DepositorStorage, hashes: &[ContentHash]) {
+        let mut keys = BTreeSet::new();
+        let mut changed_keys = BTreeSet::new();
+        for hash in hashes {
+            let key = self.keys.compute_row_key(hash);
+            let old_restrictions = self.get_restrictions(&key);
+            self.update_file(storage, key, hash);
+            keys.insert(key);
+            if self.get_restrictions(&key) != old_restrictions {
+                changed_keys.insert(key);
+            }
+        }
+        self.update_collections_naming(storage, &changed_keys, |_| true);
+        // A member may have moved.
+        self.update_collections_naming(storage, &keys, |slot| !slot.record.was_released);
+    }
+
+    /// Applies the library's state of every entry, and of every file that it offers.
+    pub(super) fn update_all_files(&mut self, storage: &impl DepositorStorage) {
+        self.refused_files.clear();
+        let mut hashes = if self.is_closed() { Vec::new() } else { storage.list_offered_hashes() };
+        let offered_hashes = BTreeSet::from_iter(&hashes);
+        let entry_hashes = self.iter_entries().map(|(_, entry)| entry.file.hash);
+        let other_hashes = Vec::from_iter(entry_hashes.filter(|it| !offered_hashes.contains(it)));
+        hashes.extend(other_hashes);
+        self.update_files(storage, &hashes);
+    }
+
+    pub(super) fn withdraw_files(
+        &mut self,
+        storage: &impl DepositorStorage,
+        hashes: &[ContentHash],
+    ) {
+        let keys = BTreeSet::from_iter(hashes.iter().map(|hash| self.keys.compute_row_key(hash)));
+        for &key in &keys {
+            self.put_tombstone(key, Cause::Withdrawn);
+        }
+        self.update_files(storage, hashes);
+        self.update_collections_naming(storage, &keys, |_| true);
+    }
+
+    pub(super) fn readmit_files(
+        &mut self,
+        storage: &impl DepositorStorage,
+        hashes: &[ContentHash],
+    ) {
+        let mut readmitted_hashes = Vec::new();
+        for hash in hashes {
+            let key = self.keys.compute_row_key(hash);
+            if self.is_withdrawn(&key) {
+                readmitted_hashes.push(*hash);
+                self.modify_record(key, |record| {
+                    record.row.epoch.readmission_count += 1;
+                    record.row.body = Body::Tombstone(Cause::Removed);
+                });
+            }
+        }
+        self.update_files(storage, &readmitted_hashes);
+    }
+
+    pub(super) fn remove_files(&mut self, hashes: &[ContentHash]) {
+        for hash in hashes {
+            let key = self.keys.compute_row_key(hash);
+            if !self.is_withdrawn(&key) {
+                self.put_tombstone(key, Cause::Removed);
+            }
+        }
+    }
+
+    /// Ends the backlog, and lets the visible entries that `is_selected` be released once stored.
+    pub(super) fn release_entries(&mut self, is_selected: impl Fn(&Slot) -> bool) {
+        self.header.phase = Phase::Scheduled;
+        let entries = self.iter_entries().filter(|(slot, entry)| {
+            entry.is_visible() && !slot.record.was_released && is_selected(slot)
+        });
+        for key in Vec::from_iter(entries.map(|(slot, _)| slot.record.key())) {
+            self.modify_entry(key, |entry| entry.timing = entry.timing.max(Timing::Immediate));
+        }
+    }
+
+    /// Hides every entry.
+    pub(super) fn close_deposit(&mut self) {
+        self.header.phase = Phase::Closed;
+        self.header.is_padding = false;
+        self.refused_files.clear();
+        self.have_lists_changed = true;
+    }
+
+    /// Opens a new or closed deposit, with a backlog and without pins.
+    pub(super) fn open_deposit(&mut self) {
+        self.header.phase = Phase::Backlog;
+        self.header.standing = match self.header.standing {
+            Standing::Requested | Standing::Deleted => Standing::Requested,
+            Standing::Accepted | Standing::Retained => Standing::Accepted,
+        };
+        let pinned_entries = self.iter_entries().filter(|(_, entry)| entry.is_pinned());
+        for key in Vec::from_iter(pinned_entries.map(|(slot, _)| slot.record.key())) {
+            self.modify_entry(key, |entry| entry.set_pinned(false));
+        }
+    }
+
+    /// Takes over the withdrawals of `old`, the previous custodian's.
+    pub(super) fn inherit_withdrawals(&mut self, old: &Self) {
+        for (&key, slot) in &old.slots {
+            if slot.record.row.has_cause(Cause::Withdrawn) && !self.is_withdrawn(&key) {
+                self.put_tombstone(key, Cause::Withdrawn);
+            }
+        }
+    }
+
+    /// Takes over the phase, the order, the pins and the releases of `old`, which is still open.
+    pub(super) fn inherit_entries(&mut self, old: &Self) {
+        self.header.phase = old.header.phase;
+        let mut entries = Vec::from_iter(old.iter_entries());
+        // A recording may be on an absent disk. Nothing else that is absent can be sent.
+        entries.retain(|(slot, entry)| {
+            slot.presence != Presence::Absent
+                || (!entry.is_list() && entry.visibility == Visibility::Visible)
+        });
+        entries.sort_by_key(|(_, entry)| entry.order);
+        for (slot, old_entry) in entries {
+            let key = slot.record.key();
+            if self.slots.get(&key).is_none_or(|it| it.record.is_tombstone())
+                && !self.is_withdrawn(&key)
+            {
+                let location = old.keys.open_location(&old_entry.sealed_location);
+                let sealed_location = self.keys.seal_location(&location);
+                let order = self.take_order();
+                self.put_entry(key, Entry { order, sealed_location, ..old_entry.clone() });
+            }
+            let timing = if slot.record.was_released { Timing::Released } else { old_entry.timing };
+            self.modify_record(key, |record| {
+                if let Some(entry) = record.row.entry_mut() {
+                    entry.timing = entry.timing.max(timing);
+                    entry.set_pinned(old_entry.is_pinned());
+                    record.was_released |= slot.record.was_released;
+                }
+            });
+        }
+    }
+
+    pub(super) fn is_withdrawn(&self, key: &RowKey) -> bool {
+        self.slots.get(key).is_some_and(|slot| slot.record.row.has_cause(Cause::Withdrawn))
+    }
+
+    fn update_collections_naming(
+        &mut self,
+        storage: &impl DepositorStorage,
+        keys: &BTreeSet<RowKey>,
+        is_selected: impl Fn(&Slot) -> bool,
+    ) {
+        if keys.is_empty() {
+            return;
+        }
+        let collections = self.iter_collections_naming(keys).filter(|(slot, _)| is_selected(slot));
+        for (key, hash) in
+            Vec::from_iter(collections.map(|(slot, it)| (slot.record.key(), it.file.hash)))
+        {
+            self.update_file(storage, key, &hash);
+        }
+    }
+
+    fn update_file(&mut self, storage: &impl DepositorStorage, key: RowKey, hash: &ContentHash) {
+        let slot = self.slots.get(&key);
+        let has_tombstone = slot.is_some_and(|slot| slot.record.is_tombstone());
+        let was_released = slot.is_some_and(|slot| slot.record.was_released);
+        let old_entry = slot.and_then(Slot::entry).cloned();
+        let is_new = old_entry.is_none();
+        if self.is_closed() {
+            if is_new {
+                return;
+            }
+            // A damaged file may have been repaired, so it is hashed again.
+            self.change_count += 1;
+        }
+        let location = old_entry.as_ref().map(|it| self.keys.open_location(&it.sealed_location));
+        let state = storage.look_up_file(hash, &location.unwrap_or_default());
+        let is_unknown = state == LibraryState::Unknown;
+        self.refused_files.remove(&key);
+        let (presence, mut entry) = match (state, old_entry) {
+            (LibraryState::Offered(file), old) => {
+                (Presence::Offered, self.describe_file(storage, file, old))
+            }
+            (LibraryState::Superseded(file), old) if !has_tombstone => {
+                (Presence::Superseded, self.describe_file(storage, file, old))
+            }
+            (_, None) => return,
+            (LibraryState::Missing, Some(old)) => {
+                (Presence::Absent, Entry { visibility: Visibility::Missing, ..old })
+            }
+            (LibraryState::Excluded, Some(old)) => {
+                (Presence::Absent, Entry { visibility: Visibility::Excluded, ..old })
+            }
+            (_, Some(old)) => (Presence::Absent, old),
+        };
+        if self.is_withdrawn(&key) || self.names_withdrawn_file(&entry) {
+            if !is_new {
+                self.put_tombstone(key, Cause::Removed);
+            }
+            if presence == Presence::Offered {
+                self.refused_files.insert(key, entry.file);
+            }
+            return;
+        }
+        if entry.kind == FileKind::Collection {
+            let has_moved_member = presence != Presence::Absent && storage.has_moved_member(hash);
+            if presence != Presence::Absent {
+                let is_held =
+                    has_moved_member && !was_released && !self.replaces_released_edition(&entry);
+                entry.rename_digest = is_held.into();
+            }
+            entry.visibility = self.restrict_collection(&entry, is_unknown || has_moved_member);
+        }
+        if entry.visibility == Visibility::Excluded {
+            entry.set_pinned(false);
+        }
+        // Otherwise the file would appear at the moment of its return, which shows the user online.
+        if !entry.is_releasable() && !was_released && entry.timing == Timing::Immediate {
+            entry.timing = Timing::Scheduled;
+        }
+        if is_new {
+            self.put_entry(key, entry);
+        } else {
+            self.modify_entry(key, |old| *old = entry);
+        }
+        self.set_presence(key, presence);
+    }
+
+    /// Returns the visible entry of `file`, which replaces `old`.
+    fn describe_file(
+        &mut self,
+        storage: &impl DepositorStorage,
+        file: LibraryFile,
+        old: Option<Entry>,
+    ) -> Entry {
+        let has_hidden_directory =
+            file.kind == FileKind::Recording && storage.has_hidden_directory(&file);
+        let mut entry = build_entry(&self.keys, file, 0);
+        if has_hidden_directory {
+            entry.directory_names = DirectoryNames::Hidden;
+        }
+        let Some(old) = old else {
+            entry.order = self.take_order();
+            if entry.kind == FileKind::Collection {
+                entry.directory_names = self.find_directory_names(&entry);
+            } else if self.has_released_recording_at(&entry.sealed_location) {
+                entry.timing = entry.timing.max(Timing::Correction);
+            }
+            return entry;
+        };
+        if entry.is_list() {
+            entry.directory_names = old.directory_names;
+        } else {
+            self.record_rename(&old.file, &entry.file);
+        }
+        Entry {
+            order: old.order,
+            timing: old.timing.max(entry.timing),
+            pin_change_count: old.pin_change_count,
+            rename_digest: old.rename_digest,
+            ..entry
+        }
+    }
+}
