@@ -29,7 +29,14 @@ now also hints at how many downloads wait, up to 15, and the random factor blurs
 which it could cause before. `anonymity --nodes 1000 --experiment circuits` gives the same table before and after, since none of its
 downloads waits that long.
 
-**What stays.** The last episode of a long waiting series can take 45 minutes. One locator for a whole collection needs a change of the wire.
+**Collections.** When a repeated locator of one member brings a chunk, the other members of that collection search too. Their list is public, and
+their first locators left together, so the holder learns nothing that links other files. Only a chunk triggers it, which cannot be forged, and a member's
+locators stay 2 minutes apart. A first version skipped the members whose last locator was more recent than that, and they waited their whole backoff
+again; now theirs is only postponed. All of 100 members arrive within 400 s of the return.
+
+**What stays.** The last of 15 or more separately requested files can take 45 minutes. Their directory is a stranger's claim, and may be as general as
+`Music`, so it does not count as a collection.
 
 **Tests.** `download_that_has_waited_for_hours_searches_every_3_minutes_at_the_peak`, and
 `waiting_downloads_share_their_locators_and_yield_to_an_overload`, which bounds the cost and also passed before.
+`returned_holder_of_one_member_makes_only_the_rest_of_its_collection_search`.

@@ -18,3 +18,4 @@
 | `link_is_found_in_a_message`, `markup_does_not_extend_a_title`, `rest_of_a_message_does_not_extend_a_title`, `known_issue_remark_joins_a_title_of_one_word` | Merged, for links of every release. The remark no longer joins a title. The case `LINK(new)` was dropped: a link without a checksum is refused there. | `link_of_any_release_is_found_in_a_message` |
 | `tests/browser/search.test.js` | Expects the new labels: *Signed by*, *were not found*, and *more may be available* in Russian | |
 | `assert_same_fields` of the upgrade tests | Compares stable links by key and title, since they are now printed with a checksum | |
+| `known_issue_search_does_not_look_for_a_revocation` | A search says *signed by*, which stays true after a revocation. The JSON field `publisher` is unchanged. | `search_names_the_signer_and_only_opening_the_edition_verifies_it` |

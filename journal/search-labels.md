@@ -30,4 +30,5 @@ Three reports had one cause: the timeout and the pages ran without regard to whe
 For the last, asking again when the entry announces that it has gained a friend would be quicker. It was not built: that friend could then
 make a client flood at will, and so learn that the searcher is the entry's client. A fixed delay would show the same to a friend that sees the
 entry return, hence the random one. The cost is one flood for each search that has waited. A search that starts just after the entry's return gets no retry:
-that would double the floods of every node's first searches.
+that would double the floods of every node's first searches. `anonymity --nodes 600 --experiment searches` gives the same table before and after, but none
+of its searches waits for an entry.

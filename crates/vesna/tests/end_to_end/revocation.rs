@@ -227,13 +227,14 @@ fn search_does_not_verify_an_edition_whose_revocation_is_known() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a search marks a revoked edition as verified")]
-fn known_issue_search_does_not_look_for_a_revocation() {
+fn search_names_the_signer_and_only_opening_the_edition_verifies_it() {
     let [seized, listener, colleague] = &start_line();
     let link = get_stable_link(&publish_episode(seized, "1.mp3"));
     listener.expect_success(&["publisher", "add", "Архив", &link]);
     publish_revocation(seized, colleague);
-    let line = listener.search_first_line(&["эфир", "collection", "--json"]);
-    let is_verified = serde_json::from_str::<Value>(&line).unwrap()["publisher"] == "Архив";
-    assert!(!is_verified, "known issue: a search marks a revoked edition as verified");
+    let line = listener.search_first_line(&["эфир", "collection"]);
+    assert!(line.contains("  signed by Архив ") && !line.contains("verified"), "{line}");
+    let listing = listener.build_command(&["collection", "show", &link]).output().unwrap();
+    let notices = String::from_utf8(listing.stderr).unwrap();
+    assert!(notices.contains("revoked") && !notices.contains("Verified"), "{notices}");
 }

@@ -1,6 +1,6 @@
 //! The downloads of a node's user and of its mirror, and the circuits and locators that they share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::DropReason;
 use super::download::{
@@ -66,6 +66,12 @@ impl DownloadTable {
         }
         self.downloads.insert(key, Box::new(download));
         self.poll_at = Some(context.now);
+    }
+
+    pub(crate) fn set_collection(&mut self, key: DownloadKey, collection_id: u64) {
+        self.downloads
+            .entry(key)
+            .and_modify(|download| download.collection_id = Some(collection_id));
     }
 
     /// Ends a download. The user's sources are remembered, so that resuming needs no search.
@@ -151,8 +157,13 @@ impl DownloadTable {
         let mut due: Vec<_> =
             self.downloads.values_mut().filter(|download| download.poll_at <= now).collect();
         due.iter_mut().for_each(|download| download.poll_writes(context, &mut self.table));
-        for answer in due.iter_mut().filter_map(|download| download.take_answer()) {
+        let mut found_collection_ids = BTreeSet::new();
+        for download in &mut due {
+            let Some(answer) = download.take_answer() else { continue };
             self.locator_budget.record_answer(now, answer);
+            if answer.priority == Priority::Repeat {
+                found_collection_ids.extend(download.collection_id);
+            }
         }
         let loss_start = self.locator_budget.find_suspected_loss_start(now);
         let (mut complete, mut running): (Vec<_>, Vec<_>) =
@@ -203,6 +214,13 @@ impl DownloadTable {
                     .extend(content.map(|content| Event::ContentFetched { hash, content })),
                 Owner::User => context.events.push_back(Event::DownloadVerified { hash }),
                 Owner::Mirror => self.verified_copies.push(hash),
+            }
+        }
+        if !found_collection_ids.is_empty() {
+            for download in self.downloads.values_mut() {
+                if download.collection_id.is_some_and(|id| found_collection_ids.contains(&id)) {
+                    download.handle_member_found();
+                }
             }
         }
         self.poll_at = self.downloads.values().map(|download| download.poll_at).min();

@@ -142,6 +142,9 @@ pub(super) struct Discovery {
     extra_rate: f32,
     /// Scales the intervals, so that downloads that break together do not search together.
     jitter: f64,
+    /// Whether the next locator follows the last within [`HOLDER_POLL_INTERVAL`]. It is no sooner, so
+    /// that no holder can cause floods at will.
+    pub(super) is_expedited: bool,
     has_seen_corruption: bool,
     /// Whether the lack of a source has been reported since the last chunk.
     is_reported: bool,
@@ -167,6 +170,7 @@ impl Discovery {
             extra_count: 0,
             extra_rate: 0.0,
             jitter: rng.random_range(0.5..1.5),
+            is_expedited: false,
             has_seen_corruption: false,
             is_reported: false,
         }
@@ -279,6 +283,7 @@ impl Discovery {
             SourceState::Broken | SourceState::Empty => {
                 let backoff = backoff.min(load.max_holder_backoff);
                 self.priority != Priority::Repeat
+                    || (self.is_expedited && since_locator >= HOLDER_POLL_INTERVAL)
                     || since_locator >= HIT_TIMEOUT + backoff.mul_f64(self.jitter)
             }
         };
@@ -306,6 +311,7 @@ impl Discovery {
             self.counted_at = now;
         }
         (self.sent_at, self.is_locator_pending) = (Some(now), false);
+        self.is_expedited = false;
         self.promoted_count += u8::from(locator.priority == Priority::Continue);
         if let SourceState::Slow { rate, .. } = locator.state {
             self.extra_count = self.count_extra(rate) + 1;

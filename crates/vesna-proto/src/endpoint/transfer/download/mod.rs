@@ -90,6 +90,8 @@ pub(super) struct Download {
     pub(super) serial: u64,
     pub(super) poll_at: Time,
     pub(super) owner: Owner,
+    /// The caller's number for the collection that lists the file.
+    pub(super) collection_id: Option<u64>,
     /// The verified chunks of [`Owner::Memory`].
     pub(super) content: Box<[u8]>,
     /// For each size that a circuit's hit claims. Only the true one remains once it is proved.
@@ -133,6 +135,7 @@ impl Download {
             hash,
             serial,
             owner,
+            collection_id: None,
             content: Box::default(),
             poll_at: context.now,
             discovery,
@@ -160,6 +163,11 @@ impl Download {
                 (source.failure_count, source.retry_at) = (source.failure_count.min(1), now);
             }
         }
+    }
+
+    /// A holder of another member of the collection has returned, and may have this one too.
+    pub(super) fn handle_member_found(&mut self) {
+        self.discovery.is_expedited = true;
     }
 
     pub(super) fn handle_cell(

@@ -209,6 +209,32 @@ fn waiting_downloads_share_their_locators_and_yield_to_an_overload() {
 }
 
 #[test]
+fn returned_holder_of_one_member_makes_only_the_rest_of_its_collection_search() {
+    let mut testbed = Testbed::new(1);
+    testbed.downloader.locator_rate = 160.0;
+    let files = Vec::from_iter((0..120).map(|id| testbed.share_file(id, 1000)));
+    let (members, others) = files.split_at(100);
+    for (index, file) in files.iter().enumerate() {
+        testbed.start_download(file.hash);
+        testbed.downloads.set_collection((Owner::User, file.hash), index as u64 / 100);
+    }
+    testbed.run_for(7200.0);
+    testbed.locators.clear();
+    let (returned_at, mut other_locator_count) = (testbed.now(), 0);
+    while !members.iter().all(|file| testbed.is_verified(file.hash)) {
+        assert!(testbed.now() - returned_at < Duration::from_secs(400), "some members still wait");
+        testbed.run_for(1.0);
+        for (_, hash) in std::mem::take(&mut testbed.locators) {
+            match members.iter().find(|file| file.hash == hash) {
+                Some(file) => add_source(&mut testbed, file, 1e6),
+                None => other_locator_count += 1,
+            }
+        }
+    }
+    assert!(other_locator_count < others.len() / 2, "{other_locator_count} other locators");
+}
+
+#[test]
 fn holder_whose_keepalives_arrive_is_no_longer_reported_as_missing() {
     let (mut testbed, hash) = start_silent_download();
     testbed.wait_until(26.0, |testbed| is_not_found(testbed, hash));
