@@ -3,17 +3,28 @@
 //! Only this crate reads those formats. Each module is frozen: it reads files that no release
 //! writes any more, and changes nothing but the [`Changeset`] that it is given.
 
+mod collections;
+mod downloads;
 mod housekeeping;
+mod inventory;
+mod library;
+mod old;
+mod requests;
 
 use std::path::Path;
 
 use vesna_store::{Changeset, DataDirectory, Error, Table};
 
+pub use self::downloads::read_backup_downloads;
+pub use self::inventory::SealedInventory;
+pub use self::library::import_backup_exclusions;
+
 /// Has a row from the transaction of the import on, so that leftover files are not read again.
 const IMPORTED: Table<(), ()> = Table::new("imported");
 
 /// The names of the files that each module replaces, without `.vesna`.
-const REPLACED_FILES: &[&[&str]] = &[housekeeping::FILES];
+const REPLACED_FILES: &[&[&str]] =
+    &[collections::FILES, housekeeping::FILES, library::FILES, requests::REPLACED_FILES];
 
 /// Imports the old files of `directory` in one transaction, and then erases them. After an error
 /// or a kill, either the old files or the new rows are whole, and the next call goes on.
@@ -23,10 +34,15 @@ pub fn import(directory: &DataDirectory) -> Result<(), Error> {
     }
     if directory.get_row(IMPORTED, &())?.is_none() {
         let mut changes = Changeset::default();
+        collections::import(directory, &mut changes)?;
+        downloads::import(directory, &mut changes)?;
+        library::import(directory, &mut changes)?;
+        requests::import(directory, &mut changes)?;
         housekeeping::import(directory, &mut changes)?;
         changes.put(IMPORTED, &(), &());
         directory.commit(changes)?;
     }
+    library::convert_index(directory);
     iter_old_names().try_for_each(|name| directory.erase_old_file(name))
 }
 

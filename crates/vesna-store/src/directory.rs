@@ -4,6 +4,7 @@
 //! [`wipe()`] begins.
 
 mod cipher;
+mod detached_files;
 mod document;
 mod encrypt;
 mod format;
@@ -27,6 +28,7 @@ use vesna_proto::ContentHash;
 use zeroize::Zeroizing;
 
 pub(crate) use self::cipher::{Cipher, generate_bytes};
+pub use self::detached_files::{DetachedFiles, SealedFiles};
 pub use self::document::{DetachedDocument, DocumentFormat, Migration};
 pub use self::encrypt::add_passphrase;
 pub(crate) use self::format::{Format, HEADER_LEN};
@@ -164,6 +166,9 @@ impl DataDirectory {
         encrypt::resolve_interrupted(path)?;
         let directory = Self::new(path, passphrase::unlock(path, passphrase)?, lock_file)?;
         directory.verify_database()?;
+        if wipe_markers::has_lost_state(path) {
+            directory.mark_unrecorded_downloads()?;
+        }
         directory.mark_mount_points();
         temporary::delete_recorded_files(path);
         encrypt::encrypt_old_partials(&directory);

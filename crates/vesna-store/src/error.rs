@@ -56,10 +56,10 @@ pub enum Error {
     ExclusionNotInShare { path: PathBuf },
     #[error("{path:?} cannot be included: it is not a file or a directory of the share")]
     InclusionNotInShare { path: PathBuf },
+    #[error("the preview is no longer the last one; look at it again")]
+    PreviewExpired,
     #[error("{path:?} is not shared")]
     NotShared { path: PathBuf },
-    #[error("{path:?} has no file that waits to be accepted")]
-    NotWithheld { path: PathBuf },
     #[error("{path:?} is not a directory in a share; share it first")]
     CollectionNotInShare { path: PathBuf },
     #[error("{path:?} is still being indexed; try again when that is done")]
@@ -78,7 +78,7 @@ pub enum Error {
     )]
     CollectionTitleChanged { title: String },
     #[error(
-        "this directory had the collection {title:?}, and is shared again with other files; give \
+        "this directory had the collection {title:?}, until its files were withdrawn; give \
          that title with --title to continue it, or remove the collection first"
     )]
     CollectionFilesChanged { title: String },
@@ -98,7 +98,7 @@ pub enum Error {
     )]
     DownloadChanged { path: PathBuf },
     #[error(
-        "{path:?} may be your own file and not the download, so it was not deleted; check it, and delete it yourself"
+        "{path:?} may be your own file and not the download, so it was not deleted; check it, and confirm with --force"
     )]
     DownloadOriginUnknown { path: PathBuf },
     #[error(
@@ -164,13 +164,13 @@ impl Error {
             | Self::SavingAmongKeys { .. }
             | Self::SavingInCollection { .. }
             | Self::Collection(_) => ErrorKind::InvalidInput,
-            Self::NotInitialized { .. }
-            | Self::NotShared { .. }
-            | Self::NotWithheld { .. }
-            | Self::NoCollection { .. } => ErrorKind::NotFound,
+            Self::NotInitialized { .. } | Self::NotShared { .. } | Self::NoCollection { .. } => {
+                ErrorKind::NotFound
+            }
             Self::Exists { .. }
             | Self::DataWithoutIdentity { .. }
             | Self::Locked { .. }
+            | Self::PreviewExpired
             | Self::ShareIsIndexing { .. }
             | Self::CollectionTitleTaken { .. }
             | Self::CollectionTitleChanged { .. }

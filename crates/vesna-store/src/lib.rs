@@ -22,6 +22,7 @@ mod lru;
 mod mirror;
 mod panic;
 mod platform;
+mod requests;
 mod store;
 mod tree_file;
 
@@ -37,26 +38,28 @@ pub use copy_store::{CopyDescription, CopyStore, CopyUsage};
 pub use database::{Changeset, SealedSnapshot, Snapshot, Table};
 pub use deposit::{DepositStore, read_custodian_choice};
 pub use directory::{
-    ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat,
-    FRIENDS, IDENTITY, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS, SHARES,
-    WipeMarkers, add_passphrase, change_passphrase, check_passphrase, create_recorded_file,
-    destroy_keys, discard_volatile_state, has_old_file, has_passphrase, has_unrecorded_downloads,
-    is_initialized, list_covered_directories, list_unreachable_paths, may_have_only_copies,
-    seal_archive, unseal_archive, wipe,
+    ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DetachedFiles,
+    DocumentFormat, FRIENDS, IDENTITY, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS,
+    SHARES, SealedFiles, WipeMarkers, add_passphrase, change_passphrase, check_passphrase,
+    create_recorded_file, destroy_keys, discard_volatile_state, has_old_file, has_passphrase,
+    has_unrecorded_downloads, is_initialized, list_covered_directories, list_unreachable_paths,
+    may_have_only_copies, seal_archive, unseal_archive, wipe,
 };
 pub use download::{
-    DownloadEvent, Output, OutputKind, RecordedFile, RecordedFileList, Relocation,
-    check_download_directory, expects_collection, sanitize_path,
+    CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange,
+    DownloadEvent, DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat,
+    InventoryFile, Output, OutputKind, SavedDownload, StoredPath, Tombstone, TombstoneLocation,
+    check_download_directory, expects_collection, find_mount_point, sanitize_path,
 };
 pub use error::{Error, ErrorKind};
 pub use event::{Event, EventQueue, IndexProgress};
 pub use jobs::JobQueue;
 pub use library::{
-    CollectionState, ContentReader, DetachedDownloads, Disclosure, DisclosureKind, DownloadChange,
-    ExpectedContent, Follow, Library, LibraryBackup, LocalFile, Offer, Omission, OmissionPage,
-    OmissionReason, OwnCollection, Page, Presence, Preview, PreviewFile, PreviewItem,
-    RECORDING_EXTENSIONS, SavedDownload, Share, ShareOptions, ShareRemoval, Totals, UnsketchedFile,
-    provision_shares,
+    Acceptance, CollectionCause, CollectionState, CommandEffect, CommandListener, ContentReader,
+    Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, Library, LibraryBackup,
+    LibraryEntry, LocalFile, Offer, Omission, OmissionPage, OmissionReason, OwnCollection, Page,
+    Preview, PreviewFile, PreviewItem, RECORDING_EXTENSIONS, Share, ShareOptions, ShareRemoval,
+    ShareRule, Totals, provision_shares, state as library_state,
 };
 pub use link_text::{decode_link_text, encode_link_text};
 pub use mirror::{MIRROR_PENDING_HIDES, MIRROR_PURGES, has_mirror, read_mirror_purges};

@@ -203,15 +203,15 @@ fn break_is_shown_at_both_ends() {
 }
 
 #[test]
-fn lost_request_list_is_an_error_and_keeps_the_partial_data() {
+fn lost_database_is_an_error_and_keeps_the_partial_data() {
     let (mut anna, boris) = start_pair();
     let (download, _) = start_slow_download(&boris, &anna);
     anna.stop();
-    let [path, moved_path] = ["data/requests.vesna", "moved"].map(|path| anna.resolve_path(path));
+    let [path, moved_path] = ["data/state.vesna", "moved"].map(|path| anna.resolve_path(path));
     fs::rename(&path, &moved_path).unwrap();
     let result = vesna_node::Node::start(&anna.resolve_path("data"), None, anna.config.clone());
     let error = result.map(drop).unwrap_err();
-    assert!(error.message.contains(r#"requests.vesna" is missing"#), "{error}");
+    assert!(error.message.contains(r#"state.vesna" is missing"#), "{error}");
 
     drop(boris);
     fs::rename(&moved_path, &path).unwrap();
@@ -226,7 +226,7 @@ fn request_for_a_replaced_edition_completes_when_a_hash_link_opens_the_newest() 
     let [old, newest] = [&["1.mp3"][..], &["2.mp3", "3.mp3"]].map(|names| {
         names.iter().for_each(|name| _ = boris.share_file(name, 5000));
         let title = Some("News".to_owned());
-        boris.create_collection(boris.resolve_path("share"), title, true).wait().unwrap()
+        boris.create_collection(boris.resolve_path("share"), title, true, false).wait().unwrap()
     });
     let key = boris.list_publishers().wait().unwrap().1.unwrap();
     let stable_link = Some(StableLink::new(key, "News").to_string());

@@ -13,13 +13,27 @@ use vesna_proto::Term;
 /// A file's position in the file table.
 pub(crate) type FileId = u32;
 
-#[derive(Default)]
+/// Growing one hash table of all terms would block its readers for 100 ms at a million files.
+pub(crate) const SHARD_COUNT: usize = 64;
+
+/// Most terms belong to few files, and four identifiers fit in place of a pointer.
+type Postings = SmallVec<[FileId; 4]>;
+
+#[derive(Clone)]
 pub(crate) struct TermIndex {
-    /// Most terms belong to few files, and four identifiers fit in place of a pointer.
-    postings: HashMap<Term, SmallVec<[FileId; 4]>>,
+    shards: Vec<Shard>,
 }
 
-/// The terms of all files, in the order of the files.
+impl Default for TermIndex {
+    fn default() -> Self {
+        Self { shards: vec![HashMap::new(); SHARD_COUNT] }
+    }
+}
+
+/// The terms of a part of the index, each with its files.
+pub(crate) type Shard = HashMap<Term, Postings>;
+
+/// The terms of all files, which are far faster to collect from an index than to derive.
 pub(crate) struct FileTerms {
     /// Where the terms of each file start, and where those of the last one end.
     offsets: Vec<usize>,
@@ -27,48 +41,66 @@ pub(crate) struct FileTerms {
 }
 
 impl FileTerms {
-    pub(crate) fn get(&self, id: FileId) -> &[NonZeroU32] {
-        &self.terms[self.offsets[id as usize]..self.offsets[id as usize + 1]]
-    }
-}
-
-impl TermIndex {
-    /// Adds the distinct `terms` of the file `id`, which is greater than every earlier one.
-    pub(crate) fn insert(&mut self, id: FileId, terms: impl IntoIterator<Item = Term>) {
-        for term in terms {
-            self.postings.entry(term).or_default().push(id);
-        }
-    }
-
-    pub(crate) fn contains(&self, term: Term, id: FileId) -> bool {
-        self.postings.get(&term).is_some_and(|ids| ids.binary_search(&id).is_ok())
-    }
-
-    /// Returns the terms of each of the `file_count` files, which is far faster than deriving them.
-    pub(crate) fn invert(&self, file_count: usize) -> FileTerms {
+    /// Collects the terms of the first `file_count` files from all `shards` of an index.
+    pub(crate) fn from_shards(shards: &[Shard], file_count: usize) -> Self {
+        let pairs = shards
+            .iter()
+            .flatten()
+            .flat_map(|(term, ids)| ids.iter().map(move |&id| (term, id as usize)));
+        let pairs = pairs.filter(|&(_, id)| id < file_count);
         let mut offsets = vec![0; file_count + 1];
-        self.postings.values().flatten().for_each(|&id| offsets[id as usize] += 1);
+        pairs.clone().for_each(|(_, id)| offsets[id] += 1);
         let mut end = 0;
         for offset in &mut offsets {
             end += *offset;
             *offset = end;
         }
         let mut terms = vec![NonZeroU32::MIN; end];
-        for (term, ids) in &self.postings {
-            for &id in ids {
-                offsets[id as usize] -= 1;
-                terms[offsets[id as usize]] = term.0;
-            }
+        for (term, id) in pairs {
+            offsets[id] -= 1;
+            terms[offsets[id]] = term.0;
         }
-        FileTerms { offsets, terms }
+        Self { offsets, terms }
+    }
+
+    pub(crate) fn get(&self, id: FileId) -> Option<&[NonZeroU32]> {
+        let end = *self.offsets.get(id as usize + 1)?;
+        Some(&self.terms[self.offsets[id as usize]..end])
+    }
+}
+
+fn get_shard_index(term: Term) -> usize {
+    term.0.get() as usize % SHARD_COUNT
+}
+
+impl TermIndex {
+    /// Adds the distinct `terms` of the file `id`, which is greater than every earlier one.
+    pub(crate) fn insert(&mut self, id: FileId, terms: impl IntoIterator<Item = Term>) {
+        for term in terms {
+            self.shards[get_shard_index(term)].entry(term).or_default().push(id);
+        }
+    }
+
+    pub(crate) fn get_shard(&self, index: usize) -> &Shard {
+        &self.shards[index]
+    }
+
+    fn get_postings(&self, term: Term) -> Option<&Postings> {
+        self.shards[get_shard_index(term)].get(&term)
+    }
+
+    pub(crate) fn contains(&self, term: Term, id: FileId) -> bool {
+        self.get_postings(term).is_some_and(|ids| ids.binary_search(&id).is_ok())
     }
 
     /// Replaces each identifier by its element of `new_ids`, which preserves their order.
     pub(crate) fn renumber(&mut self, new_ids: &[Option<FileId>]) {
-        self.postings.retain(|_, ids| {
-            ids.retain(|id| new_ids[*id as usize].map(|new_id| *id = new_id).is_some());
-            !ids.is_empty()
-        });
+        for shard in &mut self.shards {
+            shard.retain(|_, ids| {
+                ids.retain(|id| new_ids[*id as usize].map(|new_id| *id = new_id).is_some());
+                !ids.is_empty()
+            });
+        }
     }
 
     /// Returns the files below `end_id` that have all of `terms`, from a position that `seed` selects.
@@ -91,7 +123,7 @@ impl TermIndex {
         terms: &[Term],
         range: Range<FileId>,
     ) -> impl Iterator<Item = FileId> + use<'_> {
-        let lists = terms.iter().map(|term| self.postings.get(term).map(SmallVec::as_slice));
+        let lists = terms.iter().map(|&term| self.get_postings(term).map(SmallVec::as_slice));
         let mut lists: SmallVec<[&[FileId]; 8]> = lists.collect::<Option<_>>().unwrap_or_default();
         lists.sort_unstable_by_key(|list| list.len());
         let mut candidate = range.start;
@@ -153,9 +185,9 @@ mod tests {
             let found: Vec<u32> = index.intersect(&list_terms(query), start..end).collect();
             prop_assert_eq!(found, expected);
 
-            let file_terms = index.invert(files.len());
+            let file_terms = FileTerms::from_shards(&index.shards, files.len());
             for (id, &mask) in (0..).zip(&files) {
-                let mut terms: Vec<Term> = file_terms.get(id).iter().copied().map(Term).collect();
+                let mut terms: Vec<Term> = file_terms.get(id).unwrap().iter().copied().map(Term).collect();
                 terms.sort();
                 prop_assert_eq!(terms, list_terms(mask));
             }

@@ -175,12 +175,10 @@ fn file_saved_over_a_download_is_not_shared() {
 fn deleted_download_leaves_no_name_in_the_index() {
     let mut fixture = Fixture::new();
     fs::remove_file(fixture.download(&Recording::new("samizdat.ogg", LARGE_SIZE))).unwrap();
-    fixture.index_share("share");
+    assert!(fixture.library().refresh_index(std::time::Duration::from_secs(120)));
     fixture.restart(|root| {
         assert!(list_files(&root.join("data/trees")).is_empty());
         assert_eq!(fs::read(root.join("data/index.vesna")).unwrap(), b"vesna-I\x03");
-        let restrictions = fs::read(root.join("data/restrictions.vesna")).unwrap();
-        assert!(!restrictions.windows(8).any(|window| window == b"samizdat"));
     });
 }
 

@@ -81,11 +81,13 @@ fn new_recording_with_a_location_is_reported_and_waits_for_acceptance() {
     let node = TestNode::start();
     share_without_memo(&node, &[]);
     node.write_file("radio/kitchen.mp3", TAGGED_MP3);
-    let is_reported = || node.expect_success(&["status"]).contains("with a location");
+    let is_reported = || node.expect_success(&["status"]).contains("flagged for a location");
     wait_until(|| is_reported() || list_public_names(&node).len() == 2);
     assert_eq!(list_public_names(&node), ["1991/episode.mp3"]);
     assert!(node.expect_success(&["share", "preview", "radio"]).contains("+55.7558"));
     node.expect_success(&["share", "accept", "radio"]);
+    assert_eq!(list_public_names(&node), ["1991/episode.mp3"]);
+    node.expect_success(&["share", "accept", "radio/kitchen.mp3"]);
     assert_eq!(list_public_names(&node), ["1991/episode.mp3", "/kitchen.mp3"]);
 }
 
@@ -139,26 +141,6 @@ fn kill_as_a_download_appears_in_a_share_publishes_nothing() {
     });
 }
 
-#[test]
-fn delete_finds_a_download_whose_rename_a_crash_kept_from_the_list() {
-    let [mut node, source] = start_line();
-    node.expect_success(&["get", &source.share_file("a.mp3", b"a"), "--output", "saved/"]);
-    let restart_node = |node: &mut TestNode, stored_list: Option<Vec<u8>>| {
-        node.stop_process();
-        let list = stored_list.unwrap_or_else(|| node.read_file("data/requests.vesna"));
-        node.write_file("data/requests.vesna", &list);
-        node.run(&[]);
-        list
-    };
-    let outdated_list = restart_node(&mut node, None);
-    let path = node.resolve_path("saved/b.mp3");
-    fs::rename(node.resolve_path("saved/a.mp3"), &path).unwrap();
-    wait_until(|| node.expect_success(&["download", "list"]).contains("b.mp3"));
-    restart_node(&mut node, Some(outdated_list));
-    node.expect_success(&["download", "delete", "1"]);
-    assert!(!path.exists());
-}
-
 #[cfg(target_os = "linux")]
 #[test]
 fn withdrawal_takes_effect_while_nothing_can_be_written_and_is_stored_later() {
@@ -206,7 +188,7 @@ fn new_file_whose_metadata_cannot_be_read_waits_for_acceptance() {
     node.share_file("transcript.txt", b"Good evening");
     assert_eq!(list_public_names(&node), ["/episode.mp3", "/transcript.txt"]);
     assert!(node.expect_success(&["share", "preview", "radio"]).contains("JPEG"));
-    node.expect_success(&["share", "accept", "radio"]);
+    node.expect_success(&["share", "accept", "radio", "--flagged"]);
     assert_eq!(list_public_names(&node).len(), 6);
 }
 

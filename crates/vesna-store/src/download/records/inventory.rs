@@ -1,0 +1,185 @@
+//! The records apart from their node: for the wipe, which destroys that first, and for a backup.
+
+use std::collections::HashSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use vesna_downloads::{Deletion, Presence};
+
+use super::record::resolve_parent;
+use super::state::Edit;
+use super::tombstone::{assign_tombstones, find_files};
+use super::{
+    DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadOrigin, DownloadRecord, DownloadRecords,
+    StoredPath, Tombstone,
+};
+use crate::error::IoResultExt;
+use crate::library_state::FingerprintKey;
+use crate::{Changeset, DataDirectory, Error, Snapshot};
+
+/// All that a node knows of its downloads.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct DownloadInventory {
+    /// Each record, with its absolute path.
+    pub files: Vec<InventoryFile>,
+    /// The downloads that have gone missing.
+    pub tombstones: Vec<(Tombstone, DayCount)>,
+    /// The shares. A file that is not at its recorded path may be an accepted entry there.
+    #[serde(with = "crate::path_format::list")]
+    pub share_paths: Vec<PathBuf>,
+}
+
+/// The file of a download.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InventoryFile {
+    /// Where it is.
+    #[serde(with = "crate::path_format")]
+    pub path: PathBuf,
+    /// What it is.
+    pub record: DownloadRecord,
+}
+
+impl DownloadRecords {
+    /// Returns all records and tombstones.
+    pub fn export_inventory(&self) -> DownloadInventory {
+        let share_paths = self.library.list_share_paths();
+        let state = self.state.read();
+        let entries = state.iter_entries().filter(|(_, entry)| entry.erased_at.is_none());
+        DownloadInventory {
+            files: entries
+                .map(|(path, entry)| InventoryFile {
+                    path: path.into(),
+                    record: entry.record.clone(),
+                })
+                .collect(),
+            tombstones: state.iter_tombstones().map(|(found, age)| (found.clone(), age)).collect(),
+            share_paths,
+        }
+    }
+}
+
+impl DownloadInventory {
+    /// The tables that [`Self::from_snapshot`] reads.
+    pub const TABLE_NAMES: [&str; 2] = [DOWNLOADS.name(), DOWNLOAD_TOMBSTONES.name()];
+
+    /// Reads all but `share_paths` from `snapshot` of `data_directory`.
+    pub fn from_snapshot(snapshot: &Snapshot, data_directory: &Path) -> Result<Self, Error> {
+        let data_directory = data_directory.canonicalize().unwrap_or(data_directory.to_owned());
+        let to_file = |(StoredPath(path), mut record): (_, DownloadRecord)| {
+            record.mount_point = record.mount_point.map(|path| data_directory.join(path));
+            InventoryFile { path: data_directory.join(path), record }
+        };
+        Ok(Self {
+            files: snapshot.load_rows(DOWNLOADS)?.into_iter().map(to_file).collect(),
+            tombstones: snapshot.load_rows(DOWNLOAD_TOMBSTONES)?,
+            share_paths: Vec::new(),
+        })
+    }
+
+    /// Returns it as a backup holds it: with a tombstone for each record, and so without names.
+    pub fn erase_names(self) -> Result<Self, Error> {
+        let (key, mut tombstones) = (self.choose_key()?, self.tombstones);
+        let files = self.files.iter().filter(|file| !file.record.is_pending());
+        let converted =
+            files.filter_map(|file| Tombstone::from_record(key, &file.path, &file.record));
+        tombstones.extend(converted.map(|tombstone| (tombstone, DayCount::new(0))));
+        // Another operating system could not read a path that is not Unicode.
+        for location in tombstones.iter_mut().filter_map(|(found, _)| found.location.as_mut()) {
+            location.output_directory = location.output_directory.to_string_lossy().as_ref().into();
+        }
+        Ok(Self { tombstones, ..Self::default() })
+    }
+
+    /// Adds the changes that store the records and the tombstones in `directory`.
+    pub fn add_changes(&self, directory: &DataDirectory, changes: &mut Changeset) {
+        for InventoryFile { path, record } in &self.files {
+            Edit::Put(path.clone(), record.clone().into()).add_changes(directory, changes);
+        }
+        for (tombstone, age) in &self.tombstones {
+            changes.put(DOWNLOAD_TOMBSTONES, tombstone, age);
+        }
+    }
+
+    /// Returns whether it knows of no download.
+    pub fn is_empty(&self) -> bool {
+        self.files.is_empty() && self.tombstones.iter().all(|(found, _)| found.location.is_none())
+    }
+
+    /// Passes `visit` every file that is a download or is at the path of one, also on an absent
+    /// disk. Returns how many others the user has deleted by hand, or moved elsewhere.
+    ///
+    /// Unchanged files come first, the smallest first, so that no search or hash holds them up.
+    pub fn visit_files(&self, mut visit: impl FnMut(InventoryFile)) -> u64 {
+        let key = self.choose_key().unwrap_or_default();
+        let mut tombstones = Vec::from_iter(self.tombstones.iter().map(|(found, _)| found.clone()));
+        let mut missing: HashSet<_> =
+            tombstones.iter().filter(|found| found.location.is_some()).cloned().collect();
+        let (mut unchanged_files, mut changed_files) = (Vec::new(), Vec::new());
+        for file @ InventoryFile { path, record } in &self.files {
+            let tombstone = Tombstone::from_record(key, path, record);
+            match record.read_state(path) {
+                Err(Presence::Gone) if record.is_pending() => continue,
+                Err(Presence::Gone) => missing.extend(tombstone.clone()),
+                Ok(state) if record.verified_stat != Some(state.stat) && tombstone.is_some() => {
+                    changed_files.push((resolve_parent(path), file));
+                }
+                _ => unchanged_files.push(file),
+            }
+            tombstones.extend(tombstone);
+        }
+        let visited_paths: HashSet<_> =
+            unchanged_files.iter().map(|file| resolve_parent(&file.path)).collect();
+        unchanged_files.sort_by_key(|file| file.record.size);
+        unchanged_files.into_iter().cloned().for_each(&mut visit);
+
+        // The search hashes each changed file, which may be another download by now.
+        let mut found_files =
+            find_files(&tombstones, |path| visited_paths.contains(path), || false);
+        let found_paths: HashSet<_> = found_files.iter().map(|found| &found.path).collect();
+        for (canonical_path, file) in changed_files {
+            if found_paths.contains(&canonical_path) {
+                missing.extend(Tombstone::from_record(key, &file.path, &file.record));
+            } else {
+                visit(file.clone());
+            }
+        }
+        for found in &mut found_files {
+            if !found.tombstones.iter().any(|tombstone| tombstone.has_path(&found.path))
+                && self.share_paths.iter().any(|share| found.path.starts_with(share))
+            {
+                found.record.origin = DownloadOrigin::Unproven;
+            }
+            found.tombstones.retain(|tombstone| missing.contains(*tombstone));
+        }
+        for tombstone in assign_tombstones(&found_files).into_iter().flatten() {
+            missing.remove(tombstone);
+        }
+        for found in found_files {
+            visit(InventoryFile { path: found.path, record: found.record });
+        }
+        missing.len() as u64
+    }
+
+    fn choose_key(&self) -> Result<FingerprintKey, Error> {
+        match self.tombstones.first() {
+            Some((tombstone, _)) => Ok(tombstone.key),
+            None => {
+                FingerprintKey::generate().add_context("generate a key for", Path::new("downloads"))
+            }
+        }
+    }
+}
+
+impl InventoryFile {
+    /// Durably deletes the file if `deletion` allows that, and returns whether there was one. The
+    /// user's own file stays.
+    pub fn delete_file(&self, deletion: Deletion) -> Result<bool, Error> {
+        let Self { path, record } = self;
+        let has_file = record.check_deletion(path, deletion, || false)?;
+        if has_file {
+            fs::remove_file(path).allow_missing().add_context("delete", path)?;
+        }
+        record.remove_empty_directories(path).map(|()| has_file)
+    }
+}

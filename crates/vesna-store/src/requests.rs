@@ -1,0 +1,90 @@
+//! The tables of the download requests.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use vesna_downloads::{ListedFile, Listing, RequestChanges, RequestRow, StoredRequests};
+
+use crate::{Changeset, Collection, CollectionMember, DataDirectory, Error, Table, sanitize_path};
+
+const LAST_ID: Table<(), u64> = Table::new("last_request_id");
+const REQUESTS: Table<u64, RequestRow> = Table::new("requests");
+const LISTINGS: Table<u64, Arc<Listing>> = Table::new("request_listings");
+
+/// Has a row while the partial downloads of a lost database remain.
+const LOST_REQUESTS: Table<(), ()> = Table::new("lost_requests");
+
+impl DataDirectory {
+    /// Returns whether the partial downloads that no request has may be those of lost requests.
+    /// That holds from a start without any request until no such download remains.
+    pub fn track_lost_requests(&self, has_requests: bool, has_other_partials: bool) -> bool {
+        let was_lost = self.get_row(LOST_REQUESTS, &()).is_ok_and(|row| row.is_some());
+        let is_lost = has_other_partials && (was_lost || !has_requests);
+        if is_lost != was_lost {
+            let mut changeset = Changeset::default();
+            if is_lost {
+                changeset.put(LOST_REQUESTS, &(), &());
+            } else {
+                changeset.delete(LOST_REQUESTS, &());
+            }
+            // On a full disk, the next start decides again.
+            let _ = self.commit(changeset);
+        }
+        is_lost
+    }
+
+    /// Reads the download requests.
+    pub fn load_requests(&self) -> Result<StoredRequests, Error> {
+        let mut stored = StoredRequests {
+            last_id: self.get_row(LAST_ID, &())?.unwrap_or(0),
+            listings: self.load_rows(LISTINGS)?.into_iter().collect(),
+            ..StoredRequests::default()
+        };
+        self.visit_rows(REQUESTS, |id, mut row| {
+            row.replace_paths(|path| self.to_actual_path(path));
+            stored.rows.insert(id, row);
+        })?;
+        Ok(stored)
+    }
+
+    /// Returns the rows that store `changes`. Paths inside the data directory move with it.
+    pub fn encode_request_changes(&self, changes: RequestChanges) -> Changeset {
+        let mut changeset = Changeset::default();
+        changeset.put(LAST_ID, &(), &changes.last_id);
+        for (id, listing) in &changes.listings {
+            changeset.put(LISTINGS, id, listing);
+        }
+        for (id, row) in changes.rows {
+            if let Some(mut row) = row {
+                row.replace_paths(|path: &Path| self.to_stored_path(path));
+                changeset.put(REQUESTS, &id, &row);
+            } else {
+                changeset.delete(REQUESTS, &id);
+                changeset.delete(LISTINGS, &id);
+            }
+        }
+        changeset
+    }
+}
+
+impl Collection {
+    /// Returns what a request stores of the collection.
+    pub fn to_listing(&self) -> Listing {
+        Listing {
+            title: self.title.clone(),
+            publisher_key: self.publisher_key.map(|key| key.to_string()),
+            serial: self.serial,
+            files: self.members.iter().map(CollectionMember::to_listed_file).collect(),
+            unknown_file_count: 0,
+        }
+    }
+}
+
+impl CollectionMember {
+    /// Returns the member with the path under which a download saves it.
+    pub fn to_listed_file(&self) -> ListedFile {
+        let (directory, name) = self.path.rsplit_once('/').unwrap_or(("", &self.path));
+        let sanitized_path = Some(sanitize_path(directory, name)).filter(|path| *path != self.path);
+        ListedFile { hash: self.hash, path: self.path.clone(), size: self.size, sanitized_path }
+    }
+}
