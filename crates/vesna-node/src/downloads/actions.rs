@@ -29,6 +29,10 @@ impl DownloadDriver {
             Action::StartTransfer { hash, resume } => {
                 self.discard_member_hits(context, hash);
                 context.protocol.start_download(context.time, hash, resume);
+                let downloads = self.machine.list_by_hash(hash);
+                if let Some(membership) = downloads.iter().find_map(|download| download.member_of) {
+                    context.protocol.set_download_collection(hash, membership.id);
+                }
                 self.copy_status(context, hash);
                 // The library may have gained the file since the recovery has looked there.
                 self.handle_library_change(context.now);

@@ -85,7 +85,7 @@ impl EditionListing {
             newest.map(|newest| newest.members.iter().map(|member| member.hash).collect());
         let describe_file = |member: &CollectionMember| ListedFile {
             is_retracted: current_hashes.as_ref().is_some_and(|set| !set.contains(&member.hash)),
-            ..ListedFile::new(member)
+            ..ListedFile::new(&collection.title, member)
         };
         let files = collection.list_newest_first().iter().map(describe_file).collect();
         let listing = Self::new(&collection.title, hash, files);
@@ -103,10 +103,12 @@ impl EditionListing {
         let new_hashes = library.list_new_hashes(follow);
         let current = follow.members.iter().map(|member| ListedFile {
             is_new: new_hashes.contains(&member.hash),
-            ..ListedFile::new(member)
+            ..ListedFile::new(&follow.title, member)
         });
-        let retracted = (follow.retracted.iter())
-            .map(|member| ListedFile { is_retracted: true, ..ListedFile::new(member) });
+        let retracted = (follow.retracted.iter()).map(|member| ListedFile {
+            is_retracted: true,
+            ..ListedFile::new(&follow.title, member)
+        });
         let listing = Self::new(&follow.title, edition.hash, current.chain(retracted).collect());
         let resolution = library.get_resolution(follow.link.clone());
         Some(listing.add_edition(library, resolution, edition.key, edition.serial))
@@ -155,9 +157,10 @@ impl EditionListing {
 }
 
 impl ListedFile {
-    fn new(member: &CollectionMember) -> Self {
-        let name = member.path.rsplit('/').next().unwrap_or_default().to_owned();
-        let link = ContentLink { hash: member.hash, name: Some(name.clone()) }.to_string();
+    fn new(title: &str, member: &CollectionMember) -> Self {
+        let (directory, name) = member.path.rsplit_once('/').unwrap_or(("", &member.path));
+        let link = ContentLink::from_path(member.hash, &format!("{title}/{directory}"), name);
+        let (name, link) = (name.to_owned(), link.to_string());
         Self { member: member.clone(), name, link, is_new: false, is_retracted: false }
     }
 }
@@ -175,7 +178,7 @@ impl FollowStatus {
             file_count: follow.members.len(),
             new_files: (follow.members.iter())
                 .filter(|member| new_hashes.contains(&member.hash))
-                .map(|member| ListedFile { is_new: true, ..ListedFile::new(member) })
+                .map(|member| ListedFile { is_new: true, ..ListedFile::new(&follow.title, member) })
                 .collect(),
             retracted_count: follow.retracted.len(),
             checked_unix_s: follow.checked_unix_s,

@@ -32,6 +32,18 @@ fn link_in_a_message_is_fetched_under_its_name_and_never_searched_for() {
     anna.expect_failure(&["search", &invite], "invite");
 }
 
+#[test]
+fn link_of_a_member_names_its_collection_and_its_directory() {
+    let [anna, boris] = start_line();
+    share_files(&boris, ["Book/Volume 2/01.mp3".to_owned()]);
+    let collection = boris.expect_success(&["collection", "create", "radio/Book"]);
+    let member = anna.query_json(&["collection", "show", collection.trim()]).remove(0);
+    let link = member["link"].as_str().unwrap();
+    anna.expect_failure(&["get", &link[..link.len() - 1]], "incomplete");
+    anna.expect_success(&["get", link, "--output", "saved/"]);
+    assert_eq!(anna.read_file("saved/Book - Volume 2 - 01.mp3"), b"Book/Volume 2/01.mp3");
+}
+
 /// Shares a small file with its own content for each of `names`, below the directory `radio`.
 fn share_files(node: &TestNode, names: impl IntoIterator<Item = String>) {
     for name in names {

@@ -16,7 +16,7 @@ import {
 } from "../lib/widgets.js";
 import { shortenTitle } from "./downloads/row.js";
 import { showDownload } from "./downloads/show.js";
-import { COLLECTION_SUFFIX, copyLink, createCopyLinkButton } from "./file.js";
+import { COLLECTION_SUFFIX, copyLink } from "./file.js";
 import { follows } from "./follows.js";
 import { createNote, createPublisherMark } from "./notes.js";
 import { isPlayable, playFile } from "./player.js";
@@ -29,6 +29,7 @@ import { isPlayable, playFile } from "./player.js";
 /**
  * @typedef {object} ListedFile
  * @property {string} path
+ * @property {string} link
  * @property {string} name
  * @property {string} hash
  * @property {number} size
@@ -276,8 +277,9 @@ class EditionPanel {
     const button = createButton("search.download", () => this.#selectAction(current).run(), {
       icon: "download",
     });
+    const copyButton = createIconButton("file.copyLink", "link", () => copyLink(current.file.link));
     return {
-      element: createRowElement(null, [lines], [button, createCopyLinkButton(() => current.file)]),
+      element: createRowElement(null, [lines], [button, copyButton]),
       update: (episode) => {
         current = episode;
         const { file, download } = episode;
