@@ -5,7 +5,14 @@ import { existsSync } from "node:fs";
 import { mkdir, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { clickButton, findRow, openView, submitSearch, useBrowser } from "./support/browser.js";
+import {
+  clickButton,
+  findRow,
+  openView,
+  readClipboard,
+  submitSearch,
+  useBrowser,
+} from "./support/browser.js";
 import { createLine, createWave, waitUntil } from "./support/network.js";
 
 const openPage = useBrowser();
@@ -92,6 +99,20 @@ test("the next episode of a collection names the deleted one before it", async (
   assert.deepEqual([next.download.id, next.gap], [files[2].id, { first: 2, last: 2 }]);
 });
 
+test("the link of a downloaded member names its collection", async () => {
+  const page = await openPage(downloader);
+  const directory = join(source.homeDirectory, "Novel");
+  await mkdir(directory);
+  await writeFile(join(directory, "01.wav"), createWave(1, 801));
+  await source.runCommand("share", "add", directory);
+  await downloader.runCommand("get", await source.runCommand("collection", "create", directory));
+  await openView(page, "downloads");
+  await page.getByRole("searchbox").fill("01.wav");
+  await clickButton(findRow(page, "01.wav").last(), "Copy link");
+  await page.getByText("Link copied").waitFor();
+  assert.match(await readClipboard(page), /:Novel%20-%2001\.wav\//);
+});
+
 test("an episode with the extension weba is the next one", async () => {
   const names = ["Epic 1.webm", "Epic 2.weba", "Epic 3.webm"];
   await source.shareFiles(Object.fromEntries(names.map((name) => [name, name])));
@@ -101,4 +122,15 @@ test("an episode with the extension weba is the next one", async () => {
   const files = await Promise.all(names.map((name) => waitForCompletion(name)));
   const next = await downloader.sendRequest("GET", `downloads/${files[0].id}/next`);
   assert.deepEqual([next.download.id, next.gap], [files[1].id, null]);
+});
+
+test("a second file with the name of an episode is not the next one", async () => {
+  const names = ["Ode 1.ogg", "Ode 1.webm", "Ode 2.webm"];
+  await source.shareFiles(Object.fromEntries(names.map((name) => [name, name])));
+  for (const name of names) {
+    await downloader.sendRequest("POST", "downloads", { hash: await source.getHash(name), name });
+  }
+  const files = await Promise.all(names.map((name) => waitForCompletion(name)));
+  const next = await downloader.sendRequest("GET", `downloads/${files[0].id}/next`);
+  assert.deepEqual([next.download.id, next.gap], [files[2].id, null]);
 });

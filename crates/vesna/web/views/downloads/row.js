@@ -129,9 +129,9 @@ export function shortenTitle(text) {
 function createActions(initial, getCurrent, toggle) {
   const copyLink = createCopyLinkButton(() => {
     const download = getCurrent();
-    return download.collection
-      ? { ...download, name: download.name + COLLECTION_SUFFIX }
-      : download;
+    if (download.collection) return { ...download, name: download.name + COLLECTION_SUFFIX };
+    const collection = downloads.value?.find(({ id }) => id === download.member_of?.id);
+    return { ...download, directory: `${collection?.name ?? ""}/${download.directory}` };
   });
   if (!hasEnded(initial)) {
     const cancel = () => confirmCancel([getCurrent()]);
