@@ -269,7 +269,7 @@ async fn delete_downloads(
     let is_deposited = |copy: &mut OtherCopy| all_copies && copy.kind == CopyKind::Custodian;
     for copy in Vec::from_iter(copies.extract_if(.., is_deposited)) {
         // The file is not missing if it has left the deposit with its share.
-        if let Err(error) = app.node.withdraw_missing_files(Some(copy.hash)).await
+        if let Err(error) = app.node.withdraw_missing_file(copy.hash).await
             && error.reason != "file_not_missing"
         {
             copies.push(copy);
