@@ -6,9 +6,7 @@ use serde::{Deserialize, Serialize};
 use vesna_deposit::{Account, DepositId};
 
 use super::copies::get_deposit_path;
-use super::tables::{
-    ACCOUNTS, COMMANDS, COPY_KEYS, CopyKey, DEPOSITOR, RECORDS, RETAINED_LISTS, RETRACTED_FILES,
-};
+use super::tables::{ACCOUNTS, COMMANDS, COPY_KEYS, CopyKey, DEPOSITOR, RECORDS, RETRACTED_FILES};
 use crate::error::IoResultExt;
 use crate::{Changeset, DataDirectory, Error, SealedSnapshot, Snapshot, platform};
 
@@ -32,13 +30,8 @@ struct AcceptedDeposit {
 impl DepositBackup {
     /// Reads the deposits in the data directory at `path`, whose node may be running.
     pub fn read(path: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
-        let own_tables = [
-            DEPOSITOR.name(),
-            RECORDS.name(),
-            RETAINED_LISTS.name(),
-            RETRACTED_FILES.name(),
-            COMMANDS.name(),
-        ];
+        let own_tables =
+            [DEPOSITOR.name(), RECORDS.name(), RETRACTED_FILES.name(), COMMANDS.name()];
         let own = SealedSnapshot::read(path, &own_tables)?.open(passphrase)?;
         let stored =
             SealedSnapshot::read(path, &[ACCOUNTS.name(), COPY_KEYS.name()])?.open(passphrase)?;

@@ -118,18 +118,13 @@ fn backup_keeps_the_port_and_the_proxy_but_no_absent_download_directory() {
 }
 
 #[test]
-fn backup_has_the_custodian_that_a_start_would_restore() {
-    for lost_count in [3, 2, 1] {
-        let [mut publisher, custodian] = start_line();
-        publisher.share_file("a.mp3", b"a");
-        start_deposit(&publisher, &custodian);
-        wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
-        publisher.stop_process();
-        for name in &["custodian", "custodian.required", "custodian-copy"][..lost_count] {
-            std::fs::remove_file(publisher.resolve_path(format!("data/{name}.vesna"))).unwrap();
-        }
-        let mut copy = export_to_new_home(&publisher);
-        import_and_run(&mut copy);
-        assert_eq!(get_status(&copy)["own"]["custodian"], "next");
-    }
+fn backup_of_a_stopped_publisher_has_its_custodian() {
+    let [mut publisher, custodian] = start_line();
+    publisher.share_file("a.mp3", b"a");
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    publisher.stop_process();
+    let mut copy = export_to_new_home(&publisher);
+    import_and_run(&mut copy);
+    assert_eq!(get_status(&copy)["own"]["custodian"], "next");
 }

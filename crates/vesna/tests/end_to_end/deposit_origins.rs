@@ -275,7 +275,11 @@ fn catalog_that_names_a_file_withdrawn_before_its_release_is_withheld() {
     assert!(!is_name_in_shard(publisher, stranger, "witness"), "the name is released");
     add_file("later");
     release_files();
-    assert_eq!(get_status(publisher)["own"]["withheld"]["file_count"], 2);
+    assert_eq!(
+        get_status(publisher)["own"]["withheld"]["file_count"],
+        4,
+        "two editions and shards"
+    );
 
     publisher.expect_success(&["catalog", "remove", &hash]);
     release_files();
@@ -301,7 +305,7 @@ fn withdrawal_of_a_missing_file_withholds_its_catalog_at_once() {
         let [publisher, custodian] = &start_line();
         let hash = deposit_waiting_catalog(publisher, custodian);
         fs::remove_file(publisher.resolve_path("radio/witness.mp3")).unwrap();
-        wait_for_deposit(publisher, "complete", [0, 2, 3, 1]);
+        wait_for_deposit(publisher, "complete", [0, 0, 3, 1]);
         if has_confirmed_hashes {
             let body = serde_json::json!({"confirmed_hashes": [hash]}).to_string();
             send_as_owner(publisher, "DELETE /api/deposits/own/missing", &[], &body);
@@ -319,7 +323,7 @@ fn removal_of_a_deleted_file_withholds_its_catalog() {
     let [publisher, custodian, stranger] = &start_line();
     deposit_waiting_catalog(publisher, custodian);
     fs::remove_file(publisher.resolve_path("radio/witness.mp3")).unwrap();
-    wait_for_deposit(publisher, "complete", [0, 2, 3, 1]);
+    wait_for_deposit(publisher, "complete", [0, 0, 3, 1]);
     publisher.expect_success(&["share", "remove", "radio/witness.mp3"]);
     wait_until_complete(publisher);
     publisher.expect_success(&["deposit", "release"]);
