@@ -37,6 +37,6 @@ pub use machine::{Downloads, MAX_UNFINISHED_COUNT, RequestError};
 pub use plan::{Choices, ListedFile, Listing, Pending};
 pub use records::{FileRecord, Presence};
 pub use removal::{DeletedFile, Removal};
-pub use request::{EditionRank, Label, NewRequest, Request};
+pub use request::{EditionRank, Label, NewRequest, Request, has_file_extension};
 pub use selection::Selection;
 pub use stored::{RequestChanges, RequestRow, RowContent, SavedCollection, StoredRequests};

@@ -12,6 +12,7 @@ use crate::entry_list::EntryList;
 use crate::transfer::Transfer;
 use crate::{
     Action, Change, DownloadFailure, DownloadState, EditionRank, NewRequest, Request, Selection,
+    has_file_extension,
 };
 
 /// The most entries that are not completed.
@@ -182,10 +183,18 @@ impl Downloads {
         let link_requests =
             self.entries.link_request_ids.iter().filter_map(|&id| self.entries.get(id));
         let link_requests = link_requests.take_while(|_| new.stable_link.is_some());
+        let may_be_collection =
+            new.label.as_ref().is_some_and(|label| !has_file_extension(&label.name));
         self.entries.iter_by_hash(new.hash).chain(link_requests).find(|entry| {
             let is_same = match &entry.role {
                 Role::Request(request) => {
+                    // A collection that was saved as `a.mp3` must not keep its own link from opening it.
+                    let is_saved_as_file =
+                        entry.file.is_some() && has_file_extension(&entry.label.name);
                     request.stable_link.as_deref() == new.stable_link.as_deref()
+                        && !(is_saved_as_file
+                            && may_be_collection
+                            && request.has_output_directory())
                 }
                 // An incomplete list is fetched again, as the next edition of itself.
                 Role::Collection(collection) => collection.listing.unknown_file_count == 0,

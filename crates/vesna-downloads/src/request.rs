@@ -7,6 +7,9 @@ use vesna_proto::{ContentHash, Tags};
 
 use crate::Selection;
 
+/// The longest ending, without its dot, that makes a name that of a file and not a title.
+const MAX_EXTENSION_LEN: usize = 5;
+
 /// An argument of [`crate::Downloads::start_requests`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NewRequest {
@@ -118,4 +121,13 @@ impl EditionRank {
         let min_serial = if other.is_ahead_of_clock { 0 } else { other.serial };
         (&self.statement_serials, self.serial) < (&other.statement_serials, min_serial)
     }
+}
+
+/// Returns whether `name` ends like `a.mp3`. Content of such a name is never opened as a collection.
+pub fn has_file_extension(name: &str) -> bool {
+    name.rsplit_once('.').is_some_and(|(_, extension)| {
+        extension.len() <= MAX_EXTENSION_LEN
+            && extension.bytes().all(|byte| byte.is_ascii_alphanumeric())
+            && extension.bytes().any(|byte| byte.is_ascii_alphabetic())
+    })
 }

@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use vesna_downloads::{Target, TargetKind};
+use vesna_downloads::{Target, TargetKind, has_file_extension};
 use vesna_proto::ContentHash;
 
 use super::content_file::ContentFile;
@@ -16,19 +16,11 @@ use super::partial::{self, PartialPaths};
 use crate::error::IoResultExt;
 use crate::{COLLECTION_MAGIC, COLLECTION_SUFFIX, Collection, Error};
 
-/// The longest ending, without its dot, that makes a name that of a file and not a title.
-const MAX_EXTENSION_LEN: usize = 5;
-
 /// Returns whether the user expects `target` to be a collection, or `None` if its content decides.
 ///
 /// What is requested as `song.mp3` never starts thousands of downloads, whatever its content.
 pub fn expects_collection(target: &Target) -> Option<bool> {
     let has_suffix = |name: &str| name.ends_with(COLLECTION_SUFFIX);
-    let is_extension = |text: &str| {
-        text.len() <= MAX_EXTENSION_LEN
-            && text.bytes().all(|byte| byte.is_ascii_alphanumeric())
-            && text.bytes().any(|byte| byte.is_ascii_alphabetic())
-    };
     match target.kind {
         TargetKind::Collection => Some(true),
         TargetKind::Member(_) => Some(false),
@@ -37,7 +29,7 @@ pub fn expects_collection(target: &Target) -> Option<bool> {
             Some(false)
         }
         _ if has_suffix(&target.name) => Some(true),
-        _ if target.name.rsplit_once('.').is_some_and(|(_, end)| is_extension(end)) => Some(false),
+        _ if has_file_extension(&target.name) => Some(false),
         _ => None,
     }
 }

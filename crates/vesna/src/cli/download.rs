@@ -179,7 +179,10 @@ pub(super) fn list_edition_notices(download: &Download) -> impl Iterator<Item = 
             collection.retracted_file_count,
             "in the directory that this edition does not have, as retracted or edited. `download list` shows which",
         ),
-        (collection.renamed_file_count, "under another name than this edition lists"),
+        (
+            collection.renamed_file_count,
+            "under another name than this edition lists. `download list` shows the names",
+        ),
     ];
     let notices = notices.into_iter().filter(|&(count, _)| count > 0);
     notices.map(|(count, text)| format!("{} {text}.", format_count(count as u64, "file")))

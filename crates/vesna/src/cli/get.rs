@@ -77,7 +77,6 @@ pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) 
                 let path = path.as_deref().context("the node reported no path")?;
                 watcher.suspend_progress(|| format.print_result(&download, path.display()))?;
                 list_edition_notices(&download).for_each(|notice| watcher.print_notice(notice));
-                watcher.print_renamed_files(&download)?;
             }
             (Err(error), _) if item_count == 1 => return Err(error),
             (Err(error), _) => {

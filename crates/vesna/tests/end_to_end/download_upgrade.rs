@@ -3,6 +3,8 @@
 use std::fs::{self, File};
 use std::path::Path;
 
+use serde_json::Value;
+
 use crate::download_identity::run_command;
 use crate::downloads::list_downloads;
 use crate::harness::TestNode;
@@ -96,5 +98,34 @@ fn backup_of_0_2_1_lets_the_wipe_find_its_downloads() {
         let (stderr, has_download) = wipe_listener(node, options);
         let is_named = stderr.contains("episode 1.wav (it may be your own file)");
         assert_eq!([has_download, is_named], [options.is_empty(); 2], "{stderr}");
+    }
+}
+
+#[test]
+fn requests_of_0_2_1_are_listed_as_that_release_listed_them() {
+    let Listener { node, .. } = &mut extract_listener();
+    let recorded = String::from_utf8(node.read_file("downloads.jsonl")).unwrap();
+    let select_fields = |row: Value| {
+        let fields = [
+            "id",
+            "hash",
+            "name",
+            "path",
+            "state",
+            "presence",
+            "verified_bytes",
+            "member_of",
+            "publisher_name",
+        ];
+        (fields.map(|field| row[field].clone()), row["collection"]["file_count"].clone())
+    };
+    let expected = recorded.lines().map(|line| select_fields(serde_json::from_str(line).unwrap()));
+    let expected = Vec::from_iter(expected);
+    assert_eq!(expected.len(), 7);
+    for _ in 0..2 {
+        node.run(PASSPHRASE_OPTIONS);
+        assert_eq!(Vec::from_iter(list_downloads(node).into_iter().map(select_fields)), expected);
+        assert!(!node.resolve_path("data/requests.vesna").exists());
+        node.stop_process();
     }
 }

@@ -1,4 +1,5 @@
-//! What `get` fetches of a signed collection and its later editions. It moves and replaces no file.
+//! What `get` fetches of a signed collection and its later editions. It moves and replaces no file,
+//! and fails while a signed name has other content.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -49,6 +50,14 @@ pub(crate) fn assert_directory(node: &TestNode, expected: Files) {
     assert_eq!(read_directory(node.resolve_path(DIRECTORY)), to_map(expected));
 }
 
+/// Runs `get` with `arguments`, which must fail because `name` is not the signed file.
+#[track_caller]
+pub(crate) fn expect_name_conflict(node: &TestNode, arguments: &[&str], name: &str) {
+    let expected = format!("{name}\" is not the file that the publisher has signed");
+    let (status, stderr) = run_command(node, &[&["get"], arguments].concat());
+    assert!(status == Some(1) && stderr.contains(&expected), "{status:?}: {stderr}");
+}
+
 pub(crate) fn find_id(node: &TestNode, name: &str) -> String {
     let download = list_downloads(node).into_iter().find(|download| download["name"] == name);
     download.unwrap()["id"].to_string()
@@ -58,9 +67,7 @@ pub(crate) fn find_id(node: &TestNode, name: &str) -> String {
 fn edition_that_renames_episodes_fetches_and_moves_none_and_says_so() {
     let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
     let second_edition: Files = &[("02.mp3", "take 1"), ("03.mp3", "take 2"), ("04.mp3", "take 3")];
-    let (status, stderr) =
-        run_command(listener, &["get", &publish_edition(publisher, second_edition)]);
-    assert!(status == Some(0) && stderr.contains("3 files under another name"), "{stderr}");
+    expect_name_conflict(listener, &[&publish_edition(publisher, second_edition)], "02.mp3");
     assert_directory(listener, FIRST_EDITION);
     listener.expect_success(&["download", "delete", &find_id(listener, "02.mp3")]);
     assert_directory(listener, &FIRST_EDITION[1..]);
@@ -78,16 +85,14 @@ fn rename_to_the_same_sanitized_name_adds_no_number() {
 fn correction_is_saved_beside_the_retracted_file_which_only_a_command_deletes() {
     let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..2]);
     let link = publish_edition(publisher, &[("01.mp3", "corrected"), FIRST_EDITION[1]]);
-    let (status, stderr) = run_command(listener, &["get", &link]);
-    assert!(
-        status == Some(0) && stderr.contains("01 (2).mp3") && stderr.contains("retracted"),
-        "{stderr}"
-    );
+    expect_name_conflict(listener, &[&link], "01.mp3");
     let expected = [FIRST_EDITION[0], FIRST_EDITION[1], ("01 (2).mp3", "corrected")];
     assert_directory(listener, &expected);
     let retracted = list_downloads(listener).into_iter().find(|row| row["is_retracted"] == true);
     listener.expect_success(&["download", "delete", &retracted.unwrap()["id"].to_string()]);
     assert_directory(listener, &expected[1..]);
+    let (status, stderr) = run_command(listener, &["get", &link]);
+    assert!(status == Some(0) && stderr.contains("1 file under another name"), "{stderr}");
 }
 
 #[test]
@@ -106,7 +111,11 @@ fn damaged_episode_stays_and_its_original_is_saved_beside_it() {
                 .set_modified(modified_time)
                 .unwrap();
         }
-        listener.expect_success(&[&["get", &get_stable_link(publisher)], options].concat());
+        expect_name_conflict(
+            listener,
+            &[&[&*get_stable_link(publisher)], options].concat(),
+            "01.mp3",
+        );
         let saved: Files = &[("01.mp3", content), ("01 (2).mp3", "take 1")];
         assert_directory(listener, &[saved, &FIRST_EDITION[1..]].concat());
     }
@@ -268,12 +277,11 @@ fn rest_of_a_replaced_edition_is_fetched_into_a_moved_data_directory() {
 }
 
 #[test]
-fn own_file_under_the_name_of_a_new_episode_stays_and_is_named() {
+fn own_file_under_the_name_of_a_new_episode_stays_and_fails_the_request() {
     let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..1]);
     listener.write_file(&format!("{DIRECTORY}/02.mp3"), b"other");
     let link = publish_edition(publisher, &FIRST_EDITION[..2]);
-    let (status, stderr) = run_command(listener, &["get", &link]);
-    assert!(status == Some(0) && stderr.contains("02 (2).mp3"), "{status:?}: {stderr}");
+    expect_name_conflict(listener, &[&link], "02.mp3");
     assert_directory(listener, &[FIRST_EDITION[0], ("02.mp3", "other"), ("02 (2).mp3", "take 2")]);
     listener.expect_success(&["download", "delete", &find_id(listener, "News")]);
     assert_directory(listener, &[("02.mp3", "other")]);
@@ -382,6 +390,10 @@ fn selection_succeeds_while_another_file_is_waiting_paused_or_cancelled() {
         assert_eq!(listener.expect_success(&arguments), output);
         assert_directory(&listener, &FIRST_EDITION[..2]);
     }
+
+    listener.expect_success(&["download", "delete", &find_id(&listener, "02.mp3")]);
+    listener.write_file(&format!("{DIRECTORY}/02.mp3"), b"own file");
+    expect_name_conflict(&listener, &arguments[1..], "02.mp3");
 }
 
 #[test]
@@ -411,4 +423,23 @@ fn episode_of_a_cleared_collection_is_found_and_deleted_and_does_not_return() {
     listener.expect_success(&["download", "delete", &found["id"].to_string()]);
     listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
     assert_directory(listener, &[FIRST_EDITION[0], FIRST_EDITION[2]]);
+}
+
+#[test]
+fn swapped_episodes_stay_and_fail_the_request_until_they_have_their_names() {
+    let files = [("1?.mp3", "take 1"), ("2?.mp3", "take 2")];
+    let [listener, publisher] = &start_line();
+    let link = publish_edition(publisher, &files);
+    listener.expect_success(&["get", &link]);
+    let directory = listener.resolve_path(DIRECTORY);
+    let swap_names = || {
+        for (old_name, name) in [("1_.mp3", "x"), ("2_.mp3", "1_.mp3"), ("x", "2_.mp3")] {
+            fs::rename(directory.join(old_name), directory.join(name)).unwrap();
+        }
+    };
+    swap_names();
+    expect_name_conflict(listener, &[&link], "1_.mp3");
+    assert_eq!(listener.read_file(&format!("{DIRECTORY}/2_.mp3")), b"take 1");
+    swap_names();
+    listener.expect_success(&["get", &link]);
 }

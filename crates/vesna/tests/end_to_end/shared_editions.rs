@@ -1,7 +1,7 @@
 //! A later edition of a shared collection waits for a command, and undoes no choice of the user's.
 
 use crate::edition_files::{
-    DIRECTORY, FIRST_EDITION, fetch_first_edition, find_id, publish_edition,
+    DIRECTORY, FIRST_EDITION, expect_name_conflict, fetch_first_edition, find_id, publish_edition,
 };
 use crate::harness::{TestNode, start_line, wait_until};
 use crate::pending::wait_for_omission;
@@ -95,7 +95,9 @@ fn directory_with_one_episode_of_a_trashed_collection_gets_no_edition() {
         std::fs::rename(root.join(old_path), root.join(path)).unwrap();
     }
     listener.run(&[]);
-    wait_until(|| listener.expect_success(&["download", "list", "--json"]).contains("Favourites"));
+    wait_until(|| {
+        listener.expect_success(&["download", "list", "--all", "--json"]).contains("Favourites")
+    });
     listener.expect_success(&["get", &publish_edition(&publisher, FIRST_EDITION)]);
     assert!(root.join("News/03.mp3").exists() && !root.join("Favourites/03.mp3").exists());
 }
@@ -131,7 +133,7 @@ fn next_edition_leaves_an_accepted_edit_offered_and_does_not_offer_its_original(
     listener.write_file(&path, b"take");
     listener.expect_success(&["share", "add", &path]);
     let files = [FIRST_EDITION, &[("04.mp3", "take 4")]].concat();
-    listener.expect_success(&["get", "--all", &publish_edition(publisher, &files)]);
+    expect_name_conflict(listener, &["--all", &publish_edition(publisher, &files)], "01.mp3");
     assert_eq!(listener.read_file(&path), b"take");
     assert_eq!(scan_share(listener), ["01.mp3", "02.mp3", "03.mp3"]);
 }

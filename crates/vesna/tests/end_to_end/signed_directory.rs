@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use crate::downloads::list_downloads;
+use crate::edition_files::expect_name_conflict;
 use crate::harness::{TestNode, start_line};
 
 /// The names and the contents of files.
@@ -75,7 +76,7 @@ fn next_edition_corrects_copies_and_retracts_without_moving_a_file() {
     let directory = fetch_link(downloader, &publish_edition(source, &first_edition));
     let second_edition: Files =
         &[("01.mp3", "two"), ("02.mp3", "one"), ("03.mp3", "corrected"), ("copy.mp3", "one")];
-    assert_eq!(fetch_link(downloader, &publish_edition(source, second_edition)), directory);
+    expect_name_conflict(downloader, &[&publish_edition(source, second_edition)], "01.mp3");
 
     let added: Files = &[("03 (2).mp3", "corrected"), ("copy.mp3", "one")];
     assert_directory(&directory, &[&first_edition, added].concat());

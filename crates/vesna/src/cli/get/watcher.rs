@@ -1,11 +1,12 @@
 //! Follows the downloads of one `get` through the node's events.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::fmt::Display;
 use std::mem::{Discriminant, discriminant};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use ureq::http::Method;
 use vesna_node::{
     Download, DownloadError, DownloadState, Event, Label, Link, Selection, StallReason,
@@ -23,9 +24,6 @@ const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The wait before a stable link that has no edition is looked up again.
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_secs(20);
-
-/// `download list` names the other renamed files.
-const MAX_NAMED_FILE_COUNT: usize = 10;
 
 pub(super) struct Watcher<'a> {
     client: &'a Client,
@@ -110,6 +108,7 @@ impl<'a> Watcher<'a> {
                     }
                     result = result.and_then(|()| self.check_selection(id, selection));
                 }
+                result = result.and_then(|()| self.check_signed_names(&watched.download, item));
                 return Ok(Some((watched.download.clone(), result)));
             }
             if let Some(stall) = watched.download.stall {
@@ -165,22 +164,60 @@ impl<'a> Watcher<'a> {
         })
     }
 
-    /// Names the first members of the collection `parent` that are not saved under their listed names.
-    pub(super) fn print_renamed_files(&self, parent: &Download) -> Result<()> {
-        if parent.collection.as_ref().is_none_or(|summary| summary.renamed_file_count == 0) {
+    /// Fails if `parent` is a signed collection, and the name of a file that `item` selects has other
+    /// content. Its directory, which `get` prints, then does not have what the publisher has signed.
+    fn check_signed_names(&self, parent: &Download, item: &DownloadItem) -> Result<()> {
+        let Some((summary, directory)) = parent.collection.as_ref().zip(parent.path.as_ref())
+        else {
+            return Ok(());
+        };
+        if summary.publisher_key.is_none() || summary.renamed_file_count == 0 {
             return Ok(());
         }
         let DownloadList { downloads } = self.client.get("downloads")?;
         let members = downloads.iter().filter(|download| {
             download.member_of.is_some_and(|membership| membership.id == parent.id)
-                && download.state == DownloadState::Completed
-                && !download.is_retracted
         });
-        let paths = members.filter_map(|member| Some((get_path(member), member.path.as_ref()?)));
-        for (listed_path, path) in
-            paths.filter(|(listed, path)| !path.ends_with(listed)).take(MAX_NAMED_FILE_COUNT)
+        let (retracted, listed): (Vec<_>, Vec<_>) = members.partition(|member| member.is_retracted);
+        let get_signed_path = |member: &Download| {
+            directory.join(vesna_store::sanitize_path(
+                &member.directory,
+                member.name.as_deref().unwrap_or_default(),
+            ))
+        };
+        // Two listed paths may be one on disk, after sanitizing or without letter case.
+        let fold_path = |path: &Path| path.to_string_lossy().to_lowercase();
+        let genuine_paths: HashSet<String> = (listed.iter())
+            .filter(|member| member.path == Some(get_signed_path(member)))
+            .map(|member| fold_path(&get_signed_path(member)))
+            .collect();
+        let is_selected = |member: &Download| match &item.members {
+            Some(selection @ Selection::Paths(_)) => {
+                selection.names_file(&get_path(member), member.hash)
+            }
+            _ => true,
+        };
+        for member in listed
+            .iter()
+            .filter(|member| member.state == DownloadState::Completed && is_selected(member))
         {
-            self.print_notice(format_args!("  {listed_path} is {}", path.display()));
+            let path = get_signed_path(member);
+            let occupant = retracted.iter().find(|other| {
+                other.path.as_ref() == Some(&path) && other.state == DownloadState::Completed
+            });
+            let has_content = occupant.is_some_and(|other| other.hash == member.hash);
+            if path.is_file() && !has_content && !genuine_paths.contains(&fold_path(&path)) {
+                let remedy = match occupant {
+                    Some(other) => {
+                        format!("It is retracted: rename it, or run `download delete {}`", other.id)
+                    }
+                    None => "Move or rename it".to_owned(),
+                };
+                let saved_path = member.path.clone().unwrap_or_default();
+                bail!(
+                    "{path:?} is not the file that the publisher has signed under this name, which is saved as {saved_path:?}. {remedy}"
+                );
+            }
         }
         Ok(())
     }

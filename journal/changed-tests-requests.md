@@ -1,0 +1,52 @@
+# Tests that the rule of requests has changed
+
+"The model" is `crates/vesna-downloads/tests/machine/model.rs`. Names without a path are in `crates/vesna/tests/end_to_end`.
+
+## No file is moved
+
+A correction or an original is saved beside the file that has its name, and `get` fails while a signed name has other content.
+
+| Test | Now |
+| --- | --- |
+| machine `editions.rs`: `correction_starts_when_…`, `move_starts_when_…`, `move_that_fails_…`, `file_returns_if_a_third_edition_…`, `deletion_during_a_move_…`, `edition_completes_only_when_its_moves_are_stored`, `outdated_move_…`; node `format.rs`: `forgery_that_version_2_saved_…` | Deleted with the moves. |
+| machine `altered_episode_gives_up_the_signed_name_…` | `edited_episode_stays_in_place_…` |
+| machine `random.rs` | The model |
+| `edition_files`: `moves_that_a_crash_kept_…`, `deleting_retracted_entries_…`, `damaged_episode_gives_up_…`, `other_file_under_the_name_of_a_new_episode_…`, `swapped_episodes_…` | `edition_that_renames_…`, `correction_is_saved_beside_…`, `damaged_episode_stays_…`, `own_file_under_the_name_…`, `swapped_episodes_stay_…` |
+| `edition_files`: `episode_that_was_renamed_to_another_signed_name_…`, `episode_that_was_edited_with_a_backup_…`, `other_download_that_overwrites_…`; `edition_directory`: `all_displaced_episodes_…`, `edit_that_is_moved_back_…`, `wipe_deletes_restored_episodes_that_an_edition_has_moved` | Deleted. The tests of the row above cover other content under a signed name. |
+| `edition_files`: `other_file_under_the_name_of_a_deleted_episode_fails_the_request` | Deleted. **The check is narrower:** it covers the names of saved files, and no longer that of a declined one. `get` fails, but the list has no `name_conflict`. |
+| `selection_of_other_files_still_fetches_a_correction`, `correction_of_a_duplicated_episode_…`, `signed_directory::next_edition_corrects_…`, `get_follows_the_edition_…`, `revocation::assert_genuine_episode`, `shared_editions::next_edition_leaves_an_accepted_edit_…` | They expect the numbered or the earlier name. |
+| `get_prints_no_directory_that_a_retraction_has_removed`, `wipe_leaves_no_title_after_…` | `edition_that_drops_the_only_saved_episode_leaves_it_in_place` |
+| `edition_model::follower_matches_the_model_…` | It compares contents, and asserts that no name changes. The user renames an episode, and no longer swaps two. |
+| repro: `altered-file-keeps-signed-name`, `get-stable-link-accepts-damaged-episode`, `deleting-retracted-entry-deletes-other-episode`, `restart-during-edition-renames-misnames-files`, `new-episode-under-reused-name-is-never-fetched`, `leads/random-editions` | Judged by their names and three of them by their text, and not run: they expect status 0 and a directory equal to the publisher's. |
+
+## No directory is followed, and a file that was deleted by hand returns only on request
+
+| Test | Now |
+| --- | --- |
+| `renamed_directory_is_printed_served_and_updated`, `renamed_directory_with_a_thumbnail_cache_…`, `relisted_episode_returns_…`, `trashed_episode_stays_…`, `deleting_a_renamed_collection_erases_…`, and the known issues `collection_that_has_a_new_parent_…` and `rename_is_not_followed_…` | `renamed_directory_is_missing_until_it_is_named_…`, `next_edition_finds_a_moved_directory_…` |
+| `deleted_directory_is_fetched_again`, `stable_link_restores_a_directory_…`, `next_edition_restores_a_directory_from_the_trash`, `next_edition_fetches_the_episodes_of_a_deleted_download_directory`, `directory_that_is_deleted_after_its_files_ends_the_retention`; repro `get-exits-0-for-deleted-collection` (not run) | `deleted_directory_is_missing_until_all_files_are_requested` |
+| `directory_that_was_moved_down_and_back_…`, `wipe_finds_a_directory_that_was_moved_back_…`, `wipe_counts_the_episodes_of_a_renamed_…`, `renamed_episode_is_verified_without_a_holder`, `shared_editions::directory_with_one_episode_…` | They wait for `missing`, pass `--all`, or keep the episode in its directory. |
+| `shared_directory_of_a_signed_collection_offers_…` | `later_episodes_of_a_shared_directory_are_offered_only_by_a_command`, by the rule of sharing |
+
+## The list is stored, and there is one record
+
+| Test | Now |
+| --- | --- |
+| machine `members_go_on_after_a_restart_while_their_collection_is_fetched_again`, `episode_that_is_deleted_from_a_list_without_fingerprints_…`; `edition_model`: `outdated_list_fetches_no_file_…`, `request_after_a_lost_list_…` | Deleted with the reload and the second record. The model has old and lost databases. |
+| machine `next_edition_fetches_what_was_added_…`, `collection_goes_although_…`, the three tests of cancelled files, `running_file_that_the_next_edition_renames_…` | The model |
+| machine `unsigned_update_…` (two) | `unsigned_update_fetches_the_same_whatever_was_deleted`. Deleting an unsigned collection's last file erases the collection, as before. |
+| machine `removed_member_returns_when_the_collection_is_opened_again` | A declined file of an unsigned collection also needs a selection that names it. |
+| machine `altered_file_can_be_deleted_…`, `deleting_an_old_request_spares_…` | The edited file is a cleared entry; the old request ends at once. |
+| `kills_between_a_record_and_its_rename_…`, node `lost_request_list_is_an_error_…`, `failed_requests_of_version_1_…` | They use `state.vesna`; the last is in `vesna-migrate`. |
+| browser `Delete counts the files that were taken off the list…` | The dialog names every file. |
+
+## The identity of a request
+
+| Test | Now |
+| --- | --- |
+| machine `chosen_name_outlives_a_restart_and_the_source` | Another name repeats the request: `hash_and_output_path_identify_a_request_…` |
+| The known issues `piping_a_search_…`, `selected_signed_directory_…`, `stable_link_waits_in_…`, `paused_request_loses_…`, `request_waits_for_a_lost_edition_…` | Ordinary tests, in `search.rs`, machine `collections.rs` and `links.rs` |
+| The known issue `request_without_a_rank_…` | Deleted. The importer gives such a request no link, so it keeps its edition. |
+| machine `request_that_a_hash_link_shares_…`, `running_request_keeps_its_stable_link_…`, `stable_link_takes_the_edition_that_a_hash_link_requests_…` | `links.rs`; the two links have separate requests. |
+| `deleted_collection_does_not_return_through_an_earlier_request` | `paused_request_for_a_stable_link_goes_on_…`. A request that the user resumes fetches what it asked for. |
+| `request_for_a_replaced_edition_is_moved_after_a_restart`, `selection_from_a_shown_edition_…` | They send `stable_link` with the item, since `replace-edition` is gone. |
