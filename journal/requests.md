@@ -5,9 +5,9 @@
 Up to 0.2.1, `requests.vesna` held derived results: a request for each file of a collection, each with its own copy of the saved file's
 path, and five sets of fingerprints in place of the collection's list. The library held a second record of the same file, and
 `recovery.rs` reconciled the two after a crash. To keep signed names true, the node moved corrected, renamed and edited files, and it
-guessed from the paths of files where a directory had gone. The machine had 4,560 lines, and a request 23 fields. Ten known issues came
+guessed from the paths of files where a directory had gone. The machine had 4,560 lines, and a request 28 fields. Ten known issues came
 from this, among them a `--only DIRECTORY` that succeeded and fetched nothing, and an edition that moved the user's retagged episode out
-of a share. Every change rewrote the whole list, and each second of a transfer scanned it twice.
+of a share. Every change rewrote the whole list, and each second of a transfer scanned it.
 
 ## The design
 
