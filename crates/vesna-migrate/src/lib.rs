@@ -14,7 +14,7 @@ mod requests;
 
 use std::path::Path;
 
-use vesna_store::{Changeset, DataDirectory, Error, Table};
+use vesna_store::{Changeset, DataDirectory, Error, IDENTITY_FORMAT, Table};
 
 pub use self::downloads::read_backup_downloads;
 pub use self::inventory::SealedInventory;
@@ -48,6 +48,9 @@ pub fn import(directory: &DataDirectory) -> Result<(), Error> {
         housekeeping::import(directory, &mut changes)?;
         changes.put(IMPORTED, &(), &());
         directory.commit(changes)?;
+    }
+    if let Some(identity) = directory.load::<serde_json::Value>(IDENTITY_FORMAT)? {
+        directory.save(IDENTITY_FORMAT, &identity)?;
     }
     library::convert_index(directory);
     iter_old_names().try_for_each(|name| directory.erase_old_file(name))

@@ -142,7 +142,13 @@ fn convert_state(old: &OldRequest) -> Option<Pending> {
 fn list_members(old: &OldRequest, collection: &OldCollection, members: &[&OldRequest]) -> Listing {
     let to_file = |member: &&OldRequest| {
         let size = member.label.size.unwrap_or(0);
-        CollectionMember { path: member.label.to_path(), size, hash: member.hash }.to_listed_file()
+        CollectionMember {
+            path: member.label.to_path(),
+            size,
+            hash: member.hash,
+            tags: Default::default(),
+        }
+        .to_listed_file()
     };
     Listing {
         title: old.label.name.clone(),

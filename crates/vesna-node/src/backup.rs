@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use vesna_link::Identity;
 use vesna_proto::mirror::MirrorState;
 use vesna_store::{
-    DataDirectory, DepositBackup, DetachedDocument, DownloadInventory, IDENTITY, LibraryBackup,
-    PUBLISHERS, SealedSnapshot,
+    DataDirectory, DepositBackup, DetachedDocument, DownloadInventory, IDENTITY_FORMAT,
+    LibraryBackup, PUBLISHERS, SealedSnapshot,
 };
 use zeroize::Zeroizing;
 
@@ -67,7 +67,7 @@ pub fn export_backup(
     settings: Option<String>,
 ) -> Result<Vec<u8>, Error> {
     import_old_files(data_directory, passphrase)?;
-    let identity = DetachedDocument::load(data_directory, IDENTITY, passphrase)?
+    let identity = DetachedDocument::load(data_directory, IDENTITY_FORMAT, passphrase)?
         .ok_or_else(|| vesna_store::Error::NotInitialized { path: data_directory.to_owned() })?;
     let friends =
         DetachedDocument::load(data_directory, format::FORMAT, passphrase)?.unwrap_or_default();
@@ -202,7 +202,7 @@ impl OpenedBackup {
             )?;
         }
         library.restore(directory)?;
-        directory.save(IDENTITY, &identity)?;
+        directory.save(IDENTITY_FORMAT, &identity)?;
         Ok(friends.records.len())
     }
 }

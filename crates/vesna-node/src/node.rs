@@ -23,7 +23,7 @@ pub fn init(data_directory: &Path, passphrase: Option<&str>) -> Result<(), Error
 /// Saves a new identity in the newly created `directory`, which commits its creation.
 pub fn create_identity(directory: &DataDirectory) -> Result<(), Error> {
     let identity = Identity::generate(&mut create_rng()?);
-    Ok(directory.save(vesna_store::IDENTITY, &identity)?)
+    Ok(directory.save(vesna_store::IDENTITY_FORMAT, &identity)?)
 }
 
 /// Encrypts the data directory of a stopped node.

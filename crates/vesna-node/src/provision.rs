@@ -96,7 +96,7 @@ pub fn provision_node(data_directory: &Path, spec: &NodeSpec) -> Result<(), Erro
     let directory = DataDirectory::create(data_directory, None)?;
     directory.save_unsynced(format::FORMAT, &friends)?;
     vesna_store::provision_shares(&directory, shares)?;
-    Ok(directory.save_unsynced(vesna_store::IDENTITY, &identity)?)
+    Ok(directory.save_unsynced(vesna_store::IDENTITY_FORMAT, &identity)?)
 }
 
 /// Deletes all of a stopped node's state but its identity, its friends and its list of shares.

@@ -30,7 +30,8 @@ use std::num::NonZeroU32;
 
 pub use self::date::YEARS;
 pub(crate) use self::excerpt::prepend_matched_words;
-pub(crate) use self::fields::{cut_text, is_cut, list_fields};
+pub use self::fields::cut_text;
+pub(crate) use self::fields::{is_cut, list_fields};
 use self::file_text::FileText;
 pub use self::query::{Mismatch, Query, Rank};
 pub use self::title::{Ordinal, Title};

@@ -15,7 +15,9 @@
 //! | with a key, the signature of all that comes before | 64 |
 //!
 //! A signed collection is an [`Edition`], which is format 2. Its body has the same files, each
-//! followed by its generation in 4 bytes, and then the signature of all that comes before.
+//! followed by its generation in 4 bytes, and then the signature of all that comes before. If any
+//! file has tags, it is format 3: each generation is followed by the duration in 4 bytes, and by the
+//! title, the artist, the album and the date, each after its length in 2 bytes.
 //!
 //! Integers are big-endian, texts are UTF-8, and `/` separates the names in a path.
 
@@ -30,8 +32,9 @@ use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
+use vesna_proto::terms::cut_text;
 use vesna_proto::wire::{DecodeError, Reader};
-use vesna_proto::{ContentHash, MAX_FILE_SIZE};
+use vesna_proto::{ContentHash, MAX_FILE_SIZE, Tags};
 
 pub use self::announcement::describe_unsigned;
 pub use self::announcement::{Announcement, CollectionClaim};
@@ -64,6 +67,9 @@ const MAX_PATH_LEN: usize = 2048;
 const MAX_PATH_DEPTH: usize = 16;
 const VERSION: u8 = 1;
 
+/// In bytes, as in a catalog.
+const MAX_TAG_LEN: usize = 255;
+
 /// The content of a valid collection.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Collection {
@@ -88,6 +94,9 @@ pub struct CollectionMember {
     pub size: u64,
     /// The hash of the content.
     pub hash: ContentHash,
+    /// What a catalog lists with the file. Only a signed collection stores them. Untrusted text.
+    #[serde(skip)]
+    pub tags: Tags,
 }
 
 /// Why a collection is refused.
@@ -153,8 +162,11 @@ impl Collection {
         let (mut members, mut generations) = (Vec::new(), Vec::new());
         for _ in 0..member_count {
             let (hash, size) = (ContentHash(reader.read_array()?), reader.read_u64()?);
-            members.push(CollectionMember { path: read_text(&mut reader)?, size, hash });
+            let path = read_text(&mut reader)?;
             generations.push(if version == VERSION { 0 } else { reader.read_u32()? });
+            let has_tags = version == edition::TAGGED_VERSION;
+            let tags = if has_tags { read_tags(&mut reader)? } else { Tags::default() };
+            members.push(CollectionMember { path, size, hash, tags });
         }
         let signature = publisher_key.map(|_| reader.read_array()).transpose()?;
         reader.finish()?;
@@ -194,6 +206,23 @@ impl Collection {
 }
 
 impl CollectionMember {
+    /// Returns the member at `path` for `file`, with its tags cut to the stored length.
+    pub(crate) fn from_file(path: String, file: &vesna_proto::FileInfo) -> Self {
+        let mut tags = file.tags.clone();
+        for text in [&mut tags.title, &mut tags.artist, &mut tags.album, &mut tags.date] {
+            *text = cut_text(text, MAX_TAG_LEN).to_string();
+        }
+        Self { path, size: file.size, hash: file.hash, tags }
+    }
+
+    fn encode_tags(&self, output: &mut Vec<u8>) {
+        let Tags { title, artist, album, date, duration_s } = &self.tags;
+        output.extend(duration_s.to_be_bytes());
+        for text in [title, artist, album, date] {
+            write_text(&cut_text(text, MAX_TAG_LEN), output);
+        }
+    }
+
     fn encode(&self, output: &mut Vec<u8>) {
         output.extend(self.hash.0);
         output.extend(self.size.to_be_bytes());
@@ -204,10 +233,20 @@ impl CollectionMember {
 /// Reads the magic, and returns the supported version after it.
 fn read_version(reader: &mut Reader<'_>) -> Result<u8, CollectionError> {
     match (&reader.read_array()?, reader.read_u8()?) {
-        (COLLECTION_MAGIC, version @ VERSION..=edition::VERSION) => Ok(version),
+        (COLLECTION_MAGIC, version @ VERSION..=edition::TAGGED_VERSION) => Ok(version),
         (COLLECTION_MAGIC, version @ 1..) => Err(CollectionError::CollectionTooNew { version }),
         _ => Err(CollectionError::CollectionMalformed),
     }
+}
+
+fn read_tags(reader: &mut Reader<'_>) -> Result<Tags, CollectionError> {
+    Ok(Tags {
+        duration_s: reader.read_u32()?,
+        title: read_text(reader)?,
+        artist: read_text(reader)?,
+        album: read_text(reader)?,
+        date: read_text(reader)?,
+    })
 }
 
 fn read_text(reader: &mut Reader<'_>) -> Result<String, CollectionError> {
@@ -248,7 +287,7 @@ fn check_content(title: &str, members: &[CollectionMember]) -> Result<(), Collec
     let shorten_path = |path: &str| path[..path.floor_char_boundary(200)].to_owned();
     let mut paths = HashSet::new();
     let mut sizes = HashMap::from([(ContentHash::from_content(b""), 0)]);
-    for &CollectionMember { ref path, size, hash } in members {
+    for &CollectionMember { ref path, size, hash, .. } in members {
         if !is_safe_path(path) {
             return Err(CollectionError::CollectionUnsafePath { path: shorten_path(path) });
         }

@@ -54,6 +54,9 @@ use crate::{Error, platform};
 
 /// The name of the document with the node's identity.
 pub const IDENTITY: &str = "identity";
+/// Version 2 has the content of version 1. It keeps the releases that do not know the database from
+/// starting, since they would delete the partial downloads and the deposits that only it lists.
+pub const IDENTITY_FORMAT: DocumentFormat = DocumentFormat::new(IDENTITY, &[Some]);
 /// The name of the document with the friends and the open invites.
 pub const FRIENDS: &str = "friends";
 /// The name of the document with the shared paths.

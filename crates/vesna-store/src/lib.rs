@@ -42,11 +42,11 @@ pub use deposit::{
 };
 pub use directory::{
     DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DetachedFiles, DocumentFormat, FRIENDS,
-    IDENTITY, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS, SHARES, SealedFiles,
-    WipeMarkers, add_passphrase, change_passphrase, check_passphrase, create_recorded_file,
-    destroy_keys, discard_volatile_state, has_old_file, has_passphrase, has_unrecorded_downloads,
-    is_initialized, list_covered_directories, list_unreachable_paths, may_have_only_copies,
-    seal_archive, unseal_archive, wipe,
+    IDENTITY, IDENTITY_FORMAT, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS, SHARES,
+    SealedFiles, WipeMarkers, add_passphrase, change_passphrase, check_passphrase,
+    create_recorded_file, destroy_keys, discard_volatile_state, has_old_file, has_passphrase,
+    has_unrecorded_downloads, is_initialized, list_covered_directories, list_unreachable_paths,
+    may_have_only_copies, seal_archive, unseal_archive, wipe,
 };
 pub use download::{
     CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange,

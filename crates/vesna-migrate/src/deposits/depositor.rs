@@ -15,7 +15,7 @@ use vesna_proto::{ContentHash, FileInfo, LinkId};
 use vesna_store::deposit_tables::{
     DEPOSITOR, RECORDS, RETAINED_LISTS, RETRACTED_FILES, RetainedList,
 };
-use vesna_store::{Changeset, Collection, DataDirectory, DepositLocation, Error, IDENTITY};
+use vesna_store::{Changeset, Collection, DataDirectory, DepositLocation, Error, IDENTITY_FORMAT};
 
 use super::load_duplicated;
 
@@ -110,7 +110,7 @@ pub(super) fn import(directory: &DataDirectory, changes: &mut Changeset) -> Resu
     let mut ledger: Ledger = directory.load_replaceable("ledger")?.unwrap_or_default();
     let choice: Option<Choice> = load_duplicated(directory, ["custodian", "custodian-copy"])?;
     let Some(choice) = choice.or(ledger.choice.take()) else { return Ok(()) };
-    let identity: Identity = (directory.load(IDENTITY)?)
+    let identity: Identity = (directory.load(IDENTITY_FORMAT)?)
         .ok_or_else(|| Error::NotInitialized { path: directory.path().to_owned() })?;
 
     let mut deposits = Vec::new();

@@ -47,9 +47,10 @@ impl EventLoop {
         commands: Arc<EventQueue<Command>>,
     ) -> Result<Self, Error> {
         let mut rng = create_rng()?;
-        let identity: Identity = directory.load(vesna_store::IDENTITY)?.ok_or_else(|| {
-            vesna_store::Error::NotInitialized { path: directory.path().to_owned() }
-        })?;
+        let identity: Identity =
+            directory.load(vesna_store::IDENTITY_FORMAT)?.ok_or_else(|| {
+                vesna_store::Error::NotInitialized { path: directory.path().to_owned() }
+            })?;
         let friends = directory.load(Document::Friends.get_format())?.unwrap_or_default();
         let requests = directory.load_requests()?;
         // The rate is a hint, and lost route keys cost routes only, so neither stops the node.

@@ -232,7 +232,14 @@ impl Handle {
             }
             None => change.added.push(describe_unsigned(&collection, &content)),
         }
-        change.added.extend(describe_members(&collection));
+        let catalogs = self.get_catalogs()?;
+        change.added.extend(describe_members(&collection).map(|mut file| {
+            // An unsigned collection has no tags.
+            if let Some(own) = catalogs.find_own_description(&file.hash) {
+                file.tags = own.tags;
+            }
+            file
+        }));
         Ok(change)
     }
 
@@ -276,11 +283,11 @@ fn describe_statements(resolution: &Resolution) -> CatalogChange {
 
 /// Describes the files of `collection` as lying in a directory that is named after it.
 fn describe_members(collection: &Collection) -> impl Iterator<Item = FileInfo> {
-    collection.members.iter().map(|CollectionMember { path, size, hash }| {
+    collection.members.iter().map(|CollectionMember { path, size, hash, tags }| {
         let (directory, name) = match path.rsplit_once('/') {
             Some((directory, name)) => (format!("{}/{directory}", collection.title), name),
             None => (collection.title.clone(), path.as_str()),
         };
-        FileInfo { name: name.to_owned(), directory, ..FileInfo::new_unnamed(*hash, *size) }
+        FileInfo { hash: *hash, name: name.to_owned(), directory, size: *size, tags: tags.clone() }
     })
 }

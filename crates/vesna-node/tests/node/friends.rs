@@ -6,7 +6,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde_json::json;
 use vesna_node::{ConnectionProblem, ErrorKind, FriendName};
-use vesna_store::{DataDirectory, FRIENDS, IDENTITY};
+use vesna_store::{DataDirectory, FRIENDS, IDENTITY_FORMAT};
 
 use crate::harness::{TestNode, connect, start_pair, wait_until};
 
@@ -115,7 +115,7 @@ fn expired_invite_is_reported_and_can_be_replaced() {
     let (mut anna, boris) = (TestNode::start(), TestNode::start());
     anna.stop();
     let directory = DataDirectory::open(&anna.resolve_path("data"), None).unwrap();
-    let identity = directory.load(IDENTITY).unwrap().unwrap();
+    let identity = directory.load(IDENTITY_FORMAT).unwrap().unwrap();
     let mut rng = StdRng::seed_from_u64(1);
     let (link, invite) = vesna_link::Friend::create_invite(&identity, Vec::new(), 60, &mut rng);
     directory

@@ -18,7 +18,7 @@ pub(crate) fn list_fields(FileInfo { name, directory, tags, .. }: &FileInfo) -> 
 }
 
 /// Shortens `text` to `max_len` bytes, which must exceed the mark and an extension.
-pub(crate) fn cut_text(text: &str, max_len: usize) -> Cow<'_, str> {
+pub fn cut_text(text: &str, max_len: usize) -> Cow<'_, str> {
     if text.len() <= max_len {
         return text.into();
     }

@@ -2,7 +2,7 @@
 //!
 //! | Field | Bytes |
 //! | --- | --- |
-//! | [`COLLECTION_MAGIC`], then the version, 2 | 16 + 1 |
+//! | [`COLLECTION_MAGIC`], then the version: 2, or 3 for files with tags | 16 + 1 |
 //! | the kind: 0 files, 1 catalog, 2 redirect and its target key, 3 revocation | 1, or 1 + 32 |
 //! | the serial | 8 |
 //! | the publisher's key | 32 |
@@ -16,8 +16,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use vesna_proto::ContentHash;
 use vesna_proto::wire::{DecodeError, Reader};
+use vesna_proto::{ContentHash, Tags};
 
 use super::{
     Announcement, COLLECTION_MAGIC, Collection, CollectionError, CollectionMember, PublisherKey,
@@ -25,6 +25,7 @@ use super::{
 };
 
 pub(super) const VERSION: u8 = 2;
+pub(super) const TAGGED_VERSION: u8 = 3;
 
 /// The title of every statement.
 const STATEMENT_TITLE: &str = "key";
@@ -106,11 +107,15 @@ impl Edition {
         }
         let totals = EditionTotals::from_members(members);
         let header = Header::new(key, EditionKind::Files, serial, title, totals);
-        let mut content = header.encode();
+        let has_tags = members.iter().any(|member| member.tags != Tags::default());
+        let mut content = header.encode_version(if has_tags { TAGGED_VERSION } else { VERSION });
         for member in members {
             member.encode(&mut content);
             let generation = by_hash.get(&member.hash).or(by_path.get(&member.path));
             content.extend(generation.unwrap_or(&next_generation).to_be_bytes());
+            if has_tags {
+                member.encode_tags(&mut content);
+            }
         }
         // A collection that is fetched by its hash comes without its announcement.
         content.extend(key.sign(&content));
@@ -237,7 +242,11 @@ impl Header {
 
     /// Returns the bytes before the body, from the magic on.
     pub(super) fn encode(&self) -> Vec<u8> {
-        let mut output = [&COLLECTION_MAGIC[..], &[VERSION]].concat();
+        self.encode_version(VERSION)
+    }
+
+    fn encode_version(&self, version: u8) -> Vec<u8> {
+        let mut output = [&COLLECTION_MAGIC[..], &[version]].concat();
         self.kind.encode(&mut output);
         output.extend(self.serial.to_be_bytes());
         output.extend(self.key.0);

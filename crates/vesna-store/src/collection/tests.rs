@@ -6,7 +6,12 @@ use super::CollectionError::*;
 use super::*;
 
 fn build_member(path: &str, size: u64) -> CollectionMember {
-    CollectionMember { path: path.into(), size, hash: ContentHash::from_content(path.as_bytes()) }
+    CollectionMember {
+        path: path.into(),
+        size,
+        hash: ContentHash::from_content(path.as_bytes()),
+        tags: Default::default(),
+    }
 }
 
 /// Encodes `members` without any check, as a hostile publisher would.
@@ -117,7 +122,7 @@ fn limits_are_checked_before_the_members_are_read() {
         assert_eq!(Collection::parse(&header), Err(expected));
     }
     assert!(matches!(Collection::parse(&vec![0; 9 << 20]), Err(CollectionTooLarge { .. })));
-    assert_eq!(Collection::parse(b"vesna-collection\x03"), Err(CollectionTooNew { version: 3 }));
+    assert_eq!(Collection::parse(b"vesna-collection\x04"), Err(CollectionTooNew { version: 4 }));
 }
 
 #[test]

@@ -20,7 +20,8 @@ pub(crate) struct Format {
 impl Format {
     /// Reads the header of any document. Its `DocumentFormat` has the version that is written.
     pub(crate) const ANY_DOCUMENT: Self = Self::new(b'D', u8::MAX);
-    pub(crate) const ARCHIVE: Self = Self::new(b'A', 1);
+    /// Version 2 has tables that earlier releases would skip, with the user's withdrawals.
+    pub(crate) const ARCHIVE: Self = Self::new(b'A', 2);
     pub(crate) const COPY: Self = Self::new(b'M', 2);
     pub(crate) const INDEX: Self = Self::new(b'I', 3);
     pub(crate) const KEYS: Self = Self::new(b'K', 1);

@@ -151,7 +151,12 @@ fn copies_outlast_a_lost_key_and_return_with_it() {
 fn catalog_lists_the_two_newest_editions_of_a_link_and_keeps_no_replaced_shard() {
     let mut fixture = Fixture::new();
     fixture.store.catalogs().create_catalog("Archive", 1 << 40).unwrap();
-    let members = [CollectionMember { path: "1.mp3".into(), size: 1, hash: ContentHash([1; 32]) }];
+    let members = [CollectionMember {
+        path: "1.mp3".into(),
+        size: 1,
+        hash: ContentHash([1; 32]),
+        tags: Default::default(),
+    }];
     let editions = [2, 3, 4, 1].map(|serial| {
         let edition =
             Edition::sign_files(&SigningKey::from_seed(&[2; 32]), serial, "News", &members, None);

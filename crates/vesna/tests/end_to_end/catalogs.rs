@@ -223,3 +223,20 @@ fn redirect_to_a_restored_edition_undoes_the_removals_of_a_seized_key() {
     // The mirror now offers the redirect too.
     wait_for_mirror(mirror, "copy_count", 2);
 }
+
+#[test]
+fn copies_of_a_listed_collection_keep_their_tags() {
+    let [mut publisher, maintainer, mirror] = start_line();
+    let frame = [&b"\xff\xfb\x90\x00"[..], &[0; 413]].concat();
+    let tag = b"ID3\x03\0\0\0\0\0\x12TIT2\0\0\0\x08\0\0\0Brodsky";
+    publisher.write_file("radio/Эфир/1.mp3", &[&tag[..], &frame.repeat(200)].concat());
+    publisher.expect_success(&["share", "add", "radio"]);
+    let edition = publisher.query_json(&["collection", "create", "radio/Эфир", "--sign"]).remove(0);
+    let link = create_catalog(&maintainer);
+    maintainer.expect_success(&["catalog", "add", &get_text(&edition, "stable_link")]);
+    start_mirror(&mirror, &link);
+    wait_for_mirror(&mirror, "copy_count", 2);
+    remove_node(&mut publisher, &maintainer);
+    let results = maintainer.query_json(&["search", "Brodsky"]);
+    assert_eq!((&results[0]["title"], &results[0]["duration_s"]), (&json!("Brodsky"), &json!(5)));
+}

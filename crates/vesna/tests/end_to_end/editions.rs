@@ -264,8 +264,12 @@ fn member_without_the_key_changes_nothing() {
     let replayed: FileInfo = serde_json::from_value(offers[0]["file"].clone()).unwrap();
     let statement: FileInfo = serde_json::from_slice(&publisher.read_file("revocation")).unwrap();
     let key = SigningKey::from_seed(&[9; 32]);
-    let members =
-        [CollectionMember { path: "forged.mp3".into(), size: 1, hash: ContentHash([1; 32]) }];
+    let members = [CollectionMember {
+        path: "forged.mp3".into(),
+        size: 1,
+        hash: ContentHash([1; 32]),
+        tags: Default::default(),
+    }];
     for (original, Edition { announcement, content }) in [
         (&replayed, Edition::sign_files(&key, u64::MAX, "Эфир", &members, None).unwrap()),
         (&statement, Edition::sign_redirect(&key, u64::MAX, key.public_key())),

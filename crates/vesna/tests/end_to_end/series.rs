@@ -12,7 +12,12 @@ use crate::harness::{TestNode, generate_content, start_line, wait_until};
 
 fn create_member(path: &str, content: &[u8]) -> CollectionMember {
     let hash = ContentHash(blake3::hash(content).into());
-    CollectionMember { path: path.into(), size: content.len() as u64, hash }
+    CollectionMember {
+        path: path.into(),
+        size: content.len() as u64,
+        hash,
+        tags: Default::default(),
+    }
 }
 
 /// Shares the episodes `numbers`, each of which has its path as its content.

@@ -163,7 +163,7 @@ impl Library {
         let mut members = Vec::new();
         for LocalFile { file, path: full_path, .. } in self.list_offered_files(root) {
             let Some(path) = name_member(root, &full_path) else { continue };
-            let member = CollectionMember { path, size: file.size, hash: file.hash };
+            let member = CollectionMember::from_file(path, &file);
             if self.check_member(root, &member) == MemberState::Hidden {
                 return Err(Error::CollectionNeedsDirectoryNames { path: root.to_owned() });
             }
