@@ -17,6 +17,7 @@ The files are in `crates/vesna/tests/end_to_end`. `deposit_faults.rs`, `deposit_
 | `deposit_origins::restore_publisher` | It moved the share before the backup. | The share stays at its path, which the manifest has. A share at a new path is a new share: `removal_after_a_restore_reaches_only_the_files_from_its_path`, which also replaces `removal_of_one_recovered_file_keeps_the_archive_served`. |
 | `deposit_origins::catalog_that_names_a_file_withdrawn_before_its_release_is_withheld` | Its last step withdrew a released file, which held nothing back. | A list is not released while an own file in it is hidden, so that step is gone. `deposit_reports` checks the advice for that case. |
 | `deposit_origins`: the three tests of a withheld catalog | A catalog waited until its deleted file was withdrawn, and a withheld edition gave way to the next. | It is withheld as soon as the file is missing, and each withheld edition is counted until `catalog remove`. |
+| `mirror_faults::restored_maintainer_continues_from_the_edition_that_waits_at_its_custodian` | A shard counted as a missing file. | Only its catalog does, since the shard is deleted with that. |
 | `backup::backup_has_the_custodian_that_a_start_would_restore` | It deleted the duplicates of `custodian.vesna`. | Those files are gone. `backup_of_a_stopped_publisher_has_its_custodian` keeps the rest. |
 
 ## Known issues that became ordinary tests

@@ -458,7 +458,7 @@ fn restored_maintainer_continues_from_the_edition_that_waits_at_its_custodian() 
     import_and_run(&mut restored);
     let early_output = restored.build_command(&["catalog", "restore", &link]).output().unwrap();
     restored.expect_success(&["friend", "restore", "next"]);
-    wait_for_deposit(&restored, "complete", [0, 3, 1, 4]);
+    wait_for_deposit(&restored, "complete", [0, 3, 1, 3]);
     assert_eq!(restored.query_json(&["catalog", "restore", &link])[0]["file_count"], 1);
     assert!(String::from_utf8_lossy(&early_output.stderr).contains("custodian is online"));
 }
