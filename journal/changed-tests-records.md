@@ -36,3 +36,7 @@ The rule is in [download-record.md](download-record.md). `deletion_model` checks
 | `saving::crash_after_the_rename_of_a_file_without_a_name_loses_nothing` | Makes the record pending, and expects no offer | It renamed a file without its record, which no crash can do. `downloads::crash_after_the_final_rename_leaves_a_completed_download` checks the offer. |
 | Unit tests of `library/{downloads,saved_version,migration}.rs`, `restrictions/tombstones.rs` and `download/relocation.rs` | Deleted with their code | Time windows. `downloads_inside_the_data_directory_move_with_it` covers the last. |
 | `tests/disk`: `newer_original_that_has_replaced_a_download_on_exfat_is_kept` | The original is older | As for the end-to-end test of a newer original |
+
+## Scripts that showed the bugs of fb2d487
+
+`kill-before-rename-loses-download` watches the size of `restrictions.vesna` to time its kills. It passes when it watches the modification time of `state.vesna` instead.

@@ -5,7 +5,7 @@
 Up to 0.2.1, the node had to decide whether a file was its own download or the user's original, and where it had gone. It did that by inference.
 A download had two records, one in `requests.vesna` and one in `restrictions.vesna`, and `recovery.rs` reconciled them after a crash. A record had one
 of eight origins, which were resolved by inode numbers and by windows such as "20 s, plus 1 s for each 4 MB". Editions moved files, and collections followed
-renamed directories. The store had 1,950 lines for this, without the tombstones and the state machine's half.
+renamed directories. The store had 2,400 lines for this, with their unit tests, besides the state machine's half.
 
 It still failed. Of the known issues at 4fc8f42, four were wrong answers in this area, and two deleted a user's own file. Each fix had added a case.
 
@@ -59,8 +59,17 @@ deletes a file that is in a share and not at its recorded path, where Delete loo
 **Imported records are unproven,** unless 0.2.1 verified the file when it created it. The two losses came from guessing about the others. The record of an old release has no
 hash, only a fingerprint. The importer takes the hash from the list or the index, and otherwise writes a tombstone, which the first check turns into a record.
 
+## Results
+
+The records take 2,000 lines of the store, so it has barely shrunk. What went is the inference: there are four origins and no time window, and the library knows none of them.
+
+`deletion_model` passed 60 seeds of 60 steps. It fails if the comparison of ages is removed, or if a missing download gets no tombstone. It found one fault of the new code:
+after a completion, a check could erase the record before the request's row was stored, so a kill made the node fetch a file again that the user had removed. A check now
+ends only when the requests are stored. A kill within that second can still repeat the download of a file that is gone, and the model allows that after a lost disk.
+
 ## Wrong guesses
 
 - I planned to serve downloads and store their trees outside the library. That would have repeated its reader, its cache and its handling of a passphrase. The library holds
   them in memory instead.
+- I first drew the offer of `share_downloads` after the rename. A kill in between lost it, so it is now stored with the pending record.
 - I planned to store the request with each record. A request finds its files by path and hash, and a record without a request is simply a cleared entry.
