@@ -3,10 +3,9 @@
 //! The library stores nothing about them but their hashes and trees in its cache. Their owner
 //! tells it at each start which they are.
 
-use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
-use std::sync::{Arc, Weak};
+use std::sync::Weak;
 
 use vesna_proto::ContentHash;
 
@@ -130,15 +129,5 @@ impl Library {
     /// Returns whether an offer by hash that ends at `until_unix_s` holds now.
     pub(crate) fn is_offer_running(&self, until_unix_s: u64) -> bool {
         self.resolve_offer(Offer::ByHash { until_unix_s }) != Offer::None
-    }
-
-    pub(super) fn end_held_offer(&self, path: &Arc<OsStr>) {
-        let is_held =
-            self.table.read().find_by_path(path).is_some_and(|slot| slot.facts.held.is_some());
-        if is_held {
-            self.table.write().update_slot(path, |facts| {
-                facts.held.iter_mut().for_each(|held| held.offered_until_unix_s = None);
-            });
-        }
     }
 }

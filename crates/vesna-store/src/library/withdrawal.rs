@@ -75,11 +75,50 @@ fn list_possible_namesakes(displayed: &Path) -> Vec<PathBuf> {
 pub(super) struct WithdrawnFiles {
     offered_count: u64,
     hashes: BTreeSet<ContentHash>,
+    /// Those of `hashes` whose files are unchanged.
+    intact_hashes: HashSet<ContentHash>,
     /// The states of the files whose hashes were known.
     pub(super) read_states: HashSet<FileState>,
 }
 
+/// What was known about a path before [`Library::suspend_files`].
+struct SuspendedFile {
+    path: Arc<OsStr>,
+    entry: Option<Entry>,
+    content: Option<(ContentHash, Stamp)>,
+    was_offered: bool,
+    may_be_flagged: bool,
+}
+
 impl Library {
+    /// Takes the files at and below `root` offline, since preparing the withdrawal of a million
+    /// takes a minute. If its transaction fails, the next scan offers them by name again.
+    fn suspend_files(&self, root: &Path) -> Vec<SuspendedFile> {
+        let files = self.iter_slots(Some(root), |slot| {
+            let scanned = slot.facts.scanned.as_ref();
+            let is_clean = scanned
+                .zip(slot.facts.entry)
+                .is_some_and(|(file, entry)| file.describes(&entry) && !file.needs_review);
+            Some(SuspendedFile {
+                path: slot.path.clone(),
+                entry: slot.facts.entry,
+                content: scanned.map(|file| (file.hash(), file.stamp)),
+                was_offered: self.resolve_offer(slot.status.offer) != Offer::None,
+                may_be_flagged: !is_clean,
+            })
+        });
+        let files: Vec<SuspendedFile> = files.collect();
+        self.update_table(&files, |table, file| {
+            table.update_slot(&file.path, |facts| match &mut facts.held {
+                Some(held) => held.offered_until_unix_s = None,
+                None if file.was_offered => facts.observation = Observation::Outdated,
+                None => {}
+            });
+        });
+        self.announce_changes();
+        files
+    }
+
     /// Stops offering everything at and below `path` at once, even if the disk is full. The files
     /// stay on disk.
     pub fn remove_share(&self, path: &Path) -> Result<ShareRemoval, Error> {
@@ -164,17 +203,7 @@ impl Library {
     fn remove_paths(&self, targets: Vec<PathBuf>) -> ShareRemoval {
         let mut transaction = self.begin_transaction();
         let mut files = transaction.withdraw_paths(&targets);
-        let is_elsewhere =
-            |copy: &LocalFile| !targets.iter().any(|target| copy.path.starts_with(target));
-        let list_offered_copies = |hashes: &BTreeSet<ContentHash>| -> Vec<LocalFile> {
-            let copies = hashes.iter().flat_map(|hash| self.list_copies(hash));
-            copies
-                .filter(|copy| {
-                    copy.offer != Offer::None && is_elsewhere(copy) && copy.path.exists()
-                })
-                .collect()
-        };
-        let mut old_copy_count = list_offered_copies(&files.hashes).len();
+        let mut old_copy_count = self.list_offered_copies(&files.hashes, &targets).len();
         let mut is_saved = transaction.commit_withdrawal();
         self.close_files();
         self.maintain_collections();
@@ -197,7 +226,7 @@ impl Library {
         self.request_purge();
         self.maintain_collections();
 
-        let mut copies = list_offered_copies(&files.hashes);
+        let mut copies = self.list_offered_copies(&files.hashes, &targets);
         copies.sort_unstable_by(|left, right| left.path.cmp(&right.path));
         ShareRemoval {
             file_count: files.offered_count,
@@ -209,6 +238,29 @@ impl Library {
             unread_count: result.unread_count,
             is_saved,
         }
+    }
+
+    /// Returns the offered files that have one of `hashes`, other than those at and below `roots`.
+    fn list_offered_copies(
+        &self,
+        hashes: &BTreeSet<ContentHash>,
+        roots: &[PathBuf],
+    ) -> Vec<LocalFile> {
+        let mut copies = Vec::new();
+        for hash in hashes {
+            for slot in self.table.read().find_by_hash(hash) {
+                let offer = self.resolve_offer(slot.status.offer);
+                if let Some(file) = slot.facts.scanned.as_ref().filter(|file| file.hash() == *hash)
+                    && offer != Offer::None
+                    && !roots.iter().any(|root| slot.path().starts_with(root))
+                {
+                    copies.push(LocalFile::new(file, offer));
+                }
+            }
+        }
+        // A file that has just been renamed is no copy.
+        copies.retain(|copy| copy.path.exists());
+        copies
     }
 
     /// A mistyped name inside a share must not look like a success.
@@ -323,57 +375,63 @@ impl Transaction<'_> {
     ///
     /// The path of an outermost shared directory only ends its share: see [`Self::remove_entries`].
     pub(super) fn withdraw_paths(&mut self, paths: &[PathBuf]) -> WithdrawnFiles {
-        let (library, mut files) = (self.library, WithdrawnFiles::default());
-        let mut intact_hashes = HashSet::new();
+        let mut files = WithdrawnFiles::default();
         for root in paths {
             let is_shared_file = self.rules.get_share(root).is_some_and(|share| share.is_file);
             self.rules.remove_shares(|share| share.path.starts_with(root));
-            let is_withdrawal =
-                is_shared_file || self.rules.iter_enclosing_shares(root).next().is_some();
-            let fingerprint = self.rules.key.hash_path(root);
-            if is_withdrawal {
+            let mut withdrawn_path = None;
+            if is_shared_file || self.rules.iter_enclosing_shares(root).next().is_some() {
                 self.rules.set_withdrawn(root, true);
+                withdrawn_path = Some(self.rules.key.hash_path(root));
             }
             let mut removed_entries = Vec::new();
-            let slots = library.iter_slots(Some(root), |slot| {
-                let content = slot.facts.scanned.as_ref().map(|file| (file.hash(), file.stamp));
-                Some((slot.path.clone(), slot.facts.entry, content, slot.status.offer))
-            });
-            for (path, entry, content, offer) in slots {
-                files.offered_count += u64::from(library.resolve_offer(offer) != Offer::None);
-                if let Some((hash, stamp)) = content
-                    && Stamp::read(Path::new(&path)).is_some_and(|now| now.state() == stamp.state())
-                {
-                    files.read_states.insert(stamp.state());
-                    intact_hashes.insert(hash);
-                }
-                let content =
-                    content.map(|(hash, stamp)| (hash, stamp.size)).filter(|&(_, size)| size > 0);
-                for (hash, size) in
-                    entry.map(|entry| (entry.hash, entry.size)).into_iter().chain(content)
-                {
-                    files.hashes.insert(hash);
-                    if is_withdrawal {
-                        self.exclude_content(hash, Some(size), Some(fingerprint));
-                    }
-                }
-                if matches!(offer, Offer::ByHash { .. }) || entry.is_some() {
-                    library.end_held_offer(&path);
-                }
-                if let Some(entry) = entry {
-                    let accepted_content = Some(self.rules.key.hash_content(&entry.hash));
-                    let key = self.rules.key.hash_path(Path::new(&path));
-                    self.known_paths.push((key, Some(KnownPath { accepted_content })));
-                    removed_entries.push((path, entry));
-                }
+            for file in self.library.suspend_files(root) {
+                self.withdraw_file(&file, withdrawn_path, &mut files);
+                removed_entries.extend(file.entry.map(|entry| (file.path, entry)));
             }
             self.remove_entries(removed_entries);
             self.changed_roots.push(root.clone());
             self.effect.withdrawn_paths.push(root.clone());
         }
         let withdrawn = self.effect.withdrawn.iter().copied();
-        self.effect.intact = withdrawn.filter(|hash| intact_hashes.contains(hash)).collect();
+        self.effect.intact = withdrawn.filter(|hash| files.intact_hashes.contains(hash)).collect();
         files
+    }
+
+    fn withdraw_file(
+        &mut self,
+        file: &SuspendedFile,
+        withdrawn_path: Option<Fingerprint>,
+        files: &mut WithdrawnFiles,
+    ) {
+        let path = Path::new(&file.path);
+        files.offered_count += u64::from(file.was_offered);
+        let mut contents = Vec::from_iter(file.entry.map(|entry| (entry.hash, entry.size)));
+        if let Some((hash, stamp)) = file.content {
+            if Stamp::read(path).is_some_and(|now| now.state() == stamp.state()) {
+                files.read_states.insert(stamp.state());
+                files.intact_hashes.insert(hash);
+            }
+            if stamp.size > 0 && !contents.contains(&(hash, stamp.size)) {
+                contents.push((hash, stamp.size));
+            }
+        }
+        for (hash, size) in contents {
+            files.hashes.insert(hash);
+            if withdrawn_path.is_some() {
+                self.exclude_content(hash, Some(size), withdrawn_path);
+            }
+        }
+        // A command on the directory accepts any other file again without this record.
+        if let Some(entry) = file.entry
+            && (file.may_be_flagged
+                || !names::is_recording(path)
+                || self.library.is_download(path, Some(&entry.hash)))
+        {
+            let accepted_content = Some(self.rules.key.hash_content(&entry.hash));
+            self.known_paths
+                .push((self.rules.key.hash_path(path), Some(KnownPath { accepted_content })));
+        }
     }
 
     /// Removes `entries`. Each content that no other entry may offer is excluded until a command
