@@ -97,8 +97,7 @@ fn known_issue_pausing_a_long_list_exceeds_the_memory_bound() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a large withdrawal takes")]
-fn known_issue_large_withdrawal_exceeds_the_memory_bound() {
+fn large_withdrawal_stays_within_the_memory_bound() {
     const FILE_COUNT: usize = 45_000;
     const MAX_BYTES: usize = MAX_ANONYMOUS_BYTES + 750 * FILE_COUNT;
     let node = TestNode::start();
@@ -106,7 +105,6 @@ fn known_issue_large_withdrawal_exceeds_the_memory_bound() {
         let directory = if index < 40_000 { "private" } else { "public" };
         let name = format!("{} {index}", "interview with somebody ".repeat(6));
         let path = format!("radio/{directory}/{}/{name}.mp3", index / 200);
-        // A file below 1 KiB has no sketch.
         node.write_file(&path, &index.to_be_bytes().repeat(128));
     }
     node.expect_success(&["share", "add", "radio"]);
@@ -115,5 +113,5 @@ fn known_issue_large_withdrawal_exceeds_the_memory_bound() {
     node.expect_success(&["share", "remove", "radio/private"]);
     node.expect_success(&["share", "add", "radio"]);
     let peak_bytes = read_peak_bytes(&node);
-    assert!(peak_bytes <= MAX_BYTES, "known issue: a large withdrawal takes {peak_bytes} bytes");
+    assert!(peak_bytes <= MAX_BYTES, "a large withdrawal takes {peak_bytes} bytes");
 }
