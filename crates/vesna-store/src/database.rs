@@ -16,6 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::changeset::{Changeset, Table};
+use self::file::SealedTable;
 pub(crate) use self::file::{DatabaseFile, JOURNAL_FILE, STATE};
 use self::row::Row;
 pub use self::snapshot::{SealedSnapshot, Snapshot};
@@ -29,11 +30,28 @@ impl DataDirectory {
             return Ok(());
         }
         let transaction = changes.seal(self.cipher(), &self.get_file_path(STATE))?;
+        self.write_batches(|| std::iter::once(Ok(&transaction[..])))
+    }
+
+    /// Like [`Self::commit`], for a transaction that is too large to encode at once. It is the
+    /// concatenation of the batches of `build_batches`, which must not use the database.
+    pub(crate) fn commit_batches<I: Iterator<Item = Changeset>>(
+        &self,
+        build_batches: impl Fn() -> I,
+    ) -> Result<(), Error> {
+        let path = self.get_file_path(STATE);
+        self.write_batches(|| build_batches().map(|batch| batch.seal(self.cipher(), &path)))
+    }
+
+    fn write_batches<T: AsRef<[SealedTable]>, I: Iterator<Item = Result<T, Error>>>(
+        &self,
+        build_batches: impl Fn() -> I,
+    ) -> Result<(), Error> {
         let mut database = self.lock_database();
         if self.has_wipe_mark() {
             return Ok(());
         }
-        reserve::write_with_reserve(self.path(), || database.write_transaction(&transaction))
+        reserve::write_with_reserve(self.path(), || database.write_transaction(build_batches()))
     }
 
     /// Returns the value of `key` in `table`.

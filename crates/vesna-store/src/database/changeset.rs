@@ -73,6 +73,19 @@ impl Changeset {
         self.add_change(table.name, Row::encode(key, &()).map(Change::Delete));
     }
 
+    /// Puts the row of `key` if there is a `value`, and deletes it otherwise.
+    pub(crate) fn set<K: Serialize, V: Serialize>(
+        &mut self,
+        table: Table<K, V>,
+        key: &K,
+        value: Option<&V>,
+    ) {
+        match value {
+            Some(value) => self.put(table, key, value),
+            None => self.delete(table, key),
+        }
+    }
+
     /// Deletes every row of `table`, including those that were put so far.
     pub fn clear<K, V>(&mut self, table: Table<K, V>) {
         let cleared = TableChanges { is_cleared: true, changes: Vec::new() };

@@ -73,7 +73,10 @@ impl DatabaseFile {
         self.connection = None;
     }
 
-    pub(super) fn write_transaction(&mut self, tables: &[SealedTable]) -> Result<(), Error> {
+    pub(super) fn write_transaction(
+        &mut self,
+        batches: impl Iterator<Item = Result<impl AsRef<[SealedTable]>, Error>>,
+    ) -> Result<(), Error> {
         let path = self.get_path();
         if !self.exists()? {
             platform::build_private_options().open(&path).add_context("create", &path)?;
@@ -85,15 +88,17 @@ impl DatabaseFile {
             }
             let mut put = connection.prepare("REPLACE INTO rows VALUES (?, ?, ?)")?;
             let mut delete = connection.prepare("DELETE FROM rows WHERE name = ? AND id = ?")?;
-            for SealedTable { name, is_cleared, rows } in tables {
-                if *is_cleared {
-                    connection.execute("DELETE FROM rows WHERE name = ?", [name])?;
-                }
-                for (id, sealed) in rows {
-                    match sealed {
-                        Some(sealed) => put.execute((name, id, sealed))?,
-                        None => delete.execute((name, id))?,
-                    };
+            for batch in batches {
+                for SealedTable { name, is_cleared, rows } in batch?.as_ref() {
+                    if *is_cleared {
+                        connection.execute("DELETE FROM rows WHERE name = ?", [name])?;
+                    }
+                    for (id, sealed) in rows {
+                        match sealed {
+                            Some(sealed) => put.execute((name, id, sealed))?,
+                            None => delete.execute((name, id))?,
+                        };
+                    }
                 }
             }
             Ok(())

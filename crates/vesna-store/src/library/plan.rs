@@ -1,6 +1,6 @@
 //! What a command would do, for its preview. It changes nothing.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
@@ -163,7 +163,7 @@ impl Library {
     fn list_contents<'a>(&self, roots: impl IntoIterator<Item = &'a PathBuf>) -> ContentsBySize {
         let mut contents = ContentsBySize::new();
         for root in roots {
-            for path in self.list_unread_files(root, &mut HashSet::new()) {
+            for path in self.list_unread_files(root, &mut BTreeSet::new()) {
                 if let Some(stamp) = Stamp::read(&path) {
                     contents.entry(stamp.size).or_default().push((path, None));
                 }

@@ -18,6 +18,11 @@ use super::rules::Rules;
 use super::state::{ENTRIES, EXCLUSIONS, Entry, EntryPath, Exclusion, KEY, KNOWN_PATHS, KnownPath};
 use crate::{Changeset, Error};
 
+/// The rows that are encoded at once. Each batch may write every page of the database, so a larger
+/// transaction has larger batches, and no more than [`MAX_BATCH_COUNT`].
+const MIN_ENCODED_ROW_COUNT: usize = 1024;
+const MAX_BATCH_COUNT: usize = 32;
+
 /// What a command does to the accepted contents.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CommandEffect {
@@ -124,50 +129,42 @@ impl Transaction<'_> {
 
     /// Stores the changes, and then applies them.
     pub(super) fn commit(mut self) -> Result<(), Error> {
-        let mut changes = self.journal.unsaved_changes.clone();
-        changes.append(self.build_changeset());
-        self.library.directory.commit(changes)?;
-        self.journal.unsaved_changes = Changeset::default();
+        self.store_changes(&self.encode_other_changes())?;
         self.apply_changes();
         Ok(())
     }
 
     /// Applies changes that only offer less, and returns whether they are stored.
     pub(super) fn commit_withdrawal(mut self) -> bool {
-        let changes = self.build_changeset();
-        self.journal.unsaved_changes.append(changes);
-        self.apply_changes();
-        let is_saved = self.library.directory.commit(self.journal.unsaved_changes.clone()).is_ok();
-        if is_saved {
-            self.journal.unsaved_changes = Changeset::default();
+        let other_changes = self.encode_other_changes();
+        let is_saved = self.store_changes(&other_changes).is_ok();
+        if !is_saved {
+            let batches: Vec<Changeset> =
+                self.encode_file_changes().chain([other_changes]).collect();
+            batches.into_iter().for_each(|batch| self.journal.unsaved_changes.append(batch));
         }
+        self.apply_changes();
         is_saved
     }
 
-    fn build_changeset(&self) -> Changeset {
+    fn store_changes(&mut self, other_changes: &Changeset) -> Result<(), Error> {
+        let unsaved_changes = &self.journal.unsaved_changes;
+        if !(unsaved_changes.is_empty() && other_changes.is_empty()) {
+            self.library.directory.commit_batches(|| {
+                let batches =
+                    std::iter::once(unsaved_changes.clone()).chain(self.encode_file_changes());
+                batches.chain([other_changes.clone()])
+            })?;
+        }
+        self.journal.unsaved_changes = Changeset::default();
+        Ok(())
+    }
+
+    /// Returns the rows of the rules and of the listeners. It is empty only if no row changes.
+    fn encode_other_changes(&self) -> Changeset {
         let mut changes = Changeset::default();
         self.rules.write_difference(&self.library.get_rules(), &mut changes);
-        for (path, entry) in &self.entries {
-            let key = EntryPath(PathBuf::from(&**path));
-            match entry {
-                Some(entry) => changes.put(ENTRIES, &key, entry),
-                None => changes.delete(ENTRIES, &key),
-            }
-        }
-        for (hash, exclusion) in &self.exclusions {
-            let key = self.rules.key.hash_content(hash);
-            match exclusion {
-                Some(exclusion) => changes.put(EXCLUSIONS, &key, exclusion),
-                None => changes.delete(EXCLUSIONS, &key),
-            }
-        }
-        for (key, known_path) in &self.known_paths {
-            match known_path {
-                Some(known_path) => changes.put(KNOWN_PATHS, key, known_path),
-                None => changes.delete(KNOWN_PATHS, key),
-            }
-        }
-        if !changes.is_empty() {
+        if !changes.is_empty() || self.count_file_changes() > 0 {
             changes.put(KEY, &(), &self.rules.key);
         }
         for listener in self.journal.list_listeners() {
@@ -176,15 +173,43 @@ impl Transaction<'_> {
         changes
     }
 
+    fn count_file_changes(&self) -> usize {
+        self.entries.len() + self.exclusions.len() + self.known_paths.len()
+    }
+
+    /// Returns the rows of the entries, the exclusions and the known paths, in batches.
+    fn encode_file_changes(&self) -> impl Iterator<Item = Changeset> {
+        let batch_len = MIN_ENCODED_ROW_COUNT.max(self.count_file_changes() / MAX_BATCH_COUNT);
+        let mut entries = self.entries.iter();
+        let mut exclusions = self.exclusions.iter();
+        let mut known_paths = self.known_paths.iter();
+        std::iter::from_fn(move || {
+            let mut changes = Changeset::default();
+            for (path, entry) in entries.by_ref().take(batch_len) {
+                changes.set(ENTRIES, &EntryPath(PathBuf::from(&**path)), entry.as_ref());
+            }
+            for (hash, exclusion) in exclusions.by_ref().take(batch_len) {
+                changes.set(EXCLUSIONS, &self.rules.key.hash_content(hash), exclusion.as_ref());
+            }
+            for (key, known_path) in known_paths.by_ref().take(batch_len) {
+                changes.set(KNOWN_PATHS, key, known_path.as_ref());
+            }
+            (!changes.is_empty()).then_some(changes)
+        })
+    }
+
     /// Exclusions begin before their entries go, and end after theirs have come, so that no reader
     /// finds a content that has neither.
     fn apply_changes(&mut self) {
         let library = self.library;
         let has_new_rules = !self.exclusions.is_empty() || self.rules != *library.get_rules();
-        let (added, removed): (Vec<_>, Vec<_>) = std::mem::take(&mut self.exclusions)
-            .into_iter()
-            .partition(|(_, exclusion)| exclusion.is_some());
-        library.update_table(added, |table, (hash, new)| table.set_exclusion(&hash, new));
+        let mut removed = Vec::new();
+        library.update_table(std::mem::take(&mut self.exclusions), |table, (hash, exclusion)| {
+            match exclusion {
+                Some(_) => table.set_exclusion(&hash, exclusion),
+                None => removed.push(hash),
+            }
+        });
         if self.rules != *library.get_rules() {
             library.table.write().set_rules(Arc::new(self.rules.clone()));
         }
@@ -194,7 +219,7 @@ impl Transaction<'_> {
             });
             library.append_cache_records();
         }
-        library.update_table(removed, |table, (hash, _)| table.set_exclusion(&hash, None));
+        library.update_table(removed, |table, hash| table.set_exclusion(&hash, None));
         library.update_table(std::mem::take(&mut self.known_paths), |table, (key, known_path)| {
             match known_path {
                 Some(known_path) => table.known_paths.insert(key, known_path),
@@ -207,6 +232,7 @@ impl Transaction<'_> {
         for root in &self.changed_roots {
             let paths = library.iter_slots(Some(root), |slot| Some(slot.path.clone()));
             library.update_table(paths, |table, path| table.update_slot(&path, |_| {}));
+            library.append_cache_records();
             library.schedule.report_change(root);
         }
         self.journal.list_listeners().iter().for_each(|listener| listener.apply(&self.effect));

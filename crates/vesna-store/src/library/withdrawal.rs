@@ -1,6 +1,6 @@
 //! The commands that offer less.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, MAX_FILE_SIZE};
 use walkdir::{DirEntry, WalkDir};
 
+use super::file_table::Slot;
 use super::fingerprint::Fingerprint;
 use super::paths::decode_path;
 use super::stamp::{FileState, Stamp};
@@ -76,9 +77,9 @@ pub(super) struct WithdrawnFiles {
     offered_count: u64,
     hashes: BTreeSet<ContentHash>,
     /// Those of `hashes` whose files are unchanged.
-    intact_hashes: HashSet<ContentHash>,
+    intact_hashes: BTreeSet<ContentHash>,
     /// The states of the files whose hashes were known.
-    pub(super) read_states: HashSet<FileState>,
+    pub(super) read_states: BTreeSet<FileState>,
 }
 
 /// What was known about a path before [`Library::suspend_files`].
@@ -290,7 +291,7 @@ impl Library {
     pub(super) fn list_unread_files<'a>(
         &self,
         root: &Path,
-        read_states: &'a mut HashSet<FileState>,
+        read_states: &'a mut BTreeSet<FileState>,
     ) -> impl Iterator<Item = PathBuf> + use<'a> {
         let all_files =
             self.get_rules().iter_shares().any(|share| share.all_files && !share.is_file);
@@ -437,19 +438,27 @@ impl Transaction<'_> {
     /// Removes `entries`. Each content that no other entry may offer is excluded until a command
     /// accepts it, so that neither `--auto` nor a custodian goes on offering it.
     pub(super) fn remove_entries(&mut self, entries: Vec<(Arc<OsStr>, Entry)>) {
-        let sizes: HashMap<ContentHash, u64> =
-            entries.iter().map(|(_, entry)| (entry.hash, entry.size)).collect();
-        let paths: HashSet<Arc<OsStr>> = entries.into_iter().map(|(path, _)| path).collect();
-        for (hash, size) in sizes {
-            let has_other_entry = self.library.table.read().find_entries(&hash).any(|slot| {
+        let first_index = self.entries.len();
+        self.entries.extend(entries.iter().map(|(path, _)| (path.clone(), None)));
+        self.entries[first_index..].sort_unstable_by(|left, right| left.0.cmp(&right.0));
+        let mut kept_hashes = HashSet::new();
+        for (_, Entry { hash, size, .. }) in entries {
+            if self.exclusions.contains_key(&hash) || kept_hashes.contains(&hash) {
+                continue;
+            }
+            let is_kept = |slot: &Slot| {
                 matches!(slot.status.entry_state, Some(EntryState::Offered | EntryState::Unknown))
-                    && !paths.contains(&slot.path)
-            });
-            if !has_other_entry {
+                    && self.entries[first_index..]
+                        .binary_search_by_key(&&slot.path, |removed| &removed.0)
+                        .is_err()
+            };
+            let has_other_entry = self.library.table.read().find_entries(&hash).any(is_kept);
+            if has_other_entry {
+                kept_hashes.insert(hash);
+            } else {
                 self.exclude_content(hash, Some(size), None);
             }
         }
-        self.entries.extend(paths.into_iter().map(|path| (path, None)));
     }
 
     /// Excludes `hash`, for the withdrawal with the fingerprint `withdrawn_path`.
@@ -461,6 +470,7 @@ impl Transaction<'_> {
     ) {
         let mut exclusion = self.find_exclusion(&hash).unwrap_or_default();
         exclusion.paths.extend(withdrawn_path.filter(|path| !exclusion.paths.contains(path)));
+        exclusion.paths.shrink_to_fit();
         exclusion.size = size.map(|size| self.rules.key.hash_size(size)).or(exclusion.size);
         exclusion.serial = self.serial();
         if self.exclusions.insert(hash, Some(exclusion)).is_none() {

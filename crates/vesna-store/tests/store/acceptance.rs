@@ -431,3 +431,19 @@ fn listener_and_list_of_changes_name_exactly_the_affected_contents() {
     expected.sort();
     assert_eq!(fixture.library().list_changes(revision).1, Some(expected));
 }
+
+#[test]
+fn transaction_of_several_batches_is_stored_whole() {
+    let mut fixture = Fixture::new();
+    for index in 0..2500 {
+        fixture.write_recording(&format!("share/{}/{index}.ogg", index / 1200), 20);
+    }
+    let options = ShareOptions { accepts_flagged: true, ..ShareOptions::default() };
+    fixture.index_share_with("share", options);
+    fixture.remove_share("share/0");
+    let mut fixture = fixture.restart_and_scan(delete_cache);
+    assert_eq!(fixture.store.get_totals().file_count, 1300);
+    fixture.rename("share/0", "share/moved");
+    fixture.index_share("share");
+    assert_eq!(fixture.library().list_shares()[0].omitted[&WithdrawnCopy], 1200);
+}

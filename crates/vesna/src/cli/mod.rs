@@ -101,7 +101,9 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         Command::Backup(BackupCommand::Import(arguments)) => {
             backup::import_backup(&find_directory()?, arguments)
         }
-        Command::Share(command) => share::run_command(&connect()?.without_timeout(), command, format),
+        Command::Share(command) => {
+            share::run_command(&connect()?.without_timeout(), command, format)
+        }
         Command::Collection(command) => collection::run_command(&connect()?, command, format),
         Command::Follow(command) => follow::run_command(&connect_to_network()?, command, format),
         Command::Publisher(command) => {
