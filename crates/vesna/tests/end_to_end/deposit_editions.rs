@@ -104,6 +104,25 @@ fn removal_of_a_deleted_original_takes_its_name_out_of_the_released_edition() {
 }
 
 #[test]
+fn new_key_keeps_the_programme_online_before_and_after_its_release() {
+    let [publisher, custodian, listener] = &start_line();
+    let link = release_programme(publisher, custodian);
+    publisher.write_file("key-passphrase.txt", b"five random words for a key");
+    publisher.expect_success(&[
+        "publisher",
+        "export",
+        "root.key",
+        "--key-passphrase-file",
+        "key-passphrase.txt",
+    ]);
+    publisher.expect_success(&["publisher", "redirect"]);
+    wait_until_complete(publisher);
+    assert_eq!(list_episodes(listener, &link), [1, 2, 3]);
+    release_files(publisher);
+    assert_eq!(list_episodes(listener, &link), [1, 2, 3]);
+}
+
+#[test]
 fn release_right_after_a_change_of_the_catalog_releases_its_newest_edition() {
     let [publisher, custodian] = &start_line();
     let hashes = [1, 2].map(|number| publisher.share_file(&format!("{number}.mp3"), &[number]));
