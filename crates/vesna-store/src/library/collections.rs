@@ -158,6 +158,17 @@ impl Library {
         })
     }
 
+    /// Returns whether one of the user's lists names a path at or below `path`, which may have been
+    /// renamed since.
+    pub(super) fn is_listed_path(&self, path: &Path) -> bool {
+        self.get_offerings().iter().filter(|offering| offering.is_own()).any(|offering| {
+            let mut members = offering.iter_collections().flatten().flat_map(|list| &list.members);
+            offering
+                .path()
+                .is_some_and(|root| members.any(|member| root.join(&member.path).starts_with(path)))
+        })
+    }
+
     /// Returns whether a catalog or a statement is offered.
     pub(super) fn has_standalone_editions(&self) -> bool {
         self.get_offerings().iter().any(|offering| offering.path().is_none())

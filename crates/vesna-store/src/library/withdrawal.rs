@@ -221,6 +221,7 @@ impl Library {
         (is_in_share && (path.exists() || rules.is_withdrawn(path)))
             || rules.iter_shares().any(|share| share.path.starts_with(path))
             || tracked_files.next().is_some()
+            || self.is_listed_path(path)
     }
 
     /// Lists `path` among the omissions without waiting for a scan.

@@ -60,6 +60,18 @@ fn withdrawing_the_path_of_a_deleted_or_edited_file_takes_it_out_of_the_list() {
 }
 
 #[test]
+fn withdrawing_the_old_name_of_a_renamed_file_takes_that_out_of_the_list() {
+    let node = TestNode::start();
+    publish_episode(&node, "samizdat.mp3");
+    publish_episode(&node, "2.mp3");
+    rename_path(&node, "radio/Эфир/samizdat.mp3", "radio/Эфир/1.mp3");
+    node.expect_success(&["share", "accept"]);
+    node.expect_success(&["share", "remove", "radio/Эфир/samizdat.mp3"]);
+    assert!(!has_stored_name(&node, "samizdat"));
+    assert_eq!(node.query_json(&["share", "files"]).len(), 2);
+}
+
+#[test]
 fn collection_says_why_it_is_offline_and_continues_under_its_link() {
     for path in ["radio", "radio/Эфир"] {
         let node = TestNode::start();

@@ -381,11 +381,17 @@ fn withdrawn_file_stays_left_out_after_a_move() {
 
 #[test]
 fn nested_withdrawals_are_undone_by_naming_each() {
-    let node = start_with_withdrawal("radio/private");
-    node.expect_success(&["share", "remove", "radio"]);
-    assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"]);
-    node.expect_success(&["share", "add", "radio/private"]);
-    assert_eq!(list_public_names(&node), ["private/witness.mp3", "public/song.mp3"]);
+    for outer in ["radio", "radio/1991"] {
+        let (node, inner) = (TestNode::start(), "radio/1991/May");
+        node.share_file("1991/1.mp3", b"first");
+        node.share_file("1991/May/2.mp3", b"second");
+        for (command, path) in [("remove", inner), ("remove", outer), ("add", outer)] {
+            node.expect_success(&["share", command, path]);
+        }
+        assert_eq!(list_public_names(&node), ["1991/1.mp3"], "{outer}");
+        node.expect_success(&["share", "add", inner]);
+        assert_eq!(list_public_names(&node), ["1991/1.mp3", "1991/May/2.mp3"], "{outer}");
+    }
 }
 
 #[test]

@@ -83,7 +83,7 @@ impl Sequence {
             let content = self.create_content(false);
             self.write_file(Path::new(share).join(CONSTANT_NAME), content);
         }
-        (0..8).for_each(|_| self.create_file());
+        (0..12).for_each(|_| self.create_file());
         self.add_shares();
         for _ in 0..step_count {
             match self.random.random_range(0..20) {
@@ -103,6 +103,7 @@ impl Sequence {
             self.decisions.shares.insert(share.into(), false);
             self.decisions.add_directory(share.as_ref(), &self.files);
         }
+        self.create_collection();
     }
 
     fn expect_success(&mut self, arguments: &[&str]) {
@@ -191,7 +192,7 @@ impl Sequence {
     fn run_command(&mut self) {
         let share = *SHARES.choose(&mut self.random).unwrap();
         let (file, directory) = (self.choose_file(), self.choose_subdirectory());
-        match (self.random.random_range(0..10), file, directory) {
+        match (self.random.random_range(0..11), file, directory) {
             (0, Some(path), _) => {
                 self.expect_success(&["share", "add", convert_path(&path)]);
                 self.decisions.add_file(&path, &self.files);
@@ -216,6 +217,11 @@ impl Sequence {
                 self.decisions.add_directory(SHARES[1].as_ref(), &self.files);
             }
             (6 | 7, ..) => self.create_collection(),
+            (9, ..) if !self.decisions.listed.is_empty() => {
+                let path = self.decisions.listed.keys().choose(&mut self.random).unwrap().clone();
+                self.expect_success(&["share", "remove", convert_path(&path)]);
+                self.decisions.withdraw_path(&path, &self.files);
+            }
             (8, ..) => {
                 self.expect_success(&["share", "accept", share, "--flagged"]);
                 self.decisions.accept_directory(share.as_ref(), &self.files, true);

@@ -100,8 +100,9 @@ export const SHARES = {
     other: "{count} unchecked files are still shared. They stop when you apply the changes.",
   },
   "preview.flagged": {
-    one: "{count} file holds more than a name and tags. Check that it does not point to you.",
-    other: "{count} files hold more than a name and tags. Check that they do not point to you.",
+    one: "{count} selected file holds more than a name and tags. Check that it does not point to you.",
+    other:
+      "{count} selected files hold more than a name and tags. Check that they do not point to you.",
   },
 
   "disclosure.location": "Location",

@@ -137,15 +137,12 @@ class Preview {
       "stack preview",
       createBox("", this.#title, this.#summary),
       this.#warning,
-      createServingNotice(dialog.signal),
       this.#choices,
-      createBox(
-        "stack preview preview-footer",
-        createElement("p", { className: "muted" }, translate("shares.warning")),
-        this.#progress,
-        this.#alert,
-        createBox("cluster actions", this.#backButton, this.#submit),
-      ),
+      createElement("p", { className: "muted" }, translate("shares.warning")),
+      createServingNotice(dialog.signal),
+      this.#progress,
+      this.#alert,
+      createBox("cluster actions", this.#backButton, this.#submit),
     );
   }
 
