@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Instant;
 
+use vesna_deposit::{Deposits, ManifestSecret};
 use vesna_downloads::{CollectionOrigin, Deletion, SavedFile, Target, TargetKind};
 use vesna_proto::mirror::MirrorStorage;
 use vesna_proto::{
@@ -14,7 +15,7 @@ use vesna_proto::{
 };
 
 use crate::chunk_io::ChunkReader;
-use crate::deposit::{DepositStore, OpenDeposits, Sources, load_choice};
+use crate::deposit::{DepositStore, OpenDeposits, Sources, load_has_custodian};
 use crate::download::{DownloadRecords, DownloadStore};
 use crate::event::EventQueue;
 use crate::library::Library;
@@ -49,7 +50,7 @@ impl Store {
         share_downloads: bool,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> Result<Self, Error> {
-        let choice = load_choice(&directory)?;
+        let has_custodian = load_has_custodian(&directory)?;
         let events = Arc::new(EventQueue::new(wake));
         let library = Library::open(directory.clone(), share_downloads, events.clone())?;
         let catalogs = Arc::new(Catalogs::open(directory.clone(), library.clone())?);
@@ -60,7 +61,7 @@ impl Store {
             catalogs,
             mirror.shared().clone(),
             deposits,
-            &choice,
+            has_custodian,
         ));
         let downloads = DownloadStore::new(directory.clone(), library.clone(), events.clone())?;
         library.start_indexer()?;
@@ -137,9 +138,15 @@ impl Store {
         self.mirror.set_quota(quota_bytes);
     }
 
-    /// Returns the storage of deposits, which is meant for another thread.
-    pub fn create_deposit_store(&self) -> DepositStore {
-        DepositStore::new(self.directory.clone(), self.sources.clone())
+    /// Loads the deposits and their storage, which are meant for another thread. Call it once,
+    /// before the library's first command. `seed` must be secret and random.
+    pub fn open_deposits(
+        &self,
+        secret: ManifestSecret,
+        seed: [u8; 32],
+    ) -> Result<(DepositStore, Deposits), Error> {
+        let (directory, sources) = (self.directory.clone(), self.sources.clone());
+        DepositStore::open(directory, sources, self.events.clone(), secret, seed)
     }
 
     /// Returns whether a friend's deposit has a released copy of `hash`.

@@ -26,7 +26,7 @@ use vesna_proto::tree;
 use vesna_proto::{ContentHash, FileInfo, Locator, ReadError, Term};
 
 pub(super) use self::backup::StatementBackup;
-pub(crate) use self::deposit::{ListState, is_successor};
+pub(crate) use self::deposit::{DepositList, ListState};
 pub use self::following::Follow;
 use self::following::KnownEditions;
 use self::offering::{Offering, ServedFile};

@@ -9,9 +9,7 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::{
-    ErrorKind, LibraryPage, OmissionPage, OmissionReason, Share, ShareOptions, ShareRemoval,
-};
+use vesna_node::{LibraryPage, OmissionPage, OmissionReason, Share, ShareOptions, ShareRemoval};
 
 use super::error::ApiError;
 use super::routes::{
@@ -124,12 +122,14 @@ async fn accept_files(app: App, Input(request): Input<ShareRequest>) -> Result<R
 }
 
 async fn remove_share(app: App, Input(request): Input<PathRequest>) -> JsonResult<ShareRemoval> {
-    let mut removal = app.node.remove_share(resolve_path("path", &request.path)?).await?;
-    match app.node.save_deposit_removals().await {
-        Ok(()) => {}
-        Err(error) if error.kind == ErrorKind::Io => removal.is_saved = false,
-        Err(error) => return Err(error.into()),
-    }
+    let path = resolve_path("path", &request.path)?;
+    let mut removal = match app.node.remove_share(path.clone()).await {
+        Err(error) if error.reason == "not_shared" => {
+            app.node.remove_deposited_path(path).await?.ok_or(error)?
+        }
+        result => result?,
+    };
+    app.node.save_deposit_removals().await?;
     removal.mirror_hashes =
         app.node.find_mirror_copies(removal.hashes.iter().copied().collect()).await?;
     Ok(Json(removal))
