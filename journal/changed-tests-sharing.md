@@ -49,6 +49,7 @@ In `shared_editions.rs`, no file is moved to a `(retracted)` directory, and a ne
 | `edition_that_replaces_every_file_is_offered`, `new_share_that_includes_the_withdrawn_episode_offers_later_ones`, `retracted_file_shares_no_directory_*`, `known_issue_deleting_the_last_retracted_episode_ends_the_sharing` | `new_episode_of_a_shared_collection_waits_for_a_command` |
 | `original_of_an_edited_episode_is_not_offered`, `next_edition_keeps_retagged_and_renamed_episodes`, `known_issue_next_edition_unshares_an_edited_episode` | `next_edition_leaves_an_accepted_edit_offered_and_does_not_offer_its_original` |
 | `withdrawn_episode_does_not_return_after_it_was_deleted_and_fetched_again` | `--downloads` no longer ends a withdrawal; naming the file does. |
+| `directory_with_one_episode_of_a_trashed_collection_gets_no_edition` | Deleted: no directory of a download is followed. |
 | `removed_collection_returns_only_with_a_new_share`, `episode_that_was_withdrawn_after_its_retraction_does_not_return` | The retracted file stays in its directory. |
 
 ## Other causes

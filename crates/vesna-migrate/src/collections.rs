@@ -45,7 +45,7 @@ struct OldRecord {
 pub(crate) fn import(directory: &DataDirectory, changes: &mut Changeset) -> Result<(), Error> {
     let records: Vec<OldRecord> = directory.load(OLD_COLLECTIONS)?.unwrap_or_default();
     let old_data_directory = document::read(directory)?.environment.data_directory;
-    for mut old in records {
+    for (index, mut old) in records.into_iter().enumerate() {
         if let Some(path) = old.path.as_mut().filter(|_| old.is_fetched) {
             if let Some(old_data_directory) = &old_data_directory {
                 document::relocate_path(path, old_data_directory, directory.path());
@@ -62,6 +62,7 @@ pub(crate) fn import(directory: &DataDirectory, changes: &mut Changeset) -> Resu
             "path": path,
             "title": old.title,
             "origin": origin,
+            "sequence_number": index,
             "edition": { "file": old.file, "content": old.content, "replaces": [] },
             "earlier_editions": [],
             "statements": old.statements,

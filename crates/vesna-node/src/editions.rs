@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::Serialize;
 use vesna_downloads::EditionRank;
 use vesna_proto::{ContentHash, StallReason, Time};
-use vesna_store::{Collection, JobQueue, Library, PublisherError};
+use vesna_store::{Collection, JobQueue, PublisherError};
 
 pub(crate) use self::fetched::FetchedCollections;
 pub use self::listing::{EditionListing, FollowStatus, ListedFile};
@@ -111,16 +111,6 @@ impl Editions {
         context.protocol.start_fetch(context.time, hash);
         let fetch = Fetch { deadline: context.time + FETCH_TIMEOUT, responders: Vec::new() };
         self.fetches.entry(hash).or_insert(fetch).responders.push(responder);
-    }
-
-    /// Runs `job` off the loop, after all earlier ones.
-    pub(crate) fn run_job(
-        &mut self,
-        context: &Context,
-        job: impl FnOnce(&Library) + Send + 'static,
-    ) {
-        let library = context.protocol.storage().library().clone();
-        self.jobs.submit((), move || job(&library));
     }
 
     pub(crate) fn finish_fetch(&mut self, hash: ContentHash, result: &Result<Vec<u8>, Error>) {

@@ -33,7 +33,7 @@ impl Handle {
         self.query_library(move |library| Ok(library.get_default_title(&path)))
     }
 
-    /// Returns the collections of the shared directories, ordered by path.
+    /// Returns the collections of the shared directories, the newest last.
     pub fn list_collections(&self) -> Reply<Vec<OwnCollection>> {
         self.query_library(|library| Ok(library.list_collections()))
     }

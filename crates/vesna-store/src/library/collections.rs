@@ -68,7 +68,7 @@ pub struct OwnCollection {
 }
 
 pub(super) struct Collections {
-    /// Ordered by directory.
+    /// The newest last.
     offerings: RwLock<Arc<Vec<Arc<Offering>>>>,
     /// Held while `offerings` is changed and stored. Readers never take it.
     offerings_writer: Mutex<()>,
@@ -108,7 +108,7 @@ impl Library {
         &self.collections.publishers
     }
 
-    /// Returns the collections of the shared directories, ordered by path. It reads the disk.
+    /// Returns the collections of the shared directories, the newest last. It reads the disk.
     pub fn list_collections(&self) -> Vec<OwnCollection> {
         (self.get_offerings().iter())
             .filter(|offering| offering.is_own() || self.is_offered(offering))

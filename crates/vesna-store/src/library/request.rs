@@ -112,9 +112,11 @@ impl Library {
             options.include.iter().map(|path| rules.key.hash_path(path)).collect();
         if kind == RequestKind::Share {
             lifted_paths.insert(rules.key.hash_path(&root));
-            if rules.classify_path(&root).0 == Coverage::BelowWithdrawn {
-                lifted_paths.extend(root.ancestors().map(|path| rules.key.hash_path(path)));
-            }
+            // A withdrawal above the root may have ended while these files were still withdrawn.
+            let is_below_withdrawn = rules.classify_path(&root).0 == Coverage::BelowWithdrawn;
+            let ancestors =
+                root.ancestors().filter(|path| is_below_withdrawn || !rules.is_withdrawn(path));
+            lifted_paths.extend(ancestors.map(|path| rules.key.hash_path(path)));
             // Only a new share stands for them, so that a repeated command accepts no later download.
             options.downloads |=
                 rules.get_share(&root).is_none() && self.is_download_directory(&root);

@@ -3,7 +3,7 @@
 use crate::edition_files::{
     DIRECTORY, FIRST_EDITION, fetch_first_edition, find_id, publish_edition,
 };
-use crate::harness::{TestNode, start_line, wait_until};
+use crate::harness::{TestNode, start_line};
 use crate::pending::wait_for_omission;
 
 /// Returns a listener that shares the first edition, and its publisher.
@@ -82,22 +82,6 @@ fn wipe_removes_a_shared_directory_that_a_retraction_has_emptied() {
     listener.expect_success(&["get", &publish_edition(publisher, &FIRST_EDITION[1..])]);
     listener.expect_success(&["wipe", "--yes", "--downloads"]);
     assert!(!listener.resolve_path(DIRECTORY).exists());
-}
-
-#[test]
-fn directory_with_one_episode_of_a_trashed_collection_gets_no_edition() {
-    let [mut listener, publisher] = fetch_first_edition(&FIRST_EDITION[..2]);
-    listener.stop_process();
-    let root = listener.resolve_path("data/downloads");
-    for (old_path, path) in [("News/01.mp3", "Favourites/01.mp3"), ("News", ".Trash-0/files/News")]
-    {
-        std::fs::create_dir_all(root.join(path).parent().unwrap()).unwrap();
-        std::fs::rename(root.join(old_path), root.join(path)).unwrap();
-    }
-    listener.run(&[]);
-    wait_until(|| listener.expect_success(&["download", "list", "--json"]).contains("Favourites"));
-    listener.expect_success(&["get", &publish_edition(&publisher, FIRST_EDITION)]);
-    assert!(root.join("News/03.mp3").exists() && !root.join("Favourites/03.mp3").exists());
 }
 
 #[test]

@@ -8,7 +8,7 @@ use super::offering::{Offering, decode_name, name_member};
 use super::record::{Origin, Record, StoredEdition};
 use super::revision::encode_unsigned;
 use super::state::MemberState;
-use super::storage::Ending;
+use super::storage::{Ending, append_record};
 use crate::collection::{MAX_TITLE_LEN, Signer, normalize_title};
 use crate::library::{Library, LocalFile, ShareOptions};
 use crate::{CollectionMember, Edition, EditionStatus, Error, StableLink};
@@ -58,9 +58,7 @@ impl Library {
             let mut record = Record::new(Some(&root), &title, edition);
             record.origin = Origin::Own { is_title_approved };
             self.inherit_editions(&mut record, previous.as_deref());
-            let created = Offering::new(record);
-            offerings.push(created.clone());
-            Ok(created)
+            Ok(append_record(offerings, record))
         })?;
         self.describe_collection(&created).ok_or(Error::NotShared { path: root })
     }

@@ -8,7 +8,7 @@ use vesna_proto::ContentHash;
 
 use super::offering::Offering;
 use super::record::{Origin, Record, StoredEdition};
-use super::storage::Ending;
+use super::storage::{Ending, append_record};
 use crate::collection::describe_unsigned;
 use crate::library::Library;
 use crate::{Announcement, Collection, Error};
@@ -58,7 +58,7 @@ impl Library {
                 }
             }
             record.origin = Origin::Fetched { is_in_downloads: true, is_removed };
-            offerings.push(Offering::new(record));
+            append_record(offerings, record);
             Ok(())
         })
     }

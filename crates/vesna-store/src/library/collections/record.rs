@@ -14,6 +14,9 @@ pub(super) struct Record {
     pub(super) path: Option<PathBuf>,
     pub(super) title: String,
     pub(super) origin: Origin,
+    /// Orders the collections by the time at which each was made or fetched.
+    #[serde(default)]
+    pub(super) sequence_number: u64,
     /// The newest edition. Its content is empty if a withdrawal has left no list.
     pub(super) edition: StoredEdition,
     /// The editions before it that a custodian may still serve or release, the oldest first.
@@ -54,6 +57,7 @@ impl Record {
             path: path.map(Path::to_owned),
             title: title.to_owned(),
             origin: Origin::Own { is_title_approved: false },
+            sequence_number: 0,
             edition,
             earlier_editions: Vec::new(),
             statements: Vec::new(),

@@ -16,7 +16,7 @@ use crate::{Changeset, DataDirectory, Error, Event, Table};
 pub(super) const RECORDS: Table<RecordKey, Record> = Table::new("collections");
 
 /// The directory, if there is one, and the hash of the newest edition.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct RecordKey(
     #[serde(with = "crate::path_format::optional")] Option<PathBuf>,
     ContentHash,
@@ -43,8 +43,20 @@ pub(super) fn load_offerings(directory: &DataDirectory) -> Result<Vec<Arc<Offeri
         record.path = record.path.map(|path| directory.to_actual_path(&path));
         offerings.push(Offering::new(record));
     }
-    offerings.sort_by_cached_key(|offering| offering.record.to_key());
+    offerings.sort_by_key(|offering| offering.record.sequence_number);
     Ok(offerings)
+}
+
+/// Adds `record` to `offerings` as the newest.
+pub(super) fn append_record(
+    offerings: &mut Vec<Arc<Offering>>,
+    mut record: Record,
+) -> Arc<Offering> {
+    let numbers = offerings.iter().map(|offering| offering.record.sequence_number);
+    record.sequence_number = numbers.max().map_or(0, |number| number + 1);
+    let offering = Offering::new(record);
+    offerings.push(offering.clone());
+    offering
 }
 
 /// A fetched collection moves with the data directory, as its downloads do.
@@ -82,7 +94,7 @@ impl Library {
         let listeners = journal.list_listeners();
         listeners.iter().for_each(|listener| listener.prepare(&effect, &mut changes));
         self.directory.commit(changes)?;
-        offerings.sort_by_cached_key(|offering| offering.record.to_key());
+        offerings.sort_by_key(|offering| offering.record.sequence_number);
         *self.collections.offerings.write() = Arc::new(offerings);
         self.collections.revision.fetch_add(1, Ordering::Release);
         listeners.iter().for_each(|listener| listener.apply(&effect));

@@ -74,7 +74,7 @@ impl Decisions {
     pub(super) fn add_directory(&mut self, directory: &Path, files: &Files) {
         self.path_rules.remove(directory);
         for content in self.select_files(directory, files).into_values() {
-            self.exclusions.entry(content).or_default().remove(directory);
+            self.exclusions.entry(content).or_default().retain(|path| !directory.starts_with(path));
         }
         self.accept_directory(directory, files, false);
     }

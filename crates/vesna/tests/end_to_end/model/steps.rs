@@ -36,6 +36,8 @@ pub(super) struct Sequence {
     run_options: &'static [&'static str],
     files: Files,
     decisions: Decisions,
+    /// What was accepted before the changes of `--auto` that the node may not have made yet.
+    earlier_accepted: Files,
     /// The content of each hash that was ever written.
     contents: BTreeMap<String, Content>,
     /// The decisions in the copy `old-data` of the data directory, if there is one.
@@ -72,6 +74,7 @@ impl Sequence {
             run_options: &[],
             files: Files::new(),
             decisions: Decisions::default(),
+            earlier_accepted: Files::new(),
             contents: BTreeMap::new(),
             old_decisions: None,
             old_files: Files::new(),
@@ -91,8 +94,10 @@ impl Sequence {
                 7..16 => self.run_command(),
                 _ => self.inject_fault(),
             }
+            self.earlier_accepted = self.decisions.list_accepted();
             self.decisions.accept_automatically(&self.files);
             self.check_node(&self.files);
+            self.earlier_accepted.clear();
         }
         self.check_network();
     }
@@ -380,7 +385,10 @@ impl Sequence {
     fn check_safety(&self) -> Files {
         let (offered, accepted) = (self.read_offered(), self.decisions.list_accepted());
         for (path, content) in &offered {
-            assert!(accepted.get(path) == Some(content), "{path:?} is offered with {content:?}");
+            let is_accepted = [&accepted, &self.earlier_accepted]
+                .iter()
+                .any(|files| files.get(path) == Some(content));
+            assert!(is_accepted, "{path:?} is offered with {content:?}");
         }
         offered
     }
