@@ -21,7 +21,7 @@ pub(crate) struct Fixture {
     pub(crate) mirror: TestNode,
     /// Vera. It has downloaded an interview and the signed collection, and paused the other one.
     pub(crate) listener: TestNode,
-    _lock_file: File,
+    _lock_file: std::fs::File,
 }
 
 impl Fixture {

@@ -170,8 +170,8 @@ fn command_that_cannot_store_its_change_fails() {
     node.run_with_faulty_disk();
     node.wait_for_indexing();
     node.set_writes_failing(true);
-    let other_link = format!("{link}2");
     let key = edition["publisher_key"].as_str().unwrap();
+    let other_link = format!("vesna:{key}/other");
     let commands: [&[&str]; 11] = [
         &["share", "add", "other"],
         &["share", "add", "radio/private"],
