@@ -1,4 +1,4 @@
-//! The steps of the commands on collections that wait for the network or for the indexer.
+//! The steps of the commands on collections that wait for the network.
 
 mod fetched;
 mod listing;
@@ -62,7 +62,7 @@ impl From<PublisherError> for Error {
 pub(crate) struct Editions {
     resolutions: Vec<(ResolutionId, Responder<Resolved>)>,
     fetches: HashMap<ContentHash, Fetch>,
-    /// Runs what may wait for the indexer, so that the library's other commands do not.
+    /// Reads the copies of collections.
     jobs: JobQueue,
 }
 
