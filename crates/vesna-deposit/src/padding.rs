@@ -104,3 +104,30 @@ impl Pacer {
         !countdown.remaining.is_zero()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn padding_lasts_two_hours_online_on_average_and_twelve_at_most() {
+        const TRIAL_COUNT: u32 = 1000;
+        let mut pacer = Pacer::new([0; 32]);
+        let mut now = Time::ZERO;
+        let mut durations = Vec::new();
+        for _ in 0..TRIAL_COUNT {
+            pacer.restart_countdown();
+            let mut message_count = 0;
+            while pacer.advance_countdown(now) {
+                // Each message follows a day offline.
+                now = now + Duration::from_secs(24 * 3600);
+                message_count += 1;
+            }
+            durations.push(MAX_COUNTED_INTERVAL * message_count);
+        }
+        let mean = durations.iter().sum::<Duration>() / TRIAL_COUNT;
+        assert!(mean.abs_diff(MEAN_DURATION) < MEAN_DURATION / 10, "{mean:?}");
+        assert!(durations.iter().any(|duration| *duration < Duration::from_secs(600)));
+        assert!(durations.iter().all(|duration| *duration <= MAX_DURATION + MAX_COUNTED_INTERVAL));
+    }
+}

@@ -140,3 +140,24 @@ impl Queues {
         Some((output.link, output.bytes))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn friend_that_ignores_the_window_fills_neither_queue() {
+        let [link, other_link] = [1, 2].map(|byte| LinkId::from_bytes([byte; LinkId::LEN]));
+        let mut queues = Queues::default();
+        queues.handle_link_up(link);
+        queues.handle_link_up(other_link);
+        let mut accepted_count = 0;
+        for _ in 0..1000 {
+            accepted_count += usize::from(queues.handle_message(link, Vec::new(), 0.0).is_ok());
+            queues.push_output(Output { link, connection: 1, lane: Lane::Bulk, bytes: Vec::new() });
+        }
+        assert!((2 * WINDOW..=MAX_QUEUE_LEN).contains(&accepted_count));
+        assert_eq!(queues.outputs.len(), MAX_QUEUE_LEN);
+        assert!(queues.handle_message(other_link, Vec::new(), 0.0).is_ok());
+    }
+}

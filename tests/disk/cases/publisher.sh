@@ -30,7 +30,7 @@ test_unplugged_disk_changes_nothing_at_the_custodian() {
     kill_node depositor
     umount removable
     start_node depositor
-    wait_until has_deposit_count missing 3
+    wait_until has_deposit_count missing 2
     wait_until has_deposit_field depositor '"state":"complete"'
     has_deposit_count released 2 || fail "the offered edition is deleted"
     has_deposit_count waiting 2 || fail "the waiting files are withheld"

@@ -12,7 +12,9 @@ use vesna_proto::deposit_channel::InputKind;
 use vesna_proto::{CHUNK_LEN, ContentHash, Time};
 
 use crate::disk::{Condition, Decision, HOME_DIRECTORY, SECRET};
-use crate::network::{DAY_S, DEPOSITOR, Network, create_custodian_link, get_key, get_link};
+use crate::network::{
+    DAY_S, DEPOSITOR, Network, OTHER_LINK, create_custodian_link, get_key, get_link,
+};
 
 const CUSTODIAN: usize = 1;
 const DAILY: Schedule = Schedule { daily_minute_utc: Some(0), max_file_count: 1 };
@@ -528,6 +530,97 @@ fn depositor_accepts_no_row_that_its_custodian_has_altered() {
 }
 
 #[test]
+fn file_is_stored_only_with_all_of_its_content_and_its_true_size() {
+    // The first changes a chunk, and the second turns each message of chunks into padding.
+    let alterations: [fn(&mut [u8]); 3] = [
+        |bytes| {
+            if bytes.len() > 1024 {
+                bytes[500] ^= 1
+            }
+        },
+        |bytes| {
+            if bytes.len() > 1024 {
+                bytes[3] = 0
+            }
+        },
+        |bytes| {
+            // The entry claims 1,001 bytes, not 1,000.
+            if let Some(index) = bytes.windows(3).position(|field| field == [0xe8, 0x07, 0]) {
+                bytes[index] += 1;
+            }
+        },
+    ];
+    for alter_message in alterations {
+        let mut network = Network::with_backlog();
+        network.alter_message = alter_message;
+        let hash = network.add_recording("a", 1000);
+        network.run_for(5.0);
+        assert_eq!(network.nodes[CUSTODIAN].disk.custodian.rows.len(), 1);
+        assert!(!network.has_copy(&hash));
+    }
+}
+
+#[test]
+fn friend_without_the_key_neither_reads_nor_changes_a_deposit() {
+    let (mut network, [hash]) = Network::with_waiting_files();
+    network.sent_messages.clear();
+    network.recover_first_chunk(hash);
+    let state = network.nodes[CUSTODIAN].disk.custodian.clone();
+    let copies = network.nodes[CUSTODIAN].disk.copies.clone();
+    network.withdraw_file(hash);
+    network.run_for(1.0);
+    network.nodes[CUSTODIAN].disk.custodian = state;
+    network.nodes[CUSTODIAN].disk.copies = copies;
+    network.restart_node(CUSTODIAN);
+    assert_eq!(network.sent_messages.len(), 2);
+    for bytes in network.sent_messages.clone() {
+        network.send_input(CUSTODIAN, OTHER_LINK, InputKind::Message { bytes, spare_rate: 0.0 });
+        let node = &mut network.nodes[CUSTODIAN];
+        assert!(node.deposits.poll_output(network.now, &mut node.disk).unwrap().bytes.len() < 10);
+    }
+    assert!(network.has_copy(&hash));
+}
+
+#[test]
+fn lower_quota_of_the_mirror_deletes_nothing_and_admits_what_fits() {
+    let (mut network, [old]) = Network::with_waiting_files();
+    network.nodes[CUSTODIAN].deposits.custodian.set_mirror_quota(1);
+    let [large, small] =
+        [("large", 100_000), ("small", 100)].map(|(path, size)| network.add_recording(path, size));
+    network.run_for(5.0);
+    assert_eq!([old, large, small].map(|hash| network.has_copy(&hash)), [true, false, false]);
+    network.nodes[CUSTODIAN].deposits.custodian.set_mirror_quota(100_000);
+    network.run_for(5.0);
+    assert_eq!([old, large, small].map(|hash| network.has_copy(&hash)), [true, false, true]);
+}
+
+#[test]
+fn transfer_starts_after_the_acceptance_and_takes_a_quarter_of_the_spare_rate() {
+    let mut network = Network::new(0);
+    network.add_recording("a", 1000 * CHUNK_LEN);
+    network.set_custodian(Some(CUSTODIAN)).unwrap();
+    network.set_connected(CUSTODIAN, true);
+    network.run_for(600.0);
+    // Only hellos, each of which has a key of 32 bytes.
+    assert!(network.sent_messages.iter().all(|bytes| bytes.len() < 48));
+    assert!(network.sent_messages.len() <= 3);
+    network.accept_deposit(CUSTODIAN, u64::MAX);
+    network.run_for(40.0);
+    let rate = (network.nodes[CUSTODIAN].disk.written_chunk_count * CHUNK_LEN) as f64 / 40.0;
+    assert!((0.24..0.251).contains(&(rate / network.spare_rate)), "{rate}");
+}
+
+#[test]
+fn file_is_released_if_its_withdrawal_has_not_reached_the_custodian_which_the_status_shows() {
+    let (mut network, [hash]) = Network::with_waiting_files();
+    network.set_connected(CUSTODIAN, false);
+    network.withdraw_file(hash);
+    network.pass_day();
+    network.assert_served(&[hash]);
+    assert_eq!(network.depositor().get_progress().withdrawal_count, 1);
+}
+
+#[test]
 fn malformed_messages_change_nothing() {
     let (mut network, [hash]) = Network::with_waiting_files();
     network.pass_day();
@@ -676,7 +769,7 @@ fn padding_continues_the_rate_of_a_transfer_across_a_restart_and_ends() {
     let measure_bytes = |network: &mut Network| {
         network.sent_messages.clear();
         network.run_for(120.0);
-        let lens = network.sent_messages.iter().map(|&(_, len)| len).filter(|&len| len > 1024);
+        let lens = network.sent_messages.iter().map(Vec::len).filter(|&len| len > 1024);
         assert!(BTreeSet::from_iter(lens.clone()).len() <= 1, "long messages have several lengths");
         lens.sum::<usize>()
     };
@@ -708,5 +801,5 @@ fn metered_custodian_gets_no_padding() {
     let hash = network.add_recording("a", 100);
     network.run_for(60.0);
     network.assert_served(&[hash]);
-    assert_eq!(network.sent_messages.iter().filter(|&&(_, len)| len > 1024).count(), 1);
+    assert_eq!(network.sent_messages.iter().filter(|bytes| bytes.len() > 1024).count(), 1);
 }

@@ -20,7 +20,7 @@ pub(crate) const DAY_S: i64 = 24 * 3600;
 const START_UNIX_S: i64 = 20_004 * DAY_S + DAY_S / 2;
 
 /// A link of each custodian's to a friend that is always online.
-const OTHER_LINK: LinkId = LinkId::from_bytes([9; 6]);
+pub(crate) const OTHER_LINK: LinkId = LinkId::from_bytes([9; 6]);
 
 pub(crate) struct Node {
     pub(crate) deposits: Deposits,
@@ -46,8 +46,10 @@ pub(crate) struct Network {
     pub(crate) is_metered: bool,
     pub(crate) delay: Duration,
     pub(crate) spare_rate: f64,
-    /// The time and the length of each message that the depositor has sent.
-    pub(crate) sent_messages: Vec<(Time, usize)>,
+    /// The messages that the depositor has sent.
+    pub(crate) sent_messages: Vec<Vec<u8>>,
+    /// Changes each of those on its way, as a depositor with modified software could.
+    pub(crate) alter_message: fn(&mut [u8]),
     pub(crate) received_bytes: usize,
     packets: Vec<Packet>,
     rng: StdRng,
@@ -81,6 +83,7 @@ impl Network {
             delay: Duration::from_millis(50),
             spare_rate: 1e6,
             sent_messages: Vec::new(),
+            alter_message: |_| (),
             received_bytes: 0,
             packets: Vec::new(),
             rng: StdRng::seed_from_u64(seed),
@@ -193,12 +196,13 @@ impl Network {
             else {
                 continue;
             };
-            let bytes = output.bytes;
+            let mut bytes = output.bytes;
             assert!(bytes.len() <= MAX_MESSAGE_LEN);
             let text = String::from_utf8_lossy(&bytes);
             assert!(!text.contains(HOME_DIRECTORY), "a message has a local path");
             if index == DEPOSITOR {
-                self.sent_messages.push((self.now, bytes.len()));
+                (self.alter_message)(&mut bytes);
+                self.sent_messages.push(bytes.clone());
             } else {
                 self.received_bytes += bytes.len();
             }
