@@ -7,6 +7,9 @@ use vesna_proto::{ContentHash, Tags};
 
 use crate::Selection;
 
+/// The longest ending, without its dot, that makes a name that of a file and not a title.
+const MAX_EXTENSION_LEN: usize = 5;
+
 /// An argument of [`crate::Downloads::start_requests`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NewRequest {
@@ -73,18 +76,22 @@ impl Label {
 #[serde(default)]
 pub struct Request {
     /// If present, the hash is only the result of the last lookup of this link.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub stable_link: Option<Box<str>>,
     /// The rank of that result.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub edition_rank: Option<Box<EditionRank>>,
     /// See [`NewRequest::output_path`].
-    #[serde(with = "crate::path_format::optional")]
+    #[serde(with = "crate::path_format::optional", skip_serializing_if = "Option::is_none")]
     pub output_path: Option<PathBuf>,
     /// See [`NewRequest::mount_point`].
-    #[serde(with = "crate::path_format::optional")]
+    #[serde(with = "crate::path_format::optional", skip_serializing_if = "Option::is_none")]
     pub mount_point: Option<PathBuf>,
     /// The tags of a hit, which may have the words by which the user found the file.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub tags: Option<Box<Tags>>,
     /// What each waiting command has selected, for the case that the content is a collection.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub selections: Vec<Selection>,
 }
 
@@ -114,4 +121,13 @@ impl EditionRank {
         let min_serial = if other.is_ahead_of_clock { 0 } else { other.serial };
         (&self.statement_serials, self.serial) < (&other.statement_serials, min_serial)
     }
+}
+
+/// Returns whether `name` ends like `a.mp3`. Content of such a name is never opened as a collection.
+pub fn has_file_extension(name: &str) -> bool {
+    name.rsplit_once('.').is_some_and(|(_, extension)| {
+        extension.len() <= MAX_EXTENSION_LEN
+            && extension.bytes().all(|byte| byte.is_ascii_alphanumeric())
+            && extension.bytes().any(|byte| byte.is_ascii_alphabetic())
+    })
 }

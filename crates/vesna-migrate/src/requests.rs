@@ -42,7 +42,7 @@ pub(crate) fn import(directory: &DataDirectory, changeset: &mut Changeset) -> Re
         .into_iter()
         .map(|stored| (ContentHash::from_content(&stored.content), stored.content));
     let changes = convert_requests(document.last_id, &document.requests, &contents.collect());
-    changeset.append(directory.encode_request_changes(&changes));
+    changeset.append(directory.encode_request_changes(changes));
     Ok(())
 }
 
@@ -95,7 +95,12 @@ fn convert_requests(
                 RowContent::Collection(saved.into())
             }
         };
-        let row = RequestRow { hash: old.hash, label: old.label.clone(), request, content };
+        let row = RequestRow {
+            hash: old.hash,
+            label: old.label.clone(),
+            request: request.into(),
+            content,
+        };
         changes.rows.push((old.id, Some(row)));
     }
     changes
@@ -137,7 +142,13 @@ fn convert_state(old: &OldRequest) -> Option<Pending> {
 fn list_members(old: &OldRequest, collection: &OldCollection, members: &[&OldRequest]) -> Listing {
     let to_file = |member: &&OldRequest| {
         let size = member.label.size.unwrap_or(0);
-        CollectionMember { path: member.label.to_path(), size, hash: member.hash }.to_listed_file()
+        CollectionMember {
+            path: member.label.to_path(),
+            size,
+            hash: member.hash,
+            tags: Default::default(),
+        }
+        .to_listed_file()
     };
     Listing {
         title: old.label.name.clone(),

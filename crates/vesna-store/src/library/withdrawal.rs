@@ -286,7 +286,7 @@ impl Library {
         }
         let copies = removal.hashes.iter().flat_map(|hash| self.list_copies(hash));
         removal.withdrawn_copy_count =
-            copies.filter(|copy| copy.offer != Offer::None).count() as u64;
+            copies.filter(|copy| copy.offer != Offer::None && copy.path.exists()).count() as u64;
         transaction.effect.intact = transaction.effect.withdrawn.clone();
         removal.is_saved = transaction.commit_withdrawal();
         removal

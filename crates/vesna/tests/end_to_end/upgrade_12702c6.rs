@@ -1,7 +1,6 @@
 //! Data directories that commit 12702c6 wrote, by `tests/fixtures/generate-12702c6`.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::path::Path;
 
 use serde_json::Value;
@@ -22,7 +21,7 @@ pub(crate) struct Fixture {
     pub(crate) mirror: TestNode,
     /// Vera. It has downloaded an interview and the signed collection, and paused the other one.
     pub(crate) listener: TestNode,
-    _lock_file: File,
+    _lock_file: std::fs::File,
 }
 
 impl Fixture {
