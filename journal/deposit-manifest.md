@@ -28,8 +28,8 @@ The estimate was 2,700 lines. The crate has about 5,600 without its tests, of wh
 
 ## What the model found
 
-`tests/protocol/model.rs` runs 8 rounds of 14 random commands and faults, in about 20 ms. The first version of the crate passed the first 300 seeds, which suggested that it
-was right. It was not. The next 24,000 found these faults:
+`tests/protocol/model.rs` runs 8 rounds of 14 random commands and faults, in about 20 ms. Apart from one wrong expectation, the first version passed 300 seeds, which suggested that it
+was right. It was not. Runs of up to 30,000 seeds found these faults:
 
 | Fault | First seed |
 | --- | --- |
@@ -43,7 +43,7 @@ was right. It was not. The next 24,000 found these faults:
 | A change of custodian while the share was absent forgot the releases. | 9,167 |
 | A change by a restored depositor kept an old revision, and lost to a still older state. | 15,490 |
 
-Six more failures were wrong expectations of the model, mostly cases in which both sides had lost a change. The model has changed since, so these seeds no longer
+Five more failures were wrong expectations of the model, mostly cases in which both sides had lost a change. The model has changed since, so these seeds no longer
 select the same runs.
 
 Of 20 planted faults, the 1,000 default seeds caught 15: 14 within 39 seeds, and the loss of an unconfirmed withdrawal at seed 857. Two more, in the clock and the tags,
