@@ -601,8 +601,8 @@ fn transfer_starts_after_the_acceptance_and_takes_a_quarter_of_the_spare_rate() 
     network.set_custodian(Some(CUSTODIAN)).unwrap();
     network.set_connected(CUSTODIAN, true);
     network.run_for(600.0);
-    // Only hellos, each of which has a key of 32 bytes.
-    assert!(network.sent_messages.iter().all(|bytes| bytes.len() < 48));
+    // Only a notice and hellos, each of which has the key in 64 digits.
+    assert!(network.sent_messages.iter().all(|bytes| bytes.len() < 80));
     assert!(network.sent_messages.len() <= 3);
     network.accept_deposit(CUSTODIAN, u64::MAX);
     network.run_for(40.0);

@@ -783,7 +783,7 @@ fn new_custodian_gets_a_released_catalog_that_only_the_former_one_had() {
     maintainer.expect_success(&["catalog", "add", &maintainer.share_file("Эфир 1.mp3", b"first")]);
     wait_for_deposit(maintainer, "complete", [0, 3, 1, 0]);
     maintainer.stop_process();
-    delete_manifest(&maintainer);
+    delete_manifest(maintainer);
     maintainer.run(&[]);
     maintainer.wait_for_friends();
     wait_for_deposit(maintainer, "complete", [0, 3, 1, 0]);
@@ -856,7 +856,7 @@ fn emptied_custodian_gets_a_superseded_catalog_from_before_a_lost_manifest() {
     maintainer.expect_success(&["catalog", "add", &maintainer.share_file("Эфир 2.mp3", b"second")]);
     wait_for_deposit(maintainer, "complete", [0, 3, 3, 0]);
     maintainer.stop_process();
-    delete_manifest(&maintainer);
+    delete_manifest(maintainer);
     maintainer.run(&[]);
     maintainer.wait_for_friends();
     wait_for_deposit(maintainer, "complete", [0, 3, 3, 0]);
