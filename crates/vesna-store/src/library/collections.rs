@@ -68,7 +68,7 @@ pub struct OwnCollection {
 }
 
 pub(super) struct Collections {
-    /// Ordered by directory.
+    /// The newest last.
     offerings: RwLock<Arc<Vec<Arc<Offering>>>>,
     /// Held while `offerings` is changed and stored. Readers never take it.
     offerings_writer: Mutex<()>,
@@ -108,7 +108,7 @@ impl Library {
         &self.collections.publishers
     }
 
-    /// Returns the collections of the shared directories, ordered by path. It reads the disk.
+    /// Returns the collections of the shared directories, the newest last. It reads the disk.
     pub fn list_collections(&self) -> Vec<OwnCollection> {
         (self.get_offerings().iter())
             .filter(|offering| offering.is_own() || self.is_offered(offering))
@@ -155,6 +155,17 @@ impl Library {
                 }
             }
             Ok(())
+        })
+    }
+
+    /// Returns whether one of the user's lists names a path at or below `path`, which may have been
+    /// renamed since.
+    pub(super) fn is_listed_path(&self, path: &Path) -> bool {
+        self.get_offerings().iter().filter(|offering| offering.is_own()).any(|offering| {
+            let mut members = offering.iter_collections().flatten().flat_map(|list| &list.members);
+            offering
+                .path()
+                .is_some_and(|root| members.any(|member| root.join(&member.path).starts_with(path)))
         })
     }
 
