@@ -85,7 +85,7 @@ impl Sequence {
         let [node, source] = start_line();
         let mut sequence = Self {
             node,
-            source: source,
+            source,
             options: &[],
             rng: StdRng::seed_from_u64(seed),
             files: Files::new(),
