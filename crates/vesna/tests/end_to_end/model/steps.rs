@@ -36,6 +36,8 @@ pub(super) struct Sequence {
     run_options: &'static [&'static str],
     files: Files,
     decisions: Decisions,
+    /// What was accepted before the changes of `--auto` that the node may not have made yet.
+    earlier_accepted: Files,
     /// The content of each hash that was ever written.
     contents: BTreeMap<String, Content>,
     /// The decisions in the copy `old-data` of the data directory, if there is one.
@@ -72,6 +74,7 @@ impl Sequence {
             run_options: &[],
             files: Files::new(),
             decisions: Decisions::default(),
+            earlier_accepted: Files::new(),
             contents: BTreeMap::new(),
             old_decisions: None,
             old_files: Files::new(),
@@ -83,7 +86,7 @@ impl Sequence {
             let content = self.create_content(false);
             self.write_file(Path::new(share).join(CONSTANT_NAME), content);
         }
-        (0..8).for_each(|_| self.create_file());
+        (0..12).for_each(|_| self.create_file());
         self.add_shares();
         for _ in 0..step_count {
             match self.random.random_range(0..20) {
@@ -91,8 +94,10 @@ impl Sequence {
                 7..16 => self.run_command(),
                 _ => self.inject_fault(),
             }
+            self.earlier_accepted = self.decisions.list_accepted();
             self.decisions.accept_automatically(&self.files);
             self.check_node(&self.files);
+            self.earlier_accepted.clear();
         }
         self.check_network();
     }
@@ -103,6 +108,7 @@ impl Sequence {
             self.decisions.shares.insert(share.into(), false);
             self.decisions.add_directory(share.as_ref(), &self.files);
         }
+        self.create_collection();
     }
 
     fn expect_success(&mut self, arguments: &[&str]) {
@@ -191,7 +197,7 @@ impl Sequence {
     fn run_command(&mut self) {
         let share = *SHARES.choose(&mut self.random).unwrap();
         let (file, directory) = (self.choose_file(), self.choose_subdirectory());
-        match (self.random.random_range(0..10), file, directory) {
+        match (self.random.random_range(0..11), file, directory) {
             (0, Some(path), _) => {
                 self.expect_success(&["share", "add", convert_path(&path)]);
                 self.decisions.add_file(&path, &self.files);
@@ -216,6 +222,11 @@ impl Sequence {
                 self.decisions.add_directory(SHARES[1].as_ref(), &self.files);
             }
             (6 | 7, ..) => self.create_collection(),
+            (9, ..) if !self.decisions.listed.is_empty() => {
+                let path = self.decisions.listed.keys().choose(&mut self.random).unwrap().clone();
+                self.expect_success(&["share", "remove", convert_path(&path)]);
+                self.decisions.withdraw_path(&path, &self.files);
+            }
             (8, ..) => {
                 self.expect_success(&["share", "accept", share, "--flagged"]);
                 self.decisions.accept_directory(share.as_ref(), &self.files, true);
@@ -374,7 +385,10 @@ impl Sequence {
     fn check_safety(&self) -> Files {
         let (offered, accepted) = (self.read_offered(), self.decisions.list_accepted());
         for (path, content) in &offered {
-            assert!(accepted.get(path) == Some(content), "{path:?} is offered with {content:?}");
+            let is_accepted = [&accepted, &self.earlier_accepted]
+                .iter()
+                .any(|files| files.get(path) == Some(content));
+            assert!(is_accepted, "{path:?} is offered with {content:?}");
         }
         offered
     }
