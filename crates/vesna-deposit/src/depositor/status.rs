@@ -252,6 +252,14 @@ impl Depositor {
         BTreeSet::from_iter(hashes).into_iter().collect()
     }
 
+    /// Returns the files that the library offers although the current manifest withdraws them.
+    pub fn iter_withdrawn_offers(&self) -> impl Iterator<Item = ContentHash> {
+        self.find_current().into_iter().flat_map(|Deposit { replica, .. }| {
+            let files = replica.refused_files.iter().filter(|(key, _)| replica.is_withdrawn(key));
+            files.map(|(_, file)| file.hash)
+        })
+    }
+
     /// Returns the collections, catalogs and statements of the current deposit, in their order.
     pub fn list_editions(&self) -> Vec<DepositedFile> {
         let Some(Deposit { replica, .. }) = self.find_current() else { return Vec::new() };

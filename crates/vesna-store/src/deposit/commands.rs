@@ -50,6 +50,8 @@ struct State {
     is_enabled: bool,
     next_number: u64,
     queue: VecDeque<(u64, Command)>,
+    /// Whether a command has begun its commit, and is not in `queue` yet.
+    is_committing: bool,
 }
 
 impl CommandLog {
@@ -61,7 +63,7 @@ impl CommandLog {
         let mut commands = directory.load_rows(COMMANDS)?;
         commands.sort_by_key(|&(number, _)| number);
         let next_number = commands.last().map_or(0, |(number, _)| number + 1);
-        let state = State { is_enabled, next_number, queue: commands.into() };
+        let state = State { is_enabled, next_number, queue: commands.into(), is_committing: false };
         Ok(Self { state: Mutex::new(state), events })
     }
 
@@ -73,6 +75,12 @@ impl CommandLog {
         self.state.lock().is_enabled = true;
     }
 
+    /// Returns whether every command that has changed the library was taken.
+    pub(super) fn is_empty(&self) -> bool {
+        let state = self.state.lock();
+        state.queue.is_empty() && !state.is_committing
+    }
+
     /// Returns the commands since the last call, the oldest first, with their sequence numbers.
     pub(super) fn take_commands(&self) -> VecDeque<(u64, Command)> {
         std::mem::take(&mut self.state.lock().queue)
@@ -81,8 +89,9 @@ impl CommandLog {
 
 impl CommandListener for CommandLog {
     fn prepare(&self, effect: &CommandEffect, changes: &mut Changeset) {
-        let state = self.state.lock();
+        let mut state = self.state.lock();
         if state.is_enabled {
+            state.is_committing = true;
             let command = Command::from(effect);
             if command != Command::default() {
                 changes.put(COMMANDS, &state.next_number, &command);
@@ -96,6 +105,7 @@ impl CommandListener for CommandLog {
             let number = state.next_number;
             state.queue.push_back((number, effect.into()));
             state.next_number += 1;
+            state.is_committing = false;
             drop(state);
             self.events.push(Event::LibraryChanged);
         }

@@ -108,6 +108,7 @@ impl DepositStore {
             self.erase_applied_commands(depositor);
         }
         self.publish_missing_hashes(depositor);
+        self.repeat_withdrawals(depositor);
     }
 
     /// Returns whether a share offers `hash`, or it is a current list or shard.
@@ -190,6 +191,22 @@ impl DepositStore {
         }
         if !withdrawn_paths.is_empty() {
             self.hide_unlisted_files(depositor, &withdrawn_paths);
+        }
+    }
+
+    /// Withdraws in the library what only the manifest knows to be withdrawn, as after a restore.
+    /// Otherwise every later edition would name that file, and none would be released.
+    fn repeat_withdrawals(&self, depositor: &Depositor) {
+        let library = &self.sources.library;
+        let is_offered = |hash: &ContentHash| {
+            library.find_entry(hash).is_some_and(|entry| entry.state == EntryState::Offered)
+        };
+        // Each is a command, whose event starts the next update. A command in transit may name it.
+        if let Some(hash) = depositor.iter_withdrawn_offers().find(is_offered)
+            && self.commands.is_empty()
+        {
+            // An unsaved withdrawal applies, and the library repeats its commit.
+            let _ = library.withdraw_content(&hash);
         }
     }
 

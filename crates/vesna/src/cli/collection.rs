@@ -162,7 +162,9 @@ pub(super) fn list_warnings(client: &Client) -> Result<Vec<String>> {
 /// Says what a withdrawal has made of `collection`, whose hash link is now `link`.
 pub(super) fn describe_revision(link: &str, collection: &OwnCollection) -> String {
     let description = describe_collection(collection);
-    if !is_offered(collection) {
+    if collection.state == CollectionState::Suspended {
+        format!("The collection no longer lists the withdrawn files. {description}.")
+    } else if !is_offered(collection) {
         format!("The collection is offline. {description}.")
     } else if collection.claim.stable_link.is_some() {
         format!("The stable link now opens an edition without the withdrawn files. {description}.")

@@ -27,7 +27,8 @@ const AUTO_NOTICE: &str = "With --auto, each new recording in this directory is 
     preview, unless its metadata is flagged. An edited copy or an excerpt of a private recording \
     counts as new. `--no-auto` ends that.";
 const WITHDRAWAL_NOTICE: &str = "Your custodian serves its copies until you are both online, and \
-    then deletes them. `vesna deposit status` shows what it still has.";
+    then deletes them, or only withholds one that you lack. `vesna deposit files` shows what it \
+    still has.";
 const CATALOG_NOTICE: &str = "If a catalog lists a withdrawn file, mirrors keep serving it until the \
     catalog's maintainer runs `vesna catalog remove` with its link.";
 const UNSAVED_ERROR: &str = "the withdrawal could not be stored in the data directory, so a restart \

@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
+use crate::backup::{export_to_new_home, import_and_run};
 use crate::deposit_commands::get_file_state;
 use crate::deposit_withdrawals::{count_stored_files, wait_until_complete};
 use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
@@ -77,6 +78,33 @@ fn withdrawal_survives_a_kill_while_the_custodian_is_offline() {
     assert_eq!(count_stored_files(&custodian), 3);
     listener.wait_for_friends();
     assert_eq!(list_episodes(&listener, &link), [1, 3]);
+}
+
+#[test]
+fn restored_publisher_repeats_a_later_withdrawal_and_goes_on_publishing() {
+    let [mut publisher, custodian, listener] = start_line();
+    let link = release_programme(&publisher, &custodian);
+    publisher.stop_process();
+    let mut restored = export_to_new_home(&publisher);
+    publisher.run(&[]);
+    publisher.expect_success(&["share", "remove", "radio/Эфир 2.mp3"]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 0]);
+    publisher.stop_process();
+
+    import_and_run(&mut restored);
+    for number in 1..=4 {
+        restored.share_file(&format!("Эфир {number}.mp3"), &[number]);
+    }
+    restored.expect_success(&CREATE_EDITION);
+    restored.expect_success(&["friend", "restore", "next"]);
+    wait_until(|| restored.query_json(&["share", "files"]).len() == 3);
+    release_files(&restored);
+    assert_eq!(list_episodes(&listener, &link), [1, 3, 4]);
+
+    restored.expect_success(&["share", "add", "radio/Эфир 2.mp3"]);
+    restored.expect_success(&CREATE_EDITION);
+    release_files(&restored);
+    assert_eq!(list_episodes(&listener, &link), [1, 2, 3, 4]);
 }
 
 #[test]

@@ -145,7 +145,8 @@ fn describe_own_deposit(own: &OwnDeposit) -> Vec<Row> {
     }
     if progress.pending_change_count > 0 {
         let files = format_count(progress.pending_change_count as u64, "file");
-        let note = "which the custodian has not withheld or renamed yet; leave the node running";
+        let note =
+            "which the custodian has not withheld, renamed or released yet; leave the node running";
         rows.push(("Pending", format!("{files}, {note}")));
     }
     if progress.is_list_lost {

@@ -56,7 +56,7 @@ export const DEPOSITS = {
   "deposit.nextRelease": "Next release: {time}. Files in it, at most: {count}.",
   "deposit.quota": "Space used: {used} of {quota}",
   "deposit.withdrawals": "Withdrawn, but not yet deleted by the custodian: {count}",
-  "deposit.pendingChanges": "Not yet withheld or renamed by the custodian: {count}",
+  "deposit.pendingChanges": "Not yet withheld, renamed or released by the custodian: {count}",
   "deposit.missing": "Gone from your library, but not withdrawn: {count} ({size})",
   "deposit.withheld": "Kept by the custodian and sent to nobody: {count} ({size})",
   "deposit.refused":
@@ -66,7 +66,7 @@ export const DEPOSITS = {
   "deposit.listLost":
     "The list of your deposited files is lost. The custodian restores it when it is online and has its disk.",
   "deposit.withdrawalNotice":
-    "Your custodian sends its copies until you are both online, and then deletes them.",
+    "Your custodian sends its copies until you are both online, and then deletes them. It keeps, unsent, a file of which you have no copy.",
   "deposit.files": "Deposited files",
   "deposit.file.withdrawn": "withdrawn earlier",
   "deposit.file.queued": "not with the custodian",
