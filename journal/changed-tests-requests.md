@@ -17,14 +17,14 @@ A correction or an original is saved beside the file that has its name, and `get
 | `selection_of_other_files_still_fetches_a_correction`, `correction_of_a_duplicated_episode_…`, `signed_directory::next_edition_corrects_…`, `get_follows_the_edition_…`, `revocation::assert_genuine_episode`, `shared_editions::next_edition_leaves_an_accepted_edit_…` | They expect the numbered or the earlier name. |
 | `get_prints_no_directory_that_a_retraction_has_removed`, `wipe_leaves_no_title_after_…` | `edition_that_drops_the_only_saved_episode_leaves_it_in_place` |
 | `edition_model::follower_matches_the_model_…` | It compares contents, and asserts that no name changes. The user renames an episode, and no longer swaps two. |
-| repro: `altered-file-keeps-signed-name`, `get-stable-link-accepts-damaged-episode`, `deleting-retracted-entry-deletes-other-episode`, `restart-during-edition-renames-misnames-files`, `new-episode-under-reused-name-is-never-fetched`, `leads/random-editions` | Judged by their names and three of them by their text, and not run: they expect status 0 and a directory equal to the publisher's. |
+| repro: `altered-file-keeps-signed-name`, `deleting-retracted-entry-deletes-other-episode`, `new-episode-under-reused-name-is-never-fetched`, `restart-during-edition-renames-misnames-files` | The first three stop at the status 1 of `get`, and the last waits for a move. `leads/random-editions` expects moves too, and was not run. |
 
 ## No directory is followed, and a file that was deleted by hand returns only on request
 
 | Test | Now |
 | --- | --- |
 | `renamed_directory_is_printed_served_and_updated`, `renamed_directory_with_a_thumbnail_cache_…`, `relisted_episode_returns_…`, `trashed_episode_stays_…`, `deleting_a_renamed_collection_erases_…`, and the known issues `collection_that_has_a_new_parent_…` and `rename_is_not_followed_…` | `renamed_directory_is_missing_until_it_is_named_…`, `next_edition_finds_a_moved_directory_…` |
-| `deleted_directory_is_fetched_again`, `stable_link_restores_a_directory_…`, `next_edition_restores_a_directory_from_the_trash`, `next_edition_fetches_the_episodes_of_a_deleted_download_directory`, `directory_that_is_deleted_after_its_files_ends_the_retention`; repro `get-exits-0-for-deleted-collection` (not run) | `deleted_directory_is_missing_until_all_files_are_requested` |
+| `deleted_directory_is_fetched_again`, `stable_link_restores_a_directory_…`, `next_edition_restores_a_directory_from_the_trash`, `next_edition_fetches_the_episodes_of_a_deleted_download_directory`, `directory_that_is_deleted_after_its_files_ends_the_retention` | `deleted_directory_is_missing_until_all_files_are_requested` |
 | `directory_that_was_moved_down_and_back_…`, `wipe_finds_a_directory_that_was_moved_back_…`, `wipe_counts_the_episodes_of_a_renamed_…`, `renamed_episode_is_verified_without_a_holder`, `shared_editions::directory_with_one_episode_…` | They wait for `missing`, pass `--all`, or keep the episode in its directory. |
 | `shared_directory_of_a_signed_collection_offers_…` | `later_episodes_of_a_shared_directory_are_offered_only_by_a_command`, by the rule of sharing |
 
@@ -38,6 +38,7 @@ A correction or an original is saved beside the file that has its name, and `get
 | machine `removed_member_returns_when_the_collection_is_opened_again` | A declined file of an unsigned collection also needs a selection that names it. |
 | machine `altered_file_can_be_deleted_…`, `deleting_an_old_request_spares_…` | The edited file is a cleared entry; the old request ends at once. |
 | `kills_between_a_record_and_its_rename_…`, node `lost_request_list_is_an_error_…`, `failed_requests_of_version_1_…` | They use `state.vesna`; the last is in `vesna-migrate`. |
+| repro `kill-before-rename-loses-download` | It watches `restrictions.vesna`, which is gone. `kills_between_a_record_and_its_rename_…` covers it. |
 | browser `Delete counts the files that were taken off the list…` | The dialog names every file. |
 
 ## The identity of a request
