@@ -66,3 +66,11 @@ In `shared_editions.rs`, no file is moved to a `(retracted)` directory, and a ne
 | store: two tests of titles that 0.2.0 stored | Deleted. The importer approves no title with hidden names that lacks a recorded approval, which ends that known issue. |
 | store: `known_issue_disk_image_is_restored_on_the_day_of_later_editions`; both `known_issue_author_of_*` | Inherent limits. The first is in `docs/collections.md`, and the others are ordinary tests. |
 | Tests that read or blocked `collections.vesna`, `editions.vesna` or `shares.vesna`; `copy_group` and `file_id` | They use the state database, and the `copies` item. |
+
+## Scripts of the bugs of fb2d487
+
+| Script | Change |
+| --- | --- |
+| `shared-collection-omits-later-episodes` | Its answer changes: later episodes are downloads, and wait for `share add --downloads`. |
+| `renamed-and-edited-file-keeps-old-version-served` | Its set-up waits for the edit to be deposited, which is now pending. With `missing=1` for `waiting=1`, it passes. |
+| `superseded-edition-names-moved-and-withdrawn-file` | Its set-up counts the moved file as released, which is now pending. With `released=2`, it passes. |
