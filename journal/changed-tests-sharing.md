@@ -49,6 +49,7 @@ In `shared_editions.rs`, no file is moved to a `(retracted)` directory, and a ne
 | `edition_that_replaces_every_file_is_offered`, `new_share_that_includes_the_withdrawn_episode_offers_later_ones`, `retracted_file_shares_no_directory_*`, `known_issue_deleting_the_last_retracted_episode_ends_the_sharing` | `new_episode_of_a_shared_collection_waits_for_a_command` |
 | `original_of_an_edited_episode_is_not_offered`, `next_edition_keeps_retagged_and_renamed_episodes`, `known_issue_next_edition_unshares_an_edited_episode` | `next_edition_leaves_an_accepted_edit_offered_and_does_not_offer_its_original` |
 | `withdrawn_episode_does_not_return_after_it_was_deleted_and_fetched_again` | `--downloads` no longer ends a withdrawal; naming the file does. |
+| `directory_with_one_episode_of_a_trashed_collection_gets_no_edition` | Deleted: no directory of a download is followed. |
 | `removed_collection_returns_only_with_a_new_share`, `episode_that_was_withdrawn_after_its_retraction_does_not_return` | The retracted file stays in its directory. |
 
 ## Other causes
@@ -65,3 +66,11 @@ In `shared_editions.rs`, no file is moved to a `(retracted)` directory, and a ne
 | store: two tests of titles that 0.2.0 stored | Deleted. The importer approves no title with hidden names that lacks a recorded approval, which ends that known issue. |
 | store: `known_issue_disk_image_is_restored_on_the_day_of_later_editions`; both `known_issue_author_of_*` | Inherent limits. The first is in `docs/collections.md`, and the others are ordinary tests. |
 | Tests that read or blocked `collections.vesna`, `editions.vesna` or `shares.vesna`; `copy_group` and `file_id` | They use the state database, and the `copies` item. |
+
+## Scripts of the bugs of fb2d487
+
+| Script | Change |
+| --- | --- |
+| `shared-collection-omits-later-episodes` | Its answer changes: later episodes are downloads, and wait for `share add --downloads`. |
+| `renamed-and-edited-file-keeps-old-version-served` | Its set-up waits for the edit to be deposited, which is now pending. With `missing=1` for `waiting=1`, it passes. |
+| `superseded-edition-names-moved-and-withdrawn-file` | Its set-up counts the moved file as released, which is now pending. With `released=2`, it passes. |

@@ -106,7 +106,6 @@ fn known_issue_large_withdrawal_exceeds_the_memory_bound() {
         let directory = if index < 40_000 { "private" } else { "public" };
         let name = format!("{} {index}", "interview with somebody ".repeat(6));
         let path = format!("radio/{directory}/{}/{name}.mp3", index / 200);
-        // A file below 1 KiB has no sketch.
         node.write_file(&path, &index.to_be_bytes().repeat(128));
     }
     node.expect_success(&["share", "add", "radio"]);
