@@ -17,7 +17,7 @@ without their files, and an end of the deposit that was a second protocol and co
 | How to detect a difference | A digest of all rows with their stored and released bits, and the changed bits in each report | A generation alone misses lost copies. Listing after each release costs the whole deposit every week. Digests by bucket still cost a 1,024th of it for each file. |
 | Tombstones | Keyed by a secret that only the depositor has | Plain hashes are evidence on a seized custodian. With the deposit's key, the custodian could delete a returning copy alone, but would have to store that key. So such a copy is unserved, and is deleted at the next connection. |
 | Whether a list may be released | The custodian checks the row keys of its members | A visibility that the depositor computes cannot follow a quota or a release while it is offline. The order alone blocks a list behind any file that does not fit. |
-| The edition after a withdrawal | It is released as soon as its members are | A list of the editions that it replaces needs their release state after their tombstones. The simple rule releases a waiting edition early only if it has no waiting file. |
+| The edition after a withdrawal | It names the editions that it replaces, and is released at once if the custodian had released one | The first rule released it as soon as its members were. That published the title of a new, waiting collection of released files, which a test of real nodes found. |
 | A wrong clock | The last 32 release times that had a batch | The old high-water mark, with three more fields for jumps, paused releases for up to 30 days in two known cases. |
 | The end of a deposit | One flag hides everything, and each file leaves after it was hashed | Hiding file by file took a round trip each, which is why this was rejected before. |
 | Small files | Batches of 256, with several files in one message | Three round trips and one padded chunk for each file gave 17 files a second on loopback. |

@@ -115,6 +115,9 @@ pub(crate) struct Entry {
     pub(crate) pin_change_count: u32,
     /// The files that a list names, sorted.
     pub(crate) members: Vec<RowKey>,
+    /// For [`Timing::Replacement`], the editions of which the custodian must have released one, or
+    /// else it is scheduled. It is empty once the depositor knows that, or has released this itself.
+    pub(crate) replaced_keys: Vec<RowKey>,
     #[serde(with = "bytes")]
     pub(crate) sealed_location: Vec<u8>,
     pub(crate) directory_names: DirectoryNames,
@@ -213,6 +216,7 @@ impl Entry {
             timing: Timing::Scheduled,
             pin_change_count: 0,
             members: Vec::new(),
+            replaced_keys: Vec::new(),
             sealed_location: Vec::new(),
             directory_names: DirectoryNames::None,
             rename_digest: 0,

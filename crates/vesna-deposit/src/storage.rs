@@ -76,8 +76,9 @@ pub struct LibraryFile {
     pub location: Vec<u8>,
     /// The files that must be released before this list. Those of a shard need not be deposited.
     pub members: Vec<ContentHash>,
-    /// Whether it is released as soon as its members are, as an edition is after a withdrawal.
-    pub is_urgent: bool,
+    /// The hashes that this edition had before withdrawals took files out of it. It needs no release
+    /// time if one of those was released.
+    pub replaces: Vec<ContentHash>,
 }
 
 /// What the library knows about a hash. No state deletes a recording.

@@ -51,7 +51,10 @@ impl Inventory {
 
     /// Releases the files that need no release time. After a failure, the next check tries again.
     pub(super) fn release_immediate_files(&mut self, storage: &mut impl CustodianStorage) {
-        let candidates = Vec::from_iter(self.immediate.iter().map(|&(_, key)| key));
+        let mut candidates = Vec::from_iter(self.immediate.iter().map(|&(_, key)| key));
+        candidates.retain(|key| {
+            self.slots[key].held.row.entry().is_some_and(|it| !self.replaces_waiting_edition(it))
+        });
         let keys = self.filter_releasable(&candidates);
         if !keys.is_empty() {
             self.release_files(storage, self.account.clone(), keys);
@@ -103,10 +106,18 @@ impl Inventory {
         }
     }
 
+    /// Returns whether `list` replaces editions of which none was released, and so takes their turn.
+    fn replaces_waiting_edition(&self, list: &Entry) -> bool {
+        let is_released = |key| self.slots.get(key).is_some_and(|slot| slot.held.is_released);
+        !list.replaced_keys.is_empty() && !list.replaced_keys.iter().any(is_released)
+    }
+
     /// Returns whether each member of `list` is served once `batch` is released.
     fn are_members_released(&self, list: &Entry, batch: &BTreeSet<RowKey>) -> bool {
+        let may_name_missing_files =
+            list.timing == Timing::Replacement && !self.replaces_waiting_edition(list);
         list.members.iter().all(|key| match self.slots.get(key) {
-            Some(slot) if list.timing == Timing::Replacement && slot.held.is_released => true,
+            Some(slot) if may_name_missing_files && slot.held.is_released => true,
             Some(slot) => {
                 slot.get_available_entry().is_some()
                     && (slot.held.is_released || batch.contains(key))

@@ -251,8 +251,8 @@ impl Inventory {
             old.is_some_and(|old| old.held.is_released && old.held.row.epoch == row.epoch);
         let is_released = match row.entry() {
             Some(entry) => was_released || entry.timing == Timing::Released,
-            // A released edition may go on naming a file that was given up, and so may its replacement.
-            None => was_released && row.has_cause(Cause::Removed),
+            // A replacement depends on the release of its predecessor, and of a member that was given up.
+            None => was_released,
         };
         let is_stored = row.entry().is_some() && old.is_some_and(|old| old.is_stored);
         Slot { held: HeldRow { row, tag: Some(tag), is_released }, is_stored, is_suspended: false }

@@ -246,7 +246,9 @@ fn check_ending(
     if let Some(file) = replica.refused_files.values().next() {
         return Err(ChoiceError::WithdrawnFile(file.hash));
     }
-    let hashes = replica.list_blocking_hashes(storage, |member| !member.record.was_released);
+    let hashes = replica.list_blocking_hashes(storage, |member| {
+        member.record.is_tombstone() || !member.record.was_released
+    });
     let withheld_edition = replica.iter_editions().find(|(slot, entry)| {
         let is_blocked = entry.kind == FileKind::Catalog && !hashes.is_empty();
         slot.presence == Presence::Offered

@@ -19,7 +19,8 @@ pub(crate) fn build_entry(keys: &ManifestKeys, file: LibraryFile, order: u64) ->
         } else {
             DirectoryNames::None
         },
-        timing: if file.is_urgent { Timing::Replacement } else { Timing::Scheduled },
+        timing: if file.replaces.is_empty() { Timing::Scheduled } else { Timing::Replacement },
+        replaced_keys: file.replaces.iter().map(|hash| keys.compute_row_key(hash)).collect(),
         members: members.into_iter().collect(),
         sealed_location: keys.seal_location(&file.location),
         ..Entry::new(file.file, file.kind, order)
@@ -104,7 +105,10 @@ impl Replica {
             entry.is_visible() && !slot.record.was_released && is_selected(slot)
         });
         for key in Vec::from_iter(entries.map(|(slot, _)| slot.record.key())) {
-            self.modify_entry(key, |entry| entry.timing = entry.timing.max(Timing::Immediate));
+            self.modify_entry(key, |entry| {
+                entry.timing = entry.timing.max(Timing::Immediate);
+                entry.replaced_keys.clear();
+            });
         }
     }
 
@@ -193,7 +197,7 @@ impl Replica {
     fn update_file(&mut self, storage: &impl DepositorStorage, key: RowKey, hash: &ContentHash) {
         let slot = self.slots.get(&key);
         let has_tombstone = slot.is_some_and(|slot| slot.record.is_tombstone());
-        let was_released = slot.is_some_and(|slot| slot.record.was_released);
+        let was_released = !has_tombstone && slot.is_some_and(|slot| slot.record.was_released);
         let old_entry = slot.and_then(Slot::entry).cloned();
         let is_new = old_entry.is_none();
         if self.is_closed() {
@@ -269,6 +273,14 @@ impl Replica {
         if has_hidden_directory {
             entry.directory_names = DirectoryNames::Hidden;
         }
+        let was_released = |key| self.slots.get(key).is_some_and(|slot| slot.record.was_released);
+        let is_unconditional =
+            |old: &Entry| old.timing == Timing::Replacement && old.replaced_keys.is_empty();
+        if entry.replaced_keys.iter().any(was_released)
+            || old.as_ref().is_some_and(is_unconditional)
+        {
+            entry.replaced_keys.clear();
+        }
         let Some(old) = old else {
             entry.order = self.take_order();
             if entry.kind == FileKind::Collection {
@@ -286,6 +298,11 @@ impl Replica {
         Entry {
             order: old.order,
             timing: old.timing.max(entry.timing),
+            replaced_keys: if entry.timing == Timing::Replacement {
+                entry.replaced_keys
+            } else {
+                old.replaced_keys
+            },
             pin_change_count: old.pin_change_count,
             rename_digest: old.rename_digest,
             ..entry

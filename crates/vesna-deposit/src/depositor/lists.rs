@@ -128,7 +128,9 @@ impl Replica {
                 slot.record.was_released || slot.record.get_status().is_released
             })
         };
-        collection.timing == Timing::Replacement && collection.members.iter().all(was_released)
+        collection.timing == Timing::Replacement
+            && collection.replaced_keys.is_empty()
+            && collection.members.iter().all(was_released)
     }
 
     /// Holds back the unreleased collections that name a recording and are unknown to the library, if

@@ -83,7 +83,7 @@ impl Replica {
     /// Takes over a release of `key`.
     pub(super) fn record_release(&mut self, key: RowKey) {
         if self.slots.get(&key).is_some_and(Slot::is_release_confirmed) {
-            self.modify_record(key, |record| record.was_released = !record.is_tombstone());
+            self.modify_record(key, |record| record.was_released = true);
         }
     }
 

@@ -301,6 +301,7 @@ impl Replica {
         if let Some(old) = old {
             record.row.epoch = old.row.epoch;
             record.remote = old.remote;
+            record.was_released = old.was_released;
         }
         self.put_record(record);
     }

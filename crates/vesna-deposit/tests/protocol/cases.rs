@@ -45,14 +45,17 @@ impl Network {
         hash
     }
 
-    fn add_list(
-        &mut self,
-        kind: FileKind,
-        members: &[ContentHash],
-        is_urgent: bool,
-    ) -> ContentHash {
+    fn add_list(&mut self, kind: FileKind, members: &[ContentHash]) -> ContentHash {
         let hash = self.library_mut().add_file(kind, &format!("{kind:?}"), 100, members);
-        self.library_mut().get_file_mut(&hash).described.is_urgent = is_urgent;
+
+        self.run_command(|it, disk| it.update_all_files(disk));
+        hash
+    }
+
+    /// Adds the collection that replaces `old` after a withdrawal.
+    fn add_replacement(&mut self, old: ContentHash, members: &[ContentHash]) -> ContentHash {
+        let hash = self.library_mut().add_file(FileKind::Collection, "Collection", 100, members);
+        self.library_mut().get_file_mut(&hash).described.replaces = vec![old];
         self.run_command(|it, disk| it.update_all_files(disk));
         hash
     }
@@ -125,8 +128,8 @@ fn backlog_is_released_together_and_later_files_on_monday() {
 #[test]
 fn editions_are_released_with_their_episodes_and_replace_each_other() {
     let (mut network, [first, second]) = Network::with_waiting_files();
-    let first_edition = network.add_list(FileKind::Collection, &[first], false);
-    let second_edition = network.add_list(FileKind::Collection, &[first, second], false);
+    let first_edition = network.add_list(FileKind::Collection, &[first]);
+    let second_edition = network.add_list(FileKind::Collection, &[first, second]);
     network.pass_day();
     network.assert_served(&[first, first_edition]);
     network.pass_day();
@@ -140,7 +143,7 @@ fn correction_takes_no_slot() {
     network.pass_day();
     network.set_condition(first, Condition::Deleted);
     let correction = network.add_recording("0", 100);
-    let edition = network.add_list(FileKind::Collection, &[correction], false);
+    let edition = network.add_list(FileKind::Collection, &[correction]);
     network.run_for(5.0);
     network.assert_served(&[]);
     network.pass_day();
@@ -151,15 +154,15 @@ fn correction_takes_no_slot() {
 #[test]
 fn replacement_edition_is_released_at_once_and_overtakes_a_transfer() {
     let (mut network, [first, second]) = Network::with_waiting_files();
-    let edition = network.add_list(FileKind::Collection, &[first, second], false);
+    let edition = network.add_list(FileKind::Collection, &[first, second]);
     network.run_command(|it, disk| it.release_files(disk)).unwrap();
     let large = network.add_recording("large", 400 * CHUNK_LEN);
     network.run_for(5.0);
     network.assert_served(&[first, second, edition]);
 
     network.withdraw_file(first);
-    let replacement = network.add_list(FileKind::Collection, &[second], true);
-    let waiting_replacement = network.add_list(FileKind::Collection, &[second, large], true);
+    let replacement = network.add_replacement(edition, &[second]);
+    let waiting_replacement = network.add_replacement(ContentHash([0; 32]), &[second, large]);
     network.run_for(2.0);
     network.assert_served(&[second, replacement]);
     assert!(!network.has_copy(&edition) && !network.has_copy(&large));
@@ -170,17 +173,45 @@ fn replacement_edition_is_released_at_once_and_overtakes_a_transfer() {
 }
 
 #[test]
+fn replacement_needs_no_release_time_only_if_its_predecessor_was_released() {
+    for is_released in [false, true] {
+        let (mut network, [kept, withdrawn]) = Network::with_waiting_files();
+        network.run_command(|it, disk| it.release_files(disk)).unwrap();
+        let edition = network.add_list(FileKind::Collection, &[kept, withdrawn]);
+        network.run_for(2.0);
+        // The depositor does not learn of the release before it withdraws.
+        network.set_connected(CUSTODIAN, false);
+        if is_released {
+            network.pass_day();
+        }
+        network.withdraw_file(withdrawn);
+        let replacement = network.add_replacement(edition, &[kept]);
+        network.set_connected(CUSTODIAN, true);
+        network.run_for(60.0);
+        if !is_released {
+            network.assert_served(&[kept]);
+            network.run_command(|it, disk| {
+                it.release_files(disk).unwrap();
+                it.update_all_files(disk);
+            });
+            network.run_for(2.0);
+        }
+        network.assert_served(&[kept, replacement]);
+    }
+}
+
+#[test]
 fn only_a_replacement_may_name_a_file_that_went_missing_after_its_release() {
     let (mut network, [missing, given_up, withdrawn]) = Network::with_waiting_files();
-    network.add_list(FileKind::Collection, &[missing, given_up, withdrawn], false);
+    let edition = network.add_list(FileKind::Collection, &[missing, given_up, withdrawn]);
     network.run_command(|it, disk| it.release_files(disk)).unwrap();
     network.run_for(2.0);
     network.set_condition(missing, Condition::Deleted);
     network.set_condition(given_up, Condition::Deleted);
     network.run_command(|it, disk| it.remove_files(disk, &[given_up])).unwrap();
     network.withdraw_file(withdrawn);
-    let replacement = network.add_list(FileKind::Collection, &[missing, given_up], true);
-    network.add_list(FileKind::Collection, &[missing], false);
+    let replacement = network.add_replacement(edition, &[missing, given_up]);
+    network.add_list(FileKind::Collection, &[missing]);
     network.run_command(|it, disk| it.release_files(disk)).unwrap();
     network.pass_day();
     network.assert_served(&[replacement]);
@@ -189,10 +220,13 @@ fn only_a_replacement_may_name_a_file_that_went_missing_after_its_release() {
 #[test]
 fn moved_member_holds_back_a_waiting_replacement_but_not_that_of_the_released_edition() {
     let (mut network, [released, waiting]) = Network::with_waiting_files();
+    let edition = network.add_list(FileKind::Collection, &[released]);
     network.pass_day();
     network.set_connected(CUSTODIAN, false);
-    let editions = [&[released][..], &[released, waiting]]
-        .map(|members| network.add_list(FileKind::Collection, members, true));
+    let editions = [
+        network.add_replacement(edition, &[released]),
+        network.add_replacement(ContentHash([0; 32]), &[released, waiting]),
+    ];
     network.library_mut().outdated_lists.extend(editions);
     network.run_command(|it, disk| it.update_all_files(disk));
     network.set_connected(CUSTODIAN, true);
@@ -203,7 +237,7 @@ fn moved_member_holds_back_a_waiting_replacement_but_not_that_of_the_released_ed
 #[test]
 fn rename_holds_back_a_collection_that_the_library_does_not_know() {
     let (mut network, [renamed]) = Network::with_waiting_files();
-    let edition = network.add_list(FileKind::Collection, &[renamed], false);
+    let edition = network.add_list(FileKind::Collection, &[renamed]);
     network.run_for(2.0);
     network.library_mut().depositor.decisions.remove(&edition);
     network.run_command(|it, disk| it.update_all_files(disk));
@@ -218,7 +252,7 @@ fn rename_holds_back_a_collection_that_the_library_does_not_know() {
 #[test]
 fn collection_that_the_library_does_not_know_follows_the_directory_names_of_its_files() {
     let (mut network, [episode]) = Network::with_waiting_files();
-    let edition = network.add_list(FileKind::Collection, &[episode], false);
+    let edition = network.add_list(FileKind::Collection, &[episode]);
     network.pass_day();
     network.library_mut().depositor.decisions.remove(&edition);
     for (directory, expected) in [("", &[episode][..]), ("radio", &[episode, edition])] {
@@ -231,8 +265,8 @@ fn collection_that_the_library_does_not_know_follows_the_directory_names_of_its_
 #[test]
 fn catalog_waits_for_a_hidden_file_of_its_own_but_not_for_foreign_ones() {
     let (mut network, [own]) = Network::with_waiting_files();
-    let shard = network.add_list(FileKind::Shard, &[own, ContentHash([5; 32])], false);
-    let catalog = network.add_list(FileKind::Catalog, &[shard], false);
+    let shard = network.add_list(FileKind::Shard, &[own, ContentHash([5; 32])]);
+    let catalog = network.add_list(FileKind::Catalog, &[shard]);
     network.run_for(2.0);
     network.set_condition(own, Condition::Deleted);
     network.pass_day();
@@ -244,8 +278,8 @@ fn catalog_waits_for_a_hidden_file_of_its_own_but_not_for_foreign_ones() {
     assert!(matches!(network.set_custodian(None), Err(ChoiceError::WithheldEdition(..))));
 
     network.library_mut().depositor.decisions.insert(shard, Decision::Superseded);
-    let new_shard = network.add_list(FileKind::Shard, &[ContentHash([5; 32])], false);
-    let new_catalog = network.add_list(FileKind::Catalog, &[new_shard], false);
+    let new_shard = network.add_list(FileKind::Shard, &[ContentHash([5; 32])]);
+    let new_catalog = network.add_list(FileKind::Catalog, &[new_shard]);
     network.pass_day();
     network.assert_served(&[new_shard, new_catalog]);
     assert!(!network.has_copy(&shard) && !network.has_copy(&catalog));
@@ -256,7 +290,7 @@ fn collection_waits_for_a_file_that_exceeds_the_quota() {
     let (mut network, [small]) = Network::with_waiting_files();
     network.accept_deposit(CUSTODIAN, 200_000);
     let large = network.add_recording("large", 200_000);
-    let edition = network.add_list(FileKind::Collection, &[small, large], false);
+    let edition = network.add_list(FileKind::Collection, &[small, large]);
     network.run_command(|it, disk| it.release_files(disk)).unwrap();
     network.pass_day();
     network.assert_served(&[small]);
@@ -269,7 +303,7 @@ fn collection_waits_for_a_file_that_exceeds_the_quota() {
 #[test]
 fn excluded_collection_returns_after_a_restore_and_survives_an_emptied_custodian() {
     let (mut network, [episode]) = Network::with_waiting_files();
-    let edition = network.add_list(FileKind::Collection, &[episode], false);
+    let edition = network.add_list(FileKind::Collection, &[episode]);
     network.pass_day();
     for (decision, expected) in
         [(Decision::Excluded, &[episode][..]), (Decision::Accepted, &[episode, edition])]
@@ -298,7 +332,7 @@ fn restored_depositor_gets_locations_and_members_back() {
     let mut members =
         Vec::from_iter((0..3000_u32).map(|it| ContentHash::from_content(&it.to_le_bytes())));
     members.push(episode);
-    let edition = network.add_list(FileKind::Collection, &members, false);
+    let edition = network.add_list(FileKind::Collection, &members);
     network.run_for(5.0);
     let state = &mut network.library_mut().depositor;
     state.decisions.clear();

@@ -151,7 +151,7 @@ impl Disk {
             }
         }
         let described =
-            LibraryFile { file, kind, location, members: members.into(), is_urgent: false };
+            LibraryFile { file, kind, location, members: members.into(), replaces: Vec::new() };
         self.files.push(File {
             described,
             content: Rc::new((content, tree)),

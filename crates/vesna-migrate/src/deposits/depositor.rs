@@ -213,7 +213,7 @@ impl Ledger {
             kind,
             location: self.locate_file(record),
             members: self.list_members(record),
-            is_urgent: false,
+            replaces: Vec::new(),
         };
         ImportedFile { file, state, was_released, is_pinned }
     }

@@ -182,7 +182,7 @@ impl DepositStore {
             kind,
             location: self.locate_list(list),
             members,
-            is_urgent: !list.replaces.is_empty(),
+            replaces: list.replaces.clone(),
         };
         if !self.lists.is_newest(hash) {
             return Some(LibraryState::Superseded(file));
@@ -198,7 +198,7 @@ impl DepositStore {
             kind: FileKind::from_name(&list.file.name),
             location: list.location.clone(),
             members: list.members.clone(),
-            is_urgent: false,
+            replaces: Vec::new(),
         })
     }
 
@@ -216,7 +216,7 @@ impl DepositStore {
             kind: FileKind::Shard,
             location: Vec::new(),
             members,
-            is_urgent: false,
+            replaces: Vec::new(),
         })
     }
 

@@ -95,7 +95,7 @@ impl DepositorStorage for DepositStore {
                 file: entry.file,
                 kind: FileKind::Recording,
                 members: Vec::new(),
-                is_urgent: false,
+                replaces: Vec::new(),
             }),
             EntryState::Withdrawn => LibraryState::Excluded,
             _ if location.is_some_and(|location| self.is_location_excluded(&location)) => {

@@ -484,7 +484,7 @@ fn restored_catalog_keeps_an_earlier_waiting_edition_unless_it_is_a_rollback() {
             editions.extend(maintainer.query_json(&["catalog", "list"]));
         }
         restore_backup(&mut maintainer);
-        wait_for_deposit(&maintainer, "complete", [0, 6, 1, 2]);
+        wait_for_deposit(&maintainer, "complete", [0, 6, 1, 5]);
         let source = &editions[0][if is_rollback { "hash" } else { "stable_link" }];
         maintainer.expect_success(&["catalog", "restore", source.as_str().unwrap()]);
         let has_edition = |edition: &serde_json::Value| {

@@ -229,7 +229,7 @@ impl DepositorStorage for Disk {
             kind: FileKind::Recording,
             location: entry.content.id.to_string().into_bytes(),
             members: Vec::new(),
-            is_urgent: false,
+            replaces: Vec::new(),
         })
     }
 
