@@ -20,6 +20,18 @@ The files are in `crates/vesna/tests/end_to_end`. `deposit_faults.rs`, `deposit_
 | `mirror_faults::restored_maintainer_continues_from_the_edition_that_waits_at_its_custodian` | A shard counted as a missing file. | Only its catalog does, since the shard is deleted with that. |
 | `backup::backup_has_the_custodian_that_a_start_would_restore` | It deleted the duplicates of `custodian.vesna`. | Those files are gone. `backup_of_a_stopped_publisher_has_its_custodian` keeps the rest. |
 
+## Scripts that showed the bugs of fb2d487
+
+Of the 28 that use a deposit, 21 pass unchanged. Five more pass with the change below.
+
+| Script | Change |
+| --- | --- |
+| `absent-disk-splits-the-backlog` | Files are committed in batches, so it waits for the first sent bytes, and not for three waiting files. |
+| `file-moved-to-another-share-is-deleted-and-sent-again`, `renamed-and-edited-file-keeps-old-version-served`, `superseded-edition-names-moved-and-withdrawn-file` | The moved file is accepted by `share add`. |
+| `reused-file-name-deletes-only-deposited-copy` | The file is pinned before its deletion, and the new one is accepted. |
+| `released-file-is-withheld-after-offline-deletion` | Obsolete: a deleted file is withheld by the rule. |
+| `lost-share-list-deletes-the-whole-deposit` | Obsolete: it damages `shares.vesna`. The tests of a restore cover a library without shares. |
+
 ## Known issues that became ordinary tests
 
 | Line | Former `known_issue_` test | Now |

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use vesna_proto::{ContentHash, tree};
 
-use super::Depositor;
+use super::{Depositor, SessionState};
 use crate::message::Response;
 
 /// Why a chunk was not recovered.
@@ -84,6 +84,10 @@ impl Depositor {
             let session = &deposit.session;
             if replica.is_stored(slot) && session.report.is_some() && !session.has_failed() {
                 return Ok(deposit_index);
+            }
+            if !replica.is_closed() && self.get_state() == SessionState::Complete {
+                error = RecoveryError::Damaged;
+                continue;
             }
             let is_outdated = self.list_outdated_links().contains(&replica.header.custodian.link());
             error = if is_outdated { RecoveryError::Outdated } else { RecoveryError::Unavailable };

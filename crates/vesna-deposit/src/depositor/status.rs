@@ -105,6 +105,9 @@ pub struct DepositProgress {
     pub released: FileTotals,
     /// The files that the library no longer has, although the user has not withdrawn them.
     pub missing: FileTotals,
+    /// Those of `missing` of which the custodian has no intact copy either. It is known while the
+    /// state is complete.
+    pub lost: FileTotals,
     /// The files that the custodian keeps, and neither serves nor releases.
     pub withheld: FileTotals,
     /// The files that the library offers, and that an earlier withdrawal keeps out of the deposit.
@@ -166,6 +169,7 @@ impl Depositor {
             waiting: FileTotals::default(),
             released: FileTotals::default(),
             missing: FileTotals::default(),
+            lost: FileTotals::default(),
             withheld: FileTotals::default(),
             withdrawn: FileTotals::default(),
             is_list_lost: false,
@@ -180,6 +184,10 @@ impl Depositor {
         for view in replica.iter_views() {
             if view.is_missing {
                 progress.missing.add_file(view.file);
+            }
+            if view.is_lost() && progress.state == SessionState::Complete {
+                progress.lost.add_file(view.file);
+                continue;
             }
             match view.state {
                 FileState::Withdrawn => progress.withdrawn.add_file(view.file),
@@ -217,6 +225,10 @@ impl Depositor {
                 (!replica.is_closed() || view.is_missing || is_retained)
                     && hashes.insert(view.file.hash)
             }));
+        }
+        if self.get_state() == SessionState::Complete {
+            let lost_views = views.iter_mut().filter(|view| view.is_lost());
+            lost_views.for_each(|view| view.state = FileState::Queued);
         }
         views.sort_by_key(|view| (!view.is_missing, view.state, &view.file.name));
         views.into_iter().map(FileView::into_deposited_file)
@@ -324,11 +336,17 @@ struct FileView<'a> {
     state: FileState,
     is_missing: bool,
     is_pinned: bool,
+    /// Whether the current custodian's last report lacks a complete copy.
+    lacks_copy: bool,
 }
 
 impl FileView<'_> {
+    fn is_lost(&self) -> bool {
+        self.is_missing && self.lacks_copy
+    }
+
     fn into_deposited_file(self) -> DepositedFile {
-        let Self { file, state, is_missing, is_pinned } = self;
+        let Self { file, state, is_missing, is_pinned, .. } = self;
         DepositedFile { file: file.clone(), state, is_missing, is_pinned }
     }
 }
@@ -372,6 +390,7 @@ impl Replica {
         let refused_views = self.refused_files.values().map(|file| FileView {
             file,
             state: FileState::Withdrawn,
+            lacks_copy: true,
             is_missing: false,
             is_pinned: false,
         });
@@ -409,6 +428,12 @@ impl Replica {
             FileState::Waiting
         };
         let is_missing = self.is_only_copy(slot) && entry.kind != FileKind::Shard;
-        FileView { file: &entry.file, state, is_missing, is_pinned: entry.is_pinned() }
+        FileView {
+            file: &entry.file,
+            state,
+            is_missing,
+            is_pinned: entry.is_pinned(),
+            lacks_copy: !self.is_closed() && !self.is_stored(slot),
+        }
     }
 }

@@ -84,7 +84,7 @@ pub(crate) enum DepositError {
     FileNotDeposited,
     #[error("the custodian keeps the file, and must upgrade Vesna before you can recover it")]
     CustodianOutdated,
-    #[error("the custodian cannot read its copy of this file")]
+    #[error("the custodian has lost its copy of this file, or cannot read it")]
     DepositedCopyDamaged,
     #[error("{name:?} has not asked for a deposit since this node started")]
     DepositNotRequested { name: String },

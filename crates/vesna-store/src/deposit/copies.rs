@@ -106,7 +106,13 @@ impl CustodianStorage for DepositStore {
                 None => changes.delete(HELD_ROWS, &(id, key)),
             }
         }
-        self.commit(changes)
+        let result = self.commit(changes);
+        if result.is_ok() {
+            self.sources.unsaved_ids.write().remove(&id);
+        } else {
+            self.sources.unsaved_ids.write().insert(id);
+        }
+        result
     }
 
     fn open_copies(&mut self, id: DepositId) -> io::Result<Vec<FileInfo>> {

@@ -61,6 +61,8 @@ pub(crate) struct Sources {
     /// The missing files of the node's own deposit that the custodian has.
     pub(crate) missing_hashes: RwLock<BTreeSet<ContentHash>>,
     pub(crate) deposits: Arc<OpenDeposits>,
+    /// The deposits whose last write of state has failed. That may have been a withdrawal.
+    pub(super) unsaved_ids: RwLock<BTreeSet<DepositId>>,
     has_mirror: AtomicBool,
 }
 
@@ -80,6 +82,7 @@ impl Sources {
             has_custodian: has_custodian.into(),
             missing_hashes: RwLock::default(),
             deposits,
+            unsaved_ids: RwLock::default(),
             has_mirror: false.into(),
         }
     }
@@ -177,7 +180,12 @@ impl Sources {
         let mut stores =
             Vec::from_iter(self.get_served_library().and(self.catalogs.shards().cloned()));
         if self.has_mirror.load(Ordering::SeqCst) {
-            stores.extend(self.deposits.0.read().values().cloned());
+            let unsaved_ids = self.unsaved_ids.read();
+            for (id, store) in self.deposits.0.read().iter() {
+                if !unsaved_ids.contains(id) {
+                    stores.push(store.clone());
+                }
+            }
             stores.extend(self.get_served_copies());
         }
         stores

@@ -14,6 +14,9 @@ use crate::api::types::{
     PathRequest, ShareList,
 };
 
+const SUSPENSION_NOTICE: &str = "Your custodian goes on serving a released list, with its file names, \
+    even while your library offers none of its files. `vesna collection remove` ends that.";
+const REMOVAL_NOTICE: &str = "Your custodian serves the collection until you are both online.";
 const RELEASE_NOTICE: &str =
     "Others get it only once your custodian has released it; `vesna deposit status` shows when.";
 
@@ -68,6 +71,12 @@ pub(super) fn run_command(
         CollectionCommand::Show { link } => show_collection(client, link, format),
         CollectionCommand::List => {
             let CollectionList { collections } = client.get("collections")?;
+            if collections
+                .iter()
+                .any(|listed| listed.collection.state == CollectionState::Suspended)
+            {
+                super::deposit::print_custodian_notice(client, SUSPENSION_NOTICE)?;
+            }
             collections.iter().try_for_each(|response @ CollectionResponse { link, collection }| {
                 let (path, facts) = (collection.path.display(), describe_collection(collection));
                 let stable_link = collection.claim.stable_link.as_ref();
@@ -76,7 +85,9 @@ pub(super) fn run_command(
             })
         }
         CollectionCommand::Remove { path } => {
-            Ok(client.post("collections/remove", &PathRequest { path: make_absolute(&path)? })?)
+            let () =
+                client.post("collections/remove", &PathRequest { path: make_absolute(&path)? })?;
+            super::deposit::print_custodian_notice(client, REMOVAL_NOTICE)
         }
     }
 }

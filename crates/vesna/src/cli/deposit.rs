@@ -224,6 +224,17 @@ pub(super) fn print_custodian_notice(client: &Client, notice: &str) -> Result<()
     Ok(())
 }
 
+/// Fails if the custodian runs an older release, and so goes on serving what a command has hidden.
+pub(super) fn check_custodian_version(client: &Client) -> Result<()> {
+    let state = client.get::<StatusResponse>("status")?.status.deposit_state;
+    ensure!(
+        state != Some(DepositState::Outdated),
+        "the change is saved, but your custodian runs an older version of Vesna and goes on serving \
+         your deposit unchanged; ask that friend to upgrade, or to run `vesna deposit delete`"
+    );
+    Ok(())
+}
+
 fn has_custodian(client: &Client) -> Result<bool> {
     Ok(client.get::<StatusResponse>("status")?.status.deposit_state.is_some())
 }

@@ -183,6 +183,9 @@ fn run_add(
         print_metadata_notice(client, &progress.path)?;
         super::deposit::print_serving_notice(client)?;
     }
+    if !request.options.exclude.is_empty() || request.options.directory_names == Some(false) {
+        super::deposit::check_custodian_version(client)?;
+    }
     check_excluded_links(&request)?;
     let mut paths = [&request.path].into_iter().chain(&request.options.include);
     paths.try_for_each(|path| omissions::check_named_file(client, path))

@@ -195,6 +195,43 @@ fn file_that_is_replaced_and_renamed_between_two_scans_is_withheld() {
 }
 
 #[test]
+fn missing_file_that_the_custodian_loses_too_is_reported() {
+    let [publisher, mut custodian] = start_line();
+    let hash = release_two_files(&publisher, &custodian);
+    fs::remove_file(publisher.resolve_path(FILE_PATH)).unwrap();
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 1]);
+    assert_eq!(get_status(&publisher)["own"]["lost"]["file_count"], 0);
+    let id = get_status(&custodian)["stored"][0]["id"].as_str().unwrap().to_owned();
+    custodian.stop_process();
+    for entry in fs::read_dir(custodian.resolve_path("data/deposits").join(id)).unwrap() {
+        fs::remove_file(entry.unwrap().path()).unwrap();
+    }
+    custodian.run(&[]);
+    wait_until(|| get_status(&publisher)["own"]["lost"]["file_count"] == 1);
+    assert!(publisher.expect_success(&["deposit", "files"]).contains(&format!("{hash}  lost")));
+    publisher.expect_failure(&["deposit", "recover", &hash, "old.mp3"], "has lost its copy");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn custodian_that_cannot_store_a_withdrawal_serves_nothing_of_that_deposit() {
+    let [publisher, mut custodian, stranger] = start_line();
+    release_two_files(&publisher, &custodian);
+    custodian.stop_process();
+    custodian.run_with_faulty_disk();
+    stranger.wait_for_friends();
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+    assert_eq!(search_names(&stranger), [FILE_NAME]);
+    custodian.set_writes_failing(true);
+    publisher.expect_success(&["share", "remove", FILE_PATH]);
+    wait_until(|| get_status(&custodian)["stored"][0]["is_available"] == false);
+    assert_eq!(search_names(&stranger), [""; 0]);
+    custodian.set_writes_failing(false);
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    assert_eq!(stranger.query_json(&["search", "новости"]).len(), 1);
+}
+
+#[test]
 fn withheld_file_is_not_recovered_into_a_share() {
     let [publisher, custodian] = &start_line();
     let hash = release_two_files(publisher, custodian);

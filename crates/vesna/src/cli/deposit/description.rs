@@ -159,6 +159,10 @@ fn describe_own_deposit(own: &OwnDeposit) -> Vec<Row> {
         let advice = "not in your library; see `vesna deposit files`, `pin` and `withdraw`";
         rows.push(("Missing", format!("{}; {advice}", describe_totals(progress.missing))));
     }
+    if progress.lost.file_count > 0 {
+        let note = "the custodian has no intact copy either; see `vesna deposit files`";
+        rows.push(("Lost", format!("{}; {note}", describe_totals(progress.lost))));
+    }
     if progress.withheld.file_count > 0 {
         let advice = "kept and not served; see `vesna deposit files` and `recover`";
         rows.push(("Withheld", format!("{}; {advice}", describe_totals(progress.withheld))));

@@ -58,6 +58,7 @@ export const DEPOSITS = {
   "deposit.withdrawals": "Withdrawn, but not yet deleted by the custodian: {count}",
   "deposit.pendingChanges": "Not yet withheld, renamed or released by the custodian: {count}",
   "deposit.missing": "Gone from your library, but not withdrawn: {count} ({size})",
+  "deposit.lost": "Lost, since the custodian has no intact copy either: {count} ({size})",
   "deposit.withheld": "Kept by the custodian and sent to nobody: {count} ({size})",
   "deposit.refused":
     "Withdrawn earlier, and not sent until you share each file by name: {count} ({size})",

@@ -59,6 +59,7 @@ export const DEPOSITS = {
   "deposit.withdrawals": "Отозвано, но ещё не удалено хранителем: {count}",
   "deposit.pendingChanges": "Ещё не скрыто, не переименовано или не выпущено хранителем: {count}",
   "deposit.missing": "Пропало из фонотеки, но не отозвано: {count} ({size})",
+  "deposit.lost": "Утрачено, так как целой копии нет и у хранителя: {count} ({size})",
   "deposit.withheld": "Хранится, но никому не раздаётся: {count} ({size})",
   "deposit.refused":
     "Отозвано раньше и не раздаётся, пока вы не добавите каждый файл отдельно: {count} ({size})",

@@ -151,6 +151,7 @@ function listFacts(own) {
     own.is_padding && translate("deposit.padding"),
     own.is_list_lost && translate("deposit.listLost"),
     own.missing.file_count > 0 && translate("deposit.missing", toParameters(own.missing)),
+    own.lost.file_count > 0 && translate("deposit.lost", toParameters(own.lost)),
     own.withheld.file_count > 0 && translate("deposit.withheld", toParameters(own.withheld)),
     own.withdrawn.file_count > 0 && translate("deposit.refused", toParameters(own.withdrawn)),
     ...own.catalog_blocking_hashes.map((hash) => translate("deposit.catalogBlocked", { hash })),

@@ -20,6 +20,7 @@ import { Resource, status } from "../../lib/resources.js";
  * @property {FileTotals} waiting
  * @property {FileTotals} released
  * @property {FileTotals} missing
+ * @property {FileTotals} lost
  * @property {FileTotals} withheld
  * @property {FileTotals} withdrawn
  * @property {string[]} catalog_blocking_hashes
