@@ -90,8 +90,9 @@ fn withdrawal_deletes_the_superseded_edition_that_names_the_file() {
     publisher.expect_success(&create);
     wait_for_deposit(publisher, "complete", [0, 1, 2, 1]);
     publisher.expect_success(&["deposit", "withdraw", &hash]);
-    wait_for_deposit(publisher, "complete", [0, 0, 2, 0]);
-    assert_eq!(count_stored_files(custodian), 2);
+    // The released edition is signed again, and the newer one goes on waiting.
+    wait_for_deposit(publisher, "complete", [0, 1, 2, 0]);
+    assert_eq!(count_stored_files(custodian), 3);
 }
 
 #[test]
