@@ -18,6 +18,7 @@ The files are in `crates/vesna/tests/end_to_end`. `deposit_faults.rs`, `deposit_
 | `deposit_origins::catalog_that_names_a_file_withdrawn_before_its_release_is_withheld` | Its last step withdrew a released file, which held nothing back. | A list is not released while an own file in it is hidden, so that step is gone. `deposit_reports` checks the advice for that case. |
 | `deposit_origins`: the three tests of a withheld catalog | A catalog waited until its deleted file was withdrawn, and a withheld edition gave way to the next. | It is withheld as soon as the file is missing, and each withheld edition is counted until `catalog remove`. |
 | `mirror_faults::restored_maintainer_continues_from_the_edition_that_waits_at_its_custodian` | A shard counted as a missing file. | Only its catalog does, since the shard is deleted with that. |
+| `catalog_integrity::no_copy_is_purged_as_unlisted_before_the_new_catalog_is_found` | It appended a digit to a link to name another catalog. | A link ends in a checksum, so it builds the link from the key. |
 | `backup::backup_has_the_custodian_that_a_start_would_restore` | It deleted the duplicates of `custodian.vesna`. | Those files are gone. `backup_of_a_stopped_publisher_has_its_custodian` keeps the rest. |
 
 ## Scripts that showed the bugs of fb2d487

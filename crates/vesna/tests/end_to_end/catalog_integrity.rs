@@ -113,7 +113,8 @@ fn no_copy_is_purged_as_unlisted_before_the_new_catalog_is_found() {
     maintainer.expect_success(&["catalog", "add", &maintainer.share_file("1.mp3", b"first")]);
     start_mirror(mirror, &link);
     wait_for_mirror(mirror, "copy_count", 1);
-    mirror.expect_success(&["mirror", "follow", &format!("{link}2")]);
+    let key = maintainer.expect_success(&["publisher", "key"]);
+    mirror.expect_success(&["mirror", "follow", &format!("vesna:{}/Other", key.trim())]);
     wait_for_mirror(mirror, "unlisted_count", 1);
     mirror.expect_failure(&["mirror", "purge", "--unlisted"], "reading its catalog");
 }
