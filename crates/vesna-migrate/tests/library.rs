@@ -1,5 +1,6 @@
 //! After the import, each node of each release offers exactly what it offered before.
-#![cfg(all(test, unix))]
+#![cfg(unix)]
+#![allow(clippy::unwrap_used, reason = "the fixture is test code too")]
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};

@@ -157,7 +157,8 @@ fn restart_and_renamed_directory_hash_nothing_again() {
     fixture.index_share("share");
     let mut fixture = fixture.restart(|_| {});
     assert_eq!(fixture.index_share("share").total_bytes, 0);
-    fixture.rename("share/x", "share/y");
+    let mut fixture =
+        fixture.restart(|root| fs::rename(root.join("share/x"), root.join("share/y")).unwrap());
     assert_eq!(fixture.index_share("share").total_bytes, 0);
     let mut fixture = fixture.restart_and_scan(|_| {});
     for recording in &recordings {
