@@ -118,7 +118,15 @@ pub(crate) fn import(directory: &DataDirectory, changes: &mut Changeset) -> Resu
         } else if !is_file {
             exclusions.unnamed_directories.insert(fingerprint);
         }
-        let share = ShareRule { id, path, is_file, all_files, directory_names, is_auto: false };
+        let share = ShareRule {
+            id,
+            path,
+            is_file,
+            all_files,
+            directory_names,
+            is_auto: false,
+            directory_id: None,
+        };
         changes.put(SHARES, &id, &share);
         shares.insert(share.path.clone(), share);
     }

@@ -69,6 +69,7 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 pub use self::acceptance::Acceptance;
+use self::auto::VanishedContents;
 pub use self::backup::LibraryBackup;
 use self::cache::{Record, ScanCache, ScannedFile};
 use self::collections::Collections;
@@ -122,6 +123,7 @@ pub struct Library {
     schedule: Arc<Schedule>,
     scan_history: Mutex<ScanHistory>,
     jobs: HashQueue,
+    vanished_contents: Mutex<VanishedContents>,
     threads: Mutex<Vec<JoinHandle<()>>>,
     /// The files that are being served, and the file table's revision when they were opened.
     open_files: Mutex<(Lru<OpenFile>, u64)>,
@@ -175,6 +177,7 @@ impl Library {
             schedule: Arc::default(),
             scan_history: Mutex::default(),
             jobs: HashQueue::default(),
+            vanished_contents: Mutex::default(),
             threads: Mutex::default(),
             open_files: Mutex::new((Lru::new(), 0)),
             stamp_checker: StampChecker::new(),

@@ -1,12 +1,16 @@
 //! `--auto`: the standing choice to accept the new recordings of one share.
 //!
 //! It accepts only finished, unflagged recordings at new, unexcluded paths on the share's own disk.
-//! It records each path that it declines, so that an edit of that file is not new.
+//! A renamed or copied file of the library is not new. It records each path that it declines, so
+//! that an edit of that file is not new either.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use vesna_proto::ContentHash;
 
 use super::acceptance::{HashedFile, ShareDevices};
 use super::file_table::FileTable;
@@ -36,7 +40,47 @@ impl FileTable {
     }
 }
 
+/// For how long a content that has left its path is at least remembered.
+const VANISHED_RETENTION: Duration = Duration::from_secs(60);
+
+/// The contents that have recently left their paths, so that `--auto` declines a renamed pending file.
+#[derive(Default)]
+pub(super) struct VanishedContents {
+    hashes: BTreeSet<ContentHash>,
+    updated_at: Option<Instant>,
+}
+
+impl VanishedContents {
+    pub(super) fn insert(&mut self, hash: ContentHash) {
+        self.hashes.insert(hash);
+        self.updated_at = Some(Instant::now());
+    }
+
+    /// Call it only while no file waits for a decision.
+    pub(super) fn remove_expired(&mut self) {
+        if self.updated_at.is_some_and(|time| time.elapsed() >= VANISHED_RETENTION) {
+            *self = Self::default();
+        }
+    }
+}
+
 impl Library {
+    /// Returns whether the path of `share` leads to the directory that was shared, or to one that
+    /// has a file which was accepted there.
+    fn is_own_directory(&self, share: &ShareRule) -> bool {
+        let counts = self.table.read().get_share_counts(share.id);
+        let is_same_directory = match share.directory_id {
+            Some(id) => ShareRule::read_directory_id(&share.path) == Some(id),
+            None => counts.entry_count == 0,
+        };
+        is_same_directory || counts.offered.file_count > 0
+    }
+
+    fn is_new_content(&self, hash: &ContentHash) -> bool {
+        let has_entry = self.table.read().find_entries(hash).next().is_some();
+        !has_entry && !self.vanished_contents.lock().hashes.contains(hash)
+    }
+
     /// Accepts or declines those of `paths` that are hashed, new, and in a share with `--auto`.
     pub(super) fn accept_automatically(&self, mut paths: BTreeSet<Arc<OsStr>>) {
         paths.retain(|path| self.table.read().find_auto_candidate(path).is_some());
@@ -59,6 +103,8 @@ impl Library {
             }
             let is_accepted = !file.is_flagged
                 && devices.get_device(&share) == Some(stamp.device)
+                && self.is_own_directory(&share)
+                && self.is_new_content(&file.hash)
                 && transaction.find_exclusion(&file.hash).is_none()
                 && !self.is_download(path, Some(&file.hash));
             if is_accepted {

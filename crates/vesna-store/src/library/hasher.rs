@@ -82,6 +82,9 @@ impl Library {
         // A running scan may still find a vanished file under another path.
         if let Some(_history) = self.scan_history.try_lock() {
             self.delete_unused_trees();
+            if self.jobs.jobs.lock().is_empty() {
+                self.vanished_contents.lock().remove_expired();
+            }
         }
         if !is_final {
             FileTable::compact(&self.table);

@@ -24,6 +24,7 @@ pub fn provision_shares(directory: &DataDirectory, paths: Vec<PathBuf>) -> Resul
             all_files: true,
             directory_names: true,
             is_auto: false,
+            directory_id: None,
         });
     }
     for item in paths.iter().flat_map(|root| walk_tree(&rules, root, &|_| false)) {

@@ -166,6 +166,7 @@ impl Request {
             directory_names: (options.directory_names)
                 .unwrap_or_else(|| rules.inherits_directory_names(root)),
             is_auto: was_auto && !is_file && options.auto != Some(false),
+            directory_id: ShareRule::read_directory_id(root),
         };
         rules.insert_share(share.clone());
         Ok(share)

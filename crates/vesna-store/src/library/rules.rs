@@ -210,6 +210,11 @@ impl ShareRule {
         names::is_canonical(&self.path) && !(self.is_file && self.path.is_dir())
     }
 
+    /// Returns the value for [`Self::directory_id`] of a share at `path`.
+    pub(super) fn read_directory_id(path: &Path) -> Option<u64> {
+        Stamp::new(&path.symlink_metadata().ok().filter(fs::Metadata::is_dir)?).get_exact_id()
+    }
+
     /// Returns the device of the share's disk, unless that may be absent. The mount point of an
     /// absent disk is an empty directory, which is a file's parent if the share is a file.
     pub(super) fn read_device(&self) -> Option<u64> {

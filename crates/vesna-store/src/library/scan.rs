@@ -287,10 +287,11 @@ impl Scan<'_> {
         if facts.is_some_and(|facts| facts.observation == observation) {
             return;
         }
-        if let Some(file) = facts.and_then(|facts| facts.scanned.as_ref())
-            && file.stamp.has_stored_tree()
-        {
-            self.vanished_files.insert(file.stamp.state(), file.clone());
+        if let Some(file) = facts.and_then(|facts| facts.scanned.as_ref()) {
+            self.library.vanished_contents.lock().insert(file.hash());
+            if file.stamp.has_stored_tree() {
+                self.vanished_files.insert(file.stamp.state(), file.clone());
+            }
         }
         table.update_slot(path, |facts| facts.observation = observation);
     }

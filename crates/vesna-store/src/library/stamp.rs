@@ -20,6 +20,7 @@ pub(crate) struct Stamp {
     pub(crate) size: u64,
     pub(crate) modified_ns: u64,
     /// The inode number mixed with the creation time. It survives a rename, but not every remount.
+    /// On Unix, its low 32 bits are 0 unless the creation time is exact.
     file_id: u64,
     /// It may change with every boot.
     pub(crate) device: u64,
@@ -70,6 +71,11 @@ impl Stamp {
     /// Returns the part that a file or a directory keeps until it is replaced or remounted.
     pub(crate) fn location(&self) -> (u64, u64) {
         (self.device, self.file_id)
+    }
+
+    /// Returns the part that survives a remount, if no other file or directory has it.
+    pub(crate) fn get_exact_id(&self) -> Option<u64> {
+        (self.file_id as u32 != 0).then_some(self.file_id)
     }
 
     /// Returns whether the file is known to have been written, renamed or replaced before `later`.

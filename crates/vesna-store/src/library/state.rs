@@ -49,6 +49,10 @@ pub struct ShareRule {
     pub directory_names: bool,
     /// Whether new recordings are accepted without a command.
     pub is_auto: bool,
+    /// Tells `--auto` the directory that was last shared from another one at its path, such as
+    /// another disk. It is absent where the file system has no lasting identifiers.
+    #[serde(default)]
+    pub directory_id: Option<u64>,
 }
 
 /// The key of an [`Entry`].

@@ -279,9 +279,11 @@ impl Library {
 
     /// Lists `path` among the omissions without waiting for a scan.
     fn list_withdrawn_path(&self, path: &Path) {
-        if self.get_rules().is_withdrawn(path) && path.is_dir() {
+        if self.get_rules().is_withdrawn(path) && path.exists() {
             self.table.write().update_slot(&path.as_os_str().into(), |facts| {
-                facts.observation = Observation::Omitted(OmissionReason::Withdrawn);
+                if facts.held.is_none() {
+                    facts.observation = Observation::Omitted(OmissionReason::Withdrawn);
+                }
             });
             self.announce_changes();
         }

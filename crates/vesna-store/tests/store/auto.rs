@@ -100,3 +100,38 @@ fn file_is_accepted_only_when_it_is_finished() {
     fixture.wait_until(|fixture| fixture.store.get_totals().file_count == 2);
     assert!(fixture.is_offered(&recording));
 }
+
+#[test]
+fn renamed_file_is_not_new() {
+    let mut fixture = Fixture::new();
+    for path in ["share/kept.ogg", "share/edited.ogg", "share/secret/accepted.ogg"] {
+        fixture.write_recording(path, 100);
+    }
+    set_auto(&mut fixture, true);
+    let options =
+        ShareOptions { auto: Some(false), directory_names: Some(false), ..ShareOptions::default() };
+    fixture.index_share_with("share/secret", options);
+    fixture.write_recording("share/secret/pending.ogg", 100);
+    fixture.write_recording("share/edited.ogg", 101);
+    wait_for_decisions(&mut fixture, "1.ogg");
+
+    fixture.rename("share/secret", "share/renamed");
+    fixture.rename("share/edited.ogg", "share/renamed.ogg");
+    wait_for_decisions(&mut fixture, "2.ogg");
+    assert_eq!(fixture.list_names(), ["1.ogg", "2.ogg", "kept.ogg"]);
+}
+
+#[test]
+fn other_directory_at_the_path_of_the_share_is_not_accepted() {
+    let mut fixture = Fixture::new();
+    fixture.write_recording("share/own.ogg", 100);
+    fixture.write_recording("other/a.ogg", 100);
+    set_auto(&mut fixture, true);
+    fixture.index_share_with("other", ShareOptions { auto: Some(true), ..ShareOptions::default() });
+    fixture.rename("share", "old");
+    fixture.write_recording("share/foreign.ogg", 100);
+    assert!(fixture.library().refresh_index(std::time::Duration::from_secs(120)));
+    fixture.write_recording("other/marker.ogg", 10);
+    fixture.wait_until(|fixture| fixture.list_names().iter().any(|name| name == "marker.ogg"));
+    assert_eq!(fixture.list_names(), ["a.ogg", "marker.ogg"]);
+}
