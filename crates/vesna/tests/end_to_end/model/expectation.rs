@@ -86,8 +86,15 @@ impl Decisions {
         self.add_entry(path, files[path], files);
     }
 
-    /// Applies what the shares with `--auto` do without a command.
-    pub(super) fn accept_automatically(&mut self, files: &Files) {
+    /// Applies what the shares with `--auto` do without a command. The contents from `first_number`
+    /// on are new. Returns the paths of the copied and renamed files, on which the node may decide
+    /// either way: it declines those that a scan has seen elsewhere.
+    pub(super) fn accept_automatically(
+        &mut self,
+        files: &Files,
+        first_number: usize,
+    ) -> Vec<PathBuf> {
+        let mut undecided_paths = Vec::new();
         for (share, _) in self.shares.clone().into_iter().filter(|&(_, is_auto)| is_auto) {
             for (path, content) in self.select_files(&share, files) {
                 if self.entries.contains_key(&path) || self.known_paths.contains_key(&path) {
@@ -95,11 +102,16 @@ impl Decisions {
                 }
                 if content.is_flagged || self.is_content_withdrawn(content) {
                     self.known_paths.insert(path, None);
+                } else if content.number < first_number
+                    || files.values().filter(|&&own| own == content).count() > 1
+                {
+                    undecided_paths.push(path);
                 } else {
                     self.add_entry(&path, content, files);
                 }
             }
         }
+        undecided_paths
     }
 
     /// An accepted content whose old path is deleted has moved.

@@ -89,13 +89,17 @@ impl Sequence {
         (0..12).for_each(|_| self.create_file());
         self.add_shares();
         for _ in 0..step_count {
+            let first_number = self.contents.len();
             match self.random.random_range(0..20) {
                 0..7 => self.change_file(),
                 7..16 => self.run_command(),
                 _ => self.inject_fault(),
             }
             self.earlier_accepted = self.decisions.list_accepted();
-            self.decisions.accept_automatically(&self.files);
+            for path in self.decisions.accept_automatically(&self.files, first_number) {
+                self.expect_success(&["share", "add", convert_path(&path)]);
+                self.decisions.add_file(&path, &self.files);
+            }
             self.check_node(&self.files);
             self.earlier_accepted.clear();
         }
