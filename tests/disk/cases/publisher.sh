@@ -1,8 +1,8 @@
 # shellcheck shell=bash
-# A publisher whose share is the mount point of a disk that is unplugged.
+# A publisher whose share is the mount point of a disk that is unplugged or damages a file.
 # shellcheck disable=SC2154 # tests/disk/run sets the variables.
 
-tests+=(unplugged_disk_changes_nothing_at_the_custodian)
+tests+=(unplugged_disk_changes_nothing_at_the_custodian stop_keeps_the_copy_of_a_damaged_file)
 
 has_deposit_count() { has_deposit_field depositor "\"$1\":{\"file_count\":$2,"; }
 
@@ -36,4 +36,39 @@ test_unplugged_disk_changes_nothing_at_the_custodian() {
     has_deposit_count waiting 2 || fail "the waiting files are withheld"
     kill_node depositor
     kill_node keeper
+}
+
+test_stop_keeps_the_copy_of_a_damaged_file() {
+    local name offset file_hash
+    for name in author guardian; do
+        run_quietly $name init --listen 127.0.0.1:0
+        start_node $name
+    done
+    run_quietly guardian friend accept author \
+        "$(run_command author friend invite guardian 2>/dev/null)"
+    wait_until run_quietly author entry add guardian
+    mount_image damaged-disk 32M
+    echo "the original content" | tee original.mp3 >damaged-disk/1.mp3
+    run_quietly author share add damaged-disk
+    run_quietly guardian mirror quota 1
+    wait_until run_quietly author deposit request guardian
+    wait_until run_quietly guardian deposit accept author --quota-gb 1
+    wait_until has_deposit_field author '"released":{"file_count":1,'
+    file_hash=$(run_command author deposit files | cut -c 1-64)
+
+    # The device changes one byte, so the file's times stay the same.
+    sync damaged-disk/1.mp3
+    offset=$(grep -abo "the original content" damaged-disk.image | cut -d : -f 1)
+    printf X | dd of=damaged-disk.image bs=1 seek="$offset" conv=notrunc status=none
+    dd if=damaged-disk/1.mp3 iflag=nocache count=0 status=none
+    ! cmp --silent original.mp3 damaged-disk/1.mp3 || fail "the file is not damaged"
+
+    # The command is refused if a scan has found the damage first.
+    if run_quietly author deposit stop; then
+        wait_until has_deposit_field author '"former_custodians":[]'
+    fi
+    run_quietly author deposit recover "$file_hash" recovered.mp3 || fail "the copy is deleted"
+    cmp original.mp3 recovered.mp3 || fail "recovered.mp3 has the wrong content"
+    kill_node author
+    kill_node guardian
 }

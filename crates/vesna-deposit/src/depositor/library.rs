@@ -273,8 +273,8 @@ impl Replica {
             entry.order = self.take_order();
             if entry.kind == FileKind::Collection {
                 entry.directory_names = self.find_directory_names(&entry);
-            } else if self.has_released_recording_at(&entry.sealed_location) {
-                entry.timing = entry.timing.max(Timing::Correction);
+            } else if entry.kind == FileKind::Recording {
+                self.inherit_release_position(storage, &mut entry);
             }
             return entry;
         };
@@ -289,6 +289,22 @@ impl Replica {
             pin_change_count: old.pin_change_count,
             rename_digest: old.rename_digest,
             ..entry
+        }
+    }
+
+    /// Makes the new `entry` a correction if it replaces a released recording at its location, and
+    /// gives it the order of a waiting one. A recording that has only moved is not replaced.
+    fn inherit_release_position(&self, storage: &impl DepositorStorage, entry: &mut Entry) {
+        let location = self.keys.open_location(&entry.sealed_location);
+        for (slot, old) in self.iter_recordings_at(&entry.sealed_location.clone()) {
+            if matches!(storage.look_up_file(&old.file.hash, &location), LibraryState::Offered(_)) {
+                continue;
+            }
+            if slot.record.was_released || old.timing == Timing::Correction {
+                entry.timing = entry.timing.max(Timing::Correction);
+            } else {
+                entry.order = entry.order.min(old.order);
+            }
         }
     }
 }

@@ -146,12 +146,11 @@ impl Slot {
         (!self.record.get_status().is_stored).then_some((order, self.record.key()))
     }
 
-    /// Returns the nonce of the location, if new content there is a correction.
-    fn get_released_location(&self) -> Option<([u8; 12], RowKey)> {
+    /// Returns the nonce of a recording's location, and its key.
+    fn get_recording_location(&self) -> Option<([u8; 12], RowKey)> {
         let entry = self.entry().filter(|entry| !entry.is_list())?;
         let nonce = *entry.sealed_location.first_chunk()?;
-        let is_released = self.record.was_released || entry.timing == Timing::Correction;
-        is_released.then_some((nonce, self.record.key()))
+        Some((nonce, self.record.key()))
     }
 }
 
@@ -181,7 +180,7 @@ pub(super) struct Replica {
     pub(super) editions: BTreeSet<(u64, RowKey)>,
     /// The shards that the library does not offer.
     pub(super) replaced_shards: BTreeSet<RowKey>,
-    released_locations: BTreeSet<([u8; 12], RowKey)>,
+    recording_locations: BTreeSet<([u8; 12], RowKey)>,
     pub(super) next_order: u64,
     pub(super) unsaved: BTreeSet<RowKey>,
     /// The number of changes to entries, which tells a session that there may be new work.
@@ -211,7 +210,7 @@ impl Replica {
             uploads: BTreeSet::new(),
             editions: BTreeSet::new(),
             replaced_shards: BTreeSet::new(),
-            released_locations: BTreeSet::new(),
+            recording_locations: BTreeSet::new(),
             next_order: 1,
             unsaved: BTreeSet::new(),
             change_count: 0,
@@ -251,11 +250,15 @@ impl Replica {
         slot.record.get_status().is_stored || self.unlisted.contains_key(&slot.record.key())
     }
 
-    pub(super) fn has_released_recording_at(&self, sealed_location: &[u8]) -> bool {
-        sealed_location.first_chunk().is_some_and(|&nonce| {
-            let mut locations = self.released_locations.range((nonce, RowKey([0; 16]))..);
-            locations.next().is_some_and(|(other_nonce, _)| *other_nonce == nonce)
-        })
+    /// Returns the recordings that were last seen at `sealed_location`.
+    pub(super) fn iter_recordings_at(
+        &self,
+        sealed_location: &[u8],
+    ) -> impl Iterator<Item = (&Slot, &Entry)> {
+        let locations = sealed_location.first_chunk().into_iter().flat_map(|&nonce| {
+            self.recording_locations.range((nonce, RowKey([0; 16]))..=(nonce, RowKey([0xff; 16])))
+        });
+        locations.map(|(_, key)| &self.slots[key]).filter_map(|slot| Some((slot, slot.entry()?)))
     }
 
     pub(super) fn take_order(&mut self) -> u64 {
@@ -354,7 +357,7 @@ impl Replica {
         }
         update_index(&mut self.unsent, slot.get_unsent_position(), is_added);
         update_index(&mut self.uploads, slot.get_upload_position(), is_added);
-        update_index(&mut self.released_locations, slot.get_released_location(), is_added);
+        update_index(&mut self.recording_locations, slot.get_recording_location(), is_added);
         let Some(entry) = slot.entry() else { return };
         self.entry_count = if is_added { self.entry_count + 1 } else { self.entry_count - 1 };
         match entry.kind {

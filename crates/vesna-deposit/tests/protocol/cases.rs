@@ -149,6 +149,27 @@ fn correction_takes_no_slot() {
 }
 
 #[test]
+fn new_content_at_the_path_of_a_waiting_file_inherits_its_order() {
+    let (mut network, [first, second, _third]) = Network::with_waiting_files();
+    network.set_condition(second, Condition::Deleted);
+    let replacement = network.add_recording("1", 100);
+    network.pass_day();
+    network.assert_served(&[first]);
+    network.pass_day();
+    network.assert_served(&[first, replacement]);
+}
+
+#[test]
+fn new_file_at_the_former_path_of_a_moved_file_is_no_correction() {
+    let (mut network, [first, second]) = Network::with_waiting_files();
+    network.pass_day();
+    network.library_mut().get_file_mut(&first).described.location = b"archive/0".into();
+    network.add_recording("0", 100);
+    network.pass_day();
+    network.assert_served(&[first, second]);
+}
+
+#[test]
 fn replacement_edition_is_released_at_once_and_overtakes_a_transfer() {
     let (mut network, [first, second]) = Network::with_waiting_files();
     let edition = network.add_list(FileKind::Collection, &[first, second], false);

@@ -89,6 +89,11 @@ impl Lists {
         Some(encoded_chunk)
     }
 
+    /// Returns whether the current list `hash` was signed again after a withdrawal.
+    fn is_replacement(&self, hash: &ContentHash) -> bool {
+        self.current.get(hash).is_some_and(|list| !list.replaces.is_empty())
+    }
+
     fn is_newest(&self, hash: &ContentHash) -> bool {
         self.current.get(hash).is_some_and(|list| self.histories[&list.into()].newest == *hash)
     }
@@ -177,12 +182,17 @@ impl DepositStore {
             FileKind::Statement => self.lists.list_redirect_targets(&list.file),
             _ => list.members.clone(),
         };
+        // After a withdrawal, the old key has no edition, and the link works only through its redirect.
+        let is_urgent = match kind {
+            FileKind::Statement => members.iter().any(|hash| self.lists.is_replacement(hash)),
+            _ => self.lists.is_replacement(hash),
+        };
         let file = LibraryFile {
             file: list.file.clone(),
             kind,
             location: self.locate_list(list),
             members,
-            is_urgent: !list.replaces.is_empty(),
+            is_urgent,
         };
         if !self.lists.is_newest(hash) {
             return Some(LibraryState::Superseded(file));

@@ -129,6 +129,10 @@ impl DepositorStorage for DepositStore {
         if let Some(encoded_chunk) = self.lists.read_chunk(hash, index) {
             return Some(encoded_chunk);
         }
+        if index == 0 {
+            // The end of a deposit deletes the custodian's copy of each file that can be read.
+            self.sources.library.close_file(hash);
+        }
         let mut encoded_chunk = Vec::new();
         if self.sources.library.read_chunk(hash, index, &mut encoded_chunk).is_err() {
             // The shard of a superseded edition is hidden.

@@ -5,6 +5,7 @@
 //! A catalog or a statement has no directory, and is always offered.
 
 mod backup;
+mod correction;
 mod creation;
 mod deposit;
 mod fetched;

@@ -188,7 +188,7 @@ impl Library {
                 Err(None) => break,
                 Err(failure) => failure,
             };
-            self.open_files.lock().0.remove(hash);
+            self.close_file(hash);
             if let Some((scanned, error)) = failure {
                 // If the size and the time are the same, only hashing can tell what is wrong.
                 self.report_corruption(scanned.path());
@@ -229,6 +229,11 @@ impl Library {
     fn has_offer_ended(&self, scanned: &ScannedFile) -> bool {
         let offer = self.table.read().find_by_path(&scanned.path).map(|slot| slot.status.offer);
         self.resolve_offer(offer.unwrap_or_default()) == Offer::None
+    }
+
+    /// Makes the next read of `hash` come from the file, and not from a small file's cached content.
+    pub(crate) fn close_file(&self, hash: &ContentHash) {
+        self.open_files.lock().0.remove(hash);
     }
 
     pub(super) fn close_files(&self) {

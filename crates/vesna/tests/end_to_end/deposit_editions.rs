@@ -103,10 +103,7 @@ fn removal_of_a_deleted_original_takes_its_name_out_of_the_released_edition() {
     assert_eq!(list_episodes(listener, &link), [1, 3]);
 }
 
-#[test]
-fn new_key_keeps_the_programme_online_before_and_after_its_release() {
-    let [publisher, custodian, listener] = &start_line();
-    let link = release_programme(publisher, custodian);
+fn redirect_key(publisher: &TestNode) {
     publisher.write_file("key-passphrase.txt", b"five random words for a key");
     publisher.expect_success(&[
         "publisher",
@@ -117,6 +114,23 @@ fn new_key_keeps_the_programme_online_before_and_after_its_release() {
     ]);
     publisher.expect_success(&["publisher", "redirect"]);
     wait_until_complete(publisher);
+}
+
+#[test]
+fn withdrawal_keeps_the_programme_online_while_a_redirect_waits() {
+    let [publisher, custodian, listener] = &start_line();
+    let link = release_programme(publisher, custodian);
+    redirect_key(publisher);
+    publisher.expect_success(&["share", "remove", "radio/Эфир 2.mp3"]);
+    wait_for_deposit(publisher, "complete", [0, 0, 4, 0]);
+    assert_eq!(list_episodes(listener, &link), [1, 3]);
+}
+
+#[test]
+fn new_key_keeps_the_programme_online_before_and_after_its_release() {
+    let [publisher, custodian, listener] = &start_line();
+    let link = release_programme(publisher, custodian);
+    redirect_key(publisher);
     assert_eq!(list_episodes(listener, &link), [1, 2, 3]);
     release_files(publisher);
     assert_eq!(list_episodes(listener, &link), [1, 2, 3]);
@@ -138,6 +152,38 @@ fn release_right_after_a_change_of_the_catalog_releases_its_newest_edition() {
 }
 
 #[cfg(target_os = "linux")]
+fn pass_one_day(custodian: &mut TestNode) {
+    custodian.stop_process();
+    custodian.set_clock_offset(1);
+    custodian.run(&[]);
+    // The custodian delays an overdue release by 30 s.
+    std::thread::sleep(std::time::Duration::from_secs(30));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn corrections_and_a_deletion_keep_the_order_of_waiting_episodes_and_their_editions() {
+    let [publisher, mut custodian, listener] = start_line();
+    let link = release_programme(&publisher, &custodian);
+    publisher.expect_success(&["deposit", "schedule", "--daily", "18:00", "--count", "1"]);
+    for number in 4..=6 {
+        publisher.write_file(&format!("radio/Эфир {number}.mp3"), &[number]);
+        publisher.expect_success(&CREATE_EDITION);
+    }
+    wait_for_deposit(&publisher, "complete", [0, 6, 4, 0]);
+    fs::remove_file(publisher.resolve_path("radio/Эфир 1.mp3")).unwrap();
+    publisher.write_file("radio/Эфир 2.mp3", b"released and corrected");
+    publisher.write_file("radio/Эфир 4.mp3", b"waiting and corrected");
+    publisher.expect_success(&CREATE_EDITION);
+    wait_for_deposit(&publisher, "complete", [0, 8, 2, 3]);
+
+    pass_one_day(&mut custodian);
+    wait_for_deposit(&publisher, "complete", [0, 4, 4, 3]);
+    assert_eq!(list_episodes(&listener, &link), [2, 3, 4]);
+    assert_eq!(search_names(&listener), ["Эфир 2.mp3", "Эфир 3.mp3", "Эфир 4.mp3"]);
+}
+
+#[cfg(target_os = "linux")]
 #[test]
 fn correction_takes_no_slot_of_the_daily_count() {
     let [publisher, mut custodian, listener] = start_line();
@@ -148,13 +194,9 @@ fn correction_takes_no_slot_of_the_daily_count() {
     publisher.expect_success(&CREATE_EDITION);
     publisher.write_file("radio/Эфир 5.mp3", &[5]);
     publisher.expect_success(&CREATE_EDITION);
-    wait_for_deposit(&publisher, "complete", [0, 5, 3, 1]);
+    wait_for_deposit(&publisher, "complete", [0, 6, 3, 1]);
 
-    custodian.stop_process();
-    custodian.set_clock_offset(1);
-    custodian.run(&[]);
-    // The custodian delays an overdue release by 30 s.
-    std::thread::sleep(std::time::Duration::from_secs(30));
+    pass_one_day(&mut custodian);
     wait_for_deposit(&publisher, "complete", [0, 2, 5, 1]);
     assert_eq!(list_episodes(&listener, &link), [1, 2, 3, 4]);
     assert_eq!(get_file_state(&publisher, &blake3::hash(b"corrected").to_hex()), "released");

@@ -47,17 +47,22 @@ impl Library {
             let mut edition = encode_unsigned(&title, &members)?;
             let mut previous =
                 offerings.extract_if(.., |offering| offering.path() == Some(&root)).last();
+            let mut corrected_editions = Vec::new();
             let is_title_approved = self.has_hidden_names(&root, &title);
             self.check_title(previous.as_deref(), &title, has_title, is_title_approved)?;
             if is_signed || previous.as_ref().is_some_and(|old| old.get_own().is_some()) {
                 let moved = self.release_title(offerings, &title)?;
                 previous = previous.or(moved);
                 self.restore_redirects(offerings);
+                if let Some(previous) = &previous {
+                    corrected_editions = self.correct_editions(previous, &title, &members)?;
+                }
                 edition = self.sign_collection(&title, &members, previous.as_deref())?;
             }
             let mut record = Record::new(Some(&root), &title, edition);
             record.origin = Origin::Own { is_title_approved };
             self.inherit_editions(&mut record, previous.as_deref());
+            record.earlier_editions.extend(corrected_editions);
             Ok(append_record(offerings, record))
         })?;
         self.describe_collection(&created).ok_or(Error::NotShared { path: root })
