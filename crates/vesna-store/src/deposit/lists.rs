@@ -89,11 +89,6 @@ impl Lists {
         Some(encoded_chunk)
     }
 
-    /// Returns whether the current list `hash` was signed again after a withdrawal.
-    fn is_replacement(&self, hash: &ContentHash) -> bool {
-        self.current.get(hash).is_some_and(|list| !list.replaces.is_empty())
-    }
-
     fn is_newest(&self, hash: &ContentHash) -> bool {
         self.current.get(hash).is_some_and(|list| self.histories[&list.into()].newest == *hash)
     }
@@ -182,17 +177,17 @@ impl DepositStore {
             FileKind::Statement => self.lists.list_redirect_targets(&list.file),
             _ => list.members.clone(),
         };
-        // After a withdrawal, the old key has no edition, and the link works only through its redirect.
-        let is_urgent = match kind {
-            FileKind::Statement => members.iter().any(|hash| self.lists.is_replacement(hash)),
-            _ => self.lists.is_replacement(hash),
-        };
+        let mut replaces = list.replaces.clone();
+        if kind == FileKind::Statement {
+            // A withdrawal has ended the old key's editions, so their links need this redirect.
+            replaces.extend(members.iter().flat_map(|target| &self.lists.current[target].replaces));
+        }
         let file = LibraryFile {
             file: list.file.clone(),
             kind,
             location: self.locate_list(list),
             members,
-            is_urgent,
+            replaces,
         };
         if !self.lists.is_newest(hash) {
             return Some(LibraryState::Superseded(file));
@@ -208,7 +203,7 @@ impl DepositStore {
             kind: FileKind::from_name(&list.file.name),
             location: list.location.clone(),
             members: list.members.clone(),
-            is_urgent: false,
+            replaces: Vec::new(),
         })
     }
 
@@ -226,7 +221,7 @@ impl DepositStore {
             kind: FileKind::Shard,
             location: Vec::new(),
             members,
-            is_urgent: false,
+            replaces: Vec::new(),
         })
     }
 
