@@ -25,12 +25,18 @@ impl Library {
         let mut record = offering.record.clone();
         let mut editions = Vec::from_iter(record.iter_editions().take(first_index).cloned());
         let mut newest = None;
+        // An edition that cannot be signed again is replaced by the next one that can.
+        let mut replaced_hashes = Vec::new();
         for (old, listed) in
             record.iter_editions().zip(offering.iter_collections()).skip(first_index)
         {
             editions.extend(newest.take());
             if let Some(listed) = listed.filter(|listed| self.can_sign_again(offering, listed)) {
                 newest = self.revise_edition(root, old, listed)?;
+            }
+            match &mut newest {
+                Some(edition) => edition.replaces.append(&mut replaced_hashes),
+                None => replaced_hashes.extend(old.replaces.iter().chain([&old.file.hash])),
             }
         }
         match newest {
