@@ -178,7 +178,7 @@ def print_reports(output_directory: Path) -> None:
             print(f"  seed {path.parent.name}: {summarize_report(json.loads(path.read_text()))}")
         if len(paths) > 1:
             testnet = output_directory / f"vesna-testnet-{directory.name}"
-            command = [testnet, "report", "--json", *(path.parent for path in paths)]
+            command = [str(testnet), "report", "--json", *(str(path.parent) for path in paths)]
             print(f"  pooled: {summarize_report(json.loads(subprocess.check_output(command)))}")
 
 
@@ -196,15 +196,16 @@ def run_versions(args: argparse.Namespace) -> None:
             if not scenario.exists():
                 # Every build has the same generator.
                 generator = next(iter(testnets.values()))
-                command = [generator, "generate", *options.split(), f"--seed={seed}"]
+                command = [str(generator), "generate", *options.split(), f"--seed={seed}"]
                 subprocess.run([*command, "--output", scenario], check=True)
             for label, testnet in testnets.items():
                 directory = output_directory / "runs" / name / label / str(seed)
                 if not (directory / "report.json").exists():
                     print(f"running {name}, seed {seed}, on {label}", file=sys.stderr)
                     directory.mkdir(parents=True, exist_ok=True)
-                    command = [testnet, "run", scenario, "--output-directory", directory]
-                    command += ["--work-directory", args.work_directory]
+                    command = [str(testnet), "run", str(scenario)]
+                    command += [f"--output-directory={directory}"]
+                    command += [f"--work-directory={args.work_directory}"]
                     with (directory / "summary.txt").open("w") as summary:
                         subprocess.run(command, stdout=summary, check=True)
     print_reports(output_directory)
