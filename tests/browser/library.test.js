@@ -214,6 +214,11 @@ test("the library and the preview fit a phone, in Russian", async () => {
   await openView(phone, "library");
   await findRow(phone, "02.wav").last().waitFor();
   await checkLayout(phone, "library-phone");
+  const shareRow = findRow(phone, "Проверить…");
+  const [row, path] = await Promise.all(
+    [shareRow, shareRow.locator(".row-title")].map((locator) => locator.boundingBox()),
+  );
+  assert.ok(path.width > row.width / 3, "the review notice hides the path of the share");
   await clickButton(phone, "Что получат другие");
   await phone.getByText("Место записи").first().waitFor();
   await checkLayout(phone, "share-preview-phone");
@@ -250,11 +255,12 @@ test("removing a share reports the copies that the mirror still offers", async (
   await holder.runCommand("share", "add", directory);
   const holderPage = await openPage(holder);
   const hash = "ab".repeat(32);
-  const json = { copy_count: 0, withdrawn_copy_count: 0, mirror_hashes: [hash], is_saved: true };
+  const json = { copy_count: 0, unread_count: 5, mirror_hashes: [hash], is_saved: true };
   await holderPage.route("**/api/shares/remove", (route) => route.fulfill({ json }));
   await openView(holderPage, "library");
   await clickButton(findRow(holderPage, "Mirrored"), "Stop sharing");
   await clickButton(holderPage.getByRole("dialog"), "Stop sharing");
   await holderPage.getByText(`vesna mirror purge ${hash}`).waitFor();
+  await holderPage.getByText("could not read in time: 5").waitFor();
   await checkLayout(holderPage, "mirror-copies");
 });

@@ -71,26 +71,55 @@ impl Library {
     }
 }
 
+type ProgressResponse = (Responder<Subscription<ShareProgress>>, Subscription<ShareProgress>);
+
+/// Sends the progress of one command to its subscriber.
+struct ProgressStream {
+    path: PathBuf,
+    sender: SubscriptionSender<ShareProgress>,
+    /// The response that precedes the first item.
+    unanswered: Mutex<Option<ProgressResponse>>,
+}
+
+impl ProgressStream {
+    fn take_unanswered(&self) -> Option<ProgressResponse> {
+        self.unanswered.lock().ok().and_then(|mut slot| slot.take())
+    }
+
+    fn send_item(&self, item: ShareProgress) {
+        if let Some((responder, subscription)) = self.take_unanswered() {
+            responder.send(Ok(subscription));
+        }
+        // The command decides whether it goes on without a subscriber.
+        let _ = self.sender.send(item);
+    }
+}
+
+impl CommandClient for ProgressStream {
+    fn report_progress(&self, progress: IndexProgress) {
+        self.send_item(convert_progress(self.path.clone(), progress));
+    }
+
+    fn is_disconnected(&self) -> bool {
+        self.sender.is_disconnected()
+    }
+}
+
 /// Runs `accept`, which may hash for hours. `responder` gets an error that precedes all progress,
 /// and otherwise the stream of the progress and the result.
 pub(crate) fn run_acceptance(
     path: PathBuf,
     responder: Responder<Subscription<ShareProgress>>,
-    accept: impl FnOnce(&(dyn Fn(IndexProgress) + Sync)) -> Result<Acceptance, vesna_store::Error>,
+    accept: impl FnOnce(&dyn CommandClient) -> Result<Acceptance, vesna_store::Error>,
 ) {
     let (sender, subscription) = create_subscription();
-    let unanswered = Mutex::new(Some((responder, subscription)));
-    let take_unanswered = || unanswered.lock().ok().and_then(|mut slot| slot.take());
-    let send_item = |item: ShareProgress| {
-        if let Some((responder, subscription)) = take_unanswered() {
-            responder.send(Ok(subscription));
-        }
-        // The command goes on without a subscriber.
-        let _ = sender.send(item);
+    let stream = ProgressStream {
+        path: path.to_string_lossy().into_owned().into(),
+        sender,
+        unanswered: Mutex::new(Some((responder, subscription))),
     };
-    let path = PathBuf::from(path.to_string_lossy().into_owned());
-    match accept(&|progress| send_item(convert_progress(path.clone(), progress))) {
-        Ok(acceptance) => send_item(ShareProgress {
+    match accept(&stream) {
+        Ok(acceptance) => stream.send_item(ShareProgress {
             indexed_file_count: acceptance.offered.file_count,
             skipped_file_count: acceptance.skipped.values().sum(),
             accepted_file_count: acceptance.accepted.file_count,
@@ -100,11 +129,13 @@ pub(crate) fn run_acceptance(
                 acceptance.progress,
             )
         }),
-        Err(error) => match take_unanswered() {
+        Err(error) => match stream.take_unanswered() {
             Some((responder, _)) => responder.send(Err(error.into())),
-            None => {
-                send_item(ShareProgress { path, error: Some(error.into()), ..Default::default() })
-            }
+            None => stream.send_item(ShareProgress {
+                path: stream.path.clone(),
+                error: Some(error.into()),
+                ..Default::default()
+            }),
         },
     }
 }

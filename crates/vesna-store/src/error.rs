@@ -58,6 +58,10 @@ pub enum Error {
     InclusionNotInShare { path: PathBuf },
     #[error("the preview is no longer the last one; look at it again")]
     PreviewExpired,
+    #[error(
+        "the share {path:?} hides its directory names and is missing, so they may be in a renamed directory; share that with --no-directory-names, and `vesna share remove` the old path"
+    )]
+    UnnamedShareMissing { path: PathBuf },
     #[error("{path:?} is not shared")]
     NotShared { path: PathBuf },
     #[error("{path:?} is not a directory in a share; share it first")]
@@ -171,6 +175,7 @@ impl Error {
             | Self::DataWithoutIdentity { .. }
             | Self::Locked { .. }
             | Self::PreviewExpired
+            | Self::UnnamedShareMissing { .. }
             | Self::ShareIsIndexing { .. }
             | Self::CollectionTitleTaken { .. }
             | Self::CollectionTitleChanged { .. }

@@ -23,7 +23,7 @@ type AcceptFunction = fn(
     &Library,
     &Path,
     ShareOptions,
-    &(dyn Fn(IndexProgress) + Sync),
+    &dyn CommandClient,
 ) -> Result<Acceptance, vesna_store::Error>;
 
 impl Handle {
@@ -57,8 +57,8 @@ impl Handle {
         let (library, (responder, reply)) = (self.get_library(), create_reply());
         std::thread::spawn(move || {
             match check_absolute_path(&path, "share").and_then(|()| library.wait()) {
-                Ok(library) => run_acceptance(path.clone(), responder, |report_progress| {
-                    accept(&library, &path, options, report_progress)
+                Ok(library) => run_acceptance(path.clone(), responder, |client| {
+                    accept(&library, &path, options, client)
                 }),
                 Err(error) => responder.send(Err(error)),
             }

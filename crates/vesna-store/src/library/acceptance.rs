@@ -44,6 +44,23 @@ pub struct Acceptance {
     pub progress: IndexProgress,
 }
 
+/// Whoever has sent a command that accepts files.
+pub trait CommandClient: Sync {
+    /// Is first called once the share is stored.
+    fn report_progress(&self, progress: IndexProgress);
+
+    /// Returns whether nobody waits for the result any more.
+    fn is_disconnected(&self) -> bool {
+        false
+    }
+}
+
+impl<F: Fn(IndexProgress) + Sync> CommandClient for F {
+    fn report_progress(&self, progress: IndexProgress) {
+        self(progress);
+    }
+}
+
 /// A hashed file, without its tags.
 pub(super) struct HashedFile {
     pub(super) path: Arc<OsStr>,
@@ -80,15 +97,14 @@ impl Library {
         self.add_share_with_progress(path, options, &|_| {})
     }
 
-    /// Like [`Self::add_share`]. It first calls `report_progress` once the share is stored.
+    /// Like [`Self::add_share`], with a `client` that follows the command.
     pub fn add_share_with_progress(
         &self,
         path: &Path,
         options: ShareOptions,
-        report_progress: &(dyn Fn(IndexProgress) + Sync),
+        client: &dyn CommandClient,
     ) -> Result<Acceptance, Error> {
-        let request = self.resolve_request(RequestKind::Share, path, options)?;
-        self.run_request(request, &Progress::new(report_progress))
+        self.run_request(self.resolve_request(RequestKind::Share, path, options)?, client)
     }
 
     /// Accepts the pending files at and below `path`, which a share must take.
@@ -96,17 +112,18 @@ impl Library {
         &self,
         path: &Path,
         options: ShareOptions,
-        report_progress: &(dyn Fn(IndexProgress) + Sync),
+        client: &dyn CommandClient,
     ) -> Result<Acceptance, Error> {
-        let request = self.resolve_request(RequestKind::Accept, path, options)?;
-        self.run_request(request, &Progress::new(report_progress))
+        self.run_request(self.resolve_request(RequestKind::Accept, path, options)?, client)
     }
 
     fn run_request(
         &self,
         mut request: Request,
-        progress: &Progress<'_>,
+        client: &dyn CommandClient,
     ) -> Result<Acceptance, Error> {
+        let report_progress = |progress| client.report_progress(progress);
+        let progress = &Progress::new(&report_progress);
         let root = request.root.clone();
         let shown_files = request.options.preview_id.map(|_| self.previewed_files.lock().clone());
         if shown_files.as_ref().map(|files| files.id) != request.options.preview_id {
@@ -119,6 +136,11 @@ impl Library {
         request.first_serial = transaction.serial();
         let old_rules = self.get_rules();
         let share = request.update_rules(&mut transaction.rules)?;
+        if shown_files.is_none()
+            && let Some(inner) = transaction.rules.find_missing_unnamed_share(&root)
+        {
+            return Err(Error::UnnamedShareMissing { path: inner.path.clone() });
+        }
         let mut read_states = transaction.withdraw_paths(&request.options.exclude).read_states;
         if transaction.rules != *old_rules {
             transaction.apply_share_options(&root, &old_rules);
@@ -140,6 +162,9 @@ impl Library {
         self.exclude_unread_files(excluded_files, || self.schedule.is_stopping());
         self.maintain_collections();
         self.index_path(&root, progress)?;
+        if request.options.cancels_on_disconnect && client.is_disconnected() {
+            return Err(Error::ShareIsIndexing { path: root });
+        }
 
         let mut transaction = self.begin_transaction();
         let files = self.iter_slots(Some(&root), |slot| {

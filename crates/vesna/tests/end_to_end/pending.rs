@@ -153,3 +153,56 @@ fn file_is_offered_again_when_its_accepted_content_returns() {
     node.write_file("radio/1.mp3", b"talk");
     wait_until(|| list_public_names(&node) == ["/1.mp3", "/song.mp3"]);
 }
+
+#[test]
+fn option_that_is_turned_off_also_ends_in_an_inner_share() {
+    let node = TestNode::start();
+    node.write_file("radio/inner/names/1.mp3", b"talk");
+    node.write_file("radio/inner/notes.txt", b"notes");
+    node.expect_success(&["share", "add", "radio", "--auto", "--all-files"]);
+    node.expect_success(&["share", "add", "radio/inner"]);
+    let options = ["--no-auto", "--no-directory-names", "--recordings-only"];
+    node.expect_success(&[&["share", "add", "radio"][..], &options].concat());
+    assert_eq!(list_public_names(&node), ["/1.mp3"]);
+    assert!(node.query_json(&["share", "list"]).iter().all(|share| share["auto"] == false));
+
+    // Repeating a value is no change, and the page repeats all three.
+    node.expect_success(&["share", "add", "radio/inner", "--auto"]);
+    node.expect_success(&["share", "add", "radio", "--no-auto"]);
+    assert!(node.query_json(&["share", "list"]).iter().any(|share| share["auto"] == true));
+}
+
+#[test]
+fn renamed_inner_share_does_not_publish_its_hidden_names_without_a_preview() {
+    let node = TestNode::start();
+    node.share_file("song.mp3", b"song");
+    node.write_file("radio/sources/ivanov/1.mp3", b"talk");
+    node.expect_success(&["share", "add", "radio/sources", "--no-directory-names"]);
+    node.expect_success(&["share", "remove", "radio/sources"]);
+    node.expect_success(&["share", "add", "radio/sources"]);
+    node.expect_success(&["share", "add", "radio", "--auto"]);
+    rename_path(&node, "radio/sources", "radio/renamed");
+    node.write_file("radio/renamed/ivanov/2.mp3", b"new talk");
+    wait_for_omission(&node, "radio/renamed/ivanov/2.mp3", "pending");
+    for command in [["share", "accept"], ["share", "add"], ["collection", "create"]] {
+        node.expect_failure(&[command[0], command[1], "radio"], "hides its directory names");
+    }
+    assert_eq!(list_public_names(&node), ["/song.mp3"]);
+
+    node.expect_success(&["share", "add", "radio/renamed", "--no-directory-names"]);
+    node.expect_success(&["share", "remove", "radio/sources"]);
+    node.expect_success(&["share", "accept", "radio"]);
+    assert_eq!(list_public_names(&node), ["/1.mp3", "/2.mp3", "/song.mp3"]);
+}
+
+#[test]
+fn refused_collection_reports_the_files_that_it_has_accepted() {
+    let node = TestNode::start();
+    node.share_file("1.mp3", b"first");
+    node.expect_success(&["collection", "create", "radio", "--sign", "--title", "News"]);
+    node.write_file("radio/2.mp3", b"second");
+    let mut command = node.build_command(&["collection", "create", "radio", "--title", "Other"]);
+    let output = command.output().unwrap();
+    assert!(!output.status.success());
+    assert!(String::from_utf8(output.stderr).unwrap().contains("Accepted 1 file"));
+}

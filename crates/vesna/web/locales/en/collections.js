@@ -26,7 +26,7 @@ export const COLLECTIONS = {
   "collections.list_withdrawn":
     "It ended when you stopped sharing its files. Share them, and update it.",
   "collections.hidden_names":
-    "It shows folder names that you have hidden. Allow them again, or update it.",
+    "It shows folder names that you have hidden. Allow them again, or stop sharing those folders. If only the title has them, update it.",
   "collections.unlisted": {
     one: "{count} shared file in its folder is not in it. Update it.",
     other: "{count} shared files in its folder are not in it. Update it.",

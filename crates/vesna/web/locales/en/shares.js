@@ -69,6 +69,8 @@ export const SHARES = {
   },
   "shares.mirrorCopies":
     "Your mirror still offers the same content. To delete its copies, run: vesna mirror purge {hashes}",
+  "shares.unread":
+    "Files that Vesna could not read in time: {count}. If you copy or move them, or rename their folder, they count as new files.",
   "shares.unsaved":
     "Sharing has stopped, but Vesna could not save that, so a restart would undo it. Free some space on its disk before you quit.",
   "shares.removeCopies": "Stop sharing these too",
@@ -147,6 +149,8 @@ export const SHARES = {
   "error.share_is_hidden": "“{path}” cannot be shared: it is a hidden file.",
   "error.share_is_partial": "“{path}” cannot be shared: it is a temporary file.",
   "error.share_too_large": "“{path}” cannot be shared: it is larger than 64 GiB.",
+  "error.unnamed_share_missing":
+    "The shared folder “{path}” hides its subfolder names, and is missing. If you have renamed it, share it again with hidden names, and stop sharing the old one.",
   "error.preview_expired":
     "Another window or command has shown a newer preview. Check this list again, and then confirm.",
   "error.exclusion_not_in_share": "“{path}” cannot be left out: it is no longer in this folder.",

@@ -114,11 +114,12 @@ export function confirmWithdrawal(paths) {
   showCollectionNotices();
 
   async function withdrawPath() {
-    /** @type {{ copy_count: number, copies: { path: string }[], withdrawn_copy_count: number, mirror_hashes: string[], is_saved: boolean }} */
+    /** @type {{ copy_count: number, copies: { path: string }[], withdrawn_copy_count: number, unread_count?: number, mirror_hashes: string[], is_saved: boolean }} */
     const {
       copy_count: count,
       copies,
       withdrawn_copy_count,
+      unread_count = 0,
       mirror_hashes,
       is_saved,
     } = await sendRequest("POST", "/api/shares/remove", {
@@ -127,6 +128,7 @@ export function confirmWithdrawal(paths) {
     refreshLibrary();
     const notices = [
       !is_saved && translate("shares.unsaved"),
+      unread_count > 0 && translate("shares.unread", { count: unread_count }),
       withdrawn_copy_count > 0 &&
         translate("shares.withdrawnCopies", { count: withdrawn_copy_count }),
       mirror_hashes.length > 0 &&
