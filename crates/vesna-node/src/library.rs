@@ -4,10 +4,10 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
-use vesna_store::{Acceptance, IndexProgress, JobQueue};
+use vesna_store::{Acceptance, CommandClient, IndexProgress, JobQueue};
 
 use crate::Error;
-use crate::channel::{Responder, Subscription, create_subscription};
+use crate::channel::{Responder, Subscription, SubscriptionSender, create_subscription};
 use crate::context::Context;
 
 /// An item of [`crate::Handle::add_share`]. The last one has `is_done` or `error`.

@@ -58,11 +58,11 @@ pub use error::{Error, ErrorKind};
 pub use event::{Event, EventQueue, IndexProgress};
 pub use jobs::JobQueue;
 pub use library::{
-    Acceptance, CollectionCause, CollectionState, CommandEffect, CommandListener, ContentReader,
-    Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, Library, LibraryBackup,
-    LibraryEntry, LocalFile, Offer, Omission, OmissionPage, OmissionReason, OwnCollection, Page,
-    Preview, PreviewFile, PreviewItem, RECORDING_EXTENSIONS, Share, ShareOptions, ShareRemoval,
-    ShareRule, Totals, provision_shares, state as library_state,
+    Acceptance, CollectionCause, CollectionState, CommandClient, CommandEffect, CommandListener,
+    ContentReader, Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, Library,
+    LibraryBackup, LibraryEntry, LocalFile, Offer, Omission, OmissionPage, OmissionReason,
+    OwnCollection, Page, Preview, PreviewFile, PreviewItem, RECORDING_EXTENSIONS, Share,
+    ShareOptions, ShareRemoval, ShareRule, Totals, provision_shares, state as library_state,
 };
 pub use link_text::{decode_link_text, encode_link_text};
 pub use mirror::{MIRROR_PENDING_HIDES, MIRROR_PURGES, has_mirror, read_mirror_purges};

@@ -68,7 +68,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
-pub use self::acceptance::Acceptance;
+pub use self::acceptance::{Acceptance, CommandClient};
 use self::auto::VanishedContents;
 pub use self::backup::LibraryBackup;
 use self::cache::{Record, ScanCache, ScannedFile};

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use vesna_proto::ContentHash;
-use vesna_store::{Acceptance, IndexProgress, Library};
+use vesna_store::{Acceptance, CommandClient, Library};
 
 use crate::channel::create_reply;
 use crate::command::Command;
@@ -19,12 +19,8 @@ use crate::{
 /// The most rows in one page of a list.
 const MAX_PAGE_LEN: usize = 10_000;
 
-type AcceptFunction = fn(
-    &Library,
-    &Path,
-    ShareOptions,
-    &dyn CommandClient,
-) -> Result<Acceptance, vesna_store::Error>;
+type AcceptFunction =
+    fn(&Library, &Path, ShareOptions, &dyn CommandClient) -> Result<Acceptance, vesna_store::Error>;
 
 impl Handle {
     /// Shares the absolute `path`, and accepts the pending files at and below it.

@@ -105,6 +105,7 @@ impl Library {
                 && devices.get_device(&share) == Some(stamp.device)
                 && self.is_own_directory(&share)
                 && self.is_new_content(&file.hash)
+                && transaction.rules.find_missing_unnamed_share(&share.path).is_none()
                 && transaction.find_exclusion(&file.hash).is_none()
                 && !self.is_download(path, Some(&file.hash));
             if is_accepted {

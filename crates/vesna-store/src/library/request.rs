@@ -39,6 +39,8 @@ pub struct ShareOptions {
     /// The preview whose files alone are accepted, under the paths and in the states that it showed.
     /// It must be the last one.
     pub preview_id: Option<u64>,
+    /// Whether nothing is accepted if the client has disconnected by the end of the hashing.
+    pub cancels_on_disconnect: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -143,10 +145,12 @@ impl Request {
         let has_options = options.all_files.is_some()
             || options.directory_names.is_some()
             || options.auto.is_some();
+        let has_names_of =
+            |outer: &ShareRule| rules.inherits_directory_names(root) == outer.directory_names;
         if let Some(outer) = current.as_ref().filter(|share| share.path != *root && !has_options)
             && names::is_visible_below(&outer.path, root)
             && find_walk_root(rules, root) == root
-            && (is_file || was_withdrawn || root.to_str().is_none())
+            && (is_file || root.to_str().is_none() || (was_withdrawn && has_names_of(outer)))
         {
             return Ok(outer.clone());
         }
@@ -156,18 +160,21 @@ impl Request {
         let existing = rules.get_share(root);
         let current = current.filter(|share| !share.is_file);
         let was_auto = current.as_ref().is_some_and(|share| share.is_auto);
+        let had_all_files = current.as_ref().is_some_and(|share| share.all_files);
         let share = ShareRule {
             id: existing.map_or_else(|| rules.allocate_share_id(), |share| share.id),
             path: root.clone(),
             is_file,
             // Naming a file asks for it, whatever its extension.
-            all_files: is_file
-                || options.all_files.unwrap_or(current.is_some_and(|share| share.all_files)),
+            all_files: is_file || options.all_files.unwrap_or(had_all_files),
             directory_names: (options.directory_names)
                 .unwrap_or_else(|| rules.inherits_directory_names(root)),
             is_auto: was_auto && !is_file && options.auto != Some(false),
             directory_id: ShareRule::read_directory_id(root),
         };
+        if let Some(old) = current {
+            rules.restrict_inner_shares(&old, &share);
+        }
         rules.insert_share(share.clone());
         Ok(share)
     }

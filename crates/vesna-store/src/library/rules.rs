@@ -177,6 +177,30 @@ impl Rules {
         self.shares.insert(share.path.clone().into(), share);
     }
 
+    /// Turns each option that is on in `old` and off in `new` off in the directory shares below `new`.
+    pub(super) fn restrict_inner_shares(&mut self, old: &ShareRule, new: &ShareRule) {
+        let inner_shares = self.iter_inner_shares(&new.path).filter(|inner| !inner.is_file);
+        for mut inner in inner_shares.cloned().collect::<Vec<_>>() {
+            inner.is_auto &= new.is_auto || !old.is_auto;
+            inner.all_files &= new.all_files || !old.all_files;
+            inner.directory_names &= new.directory_names || !old.directory_names;
+            self.insert_share(inner);
+        }
+    }
+
+    /// Returns a missing share below `root` that hides its directory names, if those below `root`
+    /// are sent. Any new directory there may be that share under another name. It reads the disk.
+    pub(super) fn find_missing_unnamed_share<'a>(
+        &'a self,
+        root: &'a Path,
+    ) -> Option<&'a ShareRule> {
+        if !self.inherits_directory_names(root) {
+            return None;
+        }
+        self.iter_inner_shares(root)
+            .find(|inner| !inner.is_file && !inner.directory_names && !inner.path.exists())
+    }
+
     pub(super) fn remove_shares(&mut self, is_removed: impl Fn(&ShareRule) -> bool) {
         for (_, share) in self.shares.extract_if(|_, share| is_removed(share)) {
             self.share_paths.remove(&share.path);

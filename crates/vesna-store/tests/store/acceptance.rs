@@ -8,7 +8,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use vesna_store::OmissionReason::*;
 use vesna_store::{
-    Changeset, CommandEffect, CommandListener, EntryState, Error, PreviewItem, ShareOptions,
+    Changeset, CommandClient, CommandEffect, CommandListener, EntryState, Error, IndexProgress,
+    PreviewItem, ShareOptions,
 };
 
 use crate::fixture::{Fixture, LARGE_SIZE, Recording, list_files};
@@ -145,6 +146,32 @@ fn entry_is_missing_only_if_its_share_is_present_and_not_empty() {
         ["share/a.ogg", "share/b.ogg", "share/c.ogg"].map(|path| fixture.get_state(path))
             == expected
     });
+}
+
+struct DisconnectedClient;
+
+impl CommandClient for DisconnectedClient {
+    fn report_progress(&self, _: IndexProgress) {}
+
+    fn is_disconnected(&self) -> bool {
+        true
+    }
+}
+
+#[test]
+fn cancelled_command_leaves_its_files_pending_and_starts_no_automatic_acceptance() {
+    let mut fixture = Fixture::new();
+    fixture.write_recording("share/1.ogg", 100);
+    let root = fixture.get_path("share");
+    let options =
+        ShareOptions { auto: Some(true), cancels_on_disconnect: true, ..ShareOptions::default() };
+    fixture.library().add_share_with_progress(&root, options, &DisconnectedClient).unwrap_err();
+    fixture.wait_for_omission(Pending, "1.ogg");
+    assert!(!fixture.library().list_shares()[0].auto);
+
+    let result =
+        fixture.library().accept_files(&root, ShareOptions::default(), &DisconnectedClient);
+    assert_eq!(result.unwrap().accepted.file_count, 1);
 }
 
 #[test]
