@@ -22,6 +22,7 @@ const ALL_FILES: ShareOptions = ShareOptions {
     auto: None,
     accepts_flagged: false,
     preview_id: None,
+    cancels_on_disconnect: false,
 };
 
 impl Fixture {
