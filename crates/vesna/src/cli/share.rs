@@ -27,7 +27,8 @@ const AUTO_NOTICE: &str = "With --auto, each new recording in this directory is 
     preview, unless its metadata is flagged. An edited copy or an excerpt of a private recording \
     counts as new. `--no-auto` ends that.";
 const WITHDRAWAL_NOTICE: &str = "Your custodian serves its copies until you are both online, and \
-    then deletes them. `vesna deposit status` shows what it still has.";
+    then deletes them, or only withholds one that you lack. `vesna deposit files` shows what it \
+    still has.";
 const CATALOG_NOTICE: &str = "If a catalog lists a withdrawn file, mirrors keep serving it until the \
     catalog's maintainer runs `vesna catalog remove` with its link.";
 const UNSAVED_ERROR: &str = "the withdrawal could not be stored in the data directory, so a restart \
@@ -181,6 +182,9 @@ fn run_add(
     if !is_asked {
         print_metadata_notice(client, &progress.path)?;
         super::deposit::print_serving_notice(client)?;
+    }
+    if !request.options.exclude.is_empty() || request.options.directory_names == Some(false) {
+        super::deposit::check_custodian_version(client)?;
     }
     check_excluded_links(&request)?;
     let mut paths = [&request.path].into_iter().chain(&request.options.include);
