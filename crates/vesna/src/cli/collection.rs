@@ -63,7 +63,12 @@ pub(super) fn run_command(
             }
             // The node refuses any other path, with the reason.
             if is_shared_directory(client, &path)? {
-                share::accept_files(client, &path, false, share::should_ask(yes, format))?;
+                let is_asked = share::should_ask(yes, format);
+                let progress = share::accept_files(client, &path, false, is_asked)?;
+                if progress.accepted_file_count > 0 {
+                    let files = format_count(progress.accepted_file_count, "file");
+                    print_notice(format_args!("Accepted {files}."));
+                }
             }
             let request = CollectionRequest { path, title, sign, offered_only: true };
             create_collection(client, &request, format)
@@ -233,7 +238,8 @@ fn describe_cause(cause: CollectionCause, path: &str) -> String {
                 .to_owned()
         }
         CollectionCause::HiddenNames => {
-            "it shows directory names that its share hides: allow those, or create it again"
+            "it shows directory names that its share hides: allow or withdraw those \
+             directories, or create it with another --title"
                 .to_owned()
         }
     }

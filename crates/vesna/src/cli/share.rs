@@ -124,6 +124,7 @@ impl ShareArguments {
             auto: merge_flags(self.auto, self.no_auto),
             accepts_flagged: self.flagged,
             preview_id: None,
+            cancels_on_disconnect: true,
         };
         Ok(ShareRequest { path: make_absolute(&self.path)?, options })
     }
@@ -198,7 +199,8 @@ pub(super) fn accept_files(
     accepts_flagged: bool,
     is_asked: bool,
 ) -> Result<ShareProgress> {
-    let options = ShareOptions { accepts_flagged, ..ShareOptions::default() };
+    let options =
+        ShareOptions { accepts_flagged, cancels_on_disconnect: true, ..ShareOptions::default() };
     let mut request = ShareRequest { path: path.to_owned(), options };
     if is_asked {
         preview::confirm_share(client, &mut request, preview::Question::IfPending)?;
@@ -350,7 +352,8 @@ fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
     if removal.unread_count > 0 {
         let files = format_count(removal.unread_count, "file");
         print_notice(format_args!(
-            "Vesna has yet to read {files} to recognize their copies. Do not move them until indexing ends."
+            "Vesna could not read {files} in time, and has withdrawn only the paths. A copy of such \
+             a file, or the file under another path, counts as new."
         ));
     }
     for hash in &removal.mirror_hashes {
