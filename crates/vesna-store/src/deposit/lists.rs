@@ -177,12 +177,17 @@ impl DepositStore {
             FileKind::Statement => self.lists.list_redirect_targets(&list.file),
             _ => list.members.clone(),
         };
+        let mut replaces = list.replaces.clone();
+        if kind == FileKind::Statement {
+            // A withdrawal has ended the old key's editions, so their links need this redirect.
+            replaces.extend(members.iter().flat_map(|target| &self.lists.current[target].replaces));
+        }
         let file = LibraryFile {
             file: list.file.clone(),
             kind,
             location: self.locate_list(list),
             members,
-            replaces: list.replaces.clone(),
+            replaces,
         };
         if !self.lists.is_newest(hash) {
             return Some(LibraryState::Superseded(file));
