@@ -59,7 +59,7 @@ pub enum Error {
     #[error("the preview is no longer the last one; look at it again")]
     PreviewExpired,
     #[error(
-        "the share {path:?} hides its directory names and is missing, so they may be in a renamed directory; share that with --no-directory-names, and `vesna share remove` the old path"
+        "the share {path:?} hides its directory names and is missing, so they may be in a renamed directory; share that with --no-directory-names, or `vesna share remove` the old path to withdraw its files"
     )]
     UnnamedShareMissing { path: PathBuf },
     #[error("{path:?} is not shared")]

@@ -137,9 +137,9 @@ impl Library {
         let old_rules = self.get_rules();
         let share = request.update_rules(&mut transaction.rules)?;
         if shown_files.is_none()
-            && let Some(inner) = transaction.rules.find_missing_unnamed_share(&root)
+            && let Some(path) = self.find_missing_unnamed_share(&transaction.rules, &root)
         {
-            return Err(Error::UnnamedShareMissing { path: inner.path.clone() });
+            return Err(Error::UnnamedShareMissing { path });
         }
         let mut read_states = transaction.withdraw_paths(&request.options.exclude).read_states;
         if transaction.rules != *old_rules {
@@ -198,6 +198,26 @@ impl Library {
         drop(command);
         self.events.push(Event::LibraryChanged);
         Ok(self.summarize_path(root, share.path, accepted, progress.get_sums()))
+    }
+
+    /// Returns a missing share below `root` that hides its directory names, if those below `root`
+    /// are sent. Any new directory may be that share, until one of its files is accepted elsewhere.
+    pub(super) fn find_missing_unnamed_share(&self, rules: &Rules, root: &Path) -> Option<PathBuf> {
+        let is_offered = |hash| {
+            self.table
+                .read()
+                .find_entries(&hash)
+                .any(|slot| slot.status.offer == Offer::ByName && slot.path().exists())
+        };
+        let has_successor = |path: &Path| {
+            self.iter_slots(Some(path), |slot| Some(slot.facts.entry?.hash)).any(is_offered)
+        };
+        rules
+            .iter_inner_shares(root)
+            .filter(|inner| !inner.is_file && !inner.directory_names)
+            .filter(|_| rules.inherits_directory_names(root))
+            .find(|inner| !inner.path.exists() && !has_successor(&inner.path))
+            .map(|inner| inner.path.clone())
     }
 
     /// Scans `root`, and reads its unread files without a quiet period.

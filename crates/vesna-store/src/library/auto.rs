@@ -4,7 +4,7 @@
 //! A renamed or copied file of the library is not new. It records each path that it declines, so
 //! that an edit of that file is not new either.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::path::Path;
 use std::sync::Arc;
@@ -89,6 +89,7 @@ impl Library {
         }
         let mut transaction = self.begin_transaction();
         let mut devices = ShareDevices::default();
+        let mut has_missing_share = BTreeMap::new();
         for key in &paths {
             let path = Path::new(key);
             let candidate = self.table.read().find_auto_candidate(key);
@@ -101,11 +102,15 @@ impl Library {
             if stamp.state() != file.stamp.state() {
                 continue;
             }
+            let may_show_hidden_names = transaction.rules.get_directory_depth(path) > 0
+                && *has_missing_share.entry(share.id).or_insert_with(|| {
+                    self.find_missing_unnamed_share(&transaction.rules, &share.path).is_some()
+                });
             let is_accepted = !file.is_flagged
                 && devices.get_device(&share) == Some(stamp.device)
                 && self.is_own_directory(&share)
                 && self.is_new_content(&file.hash)
-                && transaction.rules.find_missing_unnamed_share(&share.path).is_none()
+                && !may_show_hidden_names
                 && transaction.find_exclusion(&file.hash).is_none()
                 && !self.is_download(path, Some(&file.hash));
             if is_accepted {

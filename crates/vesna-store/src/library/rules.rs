@@ -188,19 +188,6 @@ impl Rules {
         }
     }
 
-    /// Returns a missing share below `root` that hides its directory names, if those below `root`
-    /// are sent. Any new directory there may be that share under another name. It reads the disk.
-    pub(super) fn find_missing_unnamed_share<'a>(
-        &'a self,
-        root: &'a Path,
-    ) -> Option<&'a ShareRule> {
-        if !self.inherits_directory_names(root) {
-            return None;
-        }
-        self.iter_inner_shares(root)
-            .find(|inner| !inner.is_file && !inner.directory_names && !inner.path.exists())
-    }
-
     pub(super) fn remove_shares(&mut self, is_removed: impl Fn(&ShareRule) -> bool) {
         for (_, share) in self.shares.extract_if(|_, share| is_removed(share)) {
             self.share_paths.remove(&share.path);

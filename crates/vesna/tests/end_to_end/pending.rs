@@ -190,7 +190,6 @@ fn renamed_inner_share_does_not_publish_its_hidden_names_without_a_preview() {
     assert_eq!(list_public_names(&node), ["/song.mp3"]);
 
     node.expect_success(&["share", "add", "radio/renamed", "--no-directory-names"]);
-    node.expect_success(&["share", "remove", "radio/sources"]);
     node.expect_success(&["share", "accept", "radio"]);
     assert_eq!(list_public_names(&node), ["/1.mp3", "/2.mp3", "/song.mp3"]);
 }
