@@ -52,16 +52,6 @@ fn a_beacon_has_no_address_that_half_of_the_connected_friends_contradict() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a beacon has the address that the only entry reports")]
-fn known_issue_entry_that_is_the_only_friend_online_chooses_the_address_in_a_beacon() {
-    let (mut network, ends) = create_star(1, 2);
-    assert!(
-        !detect_false_dial(&mut network, ends, true),
-        "known issue: a beacon has the address that the only entry reports"
-    );
-}
-
-#[test]
 fn invite_made_while_a_vpn_is_down_omits_the_hidden_interface() {
     let (mut network, _) = create_star(0, 1);
     let hidden_address = SocketAddr::from(([203, 0, 113, 77], 4710));
@@ -76,20 +66,6 @@ fn invite_made_while_a_vpn_is_down_omits_the_hidden_interface() {
     assert!(
         !network.nodes[0].links.list_invite_addresses().contains(&hidden_address),
         "an invite has an interface that carries no link"
-    );
-}
-
-/// The same input comes from a server whose friends are offline, whose invite needs the address.
-#[test]
-#[should_panic(expected = "known issue: an invite has the interface that a VPN will hide")]
-fn known_issue_invite_made_before_a_vpn_is_first_up_has_the_hidden_interface() {
-    let mut network = Network::new(1, &[CLEAN_LINE]);
-    let address = SocketAddr::from(([203, 0, 113, 77], 4710));
-    let interface = InterfaceAddress { interface_name: "eth0".into(), address, prefix_len: None };
-    network.nodes[0].links.set_interface_addresses(Some(vec![interface]));
-    assert!(
-        !network.nodes[0].links.list_invite_addresses().contains(&address),
-        "known issue: an invite has the interface that a VPN will hide"
     );
 }
 

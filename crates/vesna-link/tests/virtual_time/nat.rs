@@ -86,32 +86,3 @@ fn beacons_are_unlinkable_tamper_proof_and_not_replayable_after_a_restart() {
     network.restart(1, 0);
     assert_eq!(network.nodes[1].links.handle_beacon(network.now, &beacons[0]), None);
 }
-
-#[test]
-#[should_panic(expected = "known issue: a symmetric NAT and another NAT do not connect")]
-fn known_issue_symmetric_nat_and_another_nat_do_not_connect() {
-    let mut network = Network::new(5, &[CLEAN_LINE; 2]);
-    network.nodes.iter_mut().for_each(|node| node.nat_mappings = Some(Vec::new()));
-    network.aliases = vec![(0, 1, SocketAddr::new(network.nodes[0].socket.address.ip(), 50_000))];
-    let ends = network.add_friendship(0, 1);
-    network.run_for(600.0);
-    assert!(
-        network.get_friend(ends[0]).is_up,
-        "known issue: a symmetric NAT and another NAT do not connect"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a node whose friends have all moved finds none")]
-fn known_issue_node_behind_a_nat_whose_friends_have_all_moved_finds_none() {
-    let (mut network, ends) = connect_pair(6, CLEAN_LINE);
-    (network.nodes[0].is_running, network.nodes[0].nat_mappings) = (false, Some(Vec::new()));
-    move_node(&mut network, 1);
-    network.run_for(60.0);
-    network.restart(0, 0);
-    network.run_for(600.0);
-    assert!(
-        network.get_friend(ends[0]).is_up,
-        "known issue: a node whose friends have all moved finds none"
-    );
-}

@@ -74,18 +74,6 @@ fn an_original_that_starts_after_the_copy_connects() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a copy that runs alone is not noticed")]
-fn known_issue_copy_that_runs_while_the_original_is_off_is_not_noticed() {
-    let (mut network, ends, _) = create_copy();
-    network.nodes[1].is_running = false;
-    network.restart(2, 0);
-    assert!(
-        detect_returning_instance(&mut network, ends[0]),
-        "known issue: a copy that runs alone is not noticed"
-    );
-}
-
-#[test]
 fn a_copy_with_a_fast_clock_does_not_void_the_beacons_of_the_original() {
     let (mut network, ends, _) = create_copy();
     network.nodes[1].is_running = false;

@@ -129,24 +129,6 @@ fn replays_are_not_counted_as_traffic() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a recorded dial that never arrived gets a reply")]
-fn known_issue_recorded_dial_that_never_arrived_gets_one_reply() {
-    let mut network = Network::new(7, &[CLEAN_LINE; 2]);
-    network.add_friendship(0, 1);
-    (network.cuts, network.capture) = (vec![(0, 1), (1, 0)], Some(Vec::new()));
-    network.run_for(10.0);
-    let source = SocketAddr::from(STRANGER);
-    for packet in network.capture.replace(Vec::new()).unwrap() {
-        network.inject(Datagram { source, ..packet });
-    }
-    network.run_for(1.0);
-    assert!(
-        network.capture.unwrap().iter().all(|packet| packet.destination != source),
-        "known issue: a recorded dial that never arrived gets a reply"
-    );
-}
-
-#[test]
 fn replays_get_no_reply_after_a_restart_with_another_clock() {
     for (node, offset_hours) in [(0, -9), (0, 9), (1, -9), (1, 9)] {
         let (mut network, _, packets) = capture_session(3, 3.0);

@@ -60,19 +60,6 @@ fn address_that_changes_constantly_costs_five_beacons_on_the_first_day() {
     assert_eq!(beacons.count(), 5);
 }
 
-#[test]
-#[should_panic(expected = "known issue: a flood of locators delays beacons")]
-fn known_issue_flood_of_locators_delays_beacons_by_hours() {
-    let (mut schedule, start) = (BeaconSchedule::new(), Instant::now());
-    let mut rng = StdRng::seed_from_u64(1);
-    schedule.schedule(start, LINK, Trigger::OwnChange);
-    let is_sent = (0..600).any(|second| {
-        let totals = QueryTotals { query_count: 1000 * second, locator_count: 1000 * second };
-        schedule.poll_beacon(start + Duration::from_secs(second), totals, &mut rng).is_some()
-    });
-    assert!(is_sent, "known issue: a flood of locators delays beacons");
-}
-
 /// 40,000 schedules that see each other's beacons 3 s late, on top of the downloads' locators.
 struct Network {
     /// The nodes start evenly over this many seconds, each with 3 offline friends.

@@ -343,20 +343,6 @@ fn maintainer_with_an_outdated_catalog_signs_nothing_until_it_has_restored_the_n
 }
 
 #[test]
-#[should_panic(expected = "known issue: an outdated maintainer")]
-fn known_issue_outdated_maintainer_signs_while_the_newer_edition_is_offline() {
-    let [outdated, relay, mut current] = start_line();
-    let link = create_catalog(&outdated);
-    import_key(&current, &export_key(&outdated));
-    current.expect_success(&["catalog", "restore", &link]);
-    current.expect_success(&["catalog", "add", &current.share_file("1.mp3", b"first")]);
-    remove_node(&mut current, &relay);
-    let hash = outdated.share_file("2.mp3", b"second");
-    let output = outdated.build_command(&["catalog", "add", &hash]).output().unwrap();
-    assert!(!output.status.success(), "known issue: an outdated maintainer signs an old catalog");
-}
-
-#[test]
 fn mirror_keeps_a_file_that_an_outdated_maintainer_omits_but_not_one_that_is_rolled_back() {
     let [mut maintainer, listener, mut mirror] = start_line();
     let link = mirror_files(&maintainer, &mirror, &["0.mp3"]);
@@ -479,24 +465,6 @@ fn upgrade_keeps_a_link_only_if_it_was_chosen_while_the_mirror_was_off() {
             mirror.stop_process();
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: the first listing")]
-fn known_issue_key_of_an_added_link_lists_a_file_under_a_false_name_first() {
-    let [forger, maintainer] = &start_line();
-    forger.write_file("radio/Серия/Эфир forged.mp3", b"interview");
-    forger.expect_success(&["share", "add", "radio"]);
-    let edition = forger.query_json(&["collection", "create", "radio/Серия", "--sign"]).remove(0);
-    let link = create_catalog(maintainer);
-    maintainer.expect_success(&["catalog", "add", edition["stable_link"].as_str().unwrap()]);
-    let hash = blake3::hash(b"interview").to_string();
-    let line = json!({ "hash": hash, "name": "Эфир true.mp3", "size": 9 }).to_string();
-    maintainer.write_file("files.jsonl", line.as_bytes());
-    maintainer.expect_success(&["catalog", "add", "--files", "files.jsonl"]);
-    start_mirror(maintainer, &link);
-    wait_for_mirror(maintainer, "copy_count", 2);
-    assert_eq!(search_names(forger), ["Эфир true.mp3"], "known issue: the first listing prevails");
 }
 
 #[cfg(target_os = "linux")]

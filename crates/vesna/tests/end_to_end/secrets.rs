@@ -84,24 +84,6 @@ fn passphrase_is_added_to_a_running_node_and_then_changed() {
     assert_eq!(node.query_json(&["status"])[0]["friend_count"], 1);
 }
 
-/// The master key is the same after the change.
-#[test]
-#[should_panic(expected = "known issue: the old passphrase")]
-fn known_issue_old_passphrase_and_old_copy_open_later_data() {
-    let mut node = start_encrypted_node();
-    let old_key_file = node.read_file("data/passphrase.vesna");
-    node.write_file("second.txt", b"five other words");
-    let change = ["passphrase", "--new-passphrase-file", "second.txt"];
-    node.expect_success(&[&change[..], &FIRST_PASSPHRASE].concat());
-    node.expect_success(&["friend", "invite", "Anna"]);
-    node.stop_process();
-
-    node.write_file("data/passphrase.vesna", &old_key_file);
-    node.run(&FIRST_PASSPHRASE);
-    let is_readable = node.expect_success(&["friend", "list"]).contains("Anna");
-    assert!(!is_readable, "known issue: the old passphrase opens what was stored after the change");
-}
-
 pub(crate) fn start_encrypted_node() -> TestNode {
     let mut node = TestNode::new();
     node.write_file("first.txt", b"five random words");

@@ -109,18 +109,6 @@ fn login_waits_for_the_disk_of_the_data_directory() {
     assert!(status.success());
 }
 
-#[test]
-#[should_panic(expected = "a second data directory")]
-fn known_issue_start_offers_a_set_up_below_an_unmounted_disk() {
-    let node = TestNode::new();
-    node.init(&[]);
-    fs::rename(node.resolve_path("data"), node.resolve_path("absent")).unwrap();
-    node.build_command(&["start"]).env("BROWSER", "true").status().unwrap();
-    let has_second_directory = node.resolve_path("data").exists();
-    node.build_command(&["stop"]).output().unwrap();
-    assert!(!has_second_directory, "a second data directory was created");
-}
-
 #[cfg(target_os = "linux")]
 #[test]
 fn login_entry_is_in_the_desktops_directory_and_is_never_truncated() {

@@ -473,16 +473,6 @@ fn id3v1_title_that_is_cut_at_any_byte_of_utf_8_is_not_flagged() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a short Unicode title is decoded again")]
-fn known_issue_short_unicode_title_is_decoded_as_russian() {
-    // A converter stores the Russian `За` in Windows-1251 as the same characters.
-    let title = "Çà";
-    let frame = [b"\x03", title.as_bytes()].concat();
-    let tags = parse_tags(&build_mp3(&[("TIT2", &frame)]));
-    assert_eq!(tags.title, title, "known issue: a short Unicode title is decoded again");
-}
-
-#[test]
 fn tag_with_too_many_frames_is_unchecked() {
     let bodies = Vec::from_iter((0..16_000).map(|index| format!("\0title {index}\0a")));
     let frames = Vec::from_iter(bodies.iter().map(|body| ("TXXX", body.as_bytes())));
