@@ -1,8 +1,8 @@
 // Finding downloads in the page: the filter, cleared files, counts and long names.
 
 import assert from "node:assert/strict";
-import { existsSync } from "node:fs";
-import { join } from "node:path";
+import { existsSync, readdirSync, renameSync } from "node:fs";
+import { dirname, join } from "node:path";
 import { after, before, test } from "node:test";
 import {
   PHONE,
@@ -138,4 +138,27 @@ test("one chosen episode of five counts as one file", async () => {
   await openView(page, "search");
   await openView(page, "downloads");
   await findRow(page, "Серия").getByText("1 of 1 file · left out: 4").waitFor();
+});
+
+test("a missing collection is pointed at its renamed directory", async () => {
+  const findCollections = async () =>
+    (await downloader.sendRequest("GET", "downloads")).downloads.filter((row) => row.collection);
+  const [{ path: oldPath }] = await findCollections();
+  const path = join(dirname(oldPath), "Вечер");
+  renameSync(oldPath, path);
+  await openView(page, "search");
+  await openView(page, "downloads");
+  await clickButton(findRow(page, "Серия"), "Locate folder");
+  const dialog = page.getByRole("dialog");
+  await clickButton(dialog, "Вечер");
+  await dialog.getByText("1.wav").waitFor();
+  await checkLayout(page, "downloads-locate");
+  await clickButton(dialog, "Use this folder");
+  await findRow(page, "Серия").getByText(path).waitFor();
+  await findRow(page, "Серия").getByText("1 of 1 file · left out: 4").waitFor();
+  assert.deepEqual(
+    (await findCollections()).map((row) => [row.path, row.state]),
+    [[path, "completed"]],
+  );
+  assert.deepEqual(readdirSync(path), ["1.wav"]);
 });

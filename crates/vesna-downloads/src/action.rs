@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use vesna_proto::{ContentHash, Resume};
 
-use crate::{CollectionOrigin, Download, DownloadFailure};
+use crate::{CollectionOrigin, Download, DownloadFailure, SignedDirectory};
 
 /// Work for the caller. Actions on the storage for one hash must run in order.
 #[derive(Debug, PartialEq)]
@@ -44,6 +44,14 @@ pub enum Action {
         file: Option<SavedFile>,
         /// How to delete `file`. Without it, only the file's offer ends.
         deletion: Option<Deletion>,
+    },
+    /// Rename each `saved_file` that is intact to the first free path of its target. Then find the
+    /// listed names that have other content, and answer with `handle_files_renamed`.
+    RenameFiles {
+        /// The collection.
+        directory: SignedDirectory,
+        /// The files and their destinations.
+        targets: Vec<Target>,
     },
     /// Save nothing in this directory but the members of its collection.
     ReserveDirectory(PathBuf),

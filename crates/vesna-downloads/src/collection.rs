@@ -1,7 +1,7 @@
 //! Opens a collection, gives it a directory, and creates the entries of its files.
 //!
 //! A directory belongs to one collection and then to its later editions. The storage saves nothing
-//! else there, so no stranger's file passes for a signed one. No file in it is ever moved.
+//! else there, so no stranger's file passes for a signed one.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
@@ -16,7 +16,7 @@ use crate::plan::EarlierEdition;
 use crate::{
     Action, Change, Choices, DownloadFailure, DownloadState, Downloads, FailureCause, FileRecord,
     Label, Listing, MAX_UNFINISHED_COUNT, Membership, Pending, Presence, Request, SavedCollection,
-    Selection,
+    Selection, get_retracted_directory,
 };
 
 /// How often a collection may list one file, as it may a cover in each episode's directory. The
@@ -66,6 +66,10 @@ pub(crate) struct Collection {
     pub(crate) is_superseded: bool,
     pub(crate) needs_lookup: bool,
     pub(crate) is_cleared: bool,
+    /// See [`SavedCollection::former_paths`].
+    pub(crate) former_paths: BTreeSet<String>,
+    /// The indexes of the files under whose names the storage has last found other content.
+    pub(crate) conflicts: Vec<usize>,
     /// As of its last refresh.
     pub(crate) member_count: usize,
 }
@@ -87,6 +91,8 @@ impl Collection {
             is_superseded: saved.is_superseded,
             needs_lookup: saved.needs_lookup,
             is_cleared: saved.is_cleared,
+            former_paths: saved.former_paths,
+            conflicts: Vec::new(),
             member_count: 0,
         };
         (collection, saved.choices.selected)
@@ -101,6 +107,7 @@ impl Collection {
             is_superseded: self.is_superseded,
             needs_lookup: self.needs_lookup,
             is_cleared: self.is_cleared,
+            former_paths: self.former_paths.clone(),
         }
     }
 
@@ -165,6 +172,7 @@ impl Downloads {
         let choices = Choices::for_edition(listing, earlier.as_ref(), &selections);
 
         let mut directory = edition.vacant_directory.clone();
+        let former_paths = earlier_id.map(|id| self.list_former_paths(id, listing));
         if let Some(earlier) = earlier_id.and_then(|id| self.get_collection(id)) {
             directory = earlier.directory.clone();
             request.mount_point = earlier.request.mount_point.clone();
@@ -180,6 +188,7 @@ impl Downloads {
             first_member_id: self.last_id + 1,
             origin: edition.origin,
             choices,
+            former_paths: former_paths.unwrap_or_default(),
             needs_lookup: listing.publisher_key.is_some(),
             ..SavedCollection::default()
         };
@@ -309,9 +318,26 @@ impl Downloads {
         let (listing, directory) = (collection.listing.clone(), collection.directory.clone());
         let is_free =
             |entry: &&Entry| matches!(entry.role, Role::Unrequested) && entry.removal.is_none();
-        let free_ids = Vec::from_iter(
+        let mut free_ids = Vec::from_iter(
             self.entries.iter_below(&directory).filter(is_free).map(|entry| entry.id),
         );
+        let mut unusable_ids = Vec::new();
+        if collection.is_signed() {
+            let retracted_directory = get_retracted_directory(&directory);
+            for entry in self.entries.iter_below(&retracted_directory).filter(is_free) {
+                // Only an intact file can return from there.
+                if entry.is_saved() {
+                    free_ids.push(entry.id);
+                } else {
+                    unusable_ids.push(entry.id);
+                }
+            }
+        }
+        for id in unusable_ids {
+            if let Some(record) = self.entries.remove(id).and_then(|entry| entry.to_record()) {
+                self.add_record_entry(record);
+            }
+        }
         let records: Vec<FileRecord> =
             free_ids.into_iter().filter_map(|id| self.entries.remove(id)?.to_record()).collect();
         let indexes = listing.match_records(&directory, &records);
@@ -336,6 +362,7 @@ impl Downloads {
             self.entries.insert(member);
             self.notify_user(member_id, Change::State);
         }
+        self.schedule_renames(id);
         self.entries.stale_collections.insert(id);
     }
 

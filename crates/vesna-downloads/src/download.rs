@@ -43,7 +43,7 @@ pub struct Download {
     pub collection: Option<CollectionSummary>,
     /// Present if the download is a file of a collection.
     pub member_of: Option<Membership>,
-    /// Whether the file is in its collection's directory, but is not one that the edition lists.
+    /// Whether the file belongs to a collection whose edition does not list its content.
     pub is_retracted: bool,
     /// Whether the file has been taken off the list. It can still be found and deleted.
     #[serde(default)]
@@ -104,6 +104,10 @@ pub enum DownloadFailure {
     FalseSize { listed_size: u64, size: u64 },
     #[error("the collection has no file or directory {path:?}")]
     UnknownMember { path: String },
+    #[error(
+        "{path:?} is not the file that the publisher has signed under this name; it is edited or your own, or cannot be renamed. Move or rename it"
+    )]
+    NameConflict { path: String },
 }
 
 /// The error behind a [`DownloadFailure`].
@@ -132,6 +136,9 @@ pub struct CollectionSummary {
     /// The number of members that are saved under another path than the edition lists.
     #[serde(default)]
     pub renamed_file_count: usize,
+    /// The listed paths of a signed collection at which its directory has other content.
+    #[serde(default)]
+    pub conflicting_paths: Vec<String>,
     /// The key whose signature of the collection is valid, if it is signed.
     pub publisher_key: Option<String>,
     /// Orders the editions that have one key and one title.

@@ -41,7 +41,7 @@ pub(crate) enum Role {
     Collection(Box<Collection>),
     /// A selected or saved file that a collection lists.
     Member { membership: Membership, is_renamed: bool },
-    /// A record in the directory of a collection that is none of its listed files.
+    /// A record in a collection's directory, or in that of its retracted files, that is not listed.
     Retracted(Membership),
     /// Any other record.
     Unrequested,

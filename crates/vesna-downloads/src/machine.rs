@@ -9,6 +9,7 @@ use vesna_proto::{ContentHash, StallReason, Time};
 
 use crate::entry::{Entry, Role};
 use crate::entry_list::EntryList;
+use crate::renames::RunningRenames;
 use crate::transfer::Transfer;
 use crate::{
     Action, Change, DownloadFailure, DownloadState, EditionRank, NewRequest, Request, Selection,
@@ -59,6 +60,13 @@ pub struct Downloads {
     pub(crate) unstored_listing_ids: BTreeSet<u64>,
     /// The collections whose members wait for [`Action::StoreEdition`].
     pub(crate) unstored_edition_ids: BTreeSet<u64>,
+    /// The entries whose completion only the storage has stored. See [`crate::StoredRequests::completions`].
+    pub(crate) unstored_completion_ids: BTreeSet<u64>,
+    /// Those that the last [`Self::take_changes`] has returned.
+    pub(crate) taken_completion_ids: Vec<u64>,
+    /// The signed collections that need an [`Action::RenameFiles`].
+    pub(crate) due_rename_ids: BTreeSet<u64>,
+    pub(crate) running_renames: BTreeMap<u64, RunningRenames>,
     /// The time of the next progress report, while a transfer is running.
     pub(crate) report_time: Option<Time>,
 }
@@ -167,6 +175,7 @@ impl Downloads {
                 self.report_change(shown_id, Change::State);
             }
         }
+        self.schedule_renames(id);
         match (selection, self.get_collection(id)) {
             (Some(selection), _) => self.select_files(now, id, &selection),
             (None, Some(collection)) => {
@@ -268,6 +277,7 @@ impl Downloads {
             entries.filter(|entry| entry.state.is_finished() && entry.get_collection().is_some());
         let finished_ids = BTreeSet::from_iter(finished.map(|entry| entry.id));
         self.check_capacity(finished_ids.iter().map(|&id| self.count_unrequested_files(id)).sum())?;
+        ids.iter().for_each(|&id| self.schedule_renames(id));
         finished_ids.into_iter().for_each(|id| self.select_remaining_files(now, id));
         resumed_ids.into_iter().for_each(|id| self.resume_entry(now, id));
         self.refresh_collections(now);

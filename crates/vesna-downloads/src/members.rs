@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use vesna_proto::{StallReason, Time};
 
 use crate::entry::{Activity, Entry, Role};
-use crate::{Change, CollectionSummary, DownloadState, Downloads, Presence};
+use crate::{Change, CollectionSummary, DownloadFailure, DownloadState, Downloads, Presence};
 
 /// Members start in order, while fewer than this many are running or the running ones lack fewer
 /// than [`WINDOW_BYTES`]. The first episodes are so the first to be playable, and the next member's
@@ -131,12 +131,13 @@ fn is_renamed(member: &Entry) -> bool {
 impl Downloads {
     /// Starts the next members of each collection that has changed, and updates its figures.
     pub(crate) fn refresh_collections(&mut self, now: Time) {
+        self.start_due_renames();
         while let Some(&id) = self.entries.stale_collections.first() {
             let first_stage = self.find_first_member(id).map(MemberStage::from_member);
             // The members that are left so far must not make the collection look completed.
             if first_stage != Some(MemberStage::Removing) {
                 self.finish_collection_removal(now, id);
-                if !self.unstored_edition_ids.contains(&id) {
+                if !self.unstored_edition_ids.contains(&id) && !self.has_unsettled_names(id) {
                     self.start_next_members(now, id);
                 }
                 self.sum_members(id);
@@ -174,13 +175,25 @@ impl Downloads {
         let no_members = Members::default();
         let members = self.entries.get_members(id).unwrap_or(&no_members);
         let first = self.find_first_member(id);
-        let state = match first {
+        let mut state = match first {
             _ if self.unstored_edition_ids.contains(&id) => DownloadState::Running,
             Some(first) => first.state,
             None => DownloadState::Missing,
         };
-        let failure =
+        let mut failure =
             first.filter(|first| first.state == state).and_then(|first| first.failure.clone());
+        if state.is_finished() && self.has_unsettled_names(id) {
+            state = DownloadState::Running;
+        } else if state == DownloadState::Completed
+            && let Some(collection) = entry.get_collection().filter(|own| !own.is_cleared)
+            && let Some(&index) = collection.conflicts.first()
+        {
+            let path =
+                collection.directory.join(collection.listing.files[index].get_relative_path());
+            state = DownloadState::Failed;
+            failure =
+                Some(DownloadFailure::NameConflict { path: path.to_string_lossy().into() }.into());
+        }
         let presence = first.map_or(Presence::Gone, |first| first.presence);
         let activity = Activity {
             bytes_per_s: self.iter_window(id).map(|member| member.activity.bytes_per_s).sum(),
@@ -227,6 +240,9 @@ impl Downloads {
             completed_file_count: members.count_in_stage(MemberStage::Completed),
             retracted_file_count: members.retracted_count,
             renamed_file_count: members.renamed_count,
+            conflicting_paths: (collection.conflicts.iter())
+                .map(|&index| collection.listing.files[index].path.clone())
+                .collect(),
             publisher_key: collection.listing.publisher_key.clone(),
             serial: collection.listing.serial,
             is_superseded: collection.is_superseded,

@@ -149,7 +149,11 @@ impl ListedFile {
 
     /// Returns the path of the file relative to the collection's directory.
     pub fn get_relative_path(&self) -> &Path {
-        Path::new(self.sanitized_path.as_ref().unwrap_or(&self.path))
+        Path::new(self.get_saved_path())
+    }
+
+    pub(crate) fn get_saved_path(&self) -> &str {
+        self.sanitized_path.as_ref().unwrap_or(&self.path)
     }
 }
 

@@ -256,7 +256,7 @@ impl Downloads {
 }
 
 /// Returns `a.mp3` for the `name` `a (2).mp3`, and any name without such a number as it is.
-fn remove_name_number(name: &str) -> String {
+pub(crate) fn remove_name_number(name: &str) -> String {
     if let Some((stem, suffix)) = name.rsplit_once(" (")
         && let Some((number, extension)) = suffix.split_once(')')
         && number.parse::<u8>().is_ok()

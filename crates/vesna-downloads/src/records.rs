@@ -64,11 +64,12 @@ impl Downloads {
             if record.file.path == *old_path {
                 continue;
             }
-            // A member keeps its file only while that is in its collection's directory.
-            let collection_id = self.find_enclosing_collection(&record.file.path).map(|(id, _)| id);
+            // A member keeps its file only while that is in a directory of its collection.
+            let collection_id = self.find_owning_collection(&record.file.path).map(|(id, _)| id);
             let keeps_file = |entry: &Entry| match entry.role {
                 Role::Member { membership, .. } => Some(membership.id) == collection_id,
-                _ => !entry.is_record_only(),
+                // A removal that waits for the rename must find the file.
+                _ => !entry.is_record_only() || entry.removal.is_some(),
             };
             self.release_path(now, old_path, |entry| {
                 entry.hash == record.hash && !keeps_file(entry)
@@ -138,6 +139,11 @@ impl Downloads {
         self.report_change(id, Change::Completed);
     }
 
+    /// Returns the collection that has `path` in its directory, or in that of its retracted files.
+    fn find_owning_collection(&self, path: &Path) -> Option<(u64, &Collection)> {
+        self.find_enclosing_collection(path).or_else(|| self.find_retracting_collection(path))
+    }
+
     fn find_enclosing_collection(&self, path: &Path) -> Option<(u64, &Collection)> {
         path.ancestors().find_map(|directory| {
             let id = *self.entries.collections_by_directory.get(directory)?;
@@ -203,7 +209,7 @@ impl Downloads {
     /// Adds an entry for `record`, which no request has.
     pub(crate) fn add_record_entry(&mut self, record: FileRecord) {
         let path = &record.file.path;
-        let collection = self.find_enclosing_collection(path);
+        let collection = self.find_owning_collection(path);
         let role = match collection {
             Some((id, collection)) => {
                 Role::Retracted(Membership { id, index: collection.listing.files.len() })

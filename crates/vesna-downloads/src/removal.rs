@@ -248,6 +248,9 @@ impl Downloads {
 
     /// Issues the pending removals for `hash`, on which the storage is not working.
     pub(crate) fn issue_removals(&mut self, hash: ContentHash) {
+        if self.is_being_renamed(hash) {
+            return;
+        }
         let is_pending = |entry: &Entry| entry.removal.is_some_and(|stage| !stage.is_started);
         for id in self.entries.list_ids(hash, is_pending) {
             let Some(entry) = self.entries.get(id) else { continue };

@@ -1,6 +1,6 @@
 //! The rows in which requests are stored, and the list that is computed from them at a start.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Not;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -25,6 +25,9 @@ pub struct StoredRequests {
     pub rows: BTreeMap<u64, RequestRow>,
     /// The lists of the collections, by the ID of their request. They never change.
     pub listings: BTreeMap<u64, Arc<Listing>>,
+    /// The file of each [`crate::Target::id`] that was completed after its row was stored. The storage
+    /// adds it in the transaction of the file's record, so no kill repeats a completed download.
+    pub completions: BTreeMap<u64, PathBuf>,
 }
 
 /// What has changed since the last [`Downloads::take_changes`]. It is stored as one transaction.
@@ -36,6 +39,8 @@ pub struct RequestChanges {
     pub rows: Vec<(u64, Option<RequestRow>)>,
     /// The new listings.
     pub listings: Vec<(u64, Arc<Listing>)>,
+    /// The keys of [`StoredRequests::completions`] to erase, since `rows` include them.
+    pub completion_ids: Vec<u64>,
 }
 
 /// One stored request.
@@ -93,6 +98,9 @@ pub struct SavedCollection {
     /// Whether the user has taken it off the list. It stays while one of its files does.
     #[serde(skip_serializing_if = "Not::not")]
     pub is_cleared: bool,
+    /// The relative paths of the files that a signed edition has changed, until they are renamed.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub former_paths: BTreeSet<String>,
 }
 
 impl StoredRequests {
@@ -100,6 +108,7 @@ impl StoredRequests {
     pub fn apply_changes(&mut self, changes: RequestChanges) {
         self.last_id = changes.last_id;
         self.listings.extend(changes.listings);
+        changes.completion_ids.iter().for_each(|id| _ = self.completions.remove(id));
         for (id, row) in changes.rows {
             if let Some(row) = row {
                 self.rows.insert(id, row);
@@ -133,10 +142,15 @@ impl Downloads {
     pub fn restore(now: Time, mut stored: StoredRequests, records: Vec<FileRecord>) -> Self {
         let mut downloads = Self { last_id: stored.last_id, ..Self::default() };
         records.into_iter().for_each(|record| downloads.apply_record(now, record));
+        downloads.unstored_completion_ids.extend(stored.completions.keys());
         let mut collections = Vec::new();
         for (id, RequestRow { hash, label, request, content }) in stored.rows {
             match (content, stored.listings.remove(&id)) {
-                (RowContent::File { pending, record_path }, _) => {
+                (RowContent::File { mut pending, mut record_path }, _) => {
+                    if let Some(path) = stored.completions.get(&id) {
+                        (pending, record_path) = (None, Some(path.clone()));
+                        downloads.mark_unstored(id, Duration::ZERO);
+                    }
                     let entry = Entry::new(
                         id,
                         hash,
@@ -146,8 +160,15 @@ impl Downloads {
                     downloads.restore_file_request(now, entry, pending, record_path);
                 }
                 (RowContent::Collection(saved), Some(listing)) => {
-                    let (collection, selected) =
+                    let (collection, mut selected) =
                         Collection::from_saved(Arc::unwrap_or_clone(request), *saved, listing);
+                    let selected_count = selected.len();
+                    selected.retain(|&index, _| {
+                        !stored.completions.contains_key(&collection.get_member_id(index))
+                    });
+                    if selected.len() < selected_count {
+                        downloads.mark_unstored(id, Duration::ZERO);
+                    }
                     let entry = Entry::new(id, hash, label, Role::Collection(collection.into()));
                     collections.push((entry, selected));
                 }
@@ -197,7 +218,10 @@ impl Downloads {
         let listing_ids = std::mem::take(&mut self.unstored_listing_ids).into_iter();
         let listings =
             listing_ids.filter_map(|id| Some((id, self.get_collection(id)?.listing.clone())));
-        RequestChanges { last_id: self.last_id, rows, listings: listings.collect() }
+        let listings = listings.collect();
+        let completion_ids = Vec::from_iter(std::mem::take(&mut self.unstored_completion_ids));
+        self.taken_completion_ids = completion_ids.clone();
+        RequestChanges { last_id: self.last_id, rows, listings, completion_ids }
     }
 
     /// Makes the next [`Self::take_changes`] return the rows and the listings of `ids`, whose
@@ -205,6 +229,7 @@ impl Downloads {
     pub fn handle_store_failure(&mut self, ids: &[u64]) {
         self.unstored_ids.extend(ids);
         self.unstored_listing_ids.extend(ids);
+        self.unstored_completion_ids.extend(std::mem::take(&mut self.taken_completion_ids));
     }
 
     /// Makes the next [`Self::take_changes`] return the progress of the running transfers.

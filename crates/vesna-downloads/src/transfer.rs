@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use vesna_proto::{ContentHash, DownloadStatus, FileInfo, StallReason, Time};
 
-use crate::entry::{Activity, Entry};
+use crate::entry::{Activity, Entry, Role};
 use crate::progress::RateMeter;
 use crate::{
     Action, Change, DownloadFailure, DownloadState, Downloads, FileRecord, Presence, Recovery,
@@ -153,6 +153,7 @@ impl Downloads {
     }
 
     fn complete_entry(&mut self, now: Time, id: u64, record: FileRecord, is_new: bool) {
+        self.unstored_completion_ids.insert(id);
         // A new edition may have replaced the member while its file was being saved.
         if self.entries.get(id).is_none() {
             return self.apply_record(now, record);
@@ -168,6 +169,12 @@ impl Downloads {
             }
             entry.removal.is_none()
         });
+        // Another file has taken its name.
+        if let Some(&Role::Member { membership, is_renamed: true }) =
+            self.entries.get(id).filter(|_| is_new).map(|entry| &entry.role)
+        {
+            self.schedule_renames(membership.id);
+        }
         if is_listed == Some(true) {
             self.report_change(id, Change::Completed);
         }

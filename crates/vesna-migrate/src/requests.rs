@@ -90,6 +90,7 @@ fn convert_requests(
                     is_superseded: collection.is_superseded,
                     needs_lookup: collection.needs_lookup,
                     is_cleared: old.is_hidden,
+                    ..SavedCollection::default()
                 };
                 changes.listings.push((old.id, listing.into()));
                 RowContent::Collection(saved.into())

@@ -10,6 +10,7 @@ mod operations;
 mod partial;
 mod publish;
 mod records;
+mod renames;
 mod space;
 
 use std::collections::HashSet;
@@ -18,7 +19,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use vesna_downloads::{Deletion, Recovery, SavedFile, Target};
+use vesna_downloads::{Deletion, Recovery, SavedFile, SignedDirectory, Target};
 use vesna_proto::{ContentHash, WriteError, WriteStatus};
 
 pub use self::collection::expects_collection;
@@ -28,6 +29,7 @@ use self::flusher::Flusher;
 pub use self::name::sanitize_path;
 use self::operations::Operations;
 use self::partial::{OpenPartials, PartialPaths};
+pub(crate) use self::records::REQUEST_COMPLETIONS;
 pub use self::records::{
     CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange,
     DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat, InventoryFile,
@@ -54,6 +56,8 @@ pub(crate) struct DownloadStore {
     probes: JobQueue,
     /// The checks of the completed files.
     checks: JobQueue,
+    /// The renames of the files of signed collections.
+    renames: JobQueue<u64>,
     /// When a check has last searched for all missing downloads.
     searched_at: Option<Instant>,
     jobs: Arc<JobQueue<ContentHash>>,
@@ -92,7 +96,17 @@ pub enum DownloadEvent {
     /// simultaneous, since one file may have taken the path of another.
     RecordsChanged(Vec<DownloadChange>),
     /// The answer to [`crate::Store::check_downloads`], which follows the events of the changes.
-    Checked,
+    Checked {
+        /// The ID of each signed directory, and the indexes of its names that have other content.
+        conflicts: Vec<(u64, Vec<usize>)>,
+    },
+    /// The answer to [`crate::Store::rename_downloads`], which follows the events of the changes.
+    Renamed {
+        /// The collection's request.
+        id: u64,
+        /// The indexes of its files under whose names there is other content.
+        conflicts: Vec<usize>,
+    },
     /// The answer to [`crate::Store::remove_download`].
     Removed {
         /// The request.
@@ -126,6 +140,7 @@ impl DownloadStore {
             writer,
             probes: JobQueue::new("probe", 1),
             checks: JobQueue::new("check", 1),
+            renames: JobQueue::new("rename", MAX_THREAD_COUNT),
             searched_at: None,
             jobs: JobQueue::new("download", MAX_THREAD_COUNT).into(),
             flusher,
@@ -176,7 +191,7 @@ impl DownloadStore {
         }
     }
 
-    pub(crate) fn check_files(&mut self) {
+    pub(crate) fn check_files(&mut self, directories: Vec<SignedDirectory>) {
         let operations = self.operations.clone();
         let mut scope = CheckScope::Recent;
         if self.searched_at.is_none_or(|time| time.elapsed() >= SEARCH_INTERVAL) {
@@ -185,7 +200,17 @@ impl DownloadStore {
         }
         self.checks.submit((), move || {
             operations.records.check_files(scope);
-            operations.report(DownloadEvent::Checked);
+            let conflicts = directories.iter().map(|own| (own.id, operations.find_conflicts(own)));
+            operations.report(DownloadEvent::Checked { conflicts: conflicts.collect() });
+        });
+    }
+
+    pub(crate) fn rename_files(&mut self, directory: SignedDirectory, targets: Vec<Target>) {
+        let operations = self.operations.clone();
+        self.renames.submit(directory.id, move || {
+            operations.rename_files(targets);
+            let conflicts = operations.find_conflicts(&directory);
+            operations.report(DownloadEvent::Renamed { id: directory.id, conflicts });
         });
     }
 
@@ -322,6 +347,7 @@ impl Drop for DownloadStore {
         self.operations.is_stopping.store(true, Ordering::Relaxed);
         self.operations.records.stop_hashing();
         self.checks.wait_until_idle();
+        self.renames.wait_until_idle();
         self.jobs.wait_until_idle();
     }
 }

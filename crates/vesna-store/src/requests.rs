@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use vesna_downloads::{ListedFile, Listing, RequestChanges, RequestRow, StoredRequests};
 
+use crate::download::REQUEST_COMPLETIONS;
 use crate::{Changeset, Collection, CollectionMember, DataDirectory, Error, Table, sanitize_path};
 
 const LAST_ID: Table<(), u64> = Table::new("last_request_id");
@@ -44,6 +45,9 @@ impl DataDirectory {
             row.replace_paths(|path| self.to_actual_path(path));
             stored.rows.insert(id, row);
         })?;
+        self.visit_rows(REQUEST_COMPLETIONS, |id, path| {
+            stored.completions.insert(id, self.to_actual_path(&path.0));
+        })?;
         Ok(stored)
     }
 
@@ -53,6 +57,9 @@ impl DataDirectory {
         changeset.put(LAST_ID, &(), &changes.last_id);
         for (id, listing) in &changes.listings {
             changeset.put(LISTINGS, id, listing);
+        }
+        for id in &changes.completion_ids {
+            changeset.delete(REQUEST_COMPLETIONS, id);
         }
         for (id, row) in changes.rows {
             if let Some(mut row) = row {

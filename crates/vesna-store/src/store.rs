@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::Instant;
 
 use vesna_deposit::{Deposits, ManifestSecret};
-use vesna_downloads::{CollectionOrigin, Deletion, SavedFile, Target, TargetKind};
+use vesna_downloads::{CollectionOrigin, Deletion, SavedFile, SignedDirectory, Target, TargetKind};
 use vesna_proto::mirror::MirrorStorage;
 use vesna_proto::{
     ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError, WriteStatus,
@@ -244,9 +244,15 @@ impl Store {
         self.downloads.records()
     }
 
-    /// Looks at the file of every download, and answers with [`crate::DownloadEvent::Checked`].
-    pub fn check_downloads(&mut self) {
-        self.downloads.check_files();
+    /// Looks at the file of every download and at the names in `directories`, and answers with
+    /// [`crate::DownloadEvent::Checked`].
+    pub fn check_downloads(&mut self, directories: Vec<SignedDirectory>) {
+        self.downloads.check_files(directories);
+    }
+
+    /// Renames the intact downloads of `targets`, and answers with [`crate::DownloadEvent::Renamed`].
+    pub fn rename_downloads(&mut self, directory: SignedDirectory, targets: Vec<Target>) {
+        self.downloads.rename_files(directory, targets);
     }
 
     /// Finds what is stored of a download, and answers with [`crate::DownloadEvent::Recovered`].

@@ -115,6 +115,9 @@ impl Harness {
                     self.store_time = Some(self.store_time.map_or(time, |old| old.min(time)));
                 }
                 Action::StoreEdition(id) => self.downloads.handle_edition_stored(self.now, id),
+                Action::RenameFiles { directory, .. } => {
+                    self.downloads.handle_files_renamed(self.now, directory.id, Vec::new());
+                }
                 Action::Notify(..) => {}
                 action => self.pending.push(action),
             }

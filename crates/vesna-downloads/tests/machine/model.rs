@@ -2,7 +2,8 @@
 //!
 //! The model knows episodes by their number, and nothing of paths, indexes or entries. After each
 //! step, the machine's work must be *listed ∩ selected − saved − declined*, its list must be true
-//! of the disk, and no file may have gone that the step did not name.
+//! of the disk, and no file may have gone that the step did not name. A completed collection has no
+//! other content under a listed name, and in the end each intact download has its listed path.
 
 mod expectation;
 mod world;
@@ -19,7 +20,7 @@ const STEP_COUNT: usize = 60;
 
 #[test]
 fn work_is_what_is_listed_and_selected_and_neither_saved_nor_declined() {
-    let mut fetched_count = 0;
+    let (mut fetched_count, mut renamed_count) = (0, 0);
     for seed in 0..SEED_COUNT {
         let mut world = World::new(seed);
         for _ in 0..STEP_COUNT {
@@ -32,8 +33,10 @@ fn work_is_what_is_listed_and_selected_and_neither_saved_nor_declined() {
         }
         world.finish_work();
         fetched_count += world.fetched_count;
+        renamed_count += world.renamed_count;
     }
     assert!(fetched_count > 5 * SEED_COUNT, "only {fetched_count} files were fetched");
+    assert!(renamed_count > SEED_COUNT, "only {renamed_count} files were renamed");
 }
 
 fn run_step(world: &mut World) {
@@ -131,7 +134,8 @@ fn resume_collection(world: &mut World) {
     world.answer_storage();
     let Some(collection) = world.find_collection() else { return };
     world.log("resume".into());
-    let is_finished = world.expected.selected.is_empty();
+    // After a name conflict, it only checks the names again.
+    let is_finished = world.expected.selected.is_empty() && collection.failure.is_none();
     for number in world.list_episodes() {
         let is_missing = !world.is_saved(number) && (is_finished || world.has_record(number));
         if is_missing || world.expected.selected.contains_key(&number) {

@@ -9,6 +9,27 @@ use vesna_proto::StallReason;
 use crate::harness::{Harness, SOURCE_NAME, create_hash, create_request};
 
 #[test]
+fn completion_that_only_the_storage_has_stored_ends_the_request() {
+    for is_record_erased in [false, true] {
+        let mut harness = Harness::new();
+        let id = harness.start(create_request(1, "talk.mp3"));
+        harness.commit_changes();
+        harness.receive_file(1, 100);
+        let path = harness.save_file();
+        harness.database.completions.insert(id, path.clone());
+        if is_record_erased {
+            harness.records.remove(&path);
+        }
+        harness.restart_after_kill();
+        harness.run_actions();
+        assert!(harness.transfers.is_empty());
+        assert_eq!(harness.downloads.list_downloads().len(), usize::from(!is_record_erased));
+        harness.restart();
+        assert!(harness.transfers.is_empty() && harness.database.completions.is_empty());
+    }
+}
+
+#[test]
 fn request_waits_a_day_for_a_holder_and_says_so() {
     let mut harness = Harness::new();
     let (id, hash) = (harness.start(create_request(1, "a.mp3")), create_hash(1));

@@ -58,6 +58,9 @@ impl DownloadDriver {
             Action::Remove { id, hash, file, deletion } => {
                 store.remove_download(id, hash, file, deletion);
             }
+            Action::RenameFiles { directory, targets } => {
+                store.rename_downloads(directory, targets)
+            }
             Action::ReserveDirectory(path) => store.reserve_directory(path),
             Action::ReleaseDirectory(path) => self.release_directory(context, &path),
             Action::StoreEdition(id) => {
@@ -98,7 +101,15 @@ impl DownloadDriver {
                 self.handle_collection_read(context, id, collection, content, vacant_directory);
             }
             DownloadEvent::RecordsChanged(changes) => self.handle_record_changes(context, changes),
-            DownloadEvent::Checked => self.finish_check(context),
+            DownloadEvent::Checked { conflicts } => {
+                for (id, conflicts) in conflicts {
+                    self.machine.handle_names_checked(context.time, id, &conflicts);
+                }
+                self.finish_check(context);
+            }
+            DownloadEvent::Renamed { id, conflicts } => {
+                self.machine.handle_files_renamed(context.time, id, conflicts);
+            }
             DownloadEvent::Removed { id, result } => {
                 self.handle_removed(context, id, result.map_err(Error::from));
             }

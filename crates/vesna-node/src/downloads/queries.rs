@@ -88,11 +88,12 @@ impl DownloadDriver {
         if !self.queries.is_checking() && (is_awaited || next_check_time <= now) {
             self.queries.started_check_count += 1;
             self.queries.next_check_time = now + CHECK_INTERVAL;
-            context.protocol.storage_mut().check_downloads();
+            context.protocol.storage_mut().check_downloads(self.machine.list_signed_directories());
         }
         let is_recovering = now < start_time + QUERY_TIMEOUT && self.machine.is_recovering();
+        let is_stale = is_recovering || self.machine.is_renaming_files();
         let is_due = |query: &mut Query| {
-            query.deadline <= now || (query.check_count <= ended_check_count && !is_recovering)
+            query.deadline <= now || (query.check_count <= ended_check_count && !is_stale)
         };
         while let Some(query) = self.queries.waiting.pop_front_if(is_due) {
             (query.answer)(self, context);

@@ -1,7 +1,7 @@
 //! Chooses the directories that a stranger's text names.
 //!
 //! They never lead out of the directory that the user chose, through a symbolic link, into the data
-//! directory, or into a directory that is reserved for a collection.
+//! directory, or into a directory that is reserved for a collection or for retracted files.
 
 use std::collections::{HashMap, HashSet};
 use std::fs;
@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use vesna_downloads::{RETRACTED_SUFFIX, get_retracted_directory};
 
 use super::destination::has_visible_file;
 use super::name::{self, NameLimit};
@@ -94,7 +95,10 @@ impl Directories {
         let is_vacant = |path: &PathBuf| {
             let contains_path =
                 |used: Arc<Path>| used.ancestors().any(|ancestor| is_same_path(ancestor, path));
-            !fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some())
+            let is_empty =
+                |path: &Path| !fs::read_dir(path).is_ok_and(|mut own| own.next().is_some());
+            is_empty(path)
+                && is_empty(&get_retracted_directory(path))
                 && !in_use.iter().filter_map(Weak::upgrade).any(contains_path)
         };
         let mut candidates = self.iter_candidates(parent, name::sanitize_name(title), limit);
@@ -125,6 +129,14 @@ impl Directories {
         }
     }
 
+    /// Returns whether files may be moved into `directory`, which is that of a collection or of its
+    /// retracted files. It must be no symbolic link, and the latter must be no collection's own.
+    pub(super) fn is_usable_for_renames(&self, directory: &Path) -> bool {
+        let directory = directory.components().as_path();
+        !fs::symlink_metadata(directory).is_ok_and(|metadata| !metadata.is_dir())
+            && !(fold_name(directory).ends_with(RETRACTED_SUFFIX) && self.is_reserved(directory))
+    }
+
     fn is_reserved(&self, path: &Path) -> bool {
         let same_names = self.reserved.lock().get(&fold_name(path)).cloned().unwrap_or_default();
         same_names.iter().any(|reserved| is_same_path(reserved, path))
@@ -144,6 +156,7 @@ impl Directories {
             metadata.is_none_or(|metadata| {
                 metadata.is_dir() && !path.canonicalize().is_ok_and(is_managed)
             }) && !self.is_reserved(path)
+                && !fold_name(path).ends_with(RETRACTED_SUFFIX)
         };
         let iter_paths = move |parent: PathBuf, name| {
             name::iter_directory_candidates(name, limit).map(move |name| parent.join(name))

@@ -148,7 +148,7 @@ impl Operations {
         };
         let file = (target.saved_file.clone().filter(|file| file.path == path && !is_new))
             .unwrap_or_else(|| destination.to_saved_file(path, size));
-        let file = self.records.complete_file(&file, target.hash, tree_path)?;
+        let file = self.records.complete_file(&file, target.hash, tree_path, Some(target.id))?;
         partial.delete_files();
         Ok((file, is_new))
     }

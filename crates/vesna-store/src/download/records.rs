@@ -11,6 +11,7 @@ mod deletion;
 mod file_stat;
 mod inventory;
 mod record;
+mod renaming;
 mod saving;
 mod state;
 mod tombstone;
@@ -28,6 +29,7 @@ use vesna_proto::ContentHash;
 
 pub use self::check::CheckScope;
 pub use self::file_stat::FileStat;
+use self::file_stat::FileState;
 pub use self::inventory::{DownloadInventory, InventoryFile};
 pub use self::record::{DayCount, DownloadOrigin, DownloadRecord};
 pub(super) use self::saving::NewFile;
@@ -45,6 +47,9 @@ pub const DOWNLOAD_TOMBSTONES: Table<Tombstone, DayCount> = Table::new("download
 
 /// Until when `share_downloads` offers a download, in seconds since the Unix epoch.
 pub const DOWNLOAD_OFFERS: Table<StoredPath, u64> = Table::new("download_offers");
+
+/// See [`vesna_downloads::StoredRequests::completions`].
+pub(crate) const REQUEST_COMPLETIONS: Table<u64, StoredPath> = Table::new("request_completions");
 
 /// A path as the key of a table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +96,8 @@ pub struct DownloadRecords {
     writer: Mutex<()>,
     /// Held during a check, so that two never report one change.
     checker: Mutex<()>,
+    /// The hashes of files under signed names that no record describes.
+    cached_hashes: Mutex<HashMap<PathBuf, (FileState, ContentHash)>>,
     is_stopping: AtomicBool,
 }
 
@@ -115,10 +122,19 @@ impl DownloadRecords {
             state.apply_edit(Edit::PutTombstone(tombstone, age));
         })?;
         let (state, writer, checker) = (state.into(), Mutex::new(()), Mutex::new(()));
-        let is_stopping = false.into();
-        let records =
-            Arc::new(Self { directory, library, events, state, writer, checker, is_stopping });
+        let (cached_hashes, is_stopping) = Default::default();
+        let records = Arc::new(Self {
+            directory,
+            library,
+            events,
+            state,
+            writer,
+            checker,
+            cached_hashes,
+            is_stopping,
+        });
         records.resolve_pending_records();
+        records.resolve_renames();
         for (path, entry) in records.state.read().iter_entries() {
             records.update_held_file(None, Some((path, entry)));
         }

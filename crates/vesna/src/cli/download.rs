@@ -177,7 +177,7 @@ pub(super) fn list_edition_notices(download: &Download) -> impl Iterator<Item = 
         ),
         (
             collection.retracted_file_count,
-            "in the directory that this edition does not have, as retracted or edited. `download list` shows which",
+            "that this edition does not have, as retracted or edited. `download list` shows the paths",
         ),
         (
             collection.renamed_file_count,

@@ -73,6 +73,14 @@ pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) 
     while let Some((download, result)) = watcher.wait_for_next()? {
         offered_until_unix_s = offered_until_unix_s.max(download.offered_until_unix_s);
         match (result, &download.path) {
+            // An edition has retracted every saved file, and the empty directory is removed.
+            (Ok(()), Some(path)) if download.collection.is_some() && !path.exists() => {
+                if format == Format::Json {
+                    let download = Download { path: None, ..download.clone() };
+                    watcher.suspend_progress(|| format.print_result(&download, ""))?;
+                }
+                list_edition_notices(&download).for_each(|notice| watcher.print_notice(notice));
+            }
             (Ok(()), path) => {
                 let path = path.as_deref().context("the node reported no path")?;
                 watcher.suspend_progress(|| format.print_result(&download, path.display()))?;

@@ -440,16 +440,8 @@ impl Sequence {
             self.files.insert(path, file);
         }
         self.node.run(self.options);
-        // A request whose completion the kill has kept from its row fetches the lost file again.
+        // A file that a request fetched again would fail the next check.
         wait_until(|| self.list_entries().iter().all(|entry| entry["state"] != "running"));
-        for (path, content) in self.read_files() {
-            if path.starts_with(DISK_DIRECTORY) && !self.files.contains_key(&path) {
-                let entry = self.find_entry(&path).unwrap();
-                assert_eq!(entry["hash"], blake3::hash(&content).to_string());
-                self.renamable_paths.remove(&path);
-                self.files.insert(path, ModelFile { content, class: Class::Download });
-            }
-        }
     }
 
     fn export_backup(&mut self) {

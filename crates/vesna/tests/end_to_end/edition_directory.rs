@@ -1,10 +1,9 @@
 //! A signed collection whose directory the user has deleted or renamed. The node follows none.
 
 use std::fs;
+use std::process::Command;
 
-use serde_json::Value;
-
-use crate::download_identity::{read_directory, run_command, to_map};
+use crate::download_identity::{read_directory, to_map};
 use crate::downloads::list_downloads;
 use crate::edition_files::{
     DIRECTORY, FIRST_EDITION, assert_directory, fetch_first_edition, find_id, get_stable_link,
@@ -126,21 +125,61 @@ fn own_directory_that_has_received_all_episodes_gets_no_edition() {
     assert_directory(listener, &FIRST_EDITION[1..]);
 }
 
-#[test]
-fn edition_that_drops_the_only_saved_episode_leaves_it_in_place() {
-    let [listener, publisher] = &start_line();
-    listener.expect_success(&[
-        "get",
-        &publish_edition(publisher, FIRST_EDITION),
-        "--only",
-        "01.mp3",
-    ]);
+fn retract_only_episode(listener: &TestNode, publisher: &TestNode) -> String {
+    let link = publish_edition(publisher, FIRST_EDITION);
+    listener.expect_success(&["get", &link, "-o", "usb/", "--only", "01.mp3"]);
     let link = publish_edition(publisher, &FIRST_EDITION[1..]);
-    let (status, stderr) = run_command(listener, &["get", &link]);
-    assert!(status == Some(0) && stderr.contains("retracted"), "{stderr}");
-    assert_directory(listener, &FIRST_EDITION[..1]);
-    let is_retracted = |row: &Value| row["is_retracted"] == true;
-    assert_eq!(list_downloads(listener).into_iter().filter(is_retracted).count(), 1);
+    listener.expect_success(&["get", &link, "-o", "usb/"]).trim_end().into()
+}
+
+#[test]
+fn get_prints_no_directory_that_a_retraction_has_removed() {
+    let [listener, publisher] = &start_line();
+    assert_eq!(retract_only_episode(listener, publisher), "");
+    let arguments = ["get", &get_stable_link(publisher), "-o", "usb/"];
+    assert!(listener.query_json(&arguments)[0]["path"].is_null());
+    let output = listener.expect_success(&[&arguments[..], &["--all"]].concat());
+    assert_eq!(
+        read_directory(listener.resolve_path(output.trim_end())),
+        to_map(&FIRST_EDITION[1..])
+    );
+}
+
+#[test]
+fn wipe_leaves_no_title_after_the_retracted_files_were_deleted_by_hand() {
+    let [listener, publisher] = &start_line();
+    retract_only_episode(listener, publisher);
+    fs::remove_dir_all(listener.resolve_path("usb/News (retracted)")).unwrap();
+    listener.build_command(&["wipe", "--yes", "--downloads"]).output().unwrap();
+    assert_eq!(fs::read_dir(listener.resolve_path("usb")).unwrap().count(), 0);
+}
+
+#[test]
+fn all_displaced_episodes_get_their_signed_names() {
+    let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..1]);
+    let paths = ["02.mp3", "03.mp3"].map(|name| listener.resolve_path(DIRECTORY).join(name));
+    paths.iter().for_each(|path| fs::write(path, "own").unwrap());
+    let link = publish_edition(publisher, FIRST_EDITION);
+    assert!(!listener.build_command(&["get", &link]).output().unwrap().status.success());
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    listener.expect_success(&["get", &link]);
+    assert_directory(listener, FIRST_EDITION);
+}
+
+#[test]
+fn wipe_deletes_restored_episodes_that_an_edition_has_moved() {
+    let [mut listener, publisher] = start_line();
+    listener.expect_success(&["get", &publish_edition(&publisher, FIRST_EDITION), "-o", "usb/"]);
+    listener.stop_process();
+    let [directory, backup] = ["usb/News", "backup"].map(|path| listener.resolve_path(path));
+    fs::rename(&directory, &backup).unwrap();
+    assert!(Command::new("cp").arg("-Rp").args([backup, directory]).status().unwrap().success());
+    listener.run(&[]);
+    listener.wait_for_friends();
+    let link = publish_edition(&publisher, &[("renamed.mp3", "take 2"), FIRST_EDITION[2]]);
+    listener.expect_success(&["get", &link, "-o", "usb/"]);
+    listener.expect_success(&["wipe", "--yes", "--downloads"]);
+    assert_eq!(fs::read_dir(listener.resolve_path("usb")).unwrap().count(), 0);
 }
 
 #[test]

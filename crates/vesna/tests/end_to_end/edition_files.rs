@@ -1,5 +1,5 @@
-//! What `get` fetches of a signed collection and its later editions. It moves and replaces no file,
-//! and fails while a signed name has other content.
+//! What `get` fetches of a signed collection and its later editions. It renames only intact
+//! downloads, replaces no file, and fails while a signed name has other content.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -50,6 +50,12 @@ pub(crate) fn assert_directory(node: &TestNode, expected: Files) {
     assert_eq!(read_directory(node.resolve_path(DIRECTORY)), to_map(expected));
 }
 
+#[track_caller]
+fn assert_retracted(node: &TestNode, expected: Files) {
+    let directory = node.resolve_path(format!("{DIRECTORY} (retracted)"));
+    assert_eq!(read_directory(directory), to_map(expected));
+}
+
 /// Runs `get` with `arguments`, which must fail because `name` is not the signed file.
 #[track_caller]
 pub(crate) fn expect_name_conflict(node: &TestNode, arguments: &[&str], name: &str) {
@@ -64,13 +70,71 @@ pub(crate) fn find_id(node: &TestNode, name: &str) -> String {
 }
 
 #[test]
-fn edition_that_renames_episodes_fetches_and_moves_none_and_says_so() {
+fn edition_renames_episodes_in_a_chain() {
     let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
     let second_edition: Files = &[("02.mp3", "take 1"), ("03.mp3", "take 2"), ("04.mp3", "take 3")];
-    expect_name_conflict(listener, &[&publish_edition(publisher, second_edition)], "02.mp3");
-    assert_directory(listener, FIRST_EDITION);
+    listener.expect_success(&["get", &publish_edition(publisher, second_edition)]);
+    assert_directory(listener, second_edition);
     listener.expect_success(&["download", "delete", &find_id(listener, "02.mp3")]);
-    assert_directory(listener, &FIRST_EDITION[1..]);
+    assert_directory(listener, &second_edition[1..]);
+}
+
+#[test]
+fn each_edition_that_reuses_a_name_retracts_the_earlier_file() {
+    let [listener, publisher] = &fetch_first_edition(&[("latest.mp3", "day 1")]);
+    for content in ["day 2", "day 3"] {
+        listener.expect_success(&["get", &publish_edition(publisher, &[("latest.mp3", content)])]);
+        assert_directory(listener, &[("latest.mp3", content)]);
+    }
+    assert_retracted(listener, &[("latest.mp3", "day 1"), ("latest (2).mp3", "day 2")]);
+    // An episode that is listed again returns.
+    let files = [("1.mp3", "day 1"), ("latest.mp3", "day 3")];
+    listener.expect_success(&["get", &publish_edition(publisher, &files)]);
+    assert_directory(listener, &files);
+    assert_retracted(listener, &[("latest (2).mp3", "day 2")]);
+}
+
+#[test]
+fn edition_moves_no_edited_episode() {
+    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
+    let edits = [("01.mp3", "edit 1"), ("02.mp3", "edit 2")];
+    for (name, content) in edits {
+        listener.write_file(&format!("{DIRECTORY}/{name}"), content.as_bytes());
+    }
+    let link = publish_edition(publisher, &[("01.mp3", "corrected")]);
+    expect_name_conflict(listener, &[&link], "01.mp3");
+    assert_directory(listener, &[edits[0], edits[1], ("01 (2).mp3", "corrected")]);
+    assert_retracted(listener, &FIRST_EDITION[2..]);
+}
+
+#[test]
+fn kills_during_renames_leave_each_file_its_name_and_its_record() {
+    let create_files = |prefix: &str| {
+        Vec::from_iter(
+            (0..100).map(|number| (format!("{prefix}{number:03}.mp3"), number.to_string())),
+        )
+    };
+    let [old_files, new_files] = ["old", "new"].map(create_files);
+    let [old_files, new_files] = [&old_files, &new_files]
+        .map(|files| Vec::from_iter(files.iter().map(|(name, content)| (&**name, &**content))));
+    let [mut listener, publisher] = fetch_first_edition(&old_files);
+    let link = publish_edition(&publisher, &new_files);
+    connect_client(&listener).post::<Value>("downloads", &json!({ "hash": link })).unwrap();
+    for (name, _) in new_files.iter().step_by(15) {
+        let path = listener.resolve_path(DIRECTORY).join(name);
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !path.exists() {
+            assert!(Instant::now() < deadline, "{name} is absent");
+            std::thread::sleep(Duration::from_micros(200));
+        }
+        listener.kill();
+        listener.run(&[]);
+    }
+    listener.expect_success(&["get", &link]);
+    assert_directory(&listener, &new_files);
+    assert_eq!(listener.query_json(&["download", "list", "--all"]).len(), 1 + new_files.len());
+    listener.expect_success(&["download", "delete", &find_id(&listener, "News")]);
+    assert!(!listener.resolve_path(DIRECTORY).exists());
 }
 
 #[test]
@@ -82,17 +146,16 @@ fn rename_to_the_same_sanitized_name_adds_no_number() {
 }
 
 #[test]
-fn correction_is_saved_beside_the_retracted_file_which_only_a_command_deletes() {
-    let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..2]);
-    let link = publish_edition(publisher, &[("01.mp3", "corrected"), FIRST_EDITION[1]]);
-    expect_name_conflict(listener, &[&link], "01.mp3");
-    let expected = [FIRST_EDITION[0], FIRST_EDITION[1], ("01 (2).mp3", "corrected")];
-    assert_directory(listener, &expected);
-    let retracted = list_downloads(listener).into_iter().find(|row| row["is_retracted"] == true);
-    listener.expect_success(&["download", "delete", &retracted.unwrap()["id"].to_string()]);
-    assert_directory(listener, &expected[1..]);
-    let (status, stderr) = run_command(listener, &["get", &link]);
-    assert!(status == Some(0) && stderr.contains("1 file under another name"), "{stderr}");
+fn deleting_retracted_entries_keeps_the_episodes_that_took_their_names() {
+    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
+    let second_edition: Files = &[("01.mp3", "take 2"), ("02.mp3", "take 3")];
+    let link = publish_edition(publisher, second_edition);
+    fs::remove_file(listener.resolve_path(DIRECTORY).join("01.mp3")).unwrap();
+    listener.expect_success(&["get", &link]);
+    for download in list_downloads(listener).iter().filter(|row| row["is_retracted"] == true) {
+        listener.expect_success(&["download", "delete", &download["id"].to_string(), "--force"]);
+    }
+    assert_directory(listener, second_edition);
 }
 
 #[test]
@@ -244,7 +307,7 @@ fn selection_of_other_files_still_fetches_a_correction() {
     let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..1]);
     let files = [("01.mp3", "corrected"), ("02.mp3", "take 2"), ("03.mp3", "take 3")];
     listener.expect_success(&["get", &publish_edition(publisher, &files), "--only", "02.mp3"]);
-    assert_directory(listener, &[FIRST_EDITION[0], ("01 (2).mp3", "corrected"), files[1]]);
+    assert_directory(listener, &files[..2]);
 }
 
 #[test]
@@ -277,14 +340,39 @@ fn rest_of_a_replaced_edition_is_fetched_into_a_moved_data_directory() {
 }
 
 #[test]
-fn own_file_under_the_name_of_a_new_episode_stays_and_fails_the_request() {
+fn other_file_under_the_name_of_a_new_episode_fails_the_request() {
     let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..1]);
     listener.write_file(&format!("{DIRECTORY}/02.mp3"), b"other");
     let link = publish_edition(publisher, &FIRST_EDITION[..2]);
-    expect_name_conflict(listener, &[&link], "02.mp3");
+    let (status, stderr) = run_command(listener, &["get", &link]);
+    assert!(status == Some(1) && stderr.contains("02.mp3"), "{status:?}: {stderr}");
     assert_directory(listener, &[FIRST_EDITION[0], ("02.mp3", "other"), ("02 (2).mp3", "take 2")]);
+    let directory = listener.resolve_path(DIRECTORY);
+    fs::rename(directory.join("02.mp3"), directory.join("own.mp3")).unwrap();
+    listener.expect_success(&["get", &link]);
+    assert_directory(listener, &[FIRST_EDITION[0], FIRST_EDITION[1], ("own.mp3", "other")]);
     listener.expect_success(&["download", "delete", &find_id(listener, "News")]);
-    assert_directory(listener, &[("02.mp3", "other")]);
+    assert_directory(listener, &[("own.mp3", "other")]);
+}
+
+#[test]
+fn other_file_under_the_name_of_a_deleted_episode_fails_the_request() {
+    for (name, saved_name) in [("01.mp3", "01.mp3"), ("Why?.mp3", "Why_.mp3")] {
+        let [mut listener, publisher] = fetch_first_edition(&[(name, "take 1"), FIRST_EDITION[1]]);
+        let (path, link) = (format!("{DIRECTORY}/{saved_name}"), get_stable_link(&publisher));
+        listener.expect_success(&["download", "delete", &find_id(&listener, name)]);
+        listener.write_file(&path, b"other");
+        let (status, stderr) = run_command(&listener, &["get", &link]);
+        assert!(status == Some(1) && stderr.contains(saved_name), "{status:?}: {stderr}");
+        listener.kill();
+        listener.run(&[]);
+        wait_until(|| list_downloads(&listener)[0]["failure"]["reason"] == "name_conflict");
+        assert_eq!(listener.read_file(&path), b"other");
+
+        listener.write_file(&path, b"take 1");
+        listener.expect_success(&["download", "resume", &find_id(&listener, "News")]);
+        wait_until(|| list_downloads(&listener)[0]["state"] == "completed");
+    }
 }
 
 #[test]
@@ -304,8 +392,7 @@ fn correction_of_a_duplicated_episode_is_fetched() {
         "--only",
         "03.mp3",
     ]);
-    let corrected: Files = &[("02.mp3", "take 1"), ("02 (2).mp3", "take 2")];
-    assert_directory(listener, &[&[FIRST_EDITION[0], FIRST_EDITION[2]], corrected].concat());
+    assert_directory(listener, FIRST_EDITION);
 }
 
 #[test]
@@ -442,4 +529,17 @@ fn swapped_episodes_stay_and_fail_the_request_until_they_have_their_names() {
     assert_eq!(listener.read_file(&format!("{DIRECTORY}/2_.mp3")), b"take 1");
     swap_names();
     listener.expect_success(&["get", &link]);
+}
+
+#[test]
+fn list_shows_a_name_conflict_without_a_request() {
+    let [listener, _publisher] = &fetch_first_edition(FIRST_EDITION);
+    let path = listener.resolve_path(DIRECTORY).join("01.mp3");
+    fs::rename(&path, path.with_file_name("heard.mp3")).unwrap();
+    assert_eq!(list_downloads(listener)[0]["state"], "completed");
+    fs::write(&path, "take 9").unwrap();
+    wait_until(|| list_downloads(listener)[0]["failure"]["reason"] == "name_conflict");
+    fs::remove_file(&path).unwrap();
+    wait_until(|| list_downloads(listener)[0]["state"] == "completed");
+    assert_directory(listener, &[("heard.mp3", "take 1"), FIRST_EDITION[1], FIRST_EDITION[2]]);
 }

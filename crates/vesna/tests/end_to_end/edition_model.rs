@@ -1,5 +1,4 @@
-//! Runs seeded editions, deletions and crashes on a real follower, which must move and lose no file.
-//! The model in vesna-downloads checks the whole rule.
+//! Compares a follower's directory with a model, through seeded editions, deletions and crashes.
 //!
 //! `SEED` adds an offset to the seeds.
 
@@ -30,6 +29,8 @@ struct Model {
     publisher: TestNode,
     rng: StdRng,
     edition: Files,
+    /// What the follower's directory must hold.
+    expected_files: Files,
     /// The contents that the follower has fetched, and its user has not deleted.
     kept_contents: BTreeSet<String>,
     content_count: usize,
@@ -44,6 +45,7 @@ impl Model {
             publisher,
             rng: StdRng::seed_from_u64(seed),
             edition: Files::new(),
+            expected_files: Files::new(),
             kept_contents: BTreeSet::new(),
             content_count: 0,
             steps: vec![format!("seed {seed}")],
@@ -69,60 +71,83 @@ impl Model {
             .collect()
     }
 
-    /// Returns the contents of `edition` that are new, unless they correct a file that was deleted.
-    fn predict_additions(&self, edition: &Files) -> BTreeSet<String> {
+    /// Applies the rule of editions in docs/downloads.md.
+    fn predict_files(&self, edition: &Files) -> Files {
         let contains =
             |files: &Files, content: &String| files.values().any(|other| other == content);
-        let is_added = |(name, content): &(&String, &String)| {
-            let corrected = self.edition.get(*name).filter(|old| !contains(edition, old));
-            !contains(&self.edition, content)
-                && corrected.is_none_or(|old| self.kept_contents.contains(old))
+        let is_deleted = |content: &String| {
+            contains(&self.edition, content) && !contains(&self.expected_files, content)
         };
-        edition.iter().filter(is_added).map(|(_, content)| content.clone()).collect()
+        let mut files = edition.clone();
+        files.retain(|name, content| {
+            let corrected = self.edition.get(name).filter(|old| !contains(edition, old));
+            contains(&self.expected_files, content)
+                || !(is_deleted(content) || corrected.is_some_and(is_deleted))
+        });
+        // A file keeps the name that the user gave it, unless the edition renames it or lists that name.
+        for (name, content) in
+            self.expected_files.iter().filter(|(name, _)| !edition.contains_key(*name))
+        {
+            let is_unmoved = |listed_name: &String, listed: &mut String| {
+                listed == content && self.edition.get(listed_name) == Some(content)
+            };
+            if files.extract_if(.., is_unmoved).count() > 0 {
+                files.insert(name.clone(), content.clone());
+            }
+        }
+        files
     }
 
     fn fetch_next_edition(&mut self) {
         let edition = self.generate_edition();
         let files = Vec::from_iter(edition.iter().map(|(name, content)| (&**name, &**content)));
-        let item = json!({ "hash": publish_edition(&self.publisher, &files), "members": "added" });
+        let link = publish_edition(&self.publisher, &files);
         self.steps.push(format!("edition {edition:?}"));
-        let (earlier_files, additions) = (self.read_files(), self.predict_additions(&edition));
+        let expected_files = self.predict_files(&edition);
         if self.rng.random_bool(0.6) {
-            let file_count = earlier_files.len() + self.rng.random_range(0..=additions.len());
-            self.kill_during_request(&item, file_count);
+            self.kill_during_request(&link, &expected_files);
         }
+        let item = json!({ "hash": link, "members": "added" });
         let download: Value = connect_client(&self.follower).post("downloads", &item).unwrap();
         let is_running = |row: &Value| row["id"] == download["id"] && row["state"] == "running";
         wait_until(|| !list_downloads(&self.follower).iter().any(is_running));
-        self.kept_contents.extend(additions);
-        self.edition = edition;
-        let files = self.read_files();
-        let is_unmoved =
-            earlier_files.iter().all(|(name, content)| files.get(name) == Some(content));
-        assert!(is_unmoved, "{files:?}: {:#?}", self.steps);
+        self.kept_contents.extend(expected_files.values().cloned());
+        (self.edition, self.expected_files) = (edition, expected_files);
         self.assert_files();
         self.assert_list();
     }
 
-    /// Requests `item`, and kills the follower when its directory has `file_count` files.
-    fn kill_during_request(&mut self, item: &Value, file_count: usize) {
-        self.steps.push(format!("kill at {file_count} files"));
-        connect_client(&self.follower).post::<Value>("downloads", item).unwrap();
+    /// Kills the follower when a seeded number of names in its directory have changed.
+    fn kill_during_request(&mut self, link: &str, final_files: &Files) {
+        let count_changes = |files: &Files| {
+            let names = BTreeSet::from_iter(files.keys().chain(self.expected_files.keys()));
+            names
+                .into_iter()
+                .filter(|&name| files.get(name) != self.expected_files.get(name))
+                .count()
+        };
+        let change_count = self.rng.random_range(0..=count_changes(final_files));
+        self.steps.push(format!("kill after {change_count} changes"));
+        connect_client(&self.follower)
+            .post::<Value>("downloads", &json!({ "hash": link }))
+            .unwrap();
         let deadline = Instant::now() + Duration::from_secs(60);
-        while self.read_files().len() < file_count {
+        while count_changes(&self.read_files()) < change_count {
             assert!(Instant::now() < deadline, "the directory has not changed: {:#?}", self.steps);
             thread::sleep(Duration::from_millis(2));
         }
         self.follower.kill();
+        self.assert_no_loss();
         self.follower.run(&[]);
     }
 
     /// Executes one action of the user's.
     fn run_user_action(&mut self) {
         // The last two files stay, so that the collection does.
-        let files = self.read_files().into_iter().sample(&mut self.rng, 3);
-        let [(name, content), _, _] = &files[..] else { return };
+        let names = self.expected_files.keys().cloned().sample(&mut self.rng, 3);
+        let [name, _, _] = &names[..] else { return };
         let directory = self.follower.resolve_path(DIRECTORY);
+        let content = self.expected_files[name].clone();
         let step = match self.rng.random_range(0..6) {
             kind @ (0 | 1) => {
                 if kind == 0 {
@@ -132,7 +157,8 @@ impl Model {
                 } else {
                     fs::remove_file(directory.join(name)).unwrap();
                 }
-                self.kept_contents.remove(content);
+                self.expected_files.remove(name);
+                self.kept_contents.remove(&content);
                 format!("{} {name}", if kind == 0 { "delete" } else { "unlink" })
             }
             2 | 3 => {
@@ -141,10 +167,12 @@ impl Model {
                     self.follower.stop_process();
                 }
                 let new_name = format!("heard {}.mp3", self.steps.len());
-                fs::rename(directory.join(name), directory.join(new_name)).unwrap();
+                fs::rename(directory.join(name), directory.join(&new_name)).unwrap();
                 if is_stopped {
                     self.follower.run(&[]);
                 }
+                self.expected_files.remove(name);
+                self.expected_files.insert(new_name, content);
                 format!("rename {name}, is_stopped: {is_stopped}")
             }
             4 => {
@@ -171,10 +199,17 @@ impl Model {
         read_directory(self.follower.resolve_path(DIRECTORY))
     }
 
+    fn assert_no_loss(&self) {
+        let retracted =
+            read_directory(self.follower.resolve_path(format!("{DIRECTORY} (retracted)")));
+        let contents = self.read_files().into_values().chain(retracted.into_values()).collect();
+        let lost = Vec::from_iter(self.kept_contents.difference(&contents));
+        assert!(lost.is_empty(), "no file has {lost:?}: {:#?}", self.steps);
+    }
+
     fn assert_files(&self) {
-        let mut contents = Vec::from_iter(self.read_files().into_values());
-        contents.sort();
-        assert_eq!(contents, Vec::from_iter(self.kept_contents.clone()), "{:#?}", self.steps);
+        self.assert_no_loss();
+        assert_eq!(self.read_files(), self.expected_files, "{:#?}", self.steps);
     }
 
     /// Asserts that each kept content has one completed download, whose path has it.
@@ -224,5 +259,21 @@ fn crash_after_a_request_fetches_no_deleted_file_again() {
         follower.run(&[]);
         wait_until(|| list_downloads(&follower).iter().all(|row| row["state"] != "running"));
         assert!(!path.exists(), "the deleted file has returned");
+    }
+}
+
+#[test]
+fn kill_after_a_completion_fetches_no_deleted_file_again() {
+    let [mut node, source] = start_line();
+    // On a busy machine, the request may be stored before the kill.
+    for name in ["1.mp3", "2.mp3", "3.mp3"] {
+        let link = source.share_file(name, name.as_bytes());
+        let output = node.expect_success(&["get", &link, "--wait"]);
+        node.kill();
+        fs::remove_file(output.trim_end()).unwrap();
+        node.run(&[]);
+        node.wait_for_friends();
+        wait_until(|| list_downloads(&node).iter().all(|row| row["state"] != "running"));
+        assert!(!fs::exists(output.trim_end()).unwrap(), "the deleted file has returned");
     }
 }

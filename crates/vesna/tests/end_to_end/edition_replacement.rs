@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
-use crate::download_identity::read_directory;
 use crate::downloads::{connect_client, list_downloads};
 use crate::edition_files::{
-    DIRECTORY, FIRST_EDITION, Files, assert_directory, get_stable_link, publish_edition,
+    FIRST_EDITION, Files, assert_directory, get_stable_link, publish_edition,
 };
 use crate::editions::{capture_offers, serve_offers, show_files};
 use crate::harness::{TestNode, start_line, wait_until};
@@ -54,9 +53,7 @@ fn get_follows_the_edition_that_takes_over_its_files() {
     let next_edition = &[FIRST_EDITION[0], ("renamed.mp3", "lost")];
     let (listener, is_success) = replace_during_get(true, &["--all"], next_edition);
     assert!(is_success);
-    // The file may arrive, under its earlier name, during the lookup of the next edition.
-    let files = read_directory(listener.resolve_path(DIRECTORY));
-    assert!(files.values().eq(["take 1", "lost"]), "{files:?}");
+    assert_directory(&listener, next_edition);
 }
 
 #[test]

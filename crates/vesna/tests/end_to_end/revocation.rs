@@ -34,6 +34,7 @@ fn assert_genuine_episode(listener: &TestNode) {
         "the episode is replaced"
     );
     assert!(!listener.resolve_path("data/downloads/Эфир/1 (2).mp3").exists());
+    assert!(!listener.resolve_path("data/downloads/Эфир (retracted)").exists());
 }
 
 #[test]

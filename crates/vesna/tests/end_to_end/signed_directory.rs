@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use crate::downloads::list_downloads;
-use crate::edition_files::expect_name_conflict;
 use crate::harness::{TestNode, start_line};
 
 /// The names and the contents of files.
@@ -70,16 +69,16 @@ fn later_forgery_stays_out_also_after_a_restart_with_a_cleared_list() {
 }
 
 #[test]
-fn next_edition_corrects_copies_and_retracts_without_moving_a_file() {
+fn next_edition_corrects_renames_and_retracts_without_losing_a_file() {
     let [downloader, source] = &start_line();
     let first_edition = [FIRST_EDITION, &[("04.mp3", "four")]].concat();
     let directory = fetch_link(downloader, &publish_edition(source, &first_edition));
     let second_edition: Files =
         &[("01.mp3", "two"), ("02.mp3", "one"), ("03.mp3", "corrected"), ("copy.mp3", "one")];
-    expect_name_conflict(downloader, &[&publish_edition(source, second_edition)], "01.mp3");
+    assert_eq!(fetch_link(downloader, &publish_edition(source, second_edition)), directory);
 
-    let added: Files = &[("03 (2).mp3", "corrected"), ("copy.mp3", "one")];
-    assert_directory(&directory, &[&first_edition, added].concat());
+    assert_directory(&directory, second_edition);
+    assert_directory(&format!("{directory} (retracted)"), &first_edition[2..]);
     let list = downloader.expect_success(&["download", "list"]);
     assert_eq!(list.matches("retracted: ").count(), 2, "{list}");
 

@@ -31,7 +31,10 @@ pub(super) fn execute_action(
         // No scenario cancels a download, and publishing has consumed the partial one.
         Action::DiscardPartial(_) | Action::StoreRequests { .. } => {}
         // No scenario has a collection.
-        Action::StoreEdition(_) | Action::ReserveDirectory(_) | Action::ReleaseDirectory(_) => {}
+        Action::StoreEdition(_)
+        | Action::RenameFiles { .. }
+        | Action::ReserveDirectory(_)
+        | Action::ReleaseDirectory(_) => {}
         Action::Notify(change, download) => return Some((change, *download)),
     }
     None

@@ -9,8 +9,8 @@ use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use vesna_downloads::{
     Action, Download, DownloadFailure, DownloadState, FailureCause, FileRecord, ListedFile,
-    Listing, NewRequest, Presence, Recovery, SaveError, SavedFile, Selection, StoredRequests,
-    Target,
+    Listing, NewRequest, Presence, Recovery, SaveError, SavedFile, Selection, SignedDirectory,
+    StoredRequests, Target, get_retracted_directory,
 };
 use vesna_proto::{ContentHash, FileInfo, Tags};
 
@@ -45,12 +45,14 @@ pub(super) struct World {
     /// The files that the running command has named.
     pub(super) deletable_paths: BTreeSet<PathBuf>,
     pub(super) fetched_count: u64,
+    pub(super) renamed_count: u64,
     /// As of the last commit.
     committed: Expectation,
     old_database: Snapshot,
     disk: BTreeMap<PathBuf, ContentHash>,
     is_disk_absent: bool,
     is_disk_full: bool,
+    has_lost_edition: bool,
     transfers: BTreeSet<ContentHash>,
     /// The actions on the storage that are not answered.
     jobs: Vec<Action>,
@@ -98,6 +100,14 @@ fn generate_editions(rng: &mut StdRng) -> Vec<Episodes> {
     editions
 }
 
+/// Returns the paths that the storage tries for `target`, in order.
+fn iter_paths(target: &Target) -> impl Iterator<Item = PathBuf> {
+    let directory = target.output_path.as_ref().unwrap().join(&target.directory);
+    let names =
+        (2..u32::MAX).map(|number| target.name.replace(".mp3", &format!(" ({number}).mp3")));
+    [target.name.clone()].into_iter().chain(names).map(move |name| directory.join(name))
+}
+
 impl World {
     pub(super) fn new(seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
@@ -108,11 +118,13 @@ impl World {
             expected: Expectation::default(),
             deletable_paths: BTreeSet::new(),
             fetched_count: 0,
+            renamed_count: 0,
             committed: Expectation::default(),
             old_database: Snapshot::default(),
             disk: BTreeMap::new(),
             is_disk_absent: false,
             is_disk_full: false,
+            has_lost_edition: false,
             transfers: BTreeSet::new(),
             jobs: Vec::new(),
             history: vec![format!("seed {seed}")],
@@ -141,15 +153,18 @@ impl World {
 
     /// Returns the episode that `download` stands for in the opened edition.
     pub(super) fn find_episode(&self, download: &Download) -> Option<usize> {
-        let is_inside = download.path.as_ref()?.starts_with(self.expected.directory.as_ref()?);
+        let is_inside = self.is_collection_path(download.path.as_ref()?);
         self.find_number(download.hash).filter(|_| is_inside && !download.is_retracted)
     }
 
-    fn iter_records(&self) -> impl Iterator<Item = &FileRecord> {
-        let directory = self.expected.directory.as_deref();
-        (self.harness.records.values()).filter(move |record| {
-            directory.is_some_and(|directory| record.file.path.starts_with(directory))
+    fn is_collection_path(&self, path: &Path) -> bool {
+        self.expected.directory.as_deref().is_some_and(|directory| {
+            path.starts_with(directory) || path.starts_with(get_retracted_directory(directory))
         })
+    }
+
+    fn iter_records(&self) -> impl Iterator<Item = &FileRecord> {
+        self.harness.records.values().filter(|record| self.is_collection_path(&record.file.path))
     }
 
     fn iter_presences(&self, number: usize) -> impl Iterator<Item = Presence> {
@@ -225,11 +240,10 @@ impl World {
             (1..u32::MAX).map(|number| PathBuf::from(format!("{DIRECTORY} ({number})")));
         let is_vacant = |directory: &PathBuf| {
             !self.harness.reserved_directories.contains(directory)
-                && !self
-                    .disk
-                    .keys()
-                    .chain(self.harness.records.keys())
-                    .any(|path| path.starts_with(directory))
+                && !self.disk.keys().chain(self.harness.records.keys()).any(|path| {
+                    path.starts_with(directory)
+                        || path.starts_with(get_retracted_directory(directory))
+                })
         };
         let directory = candidates.find(is_vacant).unwrap();
         self.harness.reserved_directories.insert(directory.clone());
@@ -285,12 +299,103 @@ impl World {
                     }
                     self.harness.downloads.handle_removed(now, id, true);
                 }
+                Action::RenameFiles { directory, targets } => {
+                    self.rename_files(&targets, usize::MAX);
+                    let conflicts = self.find_conflicts(&directory);
+                    self.harness.downloads.handle_files_renamed(now, directory.id, conflicts);
+                }
                 job => panic!("unexpected {job:?}"),
             }
             self.run_actions();
         }
         if !self.expected.is_listed && self.iter_records().next().is_none() {
             self.expected = Expectation::default();
+        }
+    }
+
+    /// Renames the files of `targets` as the storage does, but stops after `max_count` renames.
+    fn rename_files(&mut self, targets: &[Target], max_count: usize) {
+        if self.is_disk_absent || self.is_disk_full {
+            return;
+        }
+        let get_path = |target: &Target| target.saved_file.clone().unwrap().path;
+        let (mut paths, mut count) = (Vec::from_iter(targets.iter().map(get_path)), 0);
+        for index in (0..targets.len()).cycle().take(3 * targets.len()) {
+            let (target, old_path) = (&targets[index], paths[index].clone());
+            let is_usable = |path: &PathBuf| *path == old_path || !self.disk.contains_key(path);
+            let path = iter_paths(target).find(is_usable).unwrap();
+            if path == old_path
+                || self.disk.get(&old_path) != Some(&target.hash)
+                || count == max_count
+            {
+                continue;
+            }
+            self.log(format!("rename {old_path:?} to {path:?}"));
+            if self.harness.records.contains_key(&path) {
+                self.harness.change_record(&path, None);
+            }
+            self.disk.remove(&old_path);
+            self.disk.insert(path.clone(), target.hash);
+            let mut record = self.harness.records.remove(&old_path).unwrap();
+            record.file.path = path.clone();
+            self.harness.records.insert(path.clone(), record.clone());
+            let changes = vec![(old_path, Some(record))];
+            self.harness.downloads.handle_record_changes(self.harness.now, changes);
+            paths[index] = path;
+            count += 1;
+            self.renamed_count += 1;
+        }
+    }
+
+    fn find_conflicts(&self, directory: &SignedDirectory) -> Vec<usize> {
+        let files = &directory.listing.files;
+        let has_conflict = |&index: &usize| {
+            let content = self.disk.get(&directory.path.join(&files[index].path));
+            !self.is_disk_absent && content.is_some_and(|&hash| hash != files[index].hash)
+        };
+        (0..files.len()).filter(has_conflict).collect()
+    }
+
+    /// Returns the paths of the opened edition that have other content.
+    fn list_false_paths(&self) -> Vec<PathBuf> {
+        let Some((directory, index)) = self.expected.directory.as_ref().zip(self.expected.edition)
+        else {
+            return Vec::new();
+        };
+        let files =
+            self.editions[index].values().map(|file| (directory.join(&file.path), file.hash));
+        let files = files.filter(|(path, hash)| self.disk.get(path).is_some_and(|own| own != hash));
+        files.map(|(path, _)| path).collect()
+    }
+
+    /// Checks that each intact download has its listed path unless that is taken, or is retracted.
+    fn check_names(&self) {
+        let Some(directory) = self.expected.directory.as_ref().filter(|_| self.expected.is_listed)
+        else {
+            return;
+        };
+        for record in self.iter_records().filter(|record| record.presence == Presence::Present) {
+            let path = &record.file.path;
+            // A kill or an old database may have taken the node back from a later edition.
+            let later_editions = self.editions.iter().skip(self.expected.edition.unwrap() + 1);
+            let mut later_files = later_editions.flat_map(BTreeMap::values);
+            let opened_files = &self.editions[self.expected.edition.unwrap()];
+            if later_files.any(|file| {
+                file.hash == record.hash && !opened_files.values().any(|opened| opened == file)
+            }) && self.has_lost_edition
+            {
+                continue;
+            }
+            match self.find_number(record.hash) {
+                Some(number) => {
+                    let file = &self.editions[self.expected.edition.unwrap()][&number];
+                    assert!(
+                        self.disk.contains_key(&directory.join(&file.path)),
+                        "{path:?} is misnamed"
+                    );
+                }
+                None => assert!(!path.starts_with(directory), "{path:?} is not moved"),
+            }
         }
     }
 
@@ -321,13 +426,9 @@ impl World {
         if self.is_disk_full && existing.is_none() {
             return Err(SaveError::DiskFull);
         }
-        let directory = target.output_path.as_ref().unwrap().join(&target.directory);
-        let names = (1..u32::MAX).map(|copy| {
-            directory.join(format!("{}{}", target.name, "+".repeat(copy as usize - 1)))
-        });
         let path = existing
             .clone()
-            .or_else(|| names.into_iter().find(|path| !self.disk.contains_key(path)))
+            .or_else(|| iter_paths(target).find(|path| !self.disk.contains_key(path)))
             .unwrap();
         self.disk.insert(path.clone(), target.hash);
         let file = SavedFile { path: path.clone(), size: FILE_SIZE, directory_count: 2 };
@@ -367,6 +468,10 @@ impl World {
             } else if presence != record.presence {
                 self.harness.change_record(&path, Some(presence));
             }
+        }
+        for directory in self.harness.downloads.list_signed_directories() {
+            let conflicts = self.find_conflicts(&directory);
+            self.harness.downloads.handle_names_checked(self.harness.now, directory.id, &conflicts);
         }
     }
 
@@ -411,12 +516,12 @@ impl World {
             path.strip_prefix(&old_directory).map_or(path.into(), |rest| directory.join(rest))
         };
         self.disk = self.disk.iter().map(|(path, &hash)| (convert_path(path), hash)).collect();
-        let saved = Vec::from_iter(
-            self.iter_records().filter(|record| record.presence == Presence::Present).cloned(),
-        );
-        for path in self.list_recorded_paths() {
-            self.harness.change_record(&path, None);
+        let records = self.iter_records().filter(|own| own.file.path.starts_with(&old_directory));
+        let mut saved = Vec::from_iter(records.cloned());
+        for record in &saved {
+            self.harness.change_record(&record.file.path, None);
         }
+        saved.retain(|record| record.presence == Presence::Present);
         self.check_list();
         for mut record in saved {
             record.file.path = convert_path(&record.file.path);
@@ -454,9 +559,16 @@ impl World {
     /// Kills the node, which loses what it has not committed.
     pub(super) fn restart(&mut self) {
         self.log("restart".into());
-        self.jobs.clear();
+        self.run_actions();
+        for job in std::mem::take(&mut self.jobs) {
+            if let Action::RenameFiles { targets, .. } = job {
+                let max_count = self.rng.random_range(0..=targets.len());
+                self.rename_files(&targets, max_count);
+            }
+        }
         self.transfers.clear();
         self.harness.restart_after_kill();
+        self.has_lost_edition |= self.committed.edition < self.expected.edition;
         self.expected = self.committed.clone();
         self.deselect_saved_episodes();
         self.check_records();
@@ -476,6 +588,8 @@ impl World {
         let is_lost = self.rng.random_bool(0.3);
         self.log(format!("replace the database, is_lost: {is_lost}"));
         let snapshot = if is_lost { Snapshot::default() } else { self.old_database.clone() };
+        self.run_actions();
+        self.jobs.clear();
         self.harness.database = snapshot.requests;
         self.harness.records = snapshot.records;
         self.committed = snapshot.expected;
@@ -517,7 +631,13 @@ impl World {
         let collection = self.find_collection();
         assert_eq!(collection.is_some(), self.expected.is_listed);
         if let Some(collection) = collection {
-            assert_eq!(collection.state.is_finished(), self.expected.selected.is_empty());
+            let has_conflict =
+                matches!(collection.failure, Some(DownloadFailure::NameConflict { .. }));
+            let has_ended = collection.state.is_finished() || has_conflict;
+            assert_eq!(has_ended, self.expected.selected.is_empty());
+            if collection.state == DownloadState::Completed {
+                assert_eq!(self.list_false_paths(), [] as [PathBuf; 0]);
+            }
         }
         assert!(self.harness.reserved_directories.iter().eq(&self.expected.directory));
     }
@@ -535,5 +655,9 @@ impl World {
         self.answer_storage();
         self.check_list();
         assert!(!self.expected.selected.values().any(|&work| work == Work::Running));
+        self.commit();
+        self.restart();
+        self.check_list();
+        self.check_names();
     }
 }

@@ -35,6 +35,7 @@ impl DownloadRecords {
     /// disk, and hashes each file whose metadata has changed.
     pub fn check_files(&self, scope: CheckScope<'_>) {
         let _checker = self.checker.lock();
+        self.resolve_renames();
         let mut changes = Changes::new();
         self.update_presences(&mut changes);
         self.record_found_files(scope, &mut changes);

@@ -44,6 +44,19 @@ pub struct DownloadRecord {
     pub mount_point: Option<PathBuf>,
     /// For how long that disk has been absent.
     pub absence: Option<DayCount>,
+    /// Where the node is about to move the file, or was interrupted while it did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rename: Option<Box<Rename>>,
+}
+
+/// See [`DownloadRecord::rename`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rename {
+    /// Relative to the directory that the user chose.
+    #[serde(with = "crate::path_format")]
+    pub(super) path: PathBuf,
+    /// The [`DownloadRecord::created_directory_count`] of `path`.
+    pub(super) created_directory_count: usize,
 }
 
 /// How the file of a download came to its path.
@@ -105,6 +118,7 @@ impl DownloadRecord {
             canonical_path: None,
             mount_point: None,
             absence: None,
+            rename: None,
         };
         record.set_verified(&file.path, state);
         record
@@ -155,6 +169,11 @@ impl DownloadRecord {
     /// Returns the directory that the user chose for the download at `path`.
     pub(super) fn get_output_directory<'a>(&self, path: &'a Path) -> &'a Path {
         path.ancestors().take(2 + self.directory_count).last().unwrap_or(path)
+    }
+
+    /// Returns the path to which the download at `path` is being renamed.
+    pub(super) fn get_next_path(&self, path: &Path) -> Option<PathBuf> {
+        Some(self.get_output_directory(path).join(&self.rename.as_ref()?.path))
     }
 
     /// Returns the topmost directory below that one which the node created for `path`.

@@ -89,12 +89,14 @@ impl DownloadRecords {
     }
 
     /// Durably records `file`, which has just been verified and flushed, and returns it as its
-    /// record has it. `tree_path` is that of a file from the network.
+    /// record has it. `tree_path` is that of a file from the network. The same transaction
+    /// completes the request `target_id`.
     pub(in crate::download) fn complete_file(
         &self,
         file: &SavedFile,
         hash: ContentHash,
         tree_path: Option<&Path>,
+        target_id: Option<u64>,
     ) -> Result<SavedFile, Error> {
         let state = read_regular_file(&file.path)?;
         let canonical_path = resolve_parent(&file.path);
@@ -120,9 +122,10 @@ impl DownloadRecords {
         entry.record.set_verified(&path, state);
         let is_unchanged = previous.as_ref() == Some(&entry);
         edits.extend((!is_unchanged).then(|| Edit::Put(path.clone(), entry.clone())));
+        edits.extend(target_id.map(|id| Edit::PutCompletion(id, path.clone())));
         match self.commit_edits(&writer, edits.clone()) {
             // The pending record and the file are durable, so the next start completes the record.
-            Err(_) if is_pending => self.apply_edits(edits),
+            Err(_) if is_pending || is_unchanged => self.apply_edits(edits),
             result => result?,
         }
         if let Some(old) = previous.filter(|old| old.record.hash != hash) {
@@ -161,7 +164,8 @@ impl DownloadRecords {
             {
                 self.erase_missing_records(old_directory, &hash)?;
                 let file = SavedFile { path, size: state.stat.size, directory_count };
-                downloads.extend(self.get_download(&self.complete_file(&file, hash, None)?.path));
+                downloads
+                    .extend(self.get_download(&self.complete_file(&file, hash, None, None)?.path));
             }
         }
         Ok(downloads)
@@ -225,7 +229,7 @@ impl DownloadRecords {
             .map(|path| path.to_path_buf())
     }
 
-    fn report_erasure(&self, path: &Path, hash: ContentHash) {
+    pub(super) fn report_erasure(&self, path: &Path, hash: ContentHash) {
         self.report_changes(vec![DownloadChange { path: path.to_owned(), hash, download: None }]);
     }
 

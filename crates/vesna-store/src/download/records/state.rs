@@ -13,7 +13,7 @@ use vesna_proto::ContentHash;
 
 use super::{
     DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadOrigin, DownloadRecord,
-    FileStat, StoredPath, Tombstone,
+    FileStat, REQUEST_COMPLETIONS, StoredPath, Tombstone,
 };
 use crate::error::IoResultExt;
 use crate::library_state::{Fingerprint, FingerprintKey};
@@ -55,6 +55,8 @@ pub(super) enum Edit {
     EndOffer(PathBuf),
     PutTombstone(Tombstone, DayCount),
     RemoveTombstone(Tombstone),
+    /// Stores that the file at this path has completed the request or the member with this ID.
+    PutCompletion(u64, PathBuf),
 }
 
 impl Edit {
@@ -77,6 +79,7 @@ impl Edit {
             }
             Self::EndOffer(path) => changes.delete(DOWNLOAD_OFFERS, &to_key(path)),
             Self::PutTombstone(tombstone, age) => changes.put(DOWNLOAD_TOMBSTONES, tombstone, age),
+            Self::PutCompletion(id, path) => changes.put(REQUEST_COMPLETIONS, id, &to_key(path)),
             Self::RemoveTombstone(tombstone) => changes.delete(DOWNLOAD_TOMBSTONES, tombstone),
         }
     }
@@ -205,6 +208,7 @@ impl State {
                 self.paths_by_hash.entry(entry.record.hash).or_default().push(path.clone());
                 self.entries.insert(path, entry);
             }
+            Edit::PutCompletion(..) => {}
             Edit::Remove(path) => self.remove_entry(&path),
             Edit::EndOffer(path) => {
                 if let Some(entry) = self.entries.get_mut(&*path) {

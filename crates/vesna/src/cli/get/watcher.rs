@@ -1,15 +1,15 @@
 //! Follows the downloads of one `get` through the node's events.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::fmt::Display;
 use std::mem::{Discriminant, discriminant};
-use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use ureq::http::Method;
 use vesna_node::{
-    Download, DownloadError, DownloadState, Event, Label, Link, Selection, StallReason,
+    Download, DownloadError, DownloadFailure, DownloadState, Event, Label, Link, Selection,
+    StallReason,
 };
 
 use crate::api::types::{DownloadBatch, DownloadItem, DownloadList, FriendList};
@@ -108,7 +108,6 @@ impl<'a> Watcher<'a> {
                     }
                     result = result.and_then(|()| self.check_selection(id, selection));
                 }
-                result = result.and_then(|()| self.check_signed_names(&watched.download, item));
                 return Ok(Some((watched.download.clone(), result)));
             }
             if let Some(stall) = watched.download.stall {
@@ -131,8 +130,8 @@ impl<'a> Watcher<'a> {
             .find(|new| new.id != id && new.collection.is_some() && new.path == old.path))
     }
 
-    /// Returns whether all members of `selection` are completed without a name conflict, and the
-    /// collection has the state of another member.
+    /// Returns whether all members of `selection` are completed, and the collection has the state
+    /// of another member or a name conflict.
     fn is_selection_completed(&self, watched: &Watched, selection: &Selection) -> Result<bool> {
         let parent = &watched.download;
         let DownloadList { downloads } = self.client.get("downloads")?;
@@ -147,79 +146,35 @@ impl<'a> Watcher<'a> {
         Ok(!watched.is_removed
             && !selected.is_empty()
             && selected.iter().all(|member| member.state == DownloadState::Completed)
-            && others.iter().any(has_same_state))
+            && (others.iter().any(has_same_state)
+                || matches!(parent.failure, Some(DownloadFailure::NameConflict { .. }))))
     }
 
-    /// Fails if the collection `id` has no completed file for one of the paths of `selection`.
+    /// Fails if the collection `id` has no completed file for one of the paths of `selection`, or has
+    /// other content under one of their signed names.
     fn check_selection(&self, id: u64, selection: &Selection) -> Result<()> {
         let DownloadList { downloads } = self.client.get("downloads")?;
+        let parent = downloads.iter().find(|download| download.id == id).cloned();
         let members = downloads.into_iter().filter(|download| {
             download.member_of.is_some_and(|membership| membership.id == id)
                 && download.state == DownloadState::Completed
                 && !download.is_retracted
         });
         let files = Vec::from_iter(members.map(|member| (get_path(&member), member.hash)));
+        if let Some(Download { collection: Some(summary), path: Some(directory), .. }) = parent
+            && let Some((path, _)) = files.iter().find(|(path, hash)| {
+                selection.names_file(path, *hash) && summary.conflicting_paths.contains(path)
+            })
+        {
+            let (subdirectory, name) = path.rsplit_once('/').unwrap_or(("", path));
+            let path = directory.join(vesna_store::sanitize_path(subdirectory, name));
+            return Err(
+                DownloadFailure::NameConflict { path: path.to_string_lossy().into() }.into()
+            );
+        }
         selection.find_unmatched_path(files.iter().map(|(path, hash)| (path.as_str(), *hash))).map_or(Ok(()), |path| {
             Err(anyhow!("{path:?} was not saved: the newest opened edition does not list it, or its download was removed"))
         })
-    }
-
-    /// Fails if `parent` is a signed collection, and the name of a file that `item` selects has other
-    /// content. Its directory, which `get` prints, then does not have what the publisher has signed.
-    fn check_signed_names(&self, parent: &Download, item: &DownloadItem) -> Result<()> {
-        let Some((summary, directory)) = parent.collection.as_ref().zip(parent.path.as_ref())
-        else {
-            return Ok(());
-        };
-        if summary.publisher_key.is_none() || summary.renamed_file_count == 0 {
-            return Ok(());
-        }
-        let DownloadList { downloads } = self.client.get("downloads")?;
-        let members = downloads.iter().filter(|download| {
-            download.member_of.is_some_and(|membership| membership.id == parent.id)
-        });
-        let (retracted, listed): (Vec<_>, Vec<_>) = members.partition(|member| member.is_retracted);
-        let get_signed_path = |member: &Download| {
-            directory.join(vesna_store::sanitize_path(
-                &member.directory,
-                member.name.as_deref().unwrap_or_default(),
-            ))
-        };
-        // Two listed paths may be one on disk, after sanitizing or without letter case.
-        let fold_path = |path: &Path| path.to_string_lossy().to_lowercase();
-        let genuine_paths: HashSet<String> = (listed.iter())
-            .filter(|member| member.path == Some(get_signed_path(member)))
-            .map(|member| fold_path(&get_signed_path(member)))
-            .collect();
-        let is_selected = |member: &Download| match &item.members {
-            Some(selection @ Selection::Paths(_)) => {
-                selection.names_file(&get_path(member), member.hash)
-            }
-            _ => true,
-        };
-        for member in listed
-            .iter()
-            .filter(|member| member.state == DownloadState::Completed && is_selected(member))
-        {
-            let path = get_signed_path(member);
-            let occupant = retracted.iter().find(|other| {
-                other.path.as_ref() == Some(&path) && other.state == DownloadState::Completed
-            });
-            let has_content = occupant.is_some_and(|other| other.hash == member.hash);
-            if path.is_file() && !has_content && !genuine_paths.contains(&fold_path(&path)) {
-                let remedy = match occupant {
-                    Some(other) => {
-                        format!("It is retracted: rename it, or run `download delete {}`", other.id)
-                    }
-                    None => "Move or rename it".to_owned(),
-                };
-                let saved_path = member.path.clone().unwrap_or_default();
-                bail!(
-                    "{path:?} is not the file that the publisher has signed under this name, which is saved as {saved_path:?}. {remedy}"
-                );
-            }
-        }
-        Ok(())
     }
 
     pub(super) fn print_notice(&self, text: impl Display) {

@@ -65,7 +65,12 @@ export const DOWNLOADS = {
   "downloads.allCopiesHint": "Your own files are not deleted; they are only no longer shared.",
   "downloads.missing": "The file was deleted, moved or changed. This entry will disappear soon.",
   "downloads.missingCollection":
-    "None of its files is in {path}. If you renamed that folder, give it its old name again.",
+    "None of its files is in {path}. If you renamed or moved that folder, press “Locate folder”.",
+  "downloads.locate": "Locate folder",
+  "downloads.locateTitle": "Where is “{name}” now?",
+  "downloads.locateText":
+    "Open the folder that has its files. If the folder has none of them, the collection is downloaded into it again.",
+  "downloads.locateSubmit": "Use this folder",
   "downloads.presence.altered": "The file has changed since it was downloaded: {path}",
   "downloads.presence.disk_absent": "Its disk or folder is absent: {path}",
   "downloads.filter": "Filter by name",
@@ -104,6 +109,8 @@ export const DOWNLOADS = {
   "stall.source_unavailable": "The source no longer has this recording. Looking for another.",
   "stall.corrupt_data": "A source sent damaged data, which was discarded. Looking for another.",
 
+  "failure.name_conflict":
+    "“{path}” is not the file that the publisher signed under this name. It is edited or your own, or cannot be renamed, so it stays. Move or rename it.",
   "failure.unknown_member": "The collection has no file or folder “{path}”.",
   "failure.save_failed": "The file cannot be saved. Check the download folder in Settings.",
   "failure.unstable_disk": "The downloaded data keeps changing on disk. The disk may be failing.",

@@ -23,6 +23,7 @@ import { isPlayable, playFile } from "../player.js";
 import { confirmCancel, sendCommand } from "./commands.js";
 import { confirmDelete } from "./delete.js";
 import { groupDownloads, hasEnded, isFinished } from "./list.js";
+import { openLocateDialog } from "./locate.js";
 
 /** @import { Download } from "../../lib/api.js" */
 /** @import { Row } from "../../lib/dom.js" */
@@ -57,12 +58,16 @@ export function createDownloadRow(initial, toggleMembers) {
   const fetchRest = createButton("downloads.fetchRest", () => sendCommand("resume", [current]), {
     variant: "inline",
   });
+  const locate = createButton("downloads.locate", () => openLocateDialog(current), {
+    variant: "inline",
+  });
   const footer = createElement(
     "p",
     { className: "muted row-footer" },
     offer,
     keep,
     fetchRest,
+    locate,
     expand,
   );
   const toggle = createIconButton("downloads.pause", "pause", () =>
@@ -100,6 +105,7 @@ export function createDownloadRow(initial, toggleMembers) {
       keep.hidden = state !== "completed" || download.is_in_library || Boolean(download.member_of);
       fetchRest.hidden =
         state !== "completed" || collection?.requested_file_count === collection?.file_count;
+      locate.hidden = state !== "missing" || collection?.completed_file_count !== 0;
       expand.hidden = !collection;
       expand.ariaExpanded = String(Boolean(download.isExpanded));
       setButtonLabel(expand, download.isExpanded ? "downloads.hideFiles" : "downloads.showFiles");
