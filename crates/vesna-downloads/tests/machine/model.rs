@@ -112,7 +112,9 @@ fn request_edition(world: &mut World) {
             None if is_repeated => true,
             _ => earlier_file.is_none() || is_unfinished || world.is_altered(number),
         };
-        if is_selected {
+        // After an old database, the directory may have the files of this edition already.
+        let is_found = !is_repeated && !named.contains(&number) && world.is_saved(number);
+        if is_selected && !is_found {
             world.expected.select(number);
         }
     }
