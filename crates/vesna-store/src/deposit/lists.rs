@@ -177,12 +177,17 @@ impl DepositStore {
             FileKind::Statement => self.lists.list_redirect_targets(&list.file),
             _ => list.members.clone(),
         };
+        let mut replaces = list.replaces.clone();
+        if kind == FileKind::Statement {
+            // A withdrawal has ended the old key's editions, so their links need this redirect.
+            replaces.extend(members.iter().flat_map(|target| &self.lists.current[target].replaces));
+        }
         let file = LibraryFile {
             file: list.file.clone(),
             kind,
             location: self.locate_list(list),
             members,
-            is_urgent: !list.replaces.is_empty(),
+            replaces,
         };
         if !self.lists.is_newest(hash) {
             return Some(LibraryState::Superseded(file));
@@ -198,7 +203,7 @@ impl DepositStore {
             kind: FileKind::from_name(&list.file.name),
             location: list.location.clone(),
             members: list.members.clone(),
-            is_urgent: false,
+            replaces: Vec::new(),
         })
     }
 
@@ -216,7 +221,7 @@ impl DepositStore {
             kind: FileKind::Shard,
             location: Vec::new(),
             members,
-            is_urgent: false,
+            replaces: Vec::new(),
         })
     }
 

@@ -95,7 +95,7 @@ impl DepositorStorage for DepositStore {
                 file: entry.file,
                 kind: FileKind::Recording,
                 members: Vec::new(),
-                is_urgent: false,
+                replaces: Vec::new(),
             }),
             EntryState::Withdrawn => LibraryState::Excluded,
             _ if location.is_some_and(|location| self.is_location_excluded(&location)) => {
@@ -128,6 +128,10 @@ impl DepositorStorage for DepositStore {
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {
         if let Some(encoded_chunk) = self.lists.read_chunk(hash, index) {
             return Some(encoded_chunk);
+        }
+        if index == 0 {
+            // The end of a deposit deletes the custodian's copy of each file that can be read.
+            self.sources.library.close_file(hash);
         }
         let mut encoded_chunk = Vec::new();
         if self.sources.library.read_chunk(hash, index, &mut encoded_chunk).is_err() {

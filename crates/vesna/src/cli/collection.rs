@@ -14,6 +14,9 @@ use crate::api::types::{
     PathRequest, ShareList,
 };
 
+const SUSPENSION_NOTICE: &str = "Your custodian goes on serving a released list, with its file names, \
+    even while your library offers none of its files. `vesna collection remove` ends that.";
+const REMOVAL_NOTICE: &str = "Your custodian serves the collection until you are both online.";
 const RELEASE_NOTICE: &str =
     "Others get it only once your custodian has released it; `vesna deposit status` shows when.";
 
@@ -68,6 +71,12 @@ pub(super) fn run_command(
         CollectionCommand::Show { link } => show_collection(client, link, format),
         CollectionCommand::List => {
             let CollectionList { collections } = client.get("collections")?;
+            if collections
+                .iter()
+                .any(|listed| listed.collection.state == CollectionState::Suspended)
+            {
+                super::deposit::print_custodian_notice(client, SUSPENSION_NOTICE)?;
+            }
             collections.iter().try_for_each(|response @ CollectionResponse { link, collection }| {
                 let (path, facts) = (collection.path.display(), describe_collection(collection));
                 let stable_link = collection.claim.stable_link.as_ref();
@@ -76,7 +85,9 @@ pub(super) fn run_command(
             })
         }
         CollectionCommand::Remove { path } => {
-            Ok(client.post("collections/remove", &PathRequest { path: make_absolute(&path)? })?)
+            let () =
+                client.post("collections/remove", &PathRequest { path: make_absolute(&path)? })?;
+            super::deposit::print_custodian_notice(client, REMOVAL_NOTICE)
         }
     }
 }
@@ -162,7 +173,9 @@ pub(super) fn list_warnings(client: &Client) -> Result<Vec<String>> {
 /// Says what a withdrawal has made of `collection`, whose hash link is now `link`.
 pub(super) fn describe_revision(link: &str, collection: &OwnCollection) -> String {
     let description = describe_collection(collection);
-    if !is_offered(collection) {
+    if collection.state == CollectionState::Suspended {
+        format!("The collection no longer lists the withdrawn files. {description}.")
+    } else if !is_offered(collection) {
         format!("The collection is offline. {description}.")
     } else if collection.claim.stable_link.is_some() {
         format!("The stable link now opens an edition without the withdrawn files. {description}.")
