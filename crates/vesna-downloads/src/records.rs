@@ -113,7 +113,7 @@ impl Downloads {
         }
     }
 
-    /// Gives `record`, which no entry has, to a listed file that lacks one, or else its own entry.
+    /// Gives `record`, which no entry has, to a listed file that is not saved, or else its own entry.
     fn attach_record(&mut self, now: Time, record: FileRecord) {
         let path = &record.file.path;
         let unsaved = self.find_enclosing_collection(path).and_then(|(id, collection)| {
@@ -121,7 +121,7 @@ impl Downloads {
             let unsaved_files = files.filter(|&(index, file)| {
                 let member = self.entries.get(collection.get_member_id(index));
                 file.hash == record.hash
-                    && member.is_none_or(|member| !member.has_file() && member.removal.is_none())
+                    && member.is_none_or(|member| !member.is_saved() && member.removal.is_none())
             });
             let (index, _) = unsaved_files
                 .min_by_key(|(_, file)| !file.is_saved_as(&collection.directory, path))?;

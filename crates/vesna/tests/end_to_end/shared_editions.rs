@@ -89,7 +89,7 @@ fn removed_collection_returns_only_with_a_new_share() {
     let [listener, publisher] = &share_first_edition();
     listener.expect_success(&["collection", "remove", DIRECTORY]);
     listener.expect_success(&["get", &publish_edition(publisher, &FIRST_EDITION[..2])]);
-    assert_eq!(scan_share(listener).len(), 3);
+    assert_eq!(scan_share(listener).len(), 2);
     assert_eq!(listener.query_json(&["collection", "list"]).len(), 0);
     listener.expect_success(&["share", "remove", DIRECTORY]);
     scan_share(listener);
@@ -100,7 +100,8 @@ fn removed_collection_returns_only_with_a_new_share() {
 fn new_episode_of_a_shared_collection_waits_for_a_command() {
     let [listener, publisher] = &share_first_edition();
     listener.expect_success(&["share", "add", DIRECTORY, "--auto"]);
-    listener.expect_success(&["get", &publish_edition(publisher, &[("04.mp3", "take 4")])]);
+    let files = [FIRST_EDITION, &[("04.mp3", "take 4")]].concat();
+    listener.expect_success(&["get", &publish_edition(publisher, &files)]);
     wait_for_omission(listener, &format!("{DIRECTORY}/04.mp3"), "download");
     assert_eq!(scan_share(listener), ["01.mp3", "02.mp3", "03.mp3"]);
     listener.expect_success(&["share", "add", DIRECTORY, "--downloads"]);

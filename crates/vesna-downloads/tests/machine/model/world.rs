@@ -53,6 +53,8 @@ pub(super) struct World {
     is_disk_absent: bool,
     is_disk_full: bool,
     has_lost_edition: bool,
+    /// Of the files that an old database lacked. Like the user's own, they keep their names.
+    found_hashes: BTreeSet<ContentHash>,
     transfers: BTreeSet<ContentHash>,
     /// The actions on the storage that are not answered.
     jobs: Vec<Action>,
@@ -125,6 +127,7 @@ impl World {
             is_disk_absent: false,
             is_disk_full: false,
             has_lost_edition: false,
+            found_hashes: BTreeSet::new(),
             transfers: BTreeSet::new(),
             jobs: Vec::new(),
             history: vec![format!("seed {seed}")],
@@ -386,6 +389,9 @@ impl World {
             {
                 continue;
             }
+            if self.found_hashes.contains(&record.hash) {
+                continue;
+            }
             match self.find_number(record.hash) {
                 Some(number) => {
                     let file = &self.editions[self.expected.edition.unwrap()][&number];
@@ -434,7 +440,9 @@ impl World {
         let file = SavedFile { path: path.clone(), size: FILE_SIZE, directory_count: 2 };
         let record =
             FileRecord { file: file.clone(), hash: target.hash, presence: Presence::Present };
-        self.harness.records.insert(path, record);
+        if self.harness.records.insert(path, record).is_none() && existing.is_some() {
+            self.found_hashes.insert(target.hash);
+        }
         if let Some(number) = number {
             self.expected.selected.remove(&number);
         }
