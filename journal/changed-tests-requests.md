@@ -2,22 +2,31 @@
 
 "The model" is `crates/vesna-downloads/tests/machine/model.rs`. Names without a path are in `crates/vesna/tests/end_to_end`.
 
-## No file is moved
+## No edited file is moved
 
-A correction or an original is saved beside the file that has its name, and `get` fails while a signed name has other content.
+An edited file keeps its name, its original is saved beside it, and `get` fails while a signed name has other content. A download that the user has
+put in another's place counts as an edit of that one.
 
 | Test | Now |
 | --- | --- |
-| machine `editions.rs`: `correction_starts_when_…`, `move_starts_when_…`, `move_that_fails_…`, `file_returns_if_a_third_edition_…`, `deletion_during_a_move_…`, `edition_completes_only_when_its_moves_are_stored`, `outdated_move_…`; node `format.rs`: `forgery_that_version_2_saved_…` | Deleted with the moves. |
+| machine `editions.rs`: `correction_starts_when_…`, `move_starts_when_…`, `move_that_fails_…`, `file_returns_if_a_third_edition_…`, `deletion_during_a_move_…`, `edition_completes_only_when_its_moves_are_stored`, `outdated_move_…`; node `format.rs`: `forgery_that_version_2_saved_…` | Deleted with the stored moves. The model has renames, with kills and commands in between. `each_edition_that_reuses_a_name_…` has a file that returns. |
 | machine `altered_episode_gives_up_the_signed_name_…` | `edited_episode_stays_in_place_…` |
 | machine `random.rs` | The model |
-| `edition_files`: `moves_that_a_crash_kept_…`, `deleting_retracted_entries_…`, `damaged_episode_gives_up_…`, `other_file_under_the_name_of_a_new_episode_…`, `swapped_episodes_…` | `edition_that_renames_…`, `correction_is_saved_beside_…`, `damaged_episode_stays_…`, `own_file_under_the_name_…`, `swapped_episodes_stay_…` |
-| `edition_files`: `episode_that_was_renamed_to_another_signed_name_…`, `episode_that_was_edited_with_a_backup_…`, `other_download_that_overwrites_…`; `edition_directory`: `all_displaced_episodes_…`, `edit_that_is_moved_back_…`, `wipe_deletes_restored_episodes_that_an_edition_has_moved` | Deleted. The tests of the row above cover other content under a signed name. |
-| `edition_files`: `other_file_under_the_name_of_a_deleted_episode_fails_the_request` | Deleted. **The check is narrower:** it covers the names of saved files, and no longer that of a declined one. `get` fails, but the list has no `name_conflict`. |
-| `selection_of_other_files_still_fetches_a_correction`, `correction_of_a_duplicated_episode_…`, `signed_directory::next_edition_corrects_…`, `get_follows_the_edition_…`, `revocation::assert_genuine_episode`, `shared_editions::next_edition_leaves_an_accepted_edit_…` | They expect the numbered or the earlier name. |
-| `get_prints_no_directory_that_a_retraction_has_removed`, `wipe_leaves_no_title_after_…` | `edition_that_drops_the_only_saved_episode_leaves_it_in_place` |
-| `edition_model::follower_matches_the_model_…` | It compares contents, and asserts that no name changes. The user renames an episode, and no longer swaps two. |
-| repro: `altered-file-keeps-signed-name`, `deleting-retracted-entry-deletes-other-episode`, `new-episode-under-reused-name-is-never-fetched`, `restart-during-edition-renames-misnames-files` | The first three stop at the status 1 of `get`, and the last waits for a move. `leads/random-editions` expects moves too, and was not run. |
+| `edition_files`: `moves_that_a_crash_kept_…` | `edition_renames_episodes_in_a_chain`, `kills_during_renames_…`. There is no second file that could be outdated. |
+| `edition_files`: `damaged_episode_gives_up_…`, `swapped_episodes_…` | `damaged_episode_stays_…`, `swapped_episodes_stay_…` |
+| `edition_files`: `episode_that_was_renamed_to_another_signed_name_…`, `episode_that_was_edited_with_a_backup_…`, `other_download_that_overwrites_…`; `edition_directory`: `edit_that_is_moved_back_…` | Deleted. The tests of the row above, and `edition_moves_no_edited_episode`, cover other content under a signed name. |
+| `shared_editions::next_edition_leaves_an_accepted_edit_…` | It expects the conflict. |
+| `edition_model::follower_matches_the_model_…` | As in 0.2.1, but the user renames an episode, and no longer swaps two. |
+| repro `altered-file-keeps-signed-name` | It expects a truncated file to be moved, and stops at the status 1 of `get`. Its promise holds, since `get` does not succeed; `damaged_episode_stays_…` asserts that. `leads/random-editions` was not run. |
+
+These were changed while no file at all was moved, and are again as in 0.2.1: `deleting_retracted_entries_…`, `other_file_under_the_name_of_a_new_episode_…`,
+`other_file_under_the_name_of_a_deleted_episode_…`, `selection_of_other_files_…`, `correction_of_a_duplicated_episode_…`, `all_displaced_episodes_…`,
+`wipe_deletes_restored_episodes_that_an_edition_has_moved`, `get_prints_no_directory_…`, `wipe_leaves_no_title_after_…`, `signed_directory::next_edition_corrects_…`,
+`get_follows_the_edition_…` and `revocation::assert_genuine_episode`. The scripts `deleting-retracted-entry-deletes-other-episode`,
+`new-episode-under-reused-name-is-never-fetched` and `restart-during-edition-renames-misnames-files` pass unchanged.
+
+Since a retracted file leaves a shared directory again, `shared_editions::removed_collection_returns_…` counts two offered files after a retraction, and the second
+edition of `new_episode_of_a_shared_collection_…` keeps the earlier episodes.
 
 ## No directory is followed, and a file that was deleted by hand returns only on request
 

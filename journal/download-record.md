@@ -12,7 +12,7 @@ It still failed. Of the known issues at 4fc8f42, four were wrong answers in this
 ## The rule
 
 A file is a download if it has a downloaded hash, and is at its recorded path or in a directory that the node created. It is none if it was there before
-the request, or if it is the user's accepted entry under another path. The node moves no file and follows no directory.
+the request, or if it is the user's accepted entry under another path. The node follows no directory, and moves only intact files of a signed edition (`edition-renames.md`).
 
 `Tombstone::describes_path` is that rule. A record is converted to a tombstone to apply it, so that the periodic check, a repeated request, Delete, the wipe
 and a restored backup all use one function.
@@ -65,7 +65,8 @@ The records take 2,000 lines of the store, so it has barely shrunk. What went is
 
 `deletion_model` passed 60 seeds of 60 steps. It fails if the comparison of ages is removed, or if a missing download gets no tombstone. It found one fault of the new code:
 after a completion, a check could erase the record before the request's row was stored, so a kill made the node fetch a file again that the user had removed. A check now
-ends only when the requests are stored. A kill within that second can still repeat the download of a file that is gone, and the model allows that after a lost disk.
+ends only when the requests are stored. A kill within that second could still repeat the download of a file that was gone, until the completion joined the
+record's transaction (`edition-renames.md`).
 
 ## Wrong guesses
 

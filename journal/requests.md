@@ -19,7 +19,7 @@ The list of downloads is computed from those and from the storage's records. `pl
 | How does a request find its file? | The record carries a request ID; or the request has a path; or both are matched by hash | A collection takes the records below its directory by hash, so a new edition or a new directory needs no bookkeeping. A single request stores the record's key, since the download directory can change. |
 | Is the list stored? | Fingerprints, as before, so that no deleted name is stored; or the list | The list. The collection's own file was stored anyway, for serving. Selecting more files now needs no reload, which removed four flags. |
 | A file that was deleted by hand | Fetch it again; infer *declined* from whether its directory exists, as before; or take it out of the selection when it is saved | The last. It infers nothing, and can only withhold. `--all` or the repeated hash link restores such files. |
-| A correction | Move the old file away; or save the new one beside it | Beside it. `get` fails while a signed name has other content, so its success still means what it did. |
+| A correction | Move the old file away; or save the new one beside it | At first beside it, which failed every later `get`. Now an intact file is moved: see `edition-renames.md`. |
 | A file that has left the list | A hidden request; or an entry for every record | An entry for every record, with an ID derived from its path. That also covers files from a backup, which have no request. |
 | Identity | With the name; or hash and output path | Without the name, so a second holder's name makes no second copy. An episode that two series share is saved once for each output path. |
 | A stable link | Shared with a hash link's request; or a request of its own | Its own. It keeps the rank of its last lookup, and ignores a serial that was ahead of the clock. |

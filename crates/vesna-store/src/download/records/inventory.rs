@@ -116,7 +116,14 @@ impl DownloadInventory {
         let mut missing: HashSet<_> =
             tombstones.iter().filter(|found| found.location.is_some()).cloned().collect();
         let (mut unchanged_files, mut changed_files) = (Vec::new(), Vec::new());
-        for file @ InventoryFile { path, record } in &self.files {
+        // A kill may have come between a rename and the commit of its record.
+        let files = Vec::from_iter(self.files.iter().map(|file| {
+            match file.record.find_renamed_file(&file.path) {
+                Some((path, record)) => InventoryFile { path, record },
+                None => file.clone(),
+            }
+        }));
+        for file @ InventoryFile { path, record } in &files {
             let tombstone = Tombstone::from_record(key, path, record);
             match record.read_state(path) {
                 Err(Presence::Gone) if record.is_pending() => continue,

@@ -171,9 +171,27 @@ impl DownloadRecord {
         path.ancestors().take(2 + self.directory_count).last().unwrap_or(path)
     }
 
-    /// Returns the path to which the download at `path` is being renamed.
-    pub(super) fn get_next_path(&self, path: &Path) -> Option<PathBuf> {
-        Some(self.get_output_directory(path).join(&self.rename.as_ref()?.path))
+    /// Returns the path and the record that the download at `path` has after its rename.
+    pub(super) fn apply_rename(&self, path: &Path) -> Option<(PathBuf, Self)> {
+        let rename = self.rename.as_ref()?;
+        let new_path = self.get_output_directory(path).join(&rename.path);
+        let record = Self {
+            directory_count: rename.path.iter().count() - 1,
+            created_directory_count: rename.created_directory_count,
+            canonical_path: Some(resolve_parent(&new_path)).filter(|own| *own != new_path),
+            verified_stat: None,
+            rename: None,
+            ..self.clone()
+        };
+        Some((new_path, record))
+    }
+
+    /// Returns the result of [`Self::apply_rename`] if the disk shows that the rename has happened.
+    pub(super) fn find_renamed_file(&self, path: &Path) -> Option<(PathBuf, Self)> {
+        let has_moved = |(new_path, _): &(PathBuf, Self)| {
+            self.read_state(path).err() == Some(Presence::Gone) && new_path.is_file()
+        };
+        self.apply_rename(path).filter(has_moved)
     }
 
     /// Returns the topmost directory below that one which the node created for `path`.

@@ -8,7 +8,7 @@ use vesna_downloads::{Deletion, Presence};
 use vesna_proto::ContentHash;
 
 use super::file_stat::FileState;
-use super::record::{Rename, resolve_parent};
+use super::record::Rename;
 use super::state::{Edit, Entry};
 use super::{DownloadChange, DownloadRecords};
 use crate::download::destination::has_visible_file;
@@ -69,7 +69,7 @@ impl DownloadRecords {
             self.store_edits(&writer, vec![unchanged]);
             return Err(error).add_context("save as", path);
         }
-        // The rename has changed the inode's change time, so a later write is found by the others.
+        // The rename changes the inode's change time, so only the size and `modified_ns` can be compared.
         let state = FileState::read(path).ok().flatten().filter(|state| {
             let get_stamp = |state: FileState| (state.stat.size, state.stat.modified_ns);
             old_state.map(get_stamp) == Some(get_stamp(*state))
@@ -87,17 +87,11 @@ impl DownloadRecords {
                 .map(|(path, entry)| (path.to_owned(), entry.clone())),
         );
         for (old_path, mut entry) in entries {
-            let has_new_file =
-                entry.record.get_next_path(&old_path).is_some_and(|new| new.is_file());
-            match entry.record.read_state(&old_path) {
-                Err(Presence::DiskAbsent) => {}
-                Err(Presence::Gone) if has_new_file => {
-                    self.finish_rename(&writer, &old_path, entry, None);
-                }
-                _ => {
-                    entry.record.rename = None;
-                    self.store_edits(&writer, vec![Edit::Put(old_path, entry)]);
-                }
+            if entry.record.find_renamed_file(&old_path).is_some() {
+                self.finish_rename(&writer, &old_path, entry, None);
+            } else if entry.record.read_state(&old_path).err() != Some(Presence::DiskAbsent) {
+                entry.record.rename = None;
+                self.store_edits(&writer, vec![Edit::Put(old_path, entry)]);
             }
         }
     }
@@ -110,17 +104,9 @@ impl DownloadRecords {
         old: Entry,
         state: Option<FileState>,
     ) {
-        let mut entry = old.clone();
-        let Some((path, rename)) =
-            old.record.get_next_path(old_path).zip(entry.record.rename.take())
-        else {
-            return;
-        };
-        let record = &mut entry.record;
-        record.directory_count = rename.path.iter().count() - 1;
-        record.created_directory_count = rename.created_directory_count;
-        record.canonical_path = Some(resolve_parent(&path)).filter(|own| *own != path);
+        let Some((path, mut record)) = old.record.apply_rename(old_path) else { return };
         record.verified_stat = state.map(|state| state.stat);
+        let entry = Entry { record, ..old.clone() };
         let replaced = self.get_entry(&path);
         let mut edits =
             Vec::from_iter(replaced.iter().flat_map(|own| self.create_tombstone(&path, own)));
