@@ -133,8 +133,10 @@ impl Directories {
     /// retracted files. It must be no symbolic link, and the latter must be no collection's own.
     pub(super) fn is_usable_for_renames(&self, directory: &Path) -> bool {
         let directory = directory.components().as_path();
-        !fs::symlink_metadata(directory).is_ok_and(|metadata| !metadata.is_dir())
-            && !(fold_name(directory).ends_with(RETRACTED_SUFFIX) && self.is_reserved(directory))
+        if fold_name(directory).ends_with(RETRACTED_SUFFIX) && self.is_reserved(directory) {
+            return false;
+        }
+        fs::symlink_metadata(directory).ok().is_none_or(|metadata| metadata.is_dir())
     }
 
     fn is_reserved(&self, path: &Path) -> bool {
