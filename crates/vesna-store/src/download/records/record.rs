@@ -44,6 +44,19 @@ pub struct DownloadRecord {
     pub mount_point: Option<PathBuf>,
     /// For how long that disk has been absent.
     pub absence: Option<DayCount>,
+    /// Where the node is about to move the file, or was interrupted while it did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rename: Option<Box<Rename>>,
+}
+
+/// See [`DownloadRecord::rename`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rename {
+    /// Relative to the directory that the user chose.
+    #[serde(with = "crate::path_format")]
+    pub(super) path: PathBuf,
+    /// The [`DownloadRecord::created_directory_count`] of `path`.
+    pub(super) created_directory_count: usize,
 }
 
 /// How the file of a download came to its path.
@@ -105,6 +118,7 @@ impl DownloadRecord {
             canonical_path: None,
             mount_point: None,
             absence: None,
+            rename: None,
         };
         record.set_verified(&file.path, state);
         record
@@ -155,6 +169,29 @@ impl DownloadRecord {
     /// Returns the directory that the user chose for the download at `path`.
     pub(super) fn get_output_directory<'a>(&self, path: &'a Path) -> &'a Path {
         path.ancestors().take(2 + self.directory_count).last().unwrap_or(path)
+    }
+
+    /// Returns the path and the record that the download at `path` has after its rename.
+    pub(super) fn apply_rename(&self, path: &Path) -> Option<(PathBuf, Self)> {
+        let rename = self.rename.as_ref()?;
+        let new_path = self.get_output_directory(path).join(&rename.path);
+        let record = Self {
+            directory_count: rename.path.iter().count() - 1,
+            created_directory_count: rename.created_directory_count,
+            canonical_path: Some(resolve_parent(&new_path)).filter(|own| *own != new_path),
+            verified_stat: None,
+            rename: None,
+            ..self.clone()
+        };
+        Some((new_path, record))
+    }
+
+    /// Returns the result of [`Self::apply_rename`] if the disk shows that the rename has happened.
+    pub(super) fn find_renamed_file(&self, path: &Path) -> Option<(PathBuf, Self)> {
+        let has_moved = |(new_path, _): &(PathBuf, Self)| {
+            self.read_state(path).err() == Some(Presence::Gone) && new_path.is_file()
+        };
+        self.apply_rename(path).filter(has_moved)
     }
 
     /// Returns the topmost directory below that one which the node created for `path`.
