@@ -34,5 +34,6 @@ was opened counted as retracted beside its edited file, so it was moved away and
 
 ## Wrong guesses
 
+- The row of a completion first held the path. A test of the store found that name after a deletion, so the row now has a digest of the path and the creation time.
 - I expected all four scripts that had been dropped to pass again. `altered-file-keeps-signed-name` needs an edited file to be moved, which the rule forbids.
 - The model first demanded the listed names after an old database too. A file that has lost its record, or that a later edition has named, looks like the user's choice, and stays.

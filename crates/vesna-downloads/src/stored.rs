@@ -27,7 +27,8 @@ pub struct StoredRequests {
     pub listings: BTreeMap<u64, Arc<Listing>>,
     /// The file of each [`crate::Target::id`] that was completed after its row was stored. The storage
     /// adds it in the transaction of the file's record, so no kill repeats a completed download.
-    pub completions: BTreeMap<u64, PathBuf>,
+    /// It is `None` if that record has been erased since.
+    pub completions: BTreeMap<u64, Option<PathBuf>>,
 }
 
 /// What has changed since the last [`Downloads::take_changes`]. It is stored as one transaction.
@@ -148,7 +149,7 @@ impl Downloads {
             match (content, stored.listings.remove(&id)) {
                 (RowContent::File { mut pending, mut record_path }, _) => {
                     if let Some(path) = stored.completions.get(&id) {
-                        (pending, record_path) = (None, Some(path.clone()));
+                        (pending, record_path) = (None, path.clone());
                         downloads.mark_unstored(id, Duration::ZERO);
                     }
                     let entry = Entry::new(

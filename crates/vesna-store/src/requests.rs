@@ -1,11 +1,12 @@
 //! The tables of the download requests.
 
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 
 use vesna_downloads::{ListedFile, Listing, RequestChanges, RequestRow, StoredRequests};
 
-use crate::download::REQUEST_COMPLETIONS;
+use crate::download::{DOWNLOADS, REQUEST_COMPLETIONS};
 use crate::{Changeset, Collection, CollectionMember, DataDirectory, Error, Table, sanitize_path};
 
 const LAST_ID: Table<(), u64> = Table::new("last_request_id");
@@ -45,9 +46,18 @@ impl DataDirectory {
             row.replace_paths(|path| self.to_actual_path(path));
             stored.rows.insert(id, row);
         })?;
-        self.visit_rows(REQUEST_COMPLETIONS, |id, path| {
-            stored.completions.insert(id, self.to_actual_path(&path.0));
-        })?;
+        let completions = self.load_rows(REQUEST_COMPLETIONS)?;
+        let mut paths = HashMap::new();
+        if !completions.is_empty() {
+            self.visit_rows(DOWNLOADS, |path, record| {
+                paths.insert(path.compute_digest(record.created_ns), path);
+            })?;
+        }
+        for (id, digest) in completions {
+            stored
+                .completions
+                .insert(id, paths.get(&digest).map(|path| self.to_actual_path(&path.0)));
+        }
         Ok(stored)
     }
 

@@ -16,7 +16,7 @@ fn completion_that_only_the_storage_has_stored_ends_the_request() {
         harness.commit_changes();
         harness.receive_file(1, 100);
         let path = harness.save_file();
-        harness.database.completions.insert(id, path.clone());
+        harness.database.completions.insert(id, (!is_record_erased).then(|| path.clone()));
         if is_record_erased {
             harness.records.remove(&path);
         }

@@ -48,12 +48,21 @@ pub const DOWNLOAD_TOMBSTONES: Table<Tombstone, DayCount> = Table::new("download
 /// Until when `share_downloads` offers a download, in seconds since the Unix epoch.
 pub const DOWNLOAD_OFFERS: Table<StoredPath, u64> = Table::new("download_offers");
 
-/// See [`vesna_downloads::StoredRequests::completions`].
-pub(crate) const REQUEST_COMPLETIONS: Table<u64, StoredPath> = Table::new("request_completions");
+/// See [`vesna_downloads::StoredRequests::completions`]. Each value is a [`StoredPath::compute_digest`].
+pub(crate) const REQUEST_COMPLETIONS: Table<u64, [u8; 32]> = Table::new("request_completions");
 
 /// A path as the key of a table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredPath(#[serde(with = "crate::path_format")] pub PathBuf);
+
+impl StoredPath {
+    /// Identifies the record with this key and `created_ns`, and reveals no name once that is erased.
+    pub(crate) fn compute_digest(&self, created_ns: u64) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&created_ns.to_le_bytes()).update(self.0.as_os_str().as_encoded_bytes());
+        hasher.finalize().into()
+    }
+}
 
 /// A file that a download has saved, whether or not the list of downloads still has it.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -277,3 +277,13 @@ fn kill_after_a_completion_fetches_no_deleted_file_again() {
         assert!(!fs::exists(output.trim_end()).unwrap(), "the deleted file has returned");
     }
 }
+
+#[test]
+fn kill_after_a_completion_leaves_the_request_completed() {
+    let [mut node, source] = start_line();
+    let output = node.expect_success(&["get", &source.share_file("1.mp3", b"1"), "--wait"]);
+    node.kill();
+    node.run(&[]);
+    let [download] = &list_downloads(&node)[..] else { panic!("expected one download") };
+    assert_eq!([&download["state"], &download["path"]], ["completed", output.trim_end()]);
+}

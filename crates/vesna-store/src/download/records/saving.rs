@@ -122,7 +122,12 @@ impl DownloadRecords {
         entry.record.set_verified(&path, state);
         let is_unchanged = previous.as_ref() == Some(&entry);
         edits.extend((!is_unchanged).then(|| Edit::Put(path.clone(), entry.clone())));
-        edits.extend(target_id.map(|id| Edit::PutCompletion(id, path.clone())));
+        let created_ns = entry.record.created_ns;
+        edits.extend(target_id.map(|id| Edit::PutCompletion {
+            id,
+            path: path.clone(),
+            created_ns,
+        }));
         match self.commit_edits(&writer, edits.clone()) {
             // The pending record and the file are durable, so the next start completes the record.
             Err(_) if is_pending || is_unchanged => self.apply_edits(edits),

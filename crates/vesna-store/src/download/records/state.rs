@@ -55,8 +55,12 @@ pub(super) enum Edit {
     EndOffer(PathBuf),
     PutTombstone(Tombstone, DayCount),
     RemoveTombstone(Tombstone),
-    /// Stores that the file at this path has completed the request or the member with this ID.
-    PutCompletion(u64, PathBuf),
+    /// Stores that the file at `path` has completed the request or the member `id`.
+    PutCompletion {
+        id: u64,
+        path: PathBuf,
+        created_ns: u64,
+    },
 }
 
 impl Edit {
@@ -79,7 +83,9 @@ impl Edit {
             }
             Self::EndOffer(path) => changes.delete(DOWNLOAD_OFFERS, &to_key(path)),
             Self::PutTombstone(tombstone, age) => changes.put(DOWNLOAD_TOMBSTONES, tombstone, age),
-            Self::PutCompletion(id, path) => changes.put(REQUEST_COMPLETIONS, id, &to_key(path)),
+            Self::PutCompletion { id, path, created_ns } => {
+                changes.put(REQUEST_COMPLETIONS, id, &to_key(path).compute_digest(*created_ns));
+            }
             Self::RemoveTombstone(tombstone) => changes.delete(DOWNLOAD_TOMBSTONES, tombstone),
         }
     }
@@ -208,7 +214,7 @@ impl State {
                 self.paths_by_hash.entry(entry.record.hash).or_default().push(path.clone());
                 self.entries.insert(path, entry);
             }
-            Edit::PutCompletion(..) => {}
+            Edit::PutCompletion { .. } => {}
             Edit::Remove(path) => self.remove_entry(&path),
             Edit::EndOffer(path) => {
                 if let Some(entry) = self.entries.get_mut(&*path) {
