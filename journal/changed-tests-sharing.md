@@ -73,4 +73,4 @@ In `shared_editions.rs`, no file is moved to a `(retracted)` directory, and a ne
 | --- | --- |
 | `shared-collection-omits-later-episodes` | Its answer changes: later episodes are downloads, and wait for `share add --downloads`. |
 | `renamed-and-edited-file-keeps-old-version-served` | Its set-up waits for the edit to be deposited, which is now pending. With `missing=1` for `waiting=1`, it passes. |
-| `superseded-edition-names-moved-and-withdrawn-file` | Its set-up counts the moved file as released, which is now pending. With `released=2`, it passes. |
+| `superseded-edition-names-moved-and-withdrawn-file` | Its set-up counts the moved file as released, which is now pending. With `released=2, waiting=3`, it passes. |
