@@ -52,7 +52,7 @@ pub(crate) trait OldFiles {
 }
 
 /// Returns the version in the header of `content` and what follows it, if the header has `kind`.
-fn split_header(content: &[u8], kind: u8) -> Option<(u8, &[u8])> {
+pub(crate) fn split_header(content: &[u8], kind: u8) -> Option<(u8, &[u8])> {
     match content.strip_prefix(b"vesna-")? {
         [found, version @ 1..=u8::MAX, body @ ..] if *found == kind => Some((*version, body)),
         _ => None,

@@ -18,6 +18,10 @@ pub enum Error {
         "{path:?} has a node's data but not its identity.vesna; put that file back, use another directory, or destroy the data with `vesna wipe`"
     )]
     DataWithoutIdentity { path: PathBuf },
+    #[error(
+        "{path:?} has both state.vesna and an earlier release's files, as after a copy over it; to import those files, move state.vesna and state.required.vesna away; to keep state.vesna, move these away: {file_names}"
+    )]
+    MixedReleases { path: PathBuf, file_names: String },
     #[error("{path:?} is in use by a running node")]
     Locked { path: PathBuf },
     #[error("the data is encrypted and needs its passphrase")]
@@ -169,6 +173,7 @@ impl Error {
             }
             Self::Exists { .. }
             | Self::DataWithoutIdentity { .. }
+            | Self::MixedReleases { .. }
             | Self::Locked { .. }
             | Self::PreviewExpired
             | Self::ShareIsIndexing { .. }

@@ -138,3 +138,40 @@ fn unfinished_downloads_of_the_first_release_resume_from_their_chunks() {
         assert!(node.read_file(path.trim_end()) == expected);
     }
 }
+
+#[test]
+fn old_files_that_are_copied_over_the_database_need_a_choice() {
+    let mut fixture = Fixture::extract();
+    let node = &mut fixture.plain;
+    let (data, image) = (node.resolve_path("data"), node.resolve_path("image"));
+    let copy_files = |source: &Path, target: &Path| {
+        let status = Command::new("cp").arg("-a").arg(source.join(".")).arg(target).status();
+        assert!(status.unwrap().success());
+    };
+    let count_files = |node: &mut TestNode| {
+        node.run(&[]);
+        node.wait_for_indexing();
+        let file_count = node.query_json(&["share", "files"]).len();
+        node.stop_process();
+        file_count
+    };
+    copy_files(&data, &image);
+    node.run(&[]);
+    node.expect_success(&["share", "remove", "radio/series"]);
+    node.stop_process();
+
+    let choices =
+        [(&["shares", "requests", "usage"][..], 1), (&["state", "state.required"][..], 2)];
+    for (moved_names, expected_count) in choices {
+        copy_files(&image, &data);
+        node.expect_failure(
+            &["backup", "export", "backup", "--backup-passphrase-file", "../passphrase.txt"],
+            "shares.vesna, requests.vesna",
+        );
+        for name in moved_names {
+            let _ = fs::remove_file(data.join(format!("{name}.vesna")));
+        }
+        assert_eq!(count_files(node), expected_count);
+        assert!(node.read_file("data/identity.vesna").starts_with(b"vesna-D\x02"));
+    }
+}

@@ -9,6 +9,8 @@ export const SESSION = {
   "error.not_initialized": "“{path}” has no Vesna identity. Create one with “vesna init”.",
   "error.data_without_identity":
     "“{path}” has Vesna’s data, but its file identity.vesna is gone. Put that file back, or move the folder away to start anew.",
+  "error.mixed_releases":
+    "“{path}” has both state.vesna and the files of an earlier Vesna, as after a copy over it. To go on with the earlier files, move state.vesna and state.required.vesna away. To go on with state.vesna, move these away: {file_names}.",
   "error.exists": "“{path}” already has a Vesna identity.",
   "error.locked": "Vesna is already running in “{path}”.",
   "error.passphrase_required": "Enter the passphrase.",

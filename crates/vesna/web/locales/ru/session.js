@@ -9,6 +9,8 @@ export const SESSION = {
   "error.not_initialized": "В «{path}» Vesna не настроена. Выполните «vesna init».",
   "error.data_without_identity":
     "В «{path}» есть данные Vesna, но нет файла identity.vesna. Верните этот файл или перенесите папку, чтобы начать заново.",
+  "error.mixed_releases":
+    "В папке «{path}» есть и state.vesna, и файлы прежней версии Vesna: возможно, поверх неё скопировали старые данные. Чтобы продолжить с прежними файлами, уберите state.vesna и state.required.vesna. Чтобы продолжить с state.vesna, уберите эти файлы: {file_names}.",
   "error.exists": "В «{path}» Vesna уже настроена.",
   "error.locked": "В «{path}» уже запущена Vesna.",
   "error.passphrase_required": "Введите парольную фразу.",
