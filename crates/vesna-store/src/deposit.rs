@@ -10,6 +10,7 @@ mod feed;
 mod lists;
 mod location;
 mod look_up;
+mod recovery;
 mod sources;
 pub mod tables;
 
@@ -52,6 +53,8 @@ impl DepositStore {
         secret: ManifestSecret,
         seed: [u8; 32],
     ) -> Result<(Self, Deposits), Error> {
+        recovery::restore_rows(&directory)?;
+        recovery::update_document(&directory);
         let header = directory.get_row(tables::DEPOSITOR, &())?;
         let commands = Arc::new(CommandLog::load(&directory, header.is_some(), events)?);
         let listener: Arc<dyn CommandListener> = commands.clone();
@@ -91,6 +94,7 @@ impl DepositStore {
 
 /// Returns whether the node in `directory` has a custodian, and so must not serve its library.
 pub(crate) fn load_has_custodian(directory: &DataDirectory) -> Result<bool, Error> {
+    recovery::restore_rows(directory)?;
     let header = directory.get_row(tables::DEPOSITOR, &())?;
     Ok(header.is_some_and(|header| header.custodian().is_some()))
 }

@@ -52,6 +52,7 @@ impl DepositStore {
         let mut changes = Changeset::default();
         changes.put(COPY_KEYS, &id, &key);
         self.commit(changes)?;
+        super::recovery::update_document(&self.directory);
         Ok(key)
     }
 
@@ -232,7 +233,9 @@ impl CustodianStorage for DepositStore {
             }
         };
         self.directory.visit_rows(HELD_ROWS, delete_row).map_err(convert_error)?;
-        self.commit(changes)
+        self.commit(changes)?;
+        super::recovery::update_document(&self.directory);
+        Ok(())
     }
 }
 

@@ -58,6 +58,7 @@ impl DepositorStorage for DepositStore {
             changes.put(RECORDS, &(id, record.key()), record);
         }
         self.commit(changes)?;
+        super::recovery::update_document(&self.directory);
         let has_custodian = header.custodian().is_some();
         self.sources.has_custodian.store(has_custodian, Ordering::SeqCst);
         self.sources.library.keep_edition_history(has_custodian);

@@ -53,7 +53,7 @@ pub struct RetainedList {
 }
 
 /// The key of a [`CopyStore`](crate::CopyStore).
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct CopyKey(#[serde(with = "hex")] pub [u8; 32]);
 
 /// A [`HeldRow`] under its deposit's key, so that no file is named in plain text even without a

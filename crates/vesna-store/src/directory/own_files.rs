@@ -19,6 +19,7 @@ const FILE_NAMES: &[&str] = &[
     "deposit-key",
     "deposit-key-copy",
     "deposit-originals",
+    "deposit-recovery",
     "deposit-retractions",
     "deposit-substitutes",
     "editions",

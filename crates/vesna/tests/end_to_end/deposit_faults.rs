@@ -433,3 +433,45 @@ fn run_without_deposit_disk(custodian: &mut TestNode, fault: DiskFault, change: 
     swap_deposit_directory(custodian);
     custodian.run(&[]);
 }
+
+/// Restarts `node` without its database, as the error about a lost one advises.
+fn restart_without_database(node: &mut TestNode) {
+    node.kill();
+    for name in ["state", "state.required"] {
+        fs::remove_file(node.resolve_path(format!("data/{name}.vesna"))).unwrap();
+    }
+    node.run(&[]);
+}
+
+#[test]
+fn custodian_that_has_lost_its_database_still_reads_an_only_copy() {
+    let [publisher, mut custodian, stranger] = start_line();
+    deposit_episodes(&publisher, &custodian);
+    fs::remove_file(publisher.resolve_path("radio/Эфир 2.mp3")).unwrap();
+    wait_until(|| get_status(&publisher)["own"]["withheld"]["file_count"] == 1);
+    wait_for_state(&publisher, "complete");
+    restart_without_database(&mut custodian);
+    wait_until(|| get_status(&custodian)["requests"] == json!(["previous"]));
+    custodian.expect_success(&["deposit", "accept", "previous", "--quota-gb", "0.5"]);
+    wait_until(|| search_names(&stranger) == ["Эфир 1.mp3"]);
+    assert_eq!(count_stored_files(&custodian), 2);
+}
+
+#[test]
+fn publisher_that_has_lost_its_database_keeps_its_custodian_and_its_withdrawals() {
+    let [mut publisher, custodian, stranger] = start_line();
+    start_deposit(&publisher, &custodian);
+    publisher.share_file("Эфир 1.mp3", b"first");
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    publisher.share_file("Эфир 2.mp3", b"second");
+    publisher.share_file("Эфир 3.mp3", b"third");
+    wait_for_deposit(&publisher, "complete", [0, 2, 1, 0]);
+    publisher.expect_success(&["share", "remove", "radio/Эфир 3.mp3"]);
+    wait_for_deposit(&publisher, "complete", [0, 1, 1, 0]);
+    restart_without_database(&mut publisher);
+    assert_eq!(get_status(&publisher)["own"]["custodian"], "next");
+    wait_for_deposit(&publisher, "complete", [0, 1, 1, 2]);
+    publisher.expect_success(&["share", "add", "radio"]);
+    wait_for_deposit(&publisher, "complete", [0, 1, 1, 0]);
+    assert_eq!(search_names(&stranger), ["Эфир 1.mp3"]);
+}
