@@ -1,4 +1,5 @@
 # shellcheck shell=bash
+# shellcheck disable=SC2154 # `run` sets `binary` and `case_directory`.
 # Kills, power loss and full or read-only disks during the import of each release's data directory.
 
 tests+=(import_survives_kills_and_power_loss import_waits_for_a_writable_disk)
