@@ -62,6 +62,10 @@ pub enum Error {
     InclusionNotInShare { path: PathBuf },
     #[error("the preview is no longer the last one; look at it again")]
     PreviewExpired,
+    #[error(
+        "the share {path:?} hides its directory names and is missing, so they may be in a renamed directory; share that with --no-directory-names, or `vesna share remove` the old path to withdraw its files"
+    )]
+    UnnamedShareMissing { path: PathBuf },
     #[error("{path:?} is not shared")]
     NotShared { path: PathBuf },
     #[error("{path:?} is not a directory in a share; share it first")]
@@ -176,6 +180,7 @@ impl Error {
             | Self::MixedReleases { .. }
             | Self::Locked { .. }
             | Self::PreviewExpired
+            | Self::UnnamedShareMissing { .. }
             | Self::ShareIsIndexing { .. }
             | Self::CollectionTitleTaken { .. }
             | Self::CollectionTitleChanged { .. }
