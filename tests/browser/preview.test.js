@@ -162,6 +162,18 @@ test("a file that leaves an unchecked directory after the preview is left out", 
   assert.deepEqual(await listOfferedNames(), ["episode.wav", "memo.wav"]);
 });
 
+test("an unchecked file that is renamed before the click stays unchecked", async () => {
+  await openPreview();
+  await dialog.getByLabel("Share memo.wav").uncheck();
+  const directory = join(node.homeDirectory, "Radio");
+  renameSync(join(directory, "memo.wav"), join(directory, "diary.wav"));
+  await clickButton(dialog, "Share");
+  await dialog.getByText("it is no longer in this folder").waitFor();
+  assert.equal(await dialog.getByLabel("Share diary.wav").isChecked(), false);
+  await clickButton(dialog, "Share");
+  assert.deepEqual(await listOfferedNames(), ["episode.wav"]);
+});
+
 test("stopping a share names the collections that it suspends", async () => {
   await openPreview();
   await clickButton(dialog, "Share");

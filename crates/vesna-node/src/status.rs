@@ -61,6 +61,9 @@ pub struct Status {
     /// Whether the route keys cannot be saved, as on a read-only disk.
     #[serde(default)]
     pub is_key_save_failing: bool,
+    /// Whether a restart would undo a withdrawal, since the data directory has refused it.
+    #[serde(default)]
+    pub has_unsaved_withdrawal: bool,
     /// Whether the computer's clock is hours away from the friends', or has gone back.
     #[serde(default)]
     pub is_clock_wrong: bool,

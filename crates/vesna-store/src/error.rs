@@ -60,10 +60,10 @@ pub enum Error {
     ExclusionNotInShare { path: PathBuf },
     #[error("{path:?} cannot be included: it is not a file or a directory of the share")]
     InclusionNotInShare { path: PathBuf },
-    #[error("the preview is no longer the last one; look at it again")]
+    #[error("the preview is no longer the last one, or its path was withdrawn; look at it again")]
     PreviewExpired,
     #[error(
-        "the share {path:?} hides its directory names and is missing, so they may be in a renamed directory; share that with --no-directory-names, or `vesna share remove` the old path to withdraw its files"
+        "the share {path:?} hides its directory names and has lost files, so a new directory may have those names; share that directory with --no-directory-names, accept it after a preview, or `vesna share remove` the old path to withdraw its files"
     )]
     UnnamedShareMissing { path: PathBuf },
     #[error("{path:?} is not shared")]

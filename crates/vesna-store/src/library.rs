@@ -26,6 +26,7 @@ mod fingerprint;
 mod hasher;
 mod hashing;
 mod held_files;
+mod hidden_names;
 mod listing;
 mod log;
 mod names;
@@ -119,6 +120,8 @@ pub struct Library {
     announced_revision: AtomicU64,
     /// Locked for a [`transaction::Transaction`].
     journal: Mutex<Journal>,
+    /// Whether `journal` has unsaved changes, for readers that must not wait for it.
+    has_unsaved_withdrawal: AtomicBool,
     cache: ScanCache,
     schedule: Arc<Schedule>,
     scan_history: Mutex<ScanHistory>,
@@ -173,6 +176,7 @@ impl Library {
             announced_revision: AtomicU64::new(table.revision()),
             table: RwLock::new(table),
             journal: Mutex::default(),
+            has_unsaved_withdrawal: AtomicBool::new(false),
             cache,
             schedule: Arc::default(),
             scan_history: Mutex::default(),

@@ -168,6 +168,7 @@ impl EventLoop {
             month_bytes: self.quota.used_bytes(),
             quota_state: self.quota.get_state(),
             is_key_save_failing: self.route_keys.is_save_failing(context.now),
+            has_unsaved_withdrawal: store.library().has_unsaved_withdrawal(),
             is_clock_wrong: is_clock_wrong(
                 get_unix_time(),
                 context.protocol.get_network_time(context.time),

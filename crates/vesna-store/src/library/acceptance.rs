@@ -14,6 +14,7 @@ use vesna_proto::ContentHash;
 
 use super::cache::ScannedFile;
 use super::hashing::Progress;
+use super::hidden_names::HiddenNameGuard;
 use super::request::{Candidate, Request, RequestKind};
 use super::rules::Rules;
 use super::scan::{Absence, classify_absence};
@@ -136,11 +137,6 @@ impl Library {
         request.first_serial = transaction.serial();
         let old_rules = self.get_rules();
         let share = request.update_rules(&mut transaction.rules)?;
-        if shown_files.is_none()
-            && let Some(path) = self.find_missing_unnamed_share(&transaction.rules, &root)
-        {
-            return Err(Error::UnnamedShareMissing { path });
-        }
         let mut read_states = transaction.withdraw_paths(&request.options.exclude).read_states;
         if transaction.rules != *old_rules {
             transaction.apply_share_options(&root, &old_rules);
@@ -181,10 +177,24 @@ impl Library {
                 .is_none_or(|shown| shown.contains(Path::new(&file.path), file.stamp))
         };
         let (mut accepted, mut devices) = (Totals::default(), ShareDevices::default());
+        // `--directory-names` asks for the names of its own path, whatever has moved there.
+        let outermost_share = transaction.rules.iter_enclosing_shares(&root).last();
+        let guarded_root = match outermost_share {
+            Some(share) if request.options.directory_names != Some(true) => &share.path,
+            _ => &root,
+        };
+        let mut guard = HiddenNameGuard::new(self, &transaction.rules, guarded_root);
         for file in files.filter(is_shown) {
-            if transaction.accept_candidate(&request, &file, &mut devices) {
-                accepted.add_file(file.stamp.size);
+            if !transaction.accept_candidate(&request, &file, &mut devices) {
+                continue;
             }
+            if shown_files.is_none()
+                && let Some(path) =
+                    guard.find_moved_share(&transaction.rules, Path::new(&file.path))
+            {
+                return Err(Error::UnnamedShareMissing { path });
+            }
+            accepted.add_file(file.stamp.size);
         }
         if request.options.auto == Some(true)
             && let Some(share) = transaction.rules.get_share(&root).filter(|share| !share.is_file)
@@ -198,26 +208,6 @@ impl Library {
         drop(command);
         self.events.push(Event::LibraryChanged);
         Ok(self.summarize_path(root, share.path, accepted, progress.get_sums()))
-    }
-
-    /// Returns a missing share below `root` that hides its directory names, if those below `root`
-    /// are sent. Any new directory may be that share, until one of its files is accepted elsewhere.
-    pub(super) fn find_missing_unnamed_share(&self, rules: &Rules, root: &Path) -> Option<PathBuf> {
-        let is_offered = |hash| {
-            self.table
-                .read()
-                .find_entries(&hash)
-                .any(|slot| slot.status.offer == Offer::ByName && slot.path().exists())
-        };
-        let has_successor = |path: &Path| {
-            self.iter_slots(Some(path), |slot| Some(slot.facts.entry?.hash)).any(is_offered)
-        };
-        rules
-            .iter_inner_shares(root)
-            .filter(|inner| !inner.is_file && !inner.directory_names)
-            .filter(|_| rules.inherits_directory_names(root))
-            .find(|inner| !inner.path.exists() && !has_successor(&inner.path))
-            .map(|inner| inner.path.clone())
     }
 
     /// Scans `root`, and reads its unread files without a quiet period.

@@ -14,6 +14,7 @@ use vesna_proto::ContentHash;
 
 use super::acceptance::{HashedFile, ShareDevices};
 use super::file_table::FileTable;
+use super::hidden_names::HiddenNameGuard;
 use super::stamp::Stamp;
 use super::state::{KnownPath, ShareRule};
 use super::status::Observation;
@@ -89,7 +90,7 @@ impl Library {
         }
         let mut transaction = self.begin_transaction();
         let mut devices = ShareDevices::default();
-        let mut has_missing_share = BTreeMap::new();
+        let mut guards = BTreeMap::new();
         for key in &paths {
             let path = Path::new(key);
             let candidate = self.table.read().find_auto_candidate(key);
@@ -102,15 +103,16 @@ impl Library {
             if stamp.state() != file.stamp.state() {
                 continue;
             }
-            let may_show_hidden_names = transaction.rules.get_directory_depth(path) > 0
-                && *has_missing_share.entry(share.id).or_insert_with(|| {
-                    self.find_missing_unnamed_share(&transaction.rules, &share.path).is_some()
-                });
+            let rules = &transaction.rules;
+            let guard = guards.entry(share.id).or_insert_with(|| {
+                let outermost_share = rules.iter_enclosing_shares(&share.path).last();
+                HiddenNameGuard::new(self, rules, &outermost_share.unwrap_or(&share).path)
+            });
             let is_accepted = !file.is_flagged
                 && devices.get_device(&share) == Some(stamp.device)
                 && self.is_own_directory(&share)
                 && self.is_new_content(&file.hash)
-                && !may_show_hidden_names
+                && guard.find_moved_share(rules, path).is_none()
                 && transaction.find_exclusion(&file.hash).is_none()
                 && !self.is_download(path, Some(&file.hash));
             if is_accepted {

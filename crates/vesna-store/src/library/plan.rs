@@ -29,6 +29,7 @@ use crate::error::IoResultExt;
 #[derive(Default)]
 pub(super) struct PreviewedFiles {
     pub(super) id: u64,
+    root: PathBuf,
     states: Mutex<HashMap<PathBuf, FileState>>,
 }
 
@@ -112,9 +113,20 @@ impl Library {
         }
         // JavaScript's numbers have 53 bits.
         let id = u64::from_le_bytes(generate_bytes().add_context("preview", path)?) >> 11;
-        let shown_files = Arc::new(PreviewedFiles { id, states: Mutex::default() });
+        let root = request.root.clone();
+        let shown_files =
+            Arc::new(PreviewedFiles { id, root: root.clone(), states: Mutex::default() });
         *self.previewed_files.lock() = shown_files.clone();
-        Ok(SharePlan { id, root: request.root.clone(), share, request, rules, shown_files })
+        Ok(SharePlan { id, root, share, request, rules, shown_files })
+    }
+
+    /// Ends the last preview if its root is at or below one of `withdrawn_paths`, since confirming
+    /// it would name that root, and so undo the withdrawal.
+    pub(super) fn expire_preview(&self, withdrawn_paths: &[PathBuf]) {
+        let mut shown_files = self.previewed_files.lock();
+        if withdrawn_paths.iter().any(|path| shown_files.root.starts_with(path)) {
+            *shown_files = Arc::default();
+        }
     }
 
     /// Reads the tags of every file of `plan`, and passes each path to `visit` until that breaks.

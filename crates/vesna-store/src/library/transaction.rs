@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::ffi::OsStr;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use parking_lot::MutexGuard;
@@ -110,7 +111,13 @@ impl Library {
             && self.directory.commit(journal.unsaved_changes.clone()).is_ok()
         {
             journal.unsaved_changes = Changeset::default();
+            self.has_unsaved_withdrawal.store(false, Ordering::Relaxed);
         }
+    }
+
+    /// Returns whether a restart would undo a withdrawal, since the disk has refused it.
+    pub fn has_unsaved_withdrawal(&self) -> bool {
+        self.has_unsaved_withdrawal.load(Ordering::Relaxed)
     }
 }
 
@@ -142,6 +149,7 @@ impl Transaction<'_> {
             let batches: Vec<Changeset> =
                 self.encode_file_changes().chain([other_changes]).collect();
             batches.into_iter().for_each(|batch| self.journal.unsaved_changes.append(batch));
+            self.library.has_unsaved_withdrawal.store(true, Ordering::Relaxed);
         }
         self.apply_changes();
         is_saved
@@ -157,6 +165,7 @@ impl Transaction<'_> {
             })?;
         }
         self.journal.unsaved_changes = Changeset::default();
+        self.library.has_unsaved_withdrawal.store(false, Ordering::Relaxed);
         Ok(())
     }
 

@@ -202,6 +202,7 @@ impl Library {
     }
 
     fn remove_paths(&self, targets: Vec<PathBuf>) -> ShareRemoval {
+        self.expire_preview(&targets);
         let mut transaction = self.begin_transaction();
         let mut files = transaction.withdraw_paths(&targets);
         let mut old_copy_count = self.list_offered_copies(&files.hashes, &targets).len();

@@ -422,6 +422,19 @@ fn command_after_a_preview_accepts_only_what_that_showed() {
     assert_eq!(fixture.list_names(), ["kept.ogg"]);
 }
 
+#[test]
+fn preview_from_before_a_withdrawal_of_its_path_does_not_undo_it() {
+    let mut fixture = Fixture::new();
+    fixture.write_recording("share/memo.ogg", 100);
+    fixture.index_share("share");
+    let (id, _) = fixture.preview_paths("share", ShareOptions::default());
+    fixture.remove_share("share");
+    let options = ShareOptions { preview_id: Some(id), ..ShareOptions::default() };
+    let result = fixture.library().add_share(&fixture.get_path("share"), options);
+    assert!(matches!(result, Err(Error::PreviewExpired)));
+    assert!(fixture.list_names().is_empty());
+}
+
 #[derive(Default)]
 struct EffectLog(Mutex<Vec<CommandEffect>>);
 

@@ -118,6 +118,11 @@ async fn add_share(app: App, Input(request): Input<ShareRequest>) -> Result<Resp
 
 async fn accept_files(app: App, Input(request): Input<ShareRequest>) -> Result<Response, ApiError> {
     let (path, options) = request.resolve_paths()?;
+    if options.auto.or(options.all_files).or(options.directory_names).is_some() {
+        let message =
+            "auto, all_files and directory_names change a share, and need /api/shares/add";
+        return Err(ApiError::invalid_input(message.to_owned()));
+    }
     Ok(stream_lines(app.node.accept_files(path, options).await?))
 }
 

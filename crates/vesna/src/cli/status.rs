@@ -70,6 +70,11 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
             "the route keys cannot be saved; check the data directory's disk".to_owned(),
         ));
     }
+    if status.has_unsaved_withdrawal {
+        let text = "a withdrawal is not saved, so a restart would undo it; make room on the data \
+                    directory's disk";
+        rows.push(("Warning", text.to_owned()));
+    }
     rows.extend(share::list_warnings(client)?.into_iter().map(|text| ("Warning", text)));
     rows.extend(collection::list_warnings(client)?.into_iter().map(|text| ("Warning", text)));
     let breaks = status.recent_breaks.iter().rev().take(MAX_BREAK_COUNT);

@@ -205,3 +205,78 @@ fn refused_collection_reports_the_files_that_it_has_accepted() {
     assert!(!output.status.success());
     assert!(String::from_utf8(output.stderr).unwrap().contains("Accepted 1 file"));
 }
+
+/// Shares `radio`, with a public `evening` and with `guests`, which hides its directory names.
+fn start_with_hidden_names(options: &[&str]) -> TestNode {
+    let node = TestNode::start();
+    node.write_file("radio/evening/1.mp3", b"first");
+    node.write_file("radio/guests/Ivan/talk.mp3", b"talk");
+    node.expect_success(&["share", "add", "radio/guests", "--no-directory-names"]);
+    node.expect_success(&[&["share", "add", "radio"], options].concat());
+    node
+}
+
+#[track_caller]
+fn expect_hidden_names(node: &TestNode, command: &[&str]) {
+    node.expect_failure(command, "hides its directory names");
+    assert!(!list_public_names(node).concat().contains("Ivan"));
+}
+
+#[test]
+fn renamed_share_keeps_its_names_hidden_although_one_of_its_files_is_offered_elsewhere() {
+    let node = start_with_hidden_names(&[]);
+    node.write_file("radio/guests/jingle.mp3", b"first");
+    node.expect_success(&["share", "accept"]);
+    rename_path(&node, "radio/guests", "radio/former");
+    expect_hidden_names(&node, &["share", "accept"]);
+}
+
+#[test]
+fn renamed_share_keeps_its_names_hidden_although_another_directory_has_its_path() {
+    let node = start_with_hidden_names(&["--auto"]);
+    rename_path(&node, "radio/guests", "radio/former");
+    node.write_file("radio/guests/notes.txt", b"notes");
+    wait_for_omission(&node, "radio/former/Ivan/talk.mp3", "pending");
+    node.write_file("radio/former/Ivan/new.mp3", b"new talk");
+    wait_until(|| {
+        node.expect_success(&["share", "files"]).contains("new.mp3")
+            || (node.query_json(&["share", "omitted"]).iter()).any(|omission| {
+                omission["reason"] == "pending" && omission.to_string().contains("new.mp3")
+            })
+    });
+    expect_hidden_names(&node, &["share", "accept"]);
+}
+
+#[test]
+fn command_beside_a_moved_share_keeps_its_names_hidden_unless_it_asks_for_them() {
+    let node = start_with_hidden_names(&[]);
+    rename_path(&node, "radio/guests", "radio/evening/guests");
+    expect_hidden_names(&node, &["collection", "create", "radio/evening", "--title", "News"]);
+    expect_hidden_names(&node, &["share", "accept", "radio/evening/guests"]);
+    node.expect_success(&["share", "add", "radio/evening/guests", "--directory-names"]);
+    assert!(list_public_names(&node).concat().contains("evening/guests/Ivan/talk.mp3"));
+}
+
+#[test]
+fn missing_share_with_hidden_names_does_not_stop_episodes_in_a_public_directory() {
+    let node = start_with_hidden_names(&[]);
+    rename_path(&node, "radio/guests", "archive");
+    node.write_file("radio/evening/2.mp3", b"second");
+    node.expect_success(&["share", "accept"]);
+    node.expect_success(&["share", "add", "radio", "--auto"]);
+    node.write_file("radio/evening/3.mp3", b"third");
+    wait_until(|| list_public_names(&node).len() == 3);
+}
+
+#[test]
+fn accept_route_refuses_the_options_of_a_share() {
+    let node = TestNode::start();
+    node.share_file("1.mp3", b"first");
+    node.write_file("radio/Ivan/talk.mp3", b"talk");
+    for option in ["directory_names", "all_files", "auto"] {
+        let request = json!({ "path": node.resolve_path("radio"), option: false });
+        let error = connect_client(&node).post::<Value>("shares/accept", &request).unwrap_err();
+        assert!(error.to_string().contains("need /api/shares/add"), "{error}");
+    }
+    assert_eq!(list_public_names(&node), ["/1.mp3"]);
+}

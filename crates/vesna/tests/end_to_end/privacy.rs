@@ -152,12 +152,29 @@ fn withdrawal_takes_effect_while_nothing_can_be_written_and_is_stored_later() {
     let output = node.build_command(&["share", "remove", "radio/1991"]).output().unwrap();
     assert_eq!(list_public_names(&node), [""; 0]);
     assert!(String::from_utf8(output.stderr).unwrap().contains("a restart would undo it"));
+    assert!(node.expect_success(&["status"]).contains("a withdrawal is not saved"));
 
     node.set_writes_failing(false);
     node.stop_process();
     node.run(&[]);
     node.wait_for_indexing();
     assert_eq!(list_public_names(&node), [""; 0]);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn status_reports_a_withdrawal_as_unsaved_until_it_is_stored() {
+    let mut node = TestNode::new();
+    node.init(&[]);
+    node.run_with_faulty_disk();
+    node.share_file("1.mp3", b"memo");
+    let is_unsaved = || node.query_json(&["status"])[0]["has_unsaved_withdrawal"] == true;
+    assert!(!is_unsaved());
+    node.set_writes_failing(true);
+    node.build_command(&["share", "remove", "radio/1.mp3"]).output().unwrap();
+    assert!(is_unsaved());
+    node.set_writes_failing(false);
+    wait_until(|| !is_unsaved());
 }
 
 #[test]

@@ -90,6 +90,7 @@
  * @property {string[]} duplicated_friends
  * @property {number} held_friend_count
  * @property {boolean} is_key_save_failing
+ * @property {boolean} has_unsaved_withdrawal
  * @property {boolean} is_clock_wrong
  * @property {number} month_bytes
  * @property {"available" | "relaying_stopped" | "exhausted"} quota_state

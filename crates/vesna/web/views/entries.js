@@ -118,6 +118,8 @@ function listAlerts(current) {
     alerts.push([translate("alert.duplicated", { name }), "#friends", "alert.review"]);
   }
   if (current.is_clock_wrong) alerts.push([translate("alert.clock"), "#friends", "nav.friends"]);
+  if (current.has_unsaved_withdrawal)
+    alerts.push([translate("shares.unsaved"), "#library", "nav.library"]);
   if (current.is_key_save_failing)
     alerts.push([translate("alert.keySave"), "#settings", "nav.settings"]);
   if (current.held_friend_count > 0)

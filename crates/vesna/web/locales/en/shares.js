@@ -152,7 +152,7 @@ export const SHARES = {
   "error.unnamed_share_missing":
     "The shared folder “{path}” hides its subfolder names, and is missing. If you have renamed it, share it again with hidden names.",
   "error.preview_expired":
-    "Another window or command has shown a newer preview. Check this list again, and then confirm.",
+    "Another window or command has shown a newer preview, or has stopped sharing this. Check this list again, and then confirm.",
   "error.exclusion_not_in_share": "“{path}” cannot be left out: it is no longer in this folder.",
   "error.inclusion_not_in_share": "“{path}” cannot be shared: it is no longer in this folder.",
   "error.not_shared": "“{path}” is not shared.",

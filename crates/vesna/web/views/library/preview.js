@@ -153,7 +153,7 @@ class Preview {
     this.#shownRequest = undefined;
     this.#submit.disabled = true;
     const include = [...this.#selection.includedPaths];
-    const options = this.#options ?? unsentOptions.get(this.#path);
+    const options = this.#isInShare ? {} : (this.#options ?? unsentOptions.get(this.#path));
     const request = {
       path: this.#path,
       ...options,

@@ -55,6 +55,7 @@ export class Selection {
    */
   setItems(items, copyGroups) {
     if (this.items.length === 0) this.#checkOfferedFiles(items);
+    else this.#excludeRenamedFiles(items);
     this.hasOfferedFiles = items.some(({ file }) => file?.is_offered);
     this.#copyGroups = new Map(
       copyGroups.flatMap((paths, index) => paths.map((path) => [path, index])),
@@ -89,6 +90,23 @@ export class Selection {
     }
     for (const { path, file, reason } of unchecked) {
       if (!reason && !file?.is_offered && !this.#isExcluded(path)) excludedPaths.add(path);
+    }
+  }
+
+  /**
+   * Unchecks each file that is new in `items` and has the size of an unchecked file that has left
+   * them, since it may be that file under another path.
+   * @param {Item[]} items
+   */
+  #excludeRenamedFiles(items) {
+    const oldPaths = new Set(this.items.map(({ path }) => path));
+    const newPaths = new Set(items.map(({ path }) => path));
+    const vanished = this.items.filter(({ path }) => !newPaths.has(path) && this.#isExcluded(path));
+    const sizes = new Set(vanished.map(({ file }) => file?.size));
+    for (const { path, file } of items) {
+      if (file && !file.is_offered && !oldPaths.has(path) && sizes.has(file.size)) {
+        excludedPaths.add(path);
+      }
     }
   }
 
