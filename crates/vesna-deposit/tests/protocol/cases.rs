@@ -1,5 +1,8 @@
 //! The rules that the model does not state: exact release times, costs, upgrades and hostile peers.
 
+mod faults;
+mod padding;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 

@@ -1,5 +1,6 @@
 //! The three nodes, and the links from the depositor to each custodian.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -51,6 +52,8 @@ pub(crate) struct Network {
     /// Changes each of those on its way, as a depositor with modified software could.
     pub(crate) alter_message: fn(&mut [u8]),
     pub(crate) received_bytes: usize,
+    /// The sender, the length and whether the lane is the bulk one, for each message.
+    pub(crate) message_shapes: BTreeSet<(usize, usize, bool)>,
     packets: Vec<Packet>,
     rng: StdRng,
 }
@@ -85,6 +88,7 @@ impl Network {
             sent_messages: Vec::new(),
             alter_message: |_| (),
             received_bytes: 0,
+            message_shapes: BTreeSet::new(),
             packets: Vec::new(),
             rng: StdRng::seed_from_u64(seed),
         };
@@ -200,6 +204,7 @@ impl Network {
             assert!(bytes.len() <= MAX_MESSAGE_LEN);
             let text = String::from_utf8_lossy(&bytes);
             assert!(!text.contains(HOME_DIRECTORY), "a message has a local path");
+            self.message_shapes.insert((index, bytes.len(), output.lane == Lane::Bulk));
             if index == DEPOSITOR {
                 (self.alter_message)(&mut bytes);
                 self.sent_messages.push(bytes.clone());
