@@ -64,11 +64,12 @@ impl Downloads {
             if record.file.path == *old_path {
                 continue;
             }
-            // A member keeps its file only while that is in its collection's directory.
-            let collection_id = self.find_enclosing_collection(&record.file.path).map(|(id, _)| id);
+            // A member keeps its file only while that is in a directory of its collection.
+            let collection_id = self.find_owning_collection(&record.file.path).map(|(id, _)| id);
             let keeps_file = |entry: &Entry| match entry.role {
                 Role::Member { membership, .. } => Some(membership.id) == collection_id,
-                _ => !entry.is_record_only(),
+                // A removal that waits for the rename must find the file.
+                _ => !entry.is_record_only() || entry.removal.is_some(),
             };
             self.release_path(now, old_path, |entry| {
                 entry.hash == record.hash && !keeps_file(entry)
@@ -112,7 +113,7 @@ impl Downloads {
         }
     }
 
-    /// Gives `record`, which no entry has, to a listed file that lacks one, or else its own entry.
+    /// Gives `record`, which no entry has, to a listed file that is not saved, or else its own entry.
     fn attach_record(&mut self, now: Time, record: FileRecord) {
         let path = &record.file.path;
         let unsaved = self.find_enclosing_collection(path).and_then(|(id, collection)| {
@@ -120,7 +121,7 @@ impl Downloads {
             let unsaved_files = files.filter(|&(index, file)| {
                 let member = self.entries.get(collection.get_member_id(index));
                 file.hash == record.hash
-                    && member.is_none_or(|member| !member.has_file() && member.removal.is_none())
+                    && member.is_none_or(|member| !member.is_saved() && member.removal.is_none())
             });
             let (index, _) = unsaved_files
                 .min_by_key(|(_, file)| !file.is_saved_as(&collection.directory, path))?;
@@ -136,6 +137,11 @@ impl Downloads {
         self.finish_entry(id, record);
         self.advance_transfer(now, hash);
         self.report_change(id, Change::Completed);
+    }
+
+    /// Returns the collection that has `path` in its directory, or in that of its retracted files.
+    fn find_owning_collection(&self, path: &Path) -> Option<(u64, &Collection)> {
+        self.find_enclosing_collection(path).or_else(|| self.find_retracting_collection(path))
     }
 
     fn find_enclosing_collection(&self, path: &Path) -> Option<(u64, &Collection)> {
@@ -203,7 +209,7 @@ impl Downloads {
     /// Adds an entry for `record`, which no request has.
     pub(crate) fn add_record_entry(&mut self, record: FileRecord) {
         let path = &record.file.path;
-        let collection = self.find_enclosing_collection(path);
+        let collection = self.find_owning_collection(path);
         let role = match collection {
             Some((id, collection)) => {
                 Role::Retracted(Membership { id, index: collection.listing.files.len() })
