@@ -329,3 +329,28 @@ fn padding_follows_a_transfer_and_a_restart_until_the_custodian_is_metered() {
     custodian.run(&[]);
     wait_until(|| get_status(&publisher)["own"]["is_padding"] == false);
 }
+
+#[test]
+fn two_deposits_share_the_mirrors_quota_and_neither_changes_the_other() {
+    let [first, custodian, second] = &start_line();
+    let content = generate_content(600_000);
+    first.share_file("Эфир 1.mp3", &content);
+    first.share_file("Эфир общий.mp3", b"common");
+    start_deposit(first, custodian);
+    wait_for_deposit(first, "complete", [0, 0, 2, 0]);
+
+    custodian.expect_success(&["mirror", "quota", "0.001"]);
+    second.share_file("Эфир 2.mp3", &content[1..]);
+    second.share_file("Эфир общий.mp3", b"common");
+    second.expect_success(&["deposit", "request", "previous"]);
+    wait_until(|| get_status(custodian)["requests"] == json!(["next"]));
+    custodian.expect_success(&["deposit", "accept", "next", "--quota-gb", "0.001"]);
+    wait_for_deposit(second, "quota_exceeded", [1, 0, 1, 0]);
+    assert!(!second.expect_success(&["deposit", "files"]).contains("Эфир 1"));
+
+    second.expect_success(&["share", "remove", "radio"]);
+    wait_for_deposit(second, "complete", [0, 0, 0, 0]);
+    wait_until(|| get_status(second)["own"]["withdrawal_count"] == 0);
+    assert_eq!(search_names(second), ["Эфир 1.mp3", "Эфир общий.mp3"]);
+    second.expect_success(&["get", &blake3::hash(b"common").to_string()]);
+}

@@ -1,6 +1,7 @@
 //! A rename publishes nothing, and does not weaken a later withdrawal.
 
-use crate::harness::{TestNode, wait_until};
+use crate::downloads::{has_trace, list_downloads, share_downloads};
+use crate::harness::{TestNode, start_line, wait_until};
 use crate::pending::wait_for_omission;
 use crate::privacy::list_public_names;
 use crate::withdrawals::rename_path;
@@ -36,4 +37,49 @@ fn withdrawal_directly_after_a_rename_reports_its_copy() {
     assert_eq!(removal["withdrawn_copy_count"], 1);
     assert_eq!(list_public_names(&node), [""; 0]);
     wait_until(|| node.expect_success(&["share", "omitted"]).contains("copy.mp3"));
+}
+
+#[test]
+fn withdrawal_directly_after_a_rename_excludes_the_content_of_over_1000_files() {
+    let node = TestNode::start();
+    for number in 0..1100_u32 {
+        node.write_file(&format!("radio/interviews/{number}.mp3"), &number.to_be_bytes());
+    }
+    node.share_file("song.mp3", b"song");
+    rename_path(&node, "radio/interviews", "radio/private");
+    node.expect_success(&["share", "remove", "radio/private"]);
+    rename_path(&node, "radio/private", "radio/interviews");
+    node.expect_success(&["share", "add", "radio"]);
+    assert_eq!(list_public_names(&node), ["/song.mp3"]);
+}
+
+#[test]
+fn withdrawal_ends_the_offer_of_a_renamed_download() {
+    let [stranger, node, source] = &start_line();
+    share_downloads(node);
+    std::fs::create_dir(node.resolve_path("saved")).unwrap();
+    let hash = source.share_file("1.mp3", b"talk");
+    node.expect_success(&["get", &hash, "--output", "saved"]);
+    source.expect_success(&["share", "remove", "radio"]);
+    assert!(!list_downloads(node)[0]["offered_until_unix_s"].is_null());
+    rename_path(node, "saved/1.mp3", "saved/2.mp3");
+    let output = node.build_command(&["share", "remove", "saved/2.mp3"]).output().unwrap();
+    eprintln!("{output:?} {:?}", list_downloads(node));
+    assert!(list_downloads(node)[0]["offered_until_unix_s"].is_null());
+    rename_path(node, "saved/2.mp3", "saved/1.mp3");
+    assert!(!stranger.build_command(&["get", &hash]).output().unwrap().status.success());
+}
+
+#[test]
+fn deleting_a_moved_download_erases_the_share_of_its_former_path() {
+    let [node, source] = &start_line();
+    std::fs::create_dir_all(node.resolve_path("saved/heard")).unwrap();
+    node.expect_success(&["get", &source.share_file("banned.mp3", b"talk"), "--output", "saved"]);
+    node.expect_success(&["share", "add", "saved/banned.mp3"]);
+    rename_path(node, "saved/banned.mp3", "saved/heard/banned.mp3");
+    let id = list_downloads(node)[0]["id"].to_string();
+    let output = node.build_command(&["download", "delete", &id]).output().unwrap();
+    eprintln!("{output:?} {:?}", list_downloads(node));
+    assert_eq!(node.query_json(&["share", "list"]), [] as [serde_json::Value; 0]);
+    wait_until(|| !has_trace(&node.resolve_path("data"), "banned"));
 }
