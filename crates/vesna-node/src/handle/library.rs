@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use vesna_proto::ContentHash;
-use vesna_store::{Acceptance, IndexProgress, Library};
+use vesna_store::{Acceptance, CommandClient, Library};
 
 use crate::channel::create_reply;
 use crate::command::Command;
@@ -19,12 +19,8 @@ use crate::{
 /// The most rows in one page of a list.
 const MAX_PAGE_LEN: usize = 10_000;
 
-type AcceptFunction = fn(
-    &Library,
-    &Path,
-    ShareOptions,
-    &(dyn Fn(IndexProgress) + Sync),
-) -> Result<Acceptance, vesna_store::Error>;
+type AcceptFunction =
+    fn(&Library, &Path, ShareOptions, &dyn CommandClient) -> Result<Acceptance, vesna_store::Error>;
 
 impl Handle {
     /// Shares the absolute `path`, and accepts the pending files at and below it.
@@ -57,8 +53,8 @@ impl Handle {
         let (library, (responder, reply)) = (self.get_library(), create_reply());
         std::thread::spawn(move || {
             match check_absolute_path(&path, "share").and_then(|()| library.wait()) {
-                Ok(library) => run_acceptance(path.clone(), responder, |report_progress| {
-                    accept(&library, &path, options, report_progress)
+                Ok(library) => run_acceptance(path.clone(), responder, |client| {
+                    accept(&library, &path, options, client)
                 }),
                 Err(error) => responder.send(Err(error)),
             }
