@@ -93,6 +93,7 @@ impl Replica {
             self.header.standing = Standing::Deleted;
         }
         self.header.is_list_lost = false;
+        self.header.is_padding = false;
         self.header.confirmed_settings = None;
         self.unlisted.clear();
         for key in Vec::from_iter(self.slots.keys().copied()) {
