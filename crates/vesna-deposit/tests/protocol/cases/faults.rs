@@ -51,7 +51,8 @@ fn transfer_resumes_after_restarts_and_a_full_disk() {
     network.nodes[CUSTODIAN].disk.is_full = false;
     network.run_for(120.0);
     network.assert_served(&[hash]);
-    assert!(network.count_written_chunks() <= 405, "{}", network.count_written_chunks());
+    let sent_count = network.sent_messages.iter().filter(|bytes| bytes.len() > 1024).count();
+    assert!((400..420).contains(&sent_count), "{sent_count} messages for 400 chunks");
 }
 
 #[test]
