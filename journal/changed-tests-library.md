@@ -41,3 +41,12 @@ belongs to the download records. `known_issue_tag_of_a_joined_part_is_missed_if_
 Each test of `acceptance.rs` and `auto.rs`, and both tests of durations, failed with at least one of 19 planted faults, except
 `moved_share_is_accepted_at_its_new_path_in_either_order`, `accepted_content_is_offered_again_when_it_returns_to_its_path` and
 `transaction_of_several_batches_is_stored_whole`. The tests of `vesna-migrate/tests/library.rs` were not seen to fail.
+
+## Found unlisted by the review
+
+| Test | Change |
+| --- | --- |
+| The unit tests of `restrictions/admission.rs`, `restrictions/sketches.rs` and `suspected_directories.rs` | Deleted with their code. One was the known issue of an unreviewed file that was withdrawn before an upgrade. |
+| `sharing::directory_names_below_the_share_…` | It no longer checks the names between the command and its scan, since the call returns after both. |
+| `library::damaged_index_or_tree_is_rebuilt`, `absent_share_is_withdrawn_…`, `collections::collection_returns_with_its_disk_…` | They wait through a command or a scan. |
+| `collection::tests::limits_are_checked_…` | The first unknown version is 4, since 3 has tags. |

@@ -60,3 +60,11 @@ edition of `new_episode_of_a_shared_collection_…` keeps the earlier episodes.
 | machine `request_that_a_hash_link_shares_…`, `running_request_keeps_its_stable_link_…`, `stable_link_takes_the_edition_that_a_hash_link_requests_…` | `links.rs`; the two links have separate requests. |
 | `deleted_collection_does_not_return_through_an_earlier_request` | `paused_request_for_a_stable_link_goes_on_…`. A request that the user resumes fetches what it asked for. |
 | `request_for_a_replaced_edition_is_moved_after_a_restart`, `selection_from_a_shown_edition_…` | They send `stable_link` with the item, since `replace-edition` is gone. |
+
+## Found unlisted by the review
+
+| Test | Change |
+| --- | --- |
+| machine `directory_is_kept_from_another_publisher_…` | It lost its two cases that share a directory. The tests of editions and of unsigned updates have them. |
+| machine `neither_a_lookup_nor_a_repetition_…`, `repeated_stable_link_takes_over_…`, `chosen_files_are_fetched_…` | Rewritten for the stored list, with the same promises |
+| machine `unsigned_update_cannot_test_whether_…` | Its successor lacked the case of one common file, so it is restored unchanged. |

@@ -19,3 +19,4 @@
 | `tests/browser/search.test.js` | Expects the new labels: *Signed by*, *were not found*, and *more may be available* in Russian | |
 | `assert_same_fields` of the upgrade tests | Compares stable links by key and title, since they are now printed with a checksum | |
 | `known_issue_search_does_not_look_for_a_revocation` | A search says *signed by*, which stays true after a revocation. The JSON field `publisher` is unchanged. | `search_names_the_signer_and_only_opening_the_edition_verifies_it` |
+| `hit_cuts_tags_first_and_then_the_longer_of_name_and_directory` | The name is cut before the directory. | `hit_cuts_tags_first_and_then_the_name` |

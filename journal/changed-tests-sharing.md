@@ -23,7 +23,7 @@ command it is pending: `pending::edit_or_excerpt_of_a_withdrawn_file_is_pending_
 | `withdrawals.rs`: `withdrawn_file_stays_left_out_after_its_hard_link_is_added_and_it_is_renamed`, `shared_hard_link_does_not_end_the_withdrawal_of_the_other` | Deleted. Naming a file ends the exclusion of its content, so a command accepts the same bytes at a new path. |
 | `renamed_shares.rs`: three tests of options that follow a renamed share | Replaced by `renamed_inner_share_is_pending_and_publishes_no_hidden_name`. |
 | `renamed_shares.rs`: `withdrawal_directly_after_a_rename_*` | The renamed file is pending, so it is not counted as offered. The copy is still withdrawn and reported. |
-| `renamed_shares.rs`: three tests of a moved download | Deleted: a download outside its directory is not followed. |
+| `renamed_shares.rs`: three tests of a moved download | A download is not followed. Two promises still hold: `renamed_download_is_no_longer_offered` and `deleting_a_moved_download_erases_the_share_of_its_former_path`. |
 | `preview.test.js`: an unchecked file stays unchecked under a new name | That half is deleted. The next preview shows the new name, checked. |
 
 ## A command on a directory skips flagged files, also the first time
@@ -74,3 +74,11 @@ In `shared_editions.rs`, no file is moved to a `(retracted)` directory, and a ne
 | `shared-collection-omits-later-episodes` | Its answer changes: later episodes are downloads, and wait for `share add --downloads`. |
 | `renamed-and-edited-file-keeps-old-version-served` | Its set-up waits for the edit to be deposited, which is now pending. With `missing=1` for `waiting=1`, it passes. |
 | `superseded-edition-names-moved-and-withdrawn-file` | Its set-up counts the moved file as released, which is now pending. With `released=2, waiting=3`, it passes. |
+
+## Found unlisted by the review
+
+| Test | Change |
+| --- | --- |
+| `library.test.js`: a renamed file, a damaged file, an edit with a location | The file is pending, and its button opens the preview. |
+| `other_files_at_a_reused_path_continue_…` | The refusal has another text. |
+| `command_that_cannot_store_its_change_fails` | It builds its second link from the key, since a link has a checksum. |

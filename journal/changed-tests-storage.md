@@ -11,3 +11,4 @@
 | disk: `wipe_names_an_unmounted_subdirectory`, `wipe_names_a_directory_that_had_files_before_its_first_mount`, `wipe_succeeds_with_a_link_to_a_disk` | Expect every mounted subdirectory to be named | The rule |
 | disk: `wipe_names_a_disk_that_was_mounted_before_the_upgrade` | Deleted | No marker is left that an old release could lack. |
 | link: `a_dial_of_wire_version_1_is_reported`, and the code of version 1 in `a_damaged_code_is_refused` | Deleted | Code for the first release's programs is gone. |
+| `friendships::invite_behind_a_proxy_says_…` | Now `invite_behind_a_proxy_warns_…`, with more assertions | The accepting friend is warned too. |

@@ -84,6 +84,21 @@ fn unsigned_update_fetches_the_same_whatever_was_deleted() {
 }
 
 #[test]
+fn unsigned_update_cannot_test_whether_its_only_common_file_was_kept() {
+    for is_deleted in [false, true] {
+        let mut harness = Harness::new();
+        let id = open_collection(&mut harness, 1000, create_listing(0..3, None));
+        complete_episodes(&mut harness, 0..3);
+        if is_deleted {
+            harness.downloads.remove_requests(harness.now, &[id + 3], Removal::DeleteFile).unwrap();
+            harness.confirm_removals();
+        }
+        open_collection(&mut harness, 1001, create_listing(2..4, None));
+        assert_transfers(&harness, [3]);
+    }
+}
+
+#[test]
 fn new_file_under_the_former_name_of_a_declined_one_is_fetched() {
     let mut harness = Harness::new();
     let id = open_collection(&mut harness, 1000, create_signed(0..1, 1));
