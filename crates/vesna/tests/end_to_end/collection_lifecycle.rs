@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
+use crate::download_identity::read_directory;
 use crate::editions::{KEY_OPTIONS, capture_offers, get_stable_link, publish_episode, show_files};
 use crate::harness::{TestNode, start_line, wait_until};
 use crate::withdrawals::{append_tag, rename_path, replace_file};
@@ -266,4 +267,28 @@ fn collection_does_not_show_which_of_its_files_a_search_has_found() {
     let counters = &listener.query_json(&["status"])[0]["counters"];
     let locator_count = counters["own_locator_count"].as_u64().unwrap();
     assert!(locator_count >= 4, "{locator_count} locators for the list and its 3 files");
+}
+
+#[test]
+fn unsigned_update_moves_no_file() {
+    let [listener, author] = &start_line();
+    let fetch_list = || {
+        author.expect_success(&["share", "add", "radio"]);
+        let link = author.expect_success(&["collection", "create", "radio", "--title", "List"]);
+        read_directory(listener.expect_success(&["get", link.trim()]).trim_end())
+    };
+    for name in ["common", "changed", "dropped", "renamed"] {
+        author.write_file(&format!("radio/{name}.mp3"), name.as_bytes());
+    }
+    let first_files = fetch_list();
+    assert_eq!(first_files.len(), 4);
+    author.write_file("radio/changed.mp3", b"other");
+    fs::remove_file(author.resolve_path("radio/dropped.mp3")).unwrap();
+    rename_path(author, "radio/renamed.mp3", "radio/new name.mp3");
+    let files = fetch_list();
+    assert!(
+        first_files.iter().all(|(name, content)| files.get(name) == Some(content)),
+        "{files:?}"
+    );
+    assert_eq!(files["changed (2).mp3"], "other");
 }
