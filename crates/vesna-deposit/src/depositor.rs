@@ -4,6 +4,7 @@
 //! the node's own endpoint, or else an outage would force the node to answer. A former custodian
 //! has the same kind of manifest and session as the current one, in the phase `Closed`.
 
+mod claims;
 mod commands;
 mod ending;
 mod library;

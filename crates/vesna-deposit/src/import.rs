@@ -110,7 +110,10 @@ pub fn import_depositor(
         }
         for hash in withdrawn_hashes {
             let body = Body::Tombstone(Cause::Withdrawn);
-            records.push((id, Record::new(keys.compute_row_key(&hash), body)));
+            let mut record = Record::new(keys.compute_row_key(&hash), body);
+            record.was_disclosed = true;
+            record.row.was_disclosed = true;
+            records.push((id, record));
         }
     }
     (header, records)
@@ -145,5 +148,10 @@ fn build_record(keys: &ManifestKeys, file: ImportedFile, order: u64) -> Record {
         entry.timing = Timing::Released;
     }
     let was_stored = file.state != FileState::Queued;
-    Record { was_stored, was_released, ..Record::new(key, Body::Entry(entry.into())) }
+    Record {
+        was_disclosed: was_stored || was_released,
+        was_stored,
+        was_released,
+        ..Record::new(key, Body::Entry(entry.into()))
+    }
 }

@@ -73,6 +73,8 @@ pub(crate) struct Row {
     /// One more than the last generation that the depositor knew when it changed the row.
     pub(crate) revision: u64,
     pub(crate) body: Body,
+    /// For a tombstone, whether this custodian was told the hash. A restored depositor needs that.
+    pub(crate) was_disclosed: bool,
 }
 
 /// Distinguishes the lives of one file in a manifest. A release lasts for one epoch.

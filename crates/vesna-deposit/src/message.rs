@@ -128,6 +128,8 @@ pub(crate) struct Update {
     pub(crate) rows: Vec<(Row, Tag)>,
     /// The copies that have a tombstone, and had no entry through which the custodian could tell.
     pub(crate) deleted_hashes: Vec<ContentHash>,
+    /// The unlisted copies that the depositor has no record of sending, and that are to be hidden.
+    pub(crate) hidden_hashes: Vec<ContentHash>,
     /// Whether the custodian has every withdrawal and hiding, and so needs no row suspended.
     pub(crate) ends_suspension: bool,
 }

@@ -87,7 +87,7 @@ impl HeldRow {
         let key = RowKey::from_unlisted_hash(&entry.file.hash);
         let body = Body::Entry(entry.into());
         Self {
-            row: Row { key, epoch: Epoch::default(), revision: 0, body },
+            row: Row { key, epoch: Epoch::default(), revision: 0, body, was_disclosed: false },
             tag: None,
             is_released,
         }

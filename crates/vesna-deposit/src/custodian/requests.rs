@@ -9,7 +9,7 @@ use super::inventory::{
     Account, HeldRow, Inventory, PartialCopy, Slot, compute_footprint, measure_row,
 };
 use crate::CustodianStorage;
-use crate::manifest::{Cause, MAX_ROW_COUNT, Row, RowKey, Tag, Timing};
+use crate::manifest::{Cause, MAX_ROW_COUNT, Row, RowKey, Tag, Timing, Visibility};
 use crate::message::{Chunk, ListedRow, MAX_BATCH_FILE_COUNT, Refusal, Update, collect_page};
 use crate::schedule::ReleaseClock;
 
@@ -48,6 +48,16 @@ impl Inventory {
         let mut deleted_keys = Vec::from_iter(unlisted_keys.filter(|key| self.is_unlisted(key)));
         let mut changes = Vec::from_iter(deleted_keys.iter().map(|&key| (key, None)));
         let mut hidden_keys = deleted_keys.clone();
+        for key in update.hidden_hashes.iter().map(RowKey::from_unlisted_hash) {
+            if self.is_unlisted(&key) {
+                let mut slot = self.slots[&key].clone();
+                if let Some(entry) = slot.held.row.entry_mut() {
+                    entry.visibility = Visibility::Missing;
+                }
+                hidden_keys.push(key);
+                changes.push((key, Some(slot)));
+            }
+        }
         for (row, tag) in update.rows {
             // The entry replaces the unlisted row of its copy, if there is one.
             let old_key = row.entry().and_then(|entry| self.keys_by_hash.get(&entry.file.hash));
@@ -209,6 +219,7 @@ impl Inventory {
         let mut keys = BTreeSet::new();
         let mut hashes = BTreeSet::from_iter(&update.deleted_hashes);
         let mut is_valid = update.head.head.settings.schedule.is_valid();
+        is_valid &= update.hidden_hashes.iter().all(|hash| hashes.insert(hash));
         let mut new_bytes = self.manifest_bytes;
         let mut has_addition = false;
         for (row, _) in &update.rows {

@@ -127,6 +127,16 @@ impl Depositor {
         self.modify_all(storage, |replica, storage| replica.withdraw_files(storage, hashes))
     }
 
+    /// Makes every custodian delete those of `hashes` that it was never told and claims to have. Only
+    /// for files that the user has chosen from the deposit's list, since it confirms the hashes.
+    pub fn delete_claimed_copies(
+        &mut self,
+        storage: &mut impl DepositorStorage,
+        hashes: &[ContentHash],
+    ) -> io::Result<()> {
+        self.modify_all(storage, |replica, _| replica.delete_claimed_copies(hashes))
+    }
+
     /// Ends the withdrawals of `hashes`, which a command has named. Each waits for a new release.
     pub fn readmit_files(
         &mut self,
@@ -136,7 +146,7 @@ impl Depositor {
         self.modify_all(storage, |replica, storage| replica.readmit_files(storage, hashes))
     }
 
-    /// Makes every custodian delete `hashes`. Each is deposited again if the library offers it.
+    /// Makes every custodian delete the missing `hashes`. Each is deposited again if it returns.
     /// After an error, that applies, and is saved by a later retry.
     pub fn remove_files(
         &mut self,
@@ -172,8 +182,10 @@ impl Depositor {
     fn apply_pin(&mut self, hash: &ContentHash, is_pinned: bool) -> bool {
         let Some(Deposit { replica, .. }) = self.deposits.first_mut() else { return false };
         let key = replica.keys.compute_row_key(hash);
-        if replica.is_closed() || replica.slots.get(&key).is_none_or(|it| it.record.is_tombstone())
-        {
+        if is_pinned && !replica.is_closed() {
+            replica.adopt_claimed_recording(key);
+        }
+        if replica.is_closed() || !replica.has_entry(&key) {
             return false;
         }
         replica.modify_entry(key, |entry| entry.set_pinned(is_pinned));
@@ -222,7 +234,7 @@ fn check_ending(
     storage: &impl DepositorStorage,
     has_new_custodian: bool,
 ) -> Result<(), ChoiceError> {
-    let mut missing_count = 0;
+    let mut missing_count = replica.iter_claims().count();
     let mut missing_edition = None;
     for (slot, entry) in replica.iter_entries().filter(|(slot, _)| replica.is_only_copy(slot)) {
         if entry.kind == FileKind::Shard {

@@ -90,9 +90,15 @@ impl Replica {
     }
 
     pub(super) fn remove_files(&mut self, hashes: &[ContentHash]) {
+        self.delete_claimed_copies(hashes);
         for hash in hashes {
             let key = self.keys.compute_row_key(hash);
-            if !self.is_withdrawn(&key) {
+            // The file may be listed as missing because a former custodian claims it.
+            let is_offered = !self.is_closed()
+                && self.slots.get(&key).is_some_and(|slot| {
+                    slot.presence == Presence::Offered && !slot.record.is_tombstone()
+                });
+            if !self.is_withdrawn(&key) && !is_offered {
                 self.put_tombstone(key, Cause::Removed);
             }
         }

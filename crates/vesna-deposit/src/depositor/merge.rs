@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use vesna_proto::FileKind;
 
+use super::claims::Claim;
 use super::replica::{Presence, Record, RemoteRow, Replica, Slot, Standing};
 use crate::manifest::{
     Body, Cause, CopyStatus, Entry, Epoch, Row, RowKey, Tag, Timing, Visibility,
@@ -14,8 +15,9 @@ use crate::manifest::{
 use crate::message::ListedRow;
 
 impl Replica {
-    /// Merges the custodian's whole manifest, whose tags are verified.
-    pub(super) fn merge_rows(&mut self, listed_rows: Vec<ListedRow>) {
+    /// Merges the custodian's whole manifest, whose tags are verified. `is_entry` is whether it is an
+    /// entry friend, and so gets every entry of an open deposit.
+    pub(super) fn merge_rows(&mut self, listed_rows: Vec<ListedRow>, is_entry: bool) {
         let mut remote_rows = BTreeMap::new();
         let mut unlisted_rows = Vec::new();
         for ListedRow { row, tag, status } in listed_rows {
@@ -35,6 +37,10 @@ impl Replica {
                 Some(local) => merge_row(local, &remote_row),
                 None => remote_row.clone(),
             };
+            let was_disclosed = local.is_some_and(|local| local.record.was_disclosed)
+                || remote_row.was_disclosed
+                || remote_row.entry().is_some();
+            row.was_disclosed = was_disclosed && row.entry().is_none();
             // An old state has stamped its changes with an old generation.
             if row != remote_row
                 && local.is_some_and(|slot| !slot.is_confirmed() || slot.record.row != row)
@@ -49,13 +55,22 @@ impl Replica {
                 || (remote.status.is_released && is_same_life(&remote_row));
             let was_stored = local.is_some_and(|local| local.was_stored)
                 || (remote.status.is_stored && row.entry().is_some());
-            self.put_record(Record { row, remote: Some(remote), was_stored, was_released });
+            let remote = Some(remote);
+            self.put_record(Record { row, remote, was_disclosed, was_stored, was_released });
         }
         self.unlisted.clear();
+        self.claims.clear();
         unlisted_rows.sort_by_key(|(row, _)| row.entry().map(|entry| entry.order));
         for (row, status) in unlisted_rows {
-            if let Body::Entry(entry) = row.body {
-                self.adopt_unlisted_copy(*entry, status);
+            let Body::Entry(entry) = row.body else { continue };
+            let key = self.keys.compute_row_key(&entry.file.hash);
+            let was_disclosed = self.slots.get(&key).is_some_and(|slot| slot.record.was_disclosed);
+            if was_disclosed || (is_entry && !self.is_closed() && self.has_entry(&key)) {
+                self.adopt_unlisted_copy(*entry, status.is_released);
+            } else {
+                let (is_visible, is_released) = (entry.is_visible(), status.is_released);
+                let Entry { file, kind, .. } = *entry;
+                self.claims.insert(key, Claim { file, kind, is_visible, is_released });
             }
         }
         self.repeat_releases();
@@ -63,8 +78,14 @@ impl Replica {
 
     /// Records that the custodian has stored the row `key` with `tag`.
     pub(super) fn confirm_row(&mut self, key: RowKey, tag: Tag) {
+        let is_sent_entry =
+            self.slots.get(&key).is_some_and(|slot| slot.tag == tag && slot.entry().is_some());
         self.unlisted.remove(&key);
+        if is_sent_entry {
+            self.claims.remove(&key);
+        }
         self.modify_record(key, |record| {
+            record.was_disclosed |= is_sent_entry;
             record.remote = Some(RemoteRow { tag, status: record.get_status() });
         });
     }
@@ -95,6 +116,7 @@ impl Replica {
         self.header.is_list_lost = false;
         self.header.confirmed_settings = None;
         self.unlisted.clear();
+        self.claims.clear();
         for key in Vec::from_iter(self.slots.keys().copied()) {
             if self.is_closed() && !self.slots[&key].record.is_tombstone() {
                 self.put_tombstone(key, Cause::Ended);
@@ -141,10 +163,13 @@ impl Replica {
     ///
     /// One that has a command's tombstone gets deleted. Any other is kept, and no more visible than
     /// the custodian could make it by itself.
-    fn adopt_unlisted_copy(&mut self, entry: Entry, status: CopyStatus) {
+    pub(super) fn adopt_unlisted_copy(&mut self, entry: Entry, is_released: bool) {
         let key = self.keys.compute_row_key(&entry.file.hash);
         self.unlisted.insert(key, entry.file.hash);
-        if self.slots.get(&key).is_none_or(|slot| slot.record.row.has_cause(Cause::Ended)) {
+        let is_deleted = |record: &Record| {
+            record.was_disclosed && record.is_tombstone() && !record.row.has_cause(Cause::Ended)
+        };
+        if !self.has_entry(&key) && !self.slots.get(&key).is_some_and(|it| is_deleted(&it.record)) {
             let visibility = match entry.kind {
                 FileKind::Recording | FileKind::Statement => entry.visibility,
                 // Without its members, a list would outlive the withdrawal of one.
@@ -155,8 +180,9 @@ impl Replica {
         }
         self.modify_record(key, |record| {
             if !record.is_tombstone() {
+                record.was_disclosed = true;
                 record.was_stored = true;
-                record.was_released |= status.is_released && record.row.epoch == Epoch::default();
+                record.was_released |= is_released && record.row.epoch == Epoch::default();
             }
         });
     }

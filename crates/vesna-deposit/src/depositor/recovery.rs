@@ -76,13 +76,18 @@ impl Depositor {
         let mut error = RecoveryError::NotStored;
         for (deposit_index, deposit) in self.deposits.iter().enumerate() {
             let replica = &deposit.replica;
-            let Some(slot) = replica.find_slot(hash) else { continue };
-            let has_chunk = slot.entry().is_some_and(|it| index < tree::count_chunks(it.file.size));
-            if !has_chunk || !(slot.record.was_stored || replica.is_stored(slot)) {
+            let stored_entry = replica.find_slot(hash).and_then(|slot| {
+                let is_stored = replica.is_stored(slot);
+                let entry = slot.entry().filter(|_| is_stored || slot.record.was_stored)?;
+                Some((entry.file.size, is_stored))
+            });
+            let claim = replica.find_claim(hash).map(|claim| (claim.file.size, true));
+            let Some((size, is_stored)) = stored_entry.or(claim) else { continue };
+            if index >= tree::count_chunks(size) {
                 continue;
             }
             let session = &deposit.session;
-            if replica.is_stored(slot) && session.report.is_some() && !session.has_failed() {
+            if is_stored && session.report.is_some() && !session.has_failed() {
                 return Ok(deposit_index);
             }
             if !replica.is_closed() && self.get_state() == SessionState::Complete {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, FileKind};
 
+use super::claims::Claim;
 use crate::key::ManifestKeys;
 use crate::manifest::{
     Body, Cause, CopyStatus, Digest, Entry, Epoch, Phase, Row, RowKey, Settings, Tag, Timing,
@@ -59,6 +60,8 @@ pub struct Record {
     pub(crate) row: Row,
     /// The row that the custodian last had under this key.
     pub(crate) remote: Option<RemoteRow>,
+    /// Whether the custodian was told the hash. Only then may a claim of a copy affect this record.
+    pub(crate) was_disclosed: bool,
     /// Whether the custodian has had a copy, which an absent disk may still have.
     pub(crate) was_stored: bool,
     /// Whether any custodian has released it in this epoch.
@@ -83,8 +86,8 @@ impl Record {
     }
 
     pub(crate) fn new(key: RowKey, body: Body) -> Self {
-        let row = Row { key, epoch: Epoch::default(), revision: 1, body };
-        Self { row, remote: None, was_stored: false, was_released: false }
+        let row = Row { key, epoch: Epoch::default(), revision: 1, body, was_disclosed: false };
+        Self { row, remote: None, was_disclosed: false, was_stored: false, was_released: false }
     }
 
     pub(super) fn get_status(&self) -> CopyStatus {
@@ -189,9 +192,10 @@ pub(super) struct Replica {
     pub(super) urgent_upload_count: u64,
     /// Whether an edition or a replaced shard has changed since [`Self::retire_lists`].
     pub(super) have_lists_changed: bool,
-    /// The hashes of the copies that the custodian's manifest did not list at the last merge.
+    /// The disclosed hashes of the copies that the custodian's manifest did not list at the last merge.
     pub(super) unlisted: BTreeMap<RowKey, ContentHash>,
-
+    /// The custodian's descriptions of its other unlisted copies.
+    pub(super) claims: BTreeMap<RowKey, Claim>,
     /// The files that the library offers, and that a withdrawal keeps out of the manifest.
     pub(super) refused_files: BTreeMap<RowKey, FileInfo>,
 }
@@ -217,7 +221,7 @@ impl Replica {
             urgent_upload_count: 0,
             have_lists_changed: false,
             unlisted: BTreeMap::new(),
-
+            claims: BTreeMap::new(),
             refused_files: BTreeMap::new(),
         }
     }
@@ -305,6 +309,8 @@ impl Replica {
             record.row.epoch = old.row.epoch;
             record.remote = old.remote;
             record.was_released = old.was_released;
+            record.was_disclosed = old.was_disclosed;
+            record.row.was_disclosed = old.was_disclosed;
         }
         self.put_record(record);
     }
@@ -317,6 +323,7 @@ impl Replica {
             record.row.epoch = old.record.row.epoch;
             record.row.epoch.revival_count += 1;
             record.remote = old.record.remote;
+            record.was_disclosed = old.record.was_disclosed;
             record.was_stored = old.record.get_status().is_stored;
         }
         self.put_record(record);

@@ -48,7 +48,12 @@ pub(super) struct Context<'a, S> {
 enum Pending {
     Hello,
     List,
-    Update { tags: Vec<(RowKey, Tag)>, deleted_keys: Vec<RowKey>, priority: Priority },
+    Update {
+        tags: Vec<(RowKey, Tag)>,
+        deleted_keys: Vec<RowKey>,
+        hidden_count: usize,
+        priority: Priority,
+    },
     Start(Vec<Upload>),
     Commit,
     Read,
@@ -92,6 +97,8 @@ pub(super) struct Session {
     poll_at: Option<Time>,
     /// The unlisted copies whose tombstones the custodian has, and cannot match with them.
     deleted_keys: BTreeSet<RowKey>,
+    /// The claimed copies that the custodian has yet to hide.
+    visible_claims: Vec<ContentHash>,
     pub(super) uploader: Uploader,
     unacknowledged_padding_count: usize,
     verifier: Verifier,
@@ -206,7 +213,11 @@ impl Session {
                 }
             }
             (Pending::List, Response::Page(page)) => self.handle_page(replica, context, page),
-            (Pending::Update { tags, deleted_keys, .. }, Response::Report(report, changes)) => {
+            (
+                Pending::Update { tags, deleted_keys, hidden_count, .. },
+                Response::Report(report, changes),
+            ) => {
+                self.visible_claims.truncate(self.visible_claims.len() - hidden_count);
                 tags.iter().for_each(|&(key, tag)| replica.confirm_row(key, tag));
                 for key in deleted_keys {
                     self.deleted_keys.remove(&key);
@@ -272,10 +283,9 @@ impl Session {
             return Some((Request::Hello { key, purpose }, Pending::Hello));
         }
         let report = self.report.filter(|_| matches!(self.stage, Stage::Synchronized))?;
-        let schedule = *context.schedule;
-        let mut update = self.build_update(replica, schedule, Priority::Tombstone);
+        let mut update = self.build_update(replica, context, Priority::Tombstone);
         if update.is_none() && !is_closed {
-            update = self.build_update(replica, schedule, Priority::Hiding);
+            update = self.build_update(replica, context, Priority::Hiding);
         }
         if update.is_some() {
             return update;
@@ -332,7 +342,7 @@ impl Session {
         if !context.pacer.is_ready(context.now) {
             return None;
         }
-        self.build_update(replica, *context.schedule, priority)
+        self.build_update(replica, context, priority)
     }
 
     fn is_backlog_sent(
@@ -362,7 +372,7 @@ impl Session {
         if self.refused_priority.is_some() || report.obstacle == Some(Refusal::DiskError) {
             return None;
         }
-        if replica.entry_count == 0 {
+        if replica.entry_count == 0 && replica.claims.is_empty() {
             return Some((Request::End, Pending::End));
         }
         if self.verifier.is_finished(replica) {
@@ -371,7 +381,7 @@ impl Session {
             self.verifier.run_step(replica, context.storage);
             self.poll_at = Some(context.now + VERIFICATION_PAUSE);
         }
-        self.build_update(replica, *context.schedule, Priority::Tombstone)
+        self.build_update(replica, context, Priority::Tombstone)
     }
 
     fn poll_data(
@@ -415,14 +425,18 @@ impl Session {
     fn build_update(
         &self,
         replica: &Replica,
-        schedule: Schedule,
+        context: &Context<impl DepositorStorage>,
         priority: Priority,
     ) -> Option<(Request, Pending)> {
         let report = self.report.filter(|_| !self.is_refused(priority))?;
         let base = report.version;
         let slots = replica.iter_unsent(priority).map(|key| &replica.slots[&key]);
+        let slots = slots.filter(|slot| {
+            context.is_entry || slot.record.was_disclosed || slot.record.is_tombstone()
+        });
         let rows = collect_page(slots.map(|slot| (slot.record.row.clone(), slot.tag)));
         let mut deleted_keys = Vec::new();
+        let mut hidden_hashes = Vec::new();
         if priority == Priority::Tombstone {
             let keys = rows.iter().map(|(row, _)| row.key);
             let keys = keys.chain(self.deleted_keys.iter().copied().take(MAX_BATCH_FILE_COUNT));
@@ -431,19 +445,28 @@ impl Session {
         let is_deleted = |key: &&RowKey| replica.slots[key].record.is_tombstone();
         let hashes =
             deleted_keys.iter().filter(is_deleted).filter_map(|key| replica.unlisted.get(key));
-        let deleted_hashes = hashes.copied().collect();
-        let settings = Settings { schedule, phase: replica.header.phase };
+        let deleted_hashes: Vec<_> = hashes.copied().collect();
+        // They are sent apart from deletions, which may name the same copies.
+        if priority == Priority::Tombstone && deleted_hashes.is_empty() {
+            hidden_hashes.extend(self.visible_claims.iter().rev().take(MAX_BATCH_FILE_COUNT));
+        }
+        let hidden_count = hidden_hashes.len();
+        let settings = Settings { schedule: *context.schedule, phase: replica.header.phase };
         let are_settings_current = base.head.is_some_and(|tagged| tagged.head.settings == settings);
         let ends_suspension =
             report.has_suspended_rows && priority == Priority::Hiding && rows.is_empty();
-        if rows.is_empty() && deleted_keys.is_empty() && are_settings_current && !ends_suspension {
+        let is_empty = rows.is_empty() && deleted_keys.is_empty() && hidden_count == 0;
+        if is_empty && are_settings_current && !ends_suspension {
             return None;
         }
         let head = Head { generation: replica.header.generation + 1, settings };
         let head = TaggedHead { head, tag: replica.keys.compute_head_tag(&head) };
         let tags = rows.iter().map(|(row, tag)| (row.key, *tag)).collect();
-        let update = Update { base, head, rows, deleted_hashes, ends_suspension };
-        Some((Request::Update(update), Pending::Update { tags, deleted_keys, priority }))
+        let update = Update { base, head, rows, deleted_hashes, hidden_hashes, ends_suspension };
+        Some((
+            Request::Update(update),
+            Pending::Update { tags, deleted_keys, hidden_count, priority },
+        ))
     }
 
     fn handle_report(
@@ -476,7 +499,8 @@ impl Session {
             }
         }
         let has_just_merged = std::mem::take(&mut self.has_just_merged);
-        if digest == version.digest && replica.unlisted.len() == version.unlisted_count {
+        let unlisted_count = replica.unlisted.len() + replica.claims.len();
+        if digest == version.digest && unlisted_count == version.unlisted_count {
             changes.into_iter().for_each(|(key, status)| replica.record_status(key, status));
             replica.header.is_list_lost &= report.obstacle == Some(Refusal::DiskError);
 
@@ -518,10 +542,12 @@ impl Session {
             self.stage = Stage::Listing(rows);
             return;
         }
-        replica.merge_rows(rows);
+        replica.merge_rows(rows, context.is_entry);
         replica.update_all_files(context.storage);
         let keys = replica.unlisted.keys().copied();
         self.deleted_keys = keys.filter(|key| replica.slots[key].record.is_tombstone()).collect();
+        let visible_claims = replica.claims.values().filter(|claim| claim.is_visible);
+        self.visible_claims = visible_claims.map(|claim| claim.file.hash).collect();
         self.has_just_merged = true;
     }
 
@@ -529,6 +555,7 @@ impl Session {
     fn handle_deletion(&mut self, replica: &mut Replica, refusal: Refusal) {
         replica.record_deletion();
         self.deleted_keys.clear();
+        self.visible_claims.clear();
         self.uploader.cancel_batch();
         self.stage = Stage::Failed;
         self.report = None;
@@ -574,5 +601,6 @@ fn needs_merge(replica: &Replica) -> bool {
     let mut records =
         replica.iter_unsent(Priority::Tombstone).map(|key| &replica.slots[&key].record);
     !replica.unlisted.is_empty()
+        || !replica.claims.is_empty()
         || records.any(|record| record.row.has_cause(Cause::Ended) && record.get_status().is_stored)
 }

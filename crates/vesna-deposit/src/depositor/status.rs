@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, FileKind, LinkId};
 
+use super::claims::Claim;
 use super::replica::{Presence, Priority, Replica, Slot, Standing};
 use super::{Deposit, Depositor};
 use crate::manifest::{Cause, Entry, Phase, Timing};
@@ -236,10 +237,12 @@ impl Depositor {
 
     /// Returns the entry of `hash` in the current deposit, or else in a former one.
     pub fn get_file(&self, hash: &ContentHash) -> Option<DepositedFile> {
-        self.iter_replicas().find_map(|replica| {
+        let entry_view = self.iter_replicas().find_map(|replica| {
             let slot = replica.find_slot(hash)?;
-            Some(replica.build_view(slot, slot.entry()?).into_deposited_file())
-        })
+            Some(replica.build_view(slot, slot.entry()?))
+        });
+        let find_claim = || self.iter_replicas().find_map(|replica| replica.find_claim(hash));
+        entry_view.or_else(|| find_claim().map(FileView::from)).map(FileView::into_deposited_file)
     }
 
     /// Returns the location of the entry that [`Self::get_file`] describes.
@@ -275,10 +278,10 @@ impl Depositor {
     /// Returns the collections, catalogs and statements of the current deposit, in their order.
     pub fn list_editions(&self) -> Vec<DepositedFile> {
         let Some(Deposit { replica, .. }) = self.find_current() else { return Vec::new() };
-        let editions = replica.iter_editions();
-        editions
-            .map(|(slot, entry)| replica.build_view(slot, entry).into_deposited_file())
-            .collect()
+        let claims = (replica.iter_claims())
+            .filter(|claim| !matches!(claim.kind, FileKind::Recording | FileKind::Shard));
+        let editions = replica.iter_editions().map(|(slot, entry)| replica.build_view(slot, entry));
+        claims.map(FileView::from).chain(editions).map(FileView::into_deposited_file).collect()
     }
 
     /// Returns the collections of the current deposit that name one of `hashes`, in their order.
@@ -309,7 +312,9 @@ impl Depositor {
             .any(|key| !replica.slots[&key].record.row.has_cause(Cause::Ended));
         Some(match replica.header.standing {
             Standing::Deleted => FormerState::Ended,
-            Standing::Retained if !has_withdrawals && replica.entry_count > 0 => {
+            Standing::Retained
+                if !has_withdrawals && replica.entry_count + replica.claims.len() > 0 =>
+            {
                 FormerState::HasUnknownFiles
             }
             _ => FormerState::Pending,
@@ -338,6 +343,13 @@ struct FileView<'a> {
     is_pinned: bool,
     /// Whether the current custodian's last report lacks a complete copy.
     lacks_copy: bool,
+}
+
+impl<'a> From<&'a Claim> for FileView<'a> {
+    fn from(claim: &'a Claim) -> Self {
+        let state = FileState::Withheld;
+        Self { file: &claim.file, state, is_missing: true, is_pinned: false, lacks_copy: false }
+    }
 }
 
 impl FileView<'_> {
@@ -394,7 +406,8 @@ impl Replica {
             is_missing: false,
             is_pinned: false,
         });
-        entries.map(|(slot, entry)| self.build_view(slot, entry)).chain(refused_views)
+        let views = entries.map(|(slot, entry)| self.build_view(slot, entry));
+        views.chain(self.iter_claims().map(FileView::from)).chain(refused_views)
     }
 
     /// Returns whether `slot` is an unreleased list that only a change of the library can release.

@@ -547,6 +547,60 @@ fn custodian_that_is_no_entry_gets_only_withdrawals() {
     assert_eq!((disk.copies.len(), disk.custodian.rows.len()), (0, 1));
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Role {
+    Entry,
+    NoEntry,
+    Former,
+}
+
+/// Returns the lengths of the depositor's messages after a custodian with `role` claims a copy that it
+/// never got: that of the offered, deleted, withdrawn or foreign file, by `claimed_index`.
+fn measure_reaction_to_claim(role: Role, claimed_index: usize) -> Vec<usize> {
+    let (mut network, [deposited]) = Network::with_waiting_files();
+    // A former custodian keeps its deposit while it has the only intact copy of a file.
+    network.set_condition(deposited, Condition::Damaged);
+    network.set_connected(CUSTODIAN, false);
+    let [offered, deleted, withdrawn] = ["a", "b", "c"].map(|it| network.add_recording(it, 100));
+    network.set_condition(deleted, Condition::Deleted);
+    network.withdraw_file(withdrawn);
+    let foreign = network.library_mut().add_file(FileKind::Recording, "d", 100, &[]);
+    network.library_mut().depositor.decisions.remove(&foreign);
+    match role {
+        Role::Entry => {}
+        Role::NoEntry => {
+            network.send_input(DEPOSITOR, get_link(CUSTODIAN), InputKind::Entry { is_entry: false })
+        }
+        Role::Former => network.set_custodian(None).unwrap(),
+    }
+    let hash = [offered, deleted, withdrawn, foreign][claimed_index];
+    let copy = network.library().get_file(&hash).to_copy();
+    network.nodes[CUSTODIAN].disk.copies.insert(hash, copy);
+    network.nodes[CUSTODIAN].disk.have_copies_changed = true;
+    network.run_for(20.0);
+    network.sent_messages.clear();
+    network.set_connected(CUSTODIAN, true);
+    network.run_for(20.0);
+    network.withdraw_file(hash);
+    network.run_for(20.0);
+    assert!(network.has_copy(&hash), "{role:?} deletes the claimed copy {claimed_index}");
+    network.sent_messages.iter().map(Vec::len).collect()
+}
+
+#[test]
+fn claim_of_a_copy_does_not_tell_whether_the_library_has_or_has_withdrawn_the_file() {
+    for (role, first_index) in [(Role::Former, 0), (Role::NoEntry, 0), (Role::Entry, 2)] {
+        let expected_lengths = measure_reaction_to_claim(role, 3);
+        for index in first_index..3 {
+            assert_eq!(
+                measure_reaction_to_claim(role, index),
+                expected_lengths,
+                "{role:?} {index}"
+            );
+        }
+    }
+}
+
 #[test]
 fn declined_request_is_shown_again_only_after_a_command() {
     let mut network = Network::new(0);
@@ -744,7 +798,7 @@ fn upgraded_custodian_releases_nothing_until_its_user_resumes() {
 }
 
 #[test]
-fn first_manifest_adopts_unknown_copies_and_deletes_withdrawn_ones() {
+fn first_manifest_hides_unknown_copies_and_deletes_withdrawn_ones() {
     let (mut network, [released, waiting, withheld]) = create_upgraded_custodian();
     let file = network.library().get_file(&waiting).described.clone();
     network.library_mut().depositor.decisions.retain(|hash, _| *hash == waiting);
@@ -753,12 +807,35 @@ fn first_manifest_adopts_unknown_copies_and_deletes_withdrawn_ones() {
     upgrade_depositor(&mut network, vec![file], vec![withheld]);
     network.set_connected(CUSTODIAN, true);
     network.run_for(5.0);
-    network.assert_served(&[released]);
+    network.assert_served(&[]);
     assert_eq!(network.depositor().list_missing_hashes(), [released]);
     assert!(!network.has_copy(&withheld));
+    assert_eq!(network.recover_first_chunk(released).len(), 100);
+    assert!(matches!(network.set_custodian(None), Err(ChoiceError::MissingFiles(1))));
+    assert!(network.run_command(|it, disk| it.set_pinned(disk, &released, true)).unwrap());
+    network.run_for(2.0);
+    network.assert_served(&[released]);
     network.pass_day();
     network.assert_served(&[released, waiting]);
     assert_eq!(network.nodes[CUSTODIAN].disk.written_chunk_count, 0);
+}
+
+#[test]
+fn unknown_copy_keeps_its_release_when_it_is_shared_and_is_deleted_when_it_is_given_up() {
+    let (mut network, [released, waiting, withheld]) = create_upgraded_custodian();
+    network.library_mut().depositor.decisions.clear();
+    upgrade_depositor(&mut network, Vec::new(), Vec::new());
+    network.set_connected(CUSTODIAN, true);
+    network.run_for(5.0);
+    network.library_mut().depositor.decisions.insert(released, Decision::Accepted);
+    network.set_condition(released, Condition::Intact);
+    network.assert_served(&[released]);
+    let missing_hashes = network.depositor().list_missing_hashes();
+    assert_eq!(BTreeSet::from_iter(&missing_hashes), BTreeSet::from([&waiting, &withheld]));
+    network.run_command(|it, disk| it.remove_files(disk, &missing_hashes)).unwrap();
+    network.run_for(2.0);
+    assert_eq!(Vec::from_iter(network.nodes[CUSTODIAN].disk.copies.keys()), [&released]);
+    assert_eq!(network.depositor().get_state(), SessionState::Complete);
 }
 
 #[test]

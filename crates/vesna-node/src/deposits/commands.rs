@@ -81,7 +81,9 @@ impl DepositWorker {
     }
 
     pub(crate) fn withdraw_file(&mut self, hash: ContentHash) -> Result<(), Error> {
-        let result = self.store.delete_deposited_files(&mut self.deposits.depositor, &[hash], true);
+        let depositor = &mut self.deposits.depositor;
+        let claim_result = depositor.delete_claimed_copies(&mut self.store, &[hash]);
+        let result = self.store.delete_deposited_files(depositor, &[hash], true).and(claim_result);
         result.or(Err(DepositError::WithdrawalNotSaved.into()))
     }
 

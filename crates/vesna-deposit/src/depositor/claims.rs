@@ -1,0 +1,65 @@
+//! The copies that a custodian claims to have, and whose hashes it was never told.
+//!
+//! An honest custodian has them after the depositor restores a backup from before manifests. Any
+//! other can claim a hash to test whether the library has or has withdrawn it. So every claimed copy
+//! is hidden, and changes no row until the library's own entry is sent or a command names it.
+
+use vesna_proto::{ContentHash, FileInfo, FileKind};
+
+use super::replica::Replica;
+use crate::manifest::{Cause, Entry, RowKey, Visibility};
+
+/// A custodian's unauthenticated description of a copy.
+#[derive(Clone)]
+pub(super) struct Claim {
+    pub(super) file: FileInfo,
+    pub(super) kind: FileKind,
+    pub(super) is_visible: bool,
+    pub(super) is_released: bool,
+}
+
+impl Replica {
+    pub(super) fn find_claim(&self, hash: &ContentHash) -> Option<&Claim> {
+        self.claims.get(&self.keys.compute_row_key(hash))
+    }
+
+    /// Returns the claims that no entry is about to replace.
+    pub(super) fn iter_claims(&self) -> impl Iterator<Item = &Claim> {
+        let claims = self.claims.iter().filter(|(key, _)| self.is_closed() || !self.has_entry(key));
+        claims.map(|(_, claim)| claim)
+    }
+
+    /// Lets a tombstone delete the claimed copies among `hashes`, which the user has named.
+    pub(super) fn delete_claimed_copies(&mut self, hashes: &[ContentHash]) {
+        for hash in hashes {
+            let key = self.keys.compute_row_key(hash);
+            if self.claims.remove(&key).is_some() {
+                let cause = if self.is_withdrawn(&key) { Cause::Withdrawn } else { Cause::Removed };
+                self.put_tombstone(key, cause);
+                self.unlisted.insert(key, *hash);
+                self.modify_record(key, |record| {
+                    record.was_disclosed = true;
+                    record.row.was_disclosed = true;
+                });
+            }
+        }
+    }
+
+    /// Gives the claimed recording `key` a missing entry, unless it has one or is withdrawn.
+    pub(super) fn adopt_claimed_recording(&mut self, key: RowKey) {
+        if let Some(claim) = self.claims.get(&key).cloned()
+            && claim.kind == FileKind::Recording
+            && !self.has_entry(&key)
+            && !self.is_withdrawn(&key)
+        {
+            self.claims.remove(&key);
+            let entry = Entry::new(claim.file, claim.kind, 0);
+            let entry = Entry { visibility: Visibility::Missing, ..entry };
+            self.adopt_unlisted_copy(entry, claim.is_released);
+        }
+    }
+
+    pub(super) fn has_entry(&self, key: &RowKey) -> bool {
+        self.slots.get(key).is_some_and(|slot| !slot.record.is_tombstone())
+    }
+}
