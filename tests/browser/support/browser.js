@@ -81,7 +81,7 @@ export function readClipboard(page) {
   return page.evaluate(() => navigator.clipboard.readText());
 }
 
-/** Asserts that axe finds no violation and that nothing overflows, and saves a screenshot. */
+/** Asserts that axe finds no violation, nothing overflows and no button is blank. Saves a screenshot. */
 export async function checkLayout(page, name) {
   if (process.env.SCREENSHOT_DIRECTORY) {
     const path = join(process.env.SCREENSHOT_DIRECTORY, `${name}.png`);
@@ -97,4 +97,10 @@ export async function checkLayout(page, name) {
       .map((element) => element.textContent.slice(0, 80)),
   );
   assert.deepEqual(overflowing, [], `${name}: horizontal overflow`);
+  const blankButtons = await page.evaluate(() =>
+    [...document.querySelectorAll(".row-actions > .button > span:only-child")]
+      .filter((label) => label.parentElement.checkVisibility() && !label.checkVisibility())
+      .map((label) => label.textContent),
+  );
+  assert.deepEqual(blankButtons, [], `${name}: buttons without an icon or a label`);
 }

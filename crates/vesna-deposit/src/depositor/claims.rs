@@ -1,6 +1,6 @@
 //! The copies that a custodian claims to have, and whose hashes it was never told.
 //!
-//! An honest custodian has them after the depositor restores a backup from before manifests. Any
+//! An honest custodian has them if the depositor returns to a disk from before manifests. Any
 //! other can claim a hash to test whether the library has or has withdrawn it. So every claimed copy
 //! is hidden, and changes no row until the library's own entry is sent or a command names it.
 
@@ -55,6 +55,8 @@ impl Replica {
             self.claims.remove(&key);
             let entry = Entry::new(claim.file, claim.kind, 0);
             let entry = Entry { visibility: Visibility::Missing, ..entry };
+            let order = self.take_order();
+            self.put_entry(key, Entry { order, ..entry.clone() });
             self.adopt_unlisted_copy(entry, claim.is_released);
         }
     }

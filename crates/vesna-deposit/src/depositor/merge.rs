@@ -60,18 +60,25 @@ impl Replica {
         }
         self.unlisted.clear();
         self.claims.clear();
+        let is_current_entry = is_entry && !self.is_closed();
+        // A backup from before manifests has no record of the files, so the first list stands for one.
+        let is_first_list =
+            is_current_entry && self.header.is_list_lost && self.header.generation == 0;
         unlisted_rows.sort_by_key(|(row, _)| row.entry().map(|entry| entry.order));
         for (row, status) in unlisted_rows {
             let Body::Entry(entry) = row.body else { continue };
             let key = self.keys.compute_row_key(&entry.file.hash);
             let was_disclosed = self.slots.get(&key).is_some_and(|slot| slot.record.was_disclosed);
-            if was_disclosed || (is_entry && !self.is_closed() && self.has_entry(&key)) {
+            if was_disclosed || is_first_list || (is_current_entry && self.has_entry(&key)) {
                 self.adopt_unlisted_copy(*entry, status.is_released);
             } else {
                 let (is_visible, is_released) = (entry.is_visible(), status.is_released);
                 let Entry { file, kind, .. } = *entry;
                 self.claims.insert(key, Claim { file, kind, is_visible, is_released });
             }
+        }
+        if is_first_list {
+            self.header.generation = 1;
         }
         self.repeat_releases();
     }
@@ -166,10 +173,7 @@ impl Replica {
     pub(super) fn adopt_unlisted_copy(&mut self, entry: Entry, is_released: bool) {
         let key = self.keys.compute_row_key(&entry.file.hash);
         self.unlisted.insert(key, entry.file.hash);
-        let is_deleted = |record: &Record| {
-            record.was_disclosed && record.is_tombstone() && !record.row.has_cause(Cause::Ended)
-        };
-        if !self.has_entry(&key) && !self.slots.get(&key).is_some_and(|it| is_deleted(&it.record)) {
+        if self.slots.get(&key).is_none_or(|slot| slot.record.row.has_cause(Cause::Ended)) {
             let visibility = match entry.kind {
                 FileKind::Recording | FileKind::Statement => entry.visibility,
                 // Without its members, a list would outlive the withdrawal of one.
@@ -179,8 +183,8 @@ impl Replica {
             self.put_entry(key, Entry { visibility, ..Entry::new(entry.file, entry.kind, order) });
         }
         self.modify_record(key, |record| {
+            record.was_disclosed = true;
             if !record.is_tombstone() {
-                record.was_disclosed = true;
                 record.was_stored = true;
                 record.was_released |= is_released && record.row.epoch == Epoch::default();
             }
