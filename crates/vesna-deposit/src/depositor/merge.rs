@@ -121,6 +121,7 @@ impl Replica {
             self.header.standing = Standing::Deleted;
         }
         self.header.is_list_lost = false;
+        self.header.is_padding = false;
         self.header.confirmed_settings = None;
         self.unlisted.clear();
         self.claims.clear();
