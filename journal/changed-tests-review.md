@@ -20,7 +20,7 @@ The review found no raised timeout and no newly ignored test. The only changed m
 | [sharing](changed-tests-sharing.md) | Two tests were deleted although their promises hold, and are restored. Five small changes were unlisted. The model accepts either result when `--auto` meets a copied or renamed file; `auto::renamed_file_is_not_new` has one such case. |
 | [library](changed-tests-library.md) | Five deleted unit tests and five changed ones were unlisted. None hides a defect. |
 | [records](changed-tests-records.md) | Correct. It names the one protection that was given up: a later file with a download's hash and path counts as that download. |
-| [requests](changed-tests-requests.md) | One test of privacy was wrongly deleted, and is restored. Four rewritten tests were unlisted. |
+| [requests](changed-tests-requests.md) | Two promises of unsigned updates had lost their tests, which are restored. Four rewritten tests were unlisted. |
 | [search](changed-tests-search.md) | Correct, but for one renamed test. The 11 deleted tests of lost hits and of a partitioned entry show behaviour that is unchanged: only the label and the manual are new. The deleted test of a returned holder is fixed only for a few waiting downloads. |
 | [storage](changed-tests-storage.md) | Correct, but for one renamed test. |
 | [limits](changed-tests-limits.md) | Correct: each test is of class I. The manual lacked the delay of beacons. The test of the passphrase now allows its 64 MiB. |
@@ -41,6 +41,7 @@ comparable with an old report of `series --evening`.
 | `end_to_end/deposits.rs` | Two deposits at one custodian |
 | `end_to_end/renamed_shares.rs` | 3: a withdrawal of 1,100 renamed files, a renamed download, the share of a moved download |
 | `vesna-downloads/tests/machine/editions.rs` | An unsigned update with one common file |
+| `end_to_end/collection_lifecycle.rs` | An unsigned update moves no file, which nothing checked once signed editions renamed files again. It fails if every list counts as signed. |
 
 One failed: after the custodian had deleted the deposit, the publisher's status went on showing padding. That is fixed.
 
