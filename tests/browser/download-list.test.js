@@ -1,7 +1,7 @@
 // Finding downloads in the page: the filter, cleared files, counts and long names.
 
 import assert from "node:assert/strict";
-import { existsSync } from "node:fs";
+import { existsSync, renameSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import {
@@ -138,4 +138,20 @@ test("one chosen episode of five counts as one file", async () => {
   await openView(page, "search");
   await openView(page, "downloads");
   await findRow(page, "Серия").getByText("1 of 1 file · left out: 4").waitFor();
+});
+
+test("Delete says that a moved file stays, and does not claim that no copy remains", async () => {
+  await clickButton(page, "Clear list");
+  await page.getByText("No downloads yet").waitFor();
+  const path = join(await downloadAs("moved", ["Беседа.wav"]), "Беседа.wav");
+  await page.route("**/api/downloads/copies", (route) => {
+    renameSync(path, join(downloader.homeDirectory, "Беседа.wav"));
+    return route.continue();
+  });
+  await clickButton(findRow(page, "Беседа.wav"), "Delete");
+  const dialog = page.getByRole("dialog");
+  await dialog.getByText("will be deleted from this computer").waitFor();
+  assert.deepEqual(await dialog.getByRole("listitem").allInnerTexts(), [path]);
+  assert.match(await dialog.innerText(), /were not found/);
+  assert.doesNotMatch(await dialog.innerText(), /no other copy|Remove these copies/);
 });

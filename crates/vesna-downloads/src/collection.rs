@@ -63,6 +63,7 @@ pub(crate) struct Collection {
     pub(crate) first_member_id: u64,
     pub(crate) origin: CollectionOrigin,
     pub(crate) declined: BTreeSet<usize>,
+    pub(crate) unlisted_declined: Vec<ContentHash>,
     pub(crate) is_superseded: bool,
     pub(crate) needs_lookup: bool,
     pub(crate) is_cleared: bool,
@@ -84,6 +85,7 @@ impl Collection {
             first_member_id: saved.first_member_id,
             origin: saved.origin,
             declined: saved.choices.declined,
+            unlisted_declined: saved.choices.unlisted_declined,
             is_superseded: saved.is_superseded,
             needs_lookup: saved.needs_lookup,
             is_cleared: saved.is_cleared,
@@ -373,12 +375,16 @@ impl Downloads {
 
     /// Returns the choices of the collection `id`.
     pub(crate) fn get_choices(&self, id: u64) -> Choices {
+        let Some(collection) = self.get_collection(id) else { return Choices::default() };
         let members = self.entries.iter_members(id).filter(|member| !member.is_record_only());
         let selected = members.filter_map(|member| {
             member.get_membership().map(|own| own.index).zip(member.to_pending())
         });
-        let declined = self.get_collection(id).map(|collection| collection.declined.clone());
-        Choices { selected: selected.collect(), declined: declined.unwrap_or_default() }
+        Choices {
+            selected: selected.collect(),
+            declined: collection.declined.clone(),
+            unlisted_declined: collection.unlisted_declined.clone(),
+        }
     }
 
     /// Returns the collections of which `edition`, the content of `id`, is the same or a later edition.
@@ -403,10 +409,11 @@ impl Downloads {
     }
 
     /// Returns the collection whose directory `edition`, the content of `id`, takes over. It is at
-    /// the request's output path or, for a later signed edition without one, anywhere.
+    /// the request's output path or, without one, anywhere for a stable link or a later signed edition.
     pub fn find_earlier_edition(&self, id: u64, edition: &NewEdition) -> Option<u64> {
         let entry = self.entries.get(id)?;
-        let output_path = entry.get_request()?.output_path.as_deref();
+        let request = entry.get_request()?;
+        let output_path = request.output_path.as_deref();
         let may_be_elsewhere = output_path.is_none() && edition.listing.publisher_key.is_some();
         let is_at_output = |earlier: &Collection| {
             earlier.directory.parent() == edition.vacant_directory.parent()
@@ -415,7 +422,8 @@ impl Downloads {
         let predecessors = self.list_predecessors(id, edition).into_iter();
         predecessors
             .filter(|(other, earlier)| {
-                is_at_output(earlier) || (may_be_elsewhere && other.hash != entry.hash)
+                let is_update = other.hash != entry.hash || request.stable_link.is_some();
+                is_at_output(earlier) || (may_be_elsewhere && is_update)
             })
             .max_by_key(|(other, earlier)| {
                 (earlier.listing.serial, is_at_output(earlier), other.id)

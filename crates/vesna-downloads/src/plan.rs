@@ -10,6 +10,9 @@ use vesna_proto::ContentHash;
 
 use crate::{DownloadFailure, DownloadState, FileRecord, Label, Presence, Selection};
 
+/// The limit of [`Choices::unlisted_declined`]: the files of one whole edition.
+const MAX_UNLISTED_DECLINED_COUNT: usize = 10_000;
+
 /// The content of a valid collection. Its text is untrusted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
@@ -60,6 +63,10 @@ pub struct Choices {
     pub selected: BTreeMap<usize, Pending>,
     /// The files that a command has deleted, cancelled or left out.
     pub declined: BTreeSet<usize>,
+    /// The declined content that earlier editions have listed and this one does not, the most
+    /// recently dropped first. It is declined if it returns.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unlisted_declined: Vec<ContentHash>,
 }
 
 impl Listing {
@@ -168,7 +175,8 @@ pub(crate) struct EarlierEdition<'a> {
 
 impl Choices {
     /// Returns the choices for `listing` before `selections` name any file. A file keeps the choice
-    /// of its predecessor. A new file is selected, or declined if all `selections` are paths.
+    /// of its predecessor. A new file is selected, or declined if all `selections` are paths or
+    /// it was declined before an edition dropped it.
     pub(crate) fn for_edition(
         listing: &Listing,
         earlier: Option<&EarlierEdition>,
@@ -179,6 +187,11 @@ impl Choices {
         let predecessors = earlier
             .map(|earlier| listing.find_predecessors(earlier.listing, &earlier.choices.declined));
         let mut choices = Self::default();
+        let mut declined_hashes = HashSet::new();
+        if let Some(earlier) = earlier {
+            choices.unlisted_declined = earlier.list_unlisted_declined(listing);
+            declined_hashes.extend(earlier.choices.unlisted_declined.iter().copied());
+        }
         for (index, file) in listing.files.iter().enumerate() {
             let predecessor = predecessors.as_ref().and_then(|indexes| indexes[index]);
             let (is_declined, pending) = match earlier.zip(predecessor) {
@@ -186,7 +199,10 @@ impl Choices {
                     earlier.choices.declined.contains(&predecessor),
                     earlier.find_work(predecessor, file),
                 ),
-                None => (declines_new_files, Some(Pending::RUNNING)),
+                None => (
+                    declines_new_files || declined_hashes.contains(&file.hash),
+                    Some(Pending::RUNNING),
+                ),
             };
             if is_declined {
                 choices.declined.insert(index);
@@ -199,6 +215,21 @@ impl Choices {
 }
 
 impl EarlierEdition<'_> {
+    /// Returns the [`Choices::unlisted_declined`] of the edition `listing`, which follows this one.
+    fn list_unlisted_declined(&self, listing: &Listing) -> Vec<ContentHash> {
+        // Content is declined only if each of its copies is.
+        let kept_files = (self.listing.files.iter().enumerate())
+            .filter(|(index, _)| !self.choices.declined.contains(index))
+            .map(|(_, file)| file);
+        let mut skipped_hashes: HashSet<ContentHash> =
+            kept_files.chain(&listing.files).map(|file| file.hash).collect();
+        (self.listing.files.iter().map(|file| file.hash))
+            .chain(self.choices.unlisted_declined.iter().copied())
+            .filter(|&hash| skipped_hashes.insert(hash))
+            .take(MAX_UNLISTED_DECLINED_COUNT)
+            .collect()
+    }
+
     /// Returns the work for `successor`, which repeats, renames, copies or corrects the file `index`.
     fn find_work(&self, index: usize, successor: &ListedFile) -> Option<Pending> {
         let is_correction = self.listing.files[index].hash != successor.hash;

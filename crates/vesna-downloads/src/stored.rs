@@ -25,6 +25,8 @@ pub struct StoredRequests {
     pub rows: BTreeMap<u64, RequestRow>,
     /// The lists of the collections, by the ID of their request. They never change.
     pub listings: BTreeMap<u64, Arc<Listing>>,
+    /// The rows that [`Self::complete_request`] has changed, and that must be stored again.
+    pub completed_ids: Vec<u64>,
 }
 
 /// What has changed since the last [`Downloads::take_changes`]. It is stored as one transaction.
@@ -96,6 +98,18 @@ pub struct SavedCollection {
 }
 
 impl StoredRequests {
+    /// Completes the request `id`, which has saved `hash` as `path`, if a crash has left its row
+    /// without a file. It would otherwise fetch a file again that the user has removed since.
+    pub fn complete_request(&mut self, id: u64, hash: ContentHash, path: &Path) {
+        if let Some(row) = self.rows.get_mut(&id)
+            && row.hash == hash
+            && matches!(row.content, RowContent::File { record_path: None, .. })
+        {
+            row.content = RowContent::File { pending: None, record_path: Some(path.to_owned()) };
+            self.completed_ids.push(id);
+        }
+    }
+
     /// Applies `changes`, as a database would.
     pub fn apply_changes(&mut self, changes: RequestChanges) {
         self.last_id = changes.last_id;
@@ -160,6 +174,9 @@ impl Downloads {
             downloads.actions.extend(directory.map(Action::ReserveDirectory));
             downloads.entries.insert(entry);
             downloads.create_members(id, selected);
+        }
+        for id in stored.completed_ids {
+            downloads.mark_unstored(id, Duration::ZERO);
         }
         downloads.refresh_collections(now);
         downloads.actions.retain(|action| !matches!(action, Action::Notify(..)));

@@ -169,6 +169,7 @@ impl<'a> Sources<'a> {
         let modified_ns =
             fs::metadata(&path).and_then(|data| data.modified()).map_or(0, convert_to_nanos);
         let record = DownloadRecord {
+            request_id: None,
             hash,
             size,
             origin,

@@ -60,13 +60,19 @@ impl DownloadDriver {
     /// Restarts the requests that were running when the node stopped.
     pub(crate) fn load(
         context: &mut Context,
-        stored: StoredRequests,
+        mut stored: StoredRequests,
         directory: DataDirectory,
         waker: Waker,
     ) -> Self {
         let has_requests = stored.last_id > 0;
         let store = context.protocol.storage_mut();
-        let records = store.download_records().list_downloads().into_iter().map(queries::to_record);
+        let saved_downloads = store.download_records().list_downloads();
+        for saved in &saved_downloads {
+            if let Some(id) = saved.request_id {
+                stored.complete_request(id, saved.hash, &saved.file.path);
+            }
+        }
+        let records = saved_downloads.into_iter().map(queries::to_record);
         let machine = vesna_downloads::Downloads::restore(context.time, stored, records.collect());
         let has_other_partials = store.has_downloads_except(machine.iter_unfinished_hashes());
         // The partial downloads of a lost database wait for the user to repeat their requests.

@@ -9,7 +9,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use vesna_downloads::{Presence, Removal};
+use vesna_downloads::{DeletedFile, Presence, Removal};
 use vesna_proto::ContentHash;
 use vesna_store::{CheckScope, Offer, SavedDownload};
 
@@ -83,6 +83,9 @@ pub enum CopyKind {
     Download,
     /// Another download, whose file has other content by now. It stays.
     AlteredDownload,
+    /// A named download, or the directory of a named collection, that is not at its path. It stays
+    /// wherever the user may have moved it.
+    Missing,
     /// The user's own file. It is withdrawn if it is in a share, and stays on disk.
     OwnFile,
     /// The mirror's copy. It is purged.
@@ -157,9 +160,13 @@ impl DownloadDriver {
         responder: Responder<Vec<OtherCopy>>,
     ) {
         let timeout = (!options.all_copies).then_some(COPY_SEARCH_TIMEOUT);
-        self.prepare_plan(context, ids.clone(), timeout, |downloads, context, plan| {
-            downloads.execute_plan(context, ids, plan, options, responder);
+        let start_deletion = self.jobs.create_callback(move |downloads, context, _| {
+            downloads.prepare_plan(context, ids.clone(), timeout, |downloads, context, plan| {
+                downloads.execute_plan(context, ids, plan, options, responder);
+            });
         });
+        // After a crash, a request that is still stored as running would fetch its file again.
+        self.storage.run_after_commit(context.now, start_deletion);
     }
 
     /// Replies with what deleting the requests `ids` and their members would do.
@@ -299,7 +306,8 @@ impl DownloadDriver {
         let deleted = self.machine.list_deleted_requests(ids)?;
         let store = context.protocol.storage();
         let (library, records) = (store.library(), store.download_records());
-        let (mut files, mut copies) = (BTreeMap::new(), Vec::new());
+        let mut files = BTreeMap::new();
+        let mut copies = self.list_missing_copies(ids, &deleted);
         for file in deleted.values().filter(|file| file.presence != Presence::Gone) {
             let saved = file.path.as_deref().and_then(|path| records.get_download(path));
             let Some(saved) = saved.filter(|saved| !saved.is_own) else { continue };
@@ -360,6 +368,26 @@ impl DownloadDriver {
             }
         }
         Ok(DeletionPlan { files: files.into_values().collect(), copies })
+    }
+
+    /// Returns the files of `deleted` that are gone, and the collections among `ids` that have none.
+    fn list_missing_copies(
+        &self,
+        ids: &[u64],
+        deleted: &BTreeMap<u64, DeletedFile>,
+    ) -> Vec<OtherCopy> {
+        let mut hashes_by_path = BTreeMap::new();
+        for file in deleted.values().filter(|file| file.presence == Presence::Gone) {
+            hashes_by_path.extend(file.path.clone().map(|path| (path, file.hash)));
+        }
+        for download in ids.iter().filter_map(|&id| self.machine.get_download(id).ok()) {
+            if download.presence == Some(Presence::Gone) && !self.has_saved_file(download.id) {
+                hashes_by_path.extend(download.path.map(|path| (path, download.hash)));
+            }
+        }
+        (hashes_by_path.into_iter())
+            .map(|(path, hash)| OtherCopy::new(hash, CopyKind::Missing, Some(path), false))
+            .collect()
     }
 
     fn has_saved_file(&self, id: u64) -> bool {

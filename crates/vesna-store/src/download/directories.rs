@@ -89,7 +89,7 @@ impl Directories {
 
     /// Reserves and returns a directory in `parent` for the collection `title`. It is absent or empty.
     pub(super) fn reserve_vacant_directory(&self, parent: &Path, title: &str) -> PathBuf {
-        let (parent, limit) = (&self.respell_own_path(parent), NameLimit::probe(parent));
+        let (parent, limit) = (&self.respell_parent(parent, title), NameLimit::probe(parent));
         let in_use = self.in_use.lock();
         let is_vacant = |path: &PathBuf| {
             let contains_path =
@@ -101,6 +101,25 @@ impl Directories {
         let directory = candidates.find(is_vacant).unwrap_or_default();
         self.reserve_directory(directory.clone());
         directory
+    }
+
+    /// Returns `parent` as the directory of a collection `title` in it spells that, if it has one.
+    /// An edition finds the one that it follows by comparing those paths.
+    fn respell_parent(&self, parent: &Path, title: &str) -> PathBuf {
+        let name = fold_name(Path::new(&name::sanitize_name(title)));
+        let reserved = self.reserved.lock();
+        let namesakes = reserved.iter().filter(|(other, _)| other.starts_with(&name));
+        let directories = namesakes.flat_map(|(_, paths)| paths);
+        let mut spellings =
+            Vec::from_iter(directories.filter_map(|path| path.parent().map(Path::to_owned)));
+        drop(reserved);
+        let parent = self.respell_own_path(parent);
+        if spellings.contains(&parent) {
+            return parent;
+        }
+        let Ok(canonical) = parent.canonicalize() else { return parent };
+        spellings.retain(|other| other.canonicalize().is_ok_and(|other| other == canonical));
+        spellings.into_iter().min().unwrap_or(parent)
     }
 
     pub(super) fn reserve_directory(&self, path: PathBuf) {

@@ -82,17 +82,22 @@ impl Operations {
             .or_else(|| Some(describe_copy(&held.path, held.file.size)))
     }
 
-    /// Describes a download of `target` in its output directory, with its subdirectories.
-    fn find_earlier_download(&self, target: &Target) -> Option<Recovery> {
+    /// Returns a download of `target` in its output directory, under any name.
+    fn find_earlier_file(&self, target: &Target) -> Option<SavedFile> {
         let output_directory = target.output_path.as_deref()?;
-        self.iter_present_files(&target.hash).find_map(|file| {
-            let subdirectory = file.path.parent()?.strip_prefix(output_directory).ok()?;
-            let names: Option<Vec<_>> = subdirectory.iter().map(|name| name.to_str()).collect();
-            let is_usable = subdirectory.iter().count() == file.directory_count
-                && self.directories.check_unreserved(&file.path).is_ok();
-            let (name, directory) = (file.path.file_name()?.to_str()?.into(), names?.join("/"));
-            is_usable.then_some(Recovery::Complete { name, directory, size: file.size })
+        self.iter_present_files(&target.hash).find(|file| {
+            file.path.ancestors().nth(1 + file.directory_count) == Some(output_directory)
+                && self.directories.check_unreserved(&file.path).is_ok()
         })
+    }
+
+    /// Describes the result of [`Self::find_earlier_file`], with its subdirectories.
+    fn find_earlier_download(&self, target: &Target) -> Option<Recovery> {
+        let file = self.find_earlier_file(target)?;
+        let subdirectory = file.path.parent()?.strip_prefix(target.output_path.as_ref()?).ok()?;
+        let names: Option<Vec<_>> = subdirectory.iter().map(|name| name.to_str()).collect();
+        let (name, directory) = (file.path.file_name()?.to_str()?.into(), names?.join("/"));
+        Some(Recovery::Complete { name, directory, size: file.size })
     }
 
     /// Looks at the destination first: a crash may have followed the rename, and an earlier
@@ -132,7 +137,8 @@ impl Operations {
         let name = name.unwrap_or_else(|| {
             name::derive_default_name(&target.hash, &self.read_header(&target.hash))
         });
-        let target = &Target { name, ..target.clone() };
+        let saved_file = target.saved_file.clone().or_else(|| self.find_earlier_file(target));
+        let target = &Target { name, saved_file, ..target.clone() };
         let destination = Destination::resolve(&self.directories, target);
         let attempt = self.create_attempt(target, Some(size), &destination);
         let partial = PartialPaths::new(&self.directory, &target.hash);
@@ -198,6 +204,7 @@ impl Operations {
             directory,
             directories: &self.directories,
             records: &self.records,
+            request_id: target.id,
             hash: target.hash,
             size,
             saved_path: target.saved_file.as_ref().map(|file| file.path.clone()),

@@ -28,6 +28,7 @@ pub(super) struct SaveAttempt<'a> {
     pub(super) directory: &'a DataDirectory,
     pub(super) directories: &'a Directories,
     pub(super) records: &'a DownloadRecords,
+    pub(super) request_id: u64,
     pub(super) hash: ContentHash,
     /// The content's size. Only [`Self::find_saved_copy`] works without it.
     pub(super) size: Option<u64>,
@@ -120,6 +121,7 @@ impl SaveAttempt<'_> {
         let new_file = NewFile {
             source,
             hash: self.hash,
+            request_id: self.request_id,
             created_directory_count,
             is_output_created,
             allows_offer: self.allows_offer,

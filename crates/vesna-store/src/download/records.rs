@@ -57,6 +57,8 @@ pub struct SavedDownload {
     pub file: SavedFile,
     /// What it contained when it was saved.
     pub hash: ContentHash,
+    /// See [`DownloadRecord::request_id`].
+    pub request_id: Option<u64>,
     /// What the last check found at its path.
     pub presence: Presence,
     /// In seconds since the Unix epoch.
@@ -196,6 +198,7 @@ impl DownloadRecords {
         SavedDownload {
             file: record.to_saved_file(path),
             hash: record.hash,
+            request_id: record.request_id,
             presence: *presence,
             saved_at_unix_s: record.saved_at_unix_s,
             offered_until_unix_s: offer_end_unix_s.filter(is_offered),

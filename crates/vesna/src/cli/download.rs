@@ -108,6 +108,9 @@ fn confirm_unproven_files(client: &Client, ids: &[u64]) -> Result<Option<Vec<Pla
 fn describe_copy(copy: &OtherCopy) -> String {
     let path = copy.path.as_deref().unwrap_or("an unfinished download");
     let (location, remedy) = match (copy.kind, copy.id) {
+        (CopyKind::Missing, _) => {
+            return format!("Not found: {path}. If you have moved it, it is still on disk.");
+        }
         (CopyKind::Mirror, _) => {
             ("the mirror", format!("`vesna mirror purge {}` deletes it", copy.hash))
         }

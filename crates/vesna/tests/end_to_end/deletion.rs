@@ -349,3 +349,53 @@ fn wipe_removes_an_empty_download_directory_only_if_that_names_the_program() {
         assert_eq!(node.resolve_path(name).exists(), name == "Radio");
     }
 }
+
+#[test]
+fn delete_names_the_downloads_that_it_cannot_find() {
+    let node = download_two_files();
+    rename_path(&node, "usb/a.mp3", "elsewhere.mp3");
+    let (status, stderr) = run_command(&node, &["download", "delete", "1", "2", "--all-copies"]);
+    let notices = Vec::from_iter(stderr.lines());
+    assert!(status == Some(0) && notices.len() == 1, "{status:?}: {stderr}");
+    assert!(notices[0].starts_with("Not found: ") && notices[0].contains("a.mp3"), "{stderr}");
+    assert_eq!(node.read_file("elsewhere.mp3"), b"a.mp3");
+}
+
+#[test]
+fn file_that_is_removed_right_after_its_completion_does_not_return_after_a_kill() {
+    let [mut node, source] = start_line();
+    let link = format!("vesna:{}?name=a.mp3", source.share_file("a.mp3", b"talk"));
+    node.expect_success(&["get", &link, "--output", "usb/"]);
+    node.kill();
+    rename_path(&node, "usb/a.mp3", "elsewhere.mp3");
+    node.run(&[]);
+    let downloads = list_downloads(&node);
+    assert!(downloads.iter().all(|download| download["state"] == "missing"), "{downloads:?}");
+    assert!(!node.resolve_path("usb/a.mp3").exists());
+}
+
+#[test]
+fn file_that_is_deleted_right_after_its_completion_does_not_return_after_a_kill() {
+    let [mut node, source] = start_line();
+    for number in 1..=5 {
+        let hash = source.share_file(&format!("{number}.mp3"), &[number]);
+        node.expect_success(&["get", &hash, "--output", "a.mp3"]);
+        let (client, path) = (connect_client(&node), node.resolve_path("a.mp3"));
+        let deletion = std::thread::spawn(move || {
+            client
+                .post::<Value>("downloads/delete", &serde_json::json!({ "ids": [number] }))
+                .is_ok()
+        });
+        while path.exists() && !deletion.is_finished() {
+            std::thread::yield_now();
+        }
+        std::thread::sleep(std::time::Duration::from_micros(500) * number.into());
+        node.kill();
+        deletion.join().unwrap();
+        node.run(&[]);
+        let downloads = list_downloads(&node);
+        assert!(downloads.iter().all(|download| download["state"] == "missing"), "{downloads:?}");
+        assert!(!path.exists());
+        node.wait_for_friends();
+    }
+}

@@ -287,3 +287,14 @@ fn partial_downloads_outlast_the_loss_of_their_list() {
         assert!(node.resolve_path(&path).exists());
     }
 }
+
+#[test]
+fn request_under_another_name_returns_the_unlisted_file() {
+    let [node, source] = &start_line();
+    let hash = source.share_file("part 1.mp3", b"lecture");
+    let path = node.expect_success(&["get", &format!("vesna:{hash}?name=first.mp3")]);
+    node.expect_success(&["download", "cancel", "1"]);
+    assert_eq!(node.expect_success(&["get", &format!("vesna:{hash}?name=second.mp3")]), path);
+    let expected = to_map(&[("first.mp3", "lecture")]);
+    assert_eq!(read_directory(node.resolve_path("data/downloads")), expected);
+}

@@ -311,3 +311,29 @@ fn directory_with_one_episode_of_a_renamed_and_trashed_collection_gets_no_editio
     listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
     assert!(!listener.resolve_path("data/downloads/Favourites/03.mp3").exists());
 }
+
+#[test]
+fn delete_names_a_renamed_directory_as_not_found() {
+    let [listener, _publisher] = &fetch_first_edition(FIRST_EDITION);
+    move_path(listener, "News", "Evening");
+    let (status, stderr) =
+        run_command(listener, &["download", "delete", &find_id(listener, "News")]);
+    assert!(status == Some(0) && stderr.starts_with("Not found: "), "{status:?}: {stderr}");
+    assert_eq!(
+        read_directory(listener.resolve_path("data/downloads/Evening")),
+        to_map(FIRST_EDITION)
+    );
+}
+
+#[test]
+fn stable_link_saves_no_second_copy_without_its_output_path_or_with_another_spelling() {
+    let [listener, publisher] = &start_line();
+    publish_edition(publisher, FIRST_EDITION);
+    let link = get_stable_link(publisher);
+    let directory = listener.expect_success(&["get", &link, "--output", "radio/"]);
+    assert_eq!(listener.expect_success(&["get", &link, "--output", "radio/../radio/"]), directory);
+    assert_eq!(listener.expect_success(&["get", &link]), directory);
+    assert_eq!(read_directory(directory.trim_end()), to_map(FIRST_EDITION));
+    assert_eq!(fs::read_dir(listener.resolve_path("radio")).unwrap().count(), 1);
+    assert_directory(listener, &[]);
+}

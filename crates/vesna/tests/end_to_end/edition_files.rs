@@ -443,3 +443,23 @@ fn swapped_episodes_stay_and_fail_the_request_until_they_have_their_names() {
     swap_names();
     listener.expect_success(&["get", &link]);
 }
+
+#[test]
+fn deleted_episode_stays_declined_through_editions_that_lack_it() {
+    let [mut listener, publisher] = fetch_first_edition(FIRST_EDITION);
+    listener.expect_success(&["download", "delete", &find_id(&listener, "01.mp3")]);
+    let added = ("04.mp3", "take 4");
+    let kept = [FIRST_EDITION[1], FIRST_EDITION[2], added];
+    for files in [&kept[..2], &kept] {
+        listener.expect_success(&["get", &publish_edition(&publisher, files)]);
+    }
+    listener.kill();
+    listener.run(&[]);
+    listener.wait_for_friends();
+    let files = [FIRST_EDITION, &[added]].concat();
+    let link = publish_edition(&publisher, &files);
+    listener.expect_success(&["get", &link]);
+    assert_directory(&listener, &kept);
+    listener.expect_success(&["get", &link, "--only", "01.mp3"]);
+    assert_directory(&listener, &files);
+}

@@ -113,6 +113,9 @@ impl DownloadRecords {
         let mut edits = Vec::new();
         for (path, _, new) in &updates {
             let mut new = new.clone();
+            if new.presence == Presence::Altered {
+                new.record.request_id = None;
+            }
             if new.presence == Presence::Gone {
                 edits.extend(self.create_tombstone(path, &new));
                 new.erased_at = Some(Instant::now());

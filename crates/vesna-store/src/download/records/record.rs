@@ -23,6 +23,10 @@ pub struct DownloadRecord {
     pub size: u64,
     /// How the file came to its path.
     pub origin: DownloadOrigin,
+    /// The request whose completion this record proves, until its file is altered. The row of that
+    /// request is stored later.
+    #[serde(default)]
+    pub request_id: Option<u64>,
     /// The number of directories above the file that are below the one that the user chose.
     pub directory_count: usize,
     /// How many of those the node created.
@@ -96,6 +100,7 @@ impl DownloadRecord {
             hash,
             size: state.stat.size,
             origin,
+            request_id: None,
             directory_count: file.directory_count,
             created_directory_count: 0,
             is_output_created: false,

@@ -27,6 +27,7 @@ const OFFER_DURATION_S: RangeInclusive<u64> = 20 * 60..=60 * 60;
 pub(in crate::download) struct NewFile<'a> {
     pub(in crate::download) source: &'a Path,
     pub(in crate::download) hash: ContentHash,
+    pub(in crate::download) request_id: u64,
     /// See [`DownloadRecord::created_directory_count`].
     pub(in crate::download) created_directory_count: usize,
     pub(in crate::download) is_output_created: bool,
@@ -48,6 +49,7 @@ impl DownloadRecords {
         }
         let state = read_regular_file(new.source)?;
         let record = DownloadRecord {
+            request_id: Some(new.request_id),
             created_directory_count: new.created_directory_count,
             is_output_created: new.is_output_created,
             verified_stat: None,

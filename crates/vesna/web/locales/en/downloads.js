@@ -54,6 +54,8 @@ export const DOWNLOADS = {
     "These files may be your own and not downloads. They will be deleted too:",
   "downloads.deleteAbsent":
     "These files will stay, because their disk or folder is absent. Vesna will only forget them:",
+  "downloads.deleteMissing":
+    "These were not found. If you have moved them, they will stay on disk:",
   "downloads.deleteCopies":
     "The same recordings are also here, and others may still get them from you:",
   "downloads.mirrorCopy": "Your mirror",

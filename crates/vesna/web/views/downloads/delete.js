@@ -11,7 +11,7 @@ import { sendCommand } from "./commands.js";
 
 /** @import { Download } from "../../lib/api.js" */
 /** @typedef {{ path: string, presence: string, is_unproven?: boolean }} PlannedFile */
-/** @typedef {{ kind: "download" | "altered_download" | "own_file" | "mirror" | "deposit" | "custodian", path: string | null }} OtherCopy */
+/** @typedef {{ kind: "download" | "altered_download" | "missing" | "own_file" | "mirror" | "deposit" | "custodian", path: string | null }} OtherCopy */
 
 /** @param {Download[]} targets */
 export async function confirmDelete(targets) {
@@ -31,6 +31,10 @@ export async function confirmDelete(targets) {
   const unprovenPaths = presentFiles.filter((file) => file.is_unproven).map(({ path }) => path);
   const paths = presentFiles.filter((file) => !file.is_unproven).map(({ path }) => path);
   const leavesNothing = copies.length === 0 && absentPaths.length === 0;
+  const missingPaths = copies
+    .filter(({ kind }) => kind === "missing")
+    .map(({ path }) => path ?? "");
+  const foundCopies = copies.filter(({ kind }) => kind !== "missing");
   const allCopies = createInput({ type: "checkbox" });
   const dialog = new Dialog(
     targets.length === 1
@@ -46,8 +50,9 @@ export async function confirmDelete(targets) {
         createPathList("downloads.deleteUnproven", unprovenPaths),
         createPathList("downloads.deleteAltered", alteredPaths),
         createPathList("downloads.deleteAbsent", absentPaths),
-        createPathList("downloads.deleteCopies", [...new Set(copies.map(describeCopy))]),
-        copies.length > 0 &&
+        createPathList("downloads.deleteMissing", missingPaths),
+        createPathList("downloads.deleteCopies", [...new Set(foundCopies.map(describeCopy))]),
+        foundCopies.length > 0 &&
           createField("downloads.allCopies", allCopies, { hint: "downloads.allCopiesHint" }),
       ],
       submitLabel: "downloads.delete",
