@@ -141,14 +141,15 @@ test("one chosen episode of five counts as one file", async () => {
 });
 
 test("Delete says that a moved file stays, and does not claim that no copy remains", async () => {
-  await clickButton(page, "Clear list");
-  await page.getByText("No downloads yet").waitFor();
-  const path = join(await downloadAs("moved", ["Беседа.wav"]), "Беседа.wav");
+  await source.shareFiles({ "Беседа.txt": "talk" });
+  const path = await downloader.runCommand("get", await source.getHash("Беседа.txt"));
+  await openView(page, "search");
+  await openView(page, "downloads");
   await page.route("**/api/downloads/copies", (route) => {
-    renameSync(path, join(downloader.homeDirectory, "Беседа.wav"));
+    renameSync(path, join(downloader.homeDirectory, "Беседа.txt"));
     return route.continue();
   });
-  await clickButton(findRow(page, "Беседа.wav"), "Delete");
+  await clickButton(findRow(page, "Беседа.txt"), "Delete");
   const dialog = page.getByRole("dialog");
   await dialog.getByText("will be deleted from this computer").waitFor();
   assert.deepEqual(await dialog.getByRole("listitem").allInnerTexts(), [path]);
