@@ -145,7 +145,8 @@ fn describe_own_deposit(own: &OwnDeposit) -> Vec<Row> {
     }
     if progress.pending_change_count > 0 {
         let files = format_count(progress.pending_change_count as u64, "file");
-        let note = "which the custodian has not withheld or renamed yet; leave the node running";
+        let note =
+            "which the custodian has not withheld, renamed or released yet; leave the node running";
         rows.push(("Pending", format!("{files}, {note}")));
     }
     if progress.is_list_lost {
@@ -157,6 +158,10 @@ fn describe_own_deposit(own: &OwnDeposit) -> Vec<Row> {
     if progress.missing.file_count > 0 {
         let advice = "not in your library; see `vesna deposit files`, `pin` and `withdraw`";
         rows.push(("Missing", format!("{}; {advice}", describe_totals(progress.missing))));
+    }
+    if progress.lost.file_count > 0 {
+        let note = "the custodian has no intact copy either; see `vesna deposit files`";
+        rows.push(("Lost", format!("{}; {note}", describe_totals(progress.lost))));
     }
     if progress.withheld.file_count > 0 {
         let advice = "kept and not served; see `vesna deposit files` and `recover`";
