@@ -160,13 +160,9 @@ impl DownloadDriver {
         responder: Responder<Vec<OtherCopy>>,
     ) {
         let timeout = (!options.all_copies).then_some(COPY_SEARCH_TIMEOUT);
-        let start_deletion = self.jobs.create_callback(move |downloads, context, _| {
-            downloads.prepare_plan(context, ids.clone(), timeout, |downloads, context, plan| {
-                downloads.execute_plan(context, ids, plan, options, responder);
-            });
+        self.prepare_plan(context, ids.clone(), timeout, |downloads, context, plan| {
+            downloads.execute_plan(context, ids, plan, options, responder);
         });
-        // After a crash, a request that is still stored as running would fetch its file again.
-        self.storage.run_after_commit(context.now, start_deletion);
     }
 
     /// Replies with what deleting the requests `ids` and their members would do.

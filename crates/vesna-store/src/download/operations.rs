@@ -154,7 +154,7 @@ impl Operations {
         };
         let file = (target.saved_file.clone().filter(|file| file.path == path && !is_new))
             .unwrap_or_else(|| destination.to_saved_file(path, size));
-        let file = self.records.complete_file(&file, target.hash, tree_path)?;
+        let file = self.records.complete_file(&file, target.hash, tree_path, Some(target.id))?;
         partial.delete_files();
         Ok((file, is_new))
     }
@@ -204,7 +204,6 @@ impl Operations {
             directory,
             directories: &self.directories,
             records: &self.records,
-            request_id: target.id,
             hash: target.hash,
             size,
             saved_path: target.saved_file.as_ref().map(|file| file.path.clone()),

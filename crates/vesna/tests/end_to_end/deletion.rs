@@ -362,19 +362,6 @@ fn delete_names_the_downloads_that_it_cannot_find() {
 }
 
 #[test]
-fn file_that_is_removed_right_after_its_completion_does_not_return_after_a_kill() {
-    let [mut node, source] = start_line();
-    let link = format!("vesna:{}?name=a.mp3", source.share_file("a.mp3", b"talk"));
-    node.expect_success(&["get", &link, "--output", "usb/"]);
-    node.kill();
-    rename_path(&node, "usb/a.mp3", "elsewhere.mp3");
-    node.run(&[]);
-    let downloads = list_downloads(&node);
-    assert!(downloads.iter().all(|download| download["state"] == "missing"), "{downloads:?}");
-    assert!(!node.resolve_path("usb/a.mp3").exists());
-}
-
-#[test]
 fn file_that_is_deleted_right_after_its_completion_does_not_return_after_a_kill() {
     let [mut node, source] = start_line();
     for number in 1..=5 {

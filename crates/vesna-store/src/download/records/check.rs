@@ -35,6 +35,7 @@ impl DownloadRecords {
     /// disk, and hashes each file whose metadata has changed.
     pub fn check_files(&self, scope: CheckScope<'_>) {
         let _checker = self.checker.lock();
+        self.resolve_renames();
         let mut changes = Changes::new();
         self.update_presences(&mut changes);
         self.record_found_files(scope, &mut changes);
@@ -113,9 +114,6 @@ impl DownloadRecords {
         let mut edits = Vec::new();
         for (path, _, new) in &updates {
             let mut new = new.clone();
-            if new.presence == Presence::Altered {
-                new.record.request_id = None;
-            }
             if new.presence == Presence::Gone {
                 edits.extend(self.create_tombstone(path, &new));
                 new.erased_at = Some(Instant::now());

@@ -23,10 +23,6 @@ pub struct DownloadRecord {
     pub size: u64,
     /// How the file came to its path.
     pub origin: DownloadOrigin,
-    /// The request whose completion this record proves, until its file is altered. The row of that
-    /// request is stored later.
-    #[serde(default)]
-    pub request_id: Option<u64>,
     /// The number of directories above the file that are below the one that the user chose.
     pub directory_count: usize,
     /// How many of those the node created.
@@ -48,6 +44,19 @@ pub struct DownloadRecord {
     pub mount_point: Option<PathBuf>,
     /// For how long that disk has been absent.
     pub absence: Option<DayCount>,
+    /// Where the node is about to move the file, or was interrupted while it did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rename: Option<Box<Rename>>,
+}
+
+/// See [`DownloadRecord::rename`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rename {
+    /// Relative to the directory that the user chose.
+    #[serde(with = "crate::path_format")]
+    pub(super) path: PathBuf,
+    /// The [`DownloadRecord::created_directory_count`] of `path`.
+    pub(super) created_directory_count: usize,
 }
 
 /// How the file of a download came to its path.
@@ -100,7 +109,6 @@ impl DownloadRecord {
             hash,
             size: state.stat.size,
             origin,
-            request_id: None,
             directory_count: file.directory_count,
             created_directory_count: 0,
             is_output_created: false,
@@ -110,6 +118,7 @@ impl DownloadRecord {
             canonical_path: None,
             mount_point: None,
             absence: None,
+            rename: None,
         };
         record.set_verified(&file.path, state);
         record
@@ -160,6 +169,11 @@ impl DownloadRecord {
     /// Returns the directory that the user chose for the download at `path`.
     pub(super) fn get_output_directory<'a>(&self, path: &'a Path) -> &'a Path {
         path.ancestors().take(2 + self.directory_count).last().unwrap_or(path)
+    }
+
+    /// Returns the path to which the download at `path` is being renamed.
+    pub(super) fn get_next_path(&self, path: &Path) -> Option<PathBuf> {
+        Some(self.get_output_directory(path).join(&self.rename.as_ref()?.path))
     }
 
     /// Returns the topmost directory below that one which the node created for `path`.
