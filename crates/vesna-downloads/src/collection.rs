@@ -463,7 +463,9 @@ impl Downloads {
     pub fn find_missing_edition(&self, id: u64, edition: &NewEdition) -> Option<(u64, PathBuf)> {
         let predecessors = self.list_predecessors(id, edition).into_iter();
         predecessors
-            .filter(|(other, _)| !self.entries.iter_members(other.id).any(Entry::is_saved))
+            .filter(|(_, earlier)| {
+                !self.entries.iter_below(&earlier.directory).any(Entry::is_saved)
+            })
             .max_by_key(|(other, earlier)| (earlier.listing.serial, other.id))
             .map(|(other, earlier)| (other.id, earlier.directory.clone()))
     }

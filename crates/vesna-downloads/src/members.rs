@@ -174,7 +174,7 @@ impl Downloads {
         let Some(entry) = self.entries.get(id) else { return };
         let no_members = Members::default();
         let members = self.entries.get_members(id).unwrap_or(&no_members);
-        let first = self.find_first_member(id);
+        let first = self.find_first_member(id).filter(|_| !self.has_lost_listed_files(id));
         let mut state = match first {
             _ if self.unstored_edition_ids.contains(&id) => DownloadState::Running,
             Some(first) => first.state,
@@ -228,6 +228,15 @@ impl Downloads {
         if let Some(change) = change {
             self.report_change(id, change);
         }
+    }
+
+    /// Returns whether the collection `id` has only the files in its directory of retracted ones,
+    /// although it lists one that is not declined.
+    fn has_lost_listed_files(&self, id: u64) -> bool {
+        let Some(collection) = self.get_collection(id) else { return false };
+        self.find_first_member(id).map(MemberStage::from_member) == Some(MemberStage::Retracted)
+            && collection.declined.len() < collection.listing.files.len()
+            && !self.entries.iter_below(&collection.directory).any(Entry::has_file)
     }
 
     pub(crate) fn summarize_collection(&self, entry: &Entry) -> Option<CollectionSummary> {

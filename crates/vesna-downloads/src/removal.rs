@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use vesna_proto::{ContentHash, Time};
 
@@ -170,13 +171,19 @@ impl Downloads {
         }
     }
 
-    /// Declines `id` if it is a listed file, unless its whole collection is being taken off the list.
+    /// Declines `id` if it is a collection's file, unless all of that is being taken off the list.
     fn decline_member(&mut self, id: u64) {
-        let Some(&Role::Member { membership, .. }) = self.entries.get(id).map(|entry| &entry.role)
-        else {
+        let Some(entry) = self.entries.get(id) else { return };
+        let (Some(membership), hash) = (entry.get_membership(), entry.hash) else { return };
+        if self.entries.get(membership.id).is_some_and(Entry::is_being_cleared) {
             return;
-        };
-        if !self.entries.get(membership.id).is_some_and(Entry::is_being_cleared) {
+        }
+        if entry.is_record_only() {
+            self.update_collection(membership.id, |collection| {
+                collection.unlisted_declined.insert(0, hash)
+            });
+            self.mark_unstored(membership.id, Duration::ZERO);
+        } else {
             self.report_change(id, Change::Removed);
             self.update_collection(membership.id, |collection| {
                 _ = collection.declined.insert(membership.index)

@@ -377,8 +377,10 @@ impl DownloadDriver {
             hashes_by_path.extend(file.path.clone().map(|path| (path, file.hash)));
         }
         for download in ids.iter().filter_map(|&id| self.machine.get_download(id).ok()) {
-            if download.presence == Some(Presence::Gone) && !self.has_saved_file(download.id) {
-                hashes_by_path.extend(download.path.map(|path| (path, download.hash)));
+            if let (Some(Presence::Gone), Some(path)) = (download.presence, download.path)
+                && !self.machine.iter_saved_paths(download.id).any(|own| own.starts_with(&path))
+            {
+                hashes_by_path.insert(path, download.hash);
             }
         }
         (hashes_by_path.into_iter())

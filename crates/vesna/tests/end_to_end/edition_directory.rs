@@ -376,3 +376,16 @@ fn stable_link_saves_no_second_copy_without_its_output_path_or_with_another_spel
     assert_eq!(fs::read_dir(listener.resolve_path("radio")).unwrap().count(), 1);
     assert_directory(listener, &[]);
 }
+
+#[test]
+fn renamed_directory_is_missing_and_found_although_a_retracted_file_remains() {
+    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
+    let files = &FIRST_EDITION[1..];
+    let link = publish_edition(publisher, files);
+    listener.expect_success(&["get", &link]);
+    move_path(listener, "News", "Evening");
+    assert_eq!(list_downloads(listener)[0]["state"], "missing");
+    let printed = listener.expect_success(&["get", &link, "-o", "data/downloads/Evening"]);
+    assert!(printed.trim_end().ends_with("Evening"), "{printed}");
+    assert_eq!(read_directory(printed.trim_end()), to_map(files));
+}

@@ -563,3 +563,13 @@ fn list_shows_a_name_conflict_without_a_request() {
     wait_until(|| list_downloads(listener)[0]["state"] == "completed");
     assert_directory(listener, &[("heard.mp3", "take 1"), FIRST_EDITION[1], FIRST_EDITION[2]]);
 }
+
+#[test]
+fn episode_that_is_deleted_while_it_is_retracted_stays_declined() {
+    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
+    listener.expect_success(&["get", &publish_edition(publisher, &FIRST_EDITION[1..])]);
+    listener.expect_success(&["download", "delete", &find_id(listener, "01.mp3")]);
+    let files = [FIRST_EDITION, &[("04.mp3", "take 4")]].concat();
+    listener.expect_success(&["get", &publish_edition(publisher, &files)]);
+    assert_directory(listener, &files[1..]);
+}
