@@ -91,6 +91,12 @@ fn request_edition(world: &mut World) {
     expected.selected.retain(|number, _| episodes.contains_key(number));
     expected.declined.retain(|number| episodes.contains_key(number));
     if !is_repeated {
+        for (&number, file) in &episodes {
+            let is_added = earlier.as_ref().is_none_or(|earlier| !earlier.contains_key(&number));
+            if expected.deleted_hashes.remove(&file.hash) && is_added {
+                expected.declined.insert(number);
+            }
+        }
         world.deselect_saved_episodes();
     }
     for (&number, file) in &episodes {
@@ -193,6 +199,9 @@ fn remove_file(world: &mut World) {
     if let Some(number) = world.find_episode(&file) {
         world.expected.selected.remove(&number);
         world.expected.declined.insert(number);
+    }
+    if file.is_retracted {
+        world.expected.deleted_hashes.insert(file.hash);
     }
     let mut removal = Removal::KeepFile;
     if is_deletion {

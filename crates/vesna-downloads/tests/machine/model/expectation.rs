@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
+use vesna_proto::ContentHash;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Work {
     Running,
@@ -19,6 +21,8 @@ pub(super) struct Expectation {
     pub(super) is_listed: bool,
     pub(super) selected: BTreeMap<usize, Work>,
     pub(super) declined: BTreeSet<usize>,
+    /// The retracted files that a command has deleted. They are declined if an edition lists them.
+    pub(super) deleted_hashes: BTreeSet<ContentHash>,
 }
 
 impl Expectation {
