@@ -155,6 +155,8 @@ test("Delete says that a moved file stays, and does not claim that no copy remai
   assert.deepEqual(await dialog.getByRole("listitem").allInnerTexts(), [path]);
   assert.match(await dialog.innerText(), /were not found/);
   assert.doesNotMatch(await dialog.innerText(), /no other copy|Remove these copies/);
+  await clickButton(dialog, "Go back");
+  await page.unroute("**/api/downloads/copies");
 });
 
 test("a missing collection is pointed at its renamed directory", async () => {
