@@ -532,6 +532,26 @@ fn swapped_episodes_stay_and_fail_the_request_until_they_have_their_names() {
 }
 
 #[test]
+fn deleted_episode_stays_declined_through_editions_that_lack_it() {
+    let [mut listener, publisher] = fetch_first_edition(FIRST_EDITION);
+    listener.expect_success(&["download", "delete", &find_id(&listener, "01.mp3")]);
+    let added = ("04.mp3", "take 4");
+    let kept = [FIRST_EDITION[1], FIRST_EDITION[2], added];
+    for files in [&kept[..2], &kept] {
+        listener.expect_success(&["get", &publish_edition(&publisher, files)]);
+    }
+    listener.kill();
+    listener.run(&[]);
+    listener.wait_for_friends();
+    let files = [FIRST_EDITION, &[added]].concat();
+    let link = publish_edition(&publisher, &files);
+    listener.expect_success(&["get", &link]);
+    assert_directory(&listener, &kept);
+    listener.expect_success(&["get", &link, "--only", "01.mp3"]);
+    assert_directory(&listener, &files);
+}
+
+#[test]
 fn list_shows_a_name_conflict_without_a_request() {
     let [listener, _publisher] = &fetch_first_edition(FIRST_EDITION);
     let path = listener.resolve_path(DIRECTORY).join("01.mp3");
@@ -542,4 +562,14 @@ fn list_shows_a_name_conflict_without_a_request() {
     fs::remove_file(&path).unwrap();
     wait_until(|| list_downloads(listener)[0]["state"] == "completed");
     assert_directory(listener, &[("heard.mp3", "take 1"), FIRST_EDITION[1], FIRST_EDITION[2]]);
+}
+
+#[test]
+fn episode_that_is_deleted_while_it_is_retracted_stays_declined() {
+    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
+    listener.expect_success(&["get", &publish_edition(publisher, &FIRST_EDITION[1..])]);
+    listener.expect_success(&["download", "delete", &find_id(listener, "01.mp3")]);
+    let files = [FIRST_EDITION, &[("04.mp3", "take 4")]].concat();
+    listener.expect_success(&["get", &publish_edition(publisher, &files)]);
+    assert_directory(listener, &files[1..]);
 }
