@@ -36,8 +36,32 @@ The page does not cancel on a disconnect. Hashing an archive takes hours, and it
 
 - `--auto` accepts a file that is edited and renamed at once, and a bind mount of the share's own disk.
 - An old copy of `state.vesna` undoes the later withdrawals.
-- If an unchecked file is renamed before the click, the page refuses, and then shows it checked under its new name.
-- `status` does not repeat that a withdrawal is unsaved. The command that made it fails and says so.
 - A renamed inner share stays listed as missing, and removing it withdraws the renamed files, which is reported.
 
 Not tried: a catalog of 300,000 files, and the stall in a library of 1.5 million.
+
+## Second trial
+
+Another model then tried to break those fixes, in 20 scenarios with a stranger's node and one in Chromium with two tabs.
+
+| Kind | Steps | Result | Fix |
+| --- | --- | --- | --- |
+| Leak | Rename an inner share with hidden names, of which one file, such as a jingle, is offered elsewhere too. | The guard took that copy for the renamed share, and `share accept` published the names. | A lost file that is pending in a new directory also shows a move. |
+| Leak | Rename it, and create another directory at its path. | `share accept` and `--auto` published the names. | The guard also compares the directory's identifier. |
+| Leak | Move it below the directory of a nightly `collection create`, or accept its new path. | The guard looked only below the command's path. | It looks below the outermost share, unless the command has `--directory-names`. |
+| Leak | Open a share's preview, run `share remove`, and click Apply. | The share was offered again. | A withdrawal ends the preview of a path at or below it. |
+| Leak | `POST /api/shares/accept` with `directory_names`, `all_files` or `auto` as `false` | It succeeded and ignored the option. The page could send a choice from an earlier dialog there. | The route refuses them, and the page previews without them. |
+| Leak | Uncheck a file or directory, rename it, and click twice. | The second click shared it. | The page unchecks a new path with the size of an unchecked file that has vanished. |
+| Wrong answer | Withdraw a file while the data directory is unwritable. | Only that command said that a restart would undo it. | `status` and the page warn until it is stored. |
+| Regression | Delete an inner share with hidden names. | The nightly script failed, and `--auto` stopped in every subdirectory. | The guard applies only to a directory that no entry names yet. |
+
+The guard's first form asked whether the old path exists. The new one needs the hashes of the new files, so it runs after the hashing, and a
+refused command accepts nothing.
+
+What held: `--auto` under a mount or a swapped directory with 3,000 old files, also across a restart, and in a directory that is emptied every
+night; options in three nested shares; Ctrl-C in `share add --auto` and `collection create`; the nightly script; two tabs; 8,000 pending
+files in the page (3 s, unoptimized); `share_downloads` with a withdrawal and a restart; markup, control characters and bidirectional
+overrides in the page, the terminal and JSON; and the fields of the share routes in docs/api.md.
+
+Left as it is: a renamed inner share stays listed as missing, which is true of its path, and only withholds. A rename after the dialog is
+closed is not matched to its unchecked file; the next preview shows that file as new.
