@@ -1,4 +1,4 @@
-//! The library's tables in the state database. Only [`super::transaction`] changes them.
+//! The library's tables in the state database. Only `library::transaction` changes them.
 
 use std::path::PathBuf;
 
