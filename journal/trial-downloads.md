@@ -14,6 +14,7 @@ No scenario deleted or overwrote a user's own file, or handed over a wrong or pa
 | `get LINK --output DIRECTORY`, and again without it, or with `..` or a symbolic link in it. | A second copy of the collection, which took all later editions | A stable link follows its edition anywhere, and a parent keeps its first spelling. | `stable_link_saves_no_second_copy_…` |
 | Rename a directory after one of its episodes was retracted. | "0 of 0 files, completed"; `--output NEW` saved a second copy. | Only files in the directory count. | `renamed_directory_is_missing_and_found_…` |
 | Delete an episode. One edition lacks it, and the next has it again. | It was fetched. | Up to 10,000 declined hashes outlast their listing. | `deleted_episode_stays_declined_…`, `episode_that_is_deleted_while_it_is_retracted_…` |
+| Save another file into `Title (retracted)` with `--output`, clear it, and delete the collection. | It was deleted too. | That directory is refused, like the collection's. | `no_other_download_is_saved_among_the_retracted_files_…` |
 | Kill the node during a Delete, within a second of the completion. | The file was fetched again, in 21 of 21 runs. | The completion is stored with the record. | `file_that_is_deleted_right_after_its_completion_…` |
 
 The first fix for the last row stored the request's ID in the record, and made Delete wait for a commit. It worked, but needed a case for altered files
@@ -39,7 +40,6 @@ Not tried: one of two port mappings, the badge of new episodes, `HEAD` of 2 GB, 
 - After a restore, which has no requests, `get LINK` saves a second copy in `Title (2)`.
 - So does `--output NEW`, in `NEW/Title`, if the renamed collection was cleared or has received a new episode under its old name.
 - Delete names a shared episode's former path as a remaining copy after an edition has renamed it.
-- A download that the user saves into `Title (retracted)` with `--output`, and clears, is listed and deleted with that collection.
 - A name that is too long for its file system loses its end, which may be the episode's number.
 
 ## Scripts that showed the bugs of fb2d487

@@ -137,12 +137,13 @@ impl Directories {
         });
     }
 
-    /// Refuses an output `path` that is, or lies in, the directory of a collection.
+    /// Refuses an output `path` that is, or lies in, the directory of a collection or of its
+    /// retracted files. Deleting the collection deletes every download in those.
     pub(super) fn check_unreserved(&self, path: &Path) -> Result<(), Error> {
         let canonical = path.ancestors().find_map(|path| path.canonicalize().ok());
         let mut ancestors =
             path.ancestors().chain(canonical.iter().flat_map(|path| path.ancestors()));
-        match ancestors.find(|directory| self.is_reserved(directory)) {
+        match ancestors.find(|path| self.is_reserved(path) || self.is_retracted_directory(path)) {
             Some(directory) => Err(Error::SavingInCollection { path: directory.to_owned() }),
             None => Ok(()),
         }
@@ -156,6 +157,11 @@ impl Directories {
             return false;
         }
         fs::symlink_metadata(directory).ok().is_none_or(|metadata| metadata.is_dir())
+    }
+
+    fn is_retracted_directory(&self, path: &Path) -> bool {
+        let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(RETRACTED_SUFFIX));
+        name.is_some_and(|name| self.is_reserved(&path.with_file_name(name)))
     }
 
     fn is_reserved(&self, path: &Path) -> bool {

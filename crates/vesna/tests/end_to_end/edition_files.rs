@@ -573,3 +573,16 @@ fn episode_that_is_deleted_while_it_is_retracted_stays_declined() {
     listener.expect_success(&["get", &publish_edition(publisher, &files)]);
     assert_directory(listener, &files[1..]);
 }
+
+#[test]
+fn no_other_download_is_saved_among_the_retracted_files_or_completed_by_one() {
+    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
+    listener.expect_success(&["get", &publish_edition(publisher, &FIRST_EDITION[1..])]);
+    let link = format!("vesna:{}?name=kept.mp3", blake3::hash(FIRST_EDITION[0].1.as_bytes()));
+    let output = format!("{DIRECTORY} (retracted)/");
+    listener.expect_failure(&["get", &link, "--output", &output], "holds a collection");
+    listener.expect_success(&["get", &link]);
+    listener.expect_success(&["download", "delete", &find_id(listener, "News")]);
+    let expected = to_map(&[("kept.mp3", FIRST_EDITION[0].1)]);
+    assert_eq!(read_directory(listener.resolve_path("data/downloads")), expected);
+}
