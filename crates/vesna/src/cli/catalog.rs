@@ -21,6 +21,9 @@ use crate::api::types::{
 /// The longest line of `--files`, in bytes.
 const MAX_LINE_LEN: usize = 64 * 1024;
 
+const REMOVAL_NOTICE: &str = "Mirrors learn of it only once your custodian has released this edition, \
+    which waits for each of your files that it lists. `vesna deposit release` releases all now.";
+
 #[derive(Subcommand)]
 pub(super) enum CatalogCommand {
     /// Start a signed list of the files that mirrors should store, and print its link
@@ -100,7 +103,7 @@ pub(super) fn run_command(client: &Client, command: CatalogCommand, format: Form
                 format_args!("Withdrew {files}. {}.", describe_catalog(&update.catalog)),
             )?;
             print_notice("Each mirror hides at most 5% of its copies, or one file, in 30 days.");
-            Ok(())
+            super::deposit::print_custodian_notice(client, REMOVAL_NOTICE)
         }
         CatalogCommand::List => {
             let CatalogList { catalogs } = client.get("catalogs")?;

@@ -224,6 +224,23 @@ pub(super) fn print_custodian_notice(client: &Client, notice: &str) -> Result<()
     Ok(())
 }
 
+/// Reports the pinned files that a withdrawal has left served, since their old paths are elsewhere.
+pub(super) fn print_pin_notice(client: &Client) -> Result<()> {
+    let status: DepositStatus = client.get("deposits")?;
+    if status.own.is_none_or(|own| own.progress.missing.file_count == 0) {
+        return Ok(());
+    }
+    let page: DepositPage = client.get("deposits/own/files")?;
+    let pinned_count = page.files.iter().filter(|file| file.is_missing && file.is_pinned).count();
+    if pinned_count > 0 {
+        print_notice(format_args!(
+            "Still pinned, and missing from your library: {pinned_count}. `vesna deposit files` \
+             lists those files, and `deposit unpin` withholds one."
+        ));
+    }
+    Ok(())
+}
+
 /// Fails if the custodian runs an older release, and so goes on serving what a command has hidden.
 pub(super) fn check_custodian_version(client: &Client) -> Result<()> {
     let state = client.get::<StatusResponse>("status")?.status.deposit_state;
@@ -235,7 +252,7 @@ pub(super) fn check_custodian_version(client: &Client) -> Result<()> {
     Ok(())
 }
 
-fn has_custodian(client: &Client) -> Result<bool> {
+pub(super) fn has_custodian(client: &Client) -> Result<bool> {
     Ok(client.get::<StatusResponse>("status")?.status.deposit_state.is_some())
 }
 

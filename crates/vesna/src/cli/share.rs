@@ -29,6 +29,8 @@ const AUTO_NOTICE: &str = "With --auto, each new recording in this directory is 
 const WITHDRAWAL_NOTICE: &str = "Your custodian serves its copies until you are both online, and \
     then deletes them, or only withholds one that you lack. `vesna deposit files` shows what it \
     still has.";
+const MISSING_SHARE_WARNING: &str = "your custodian goes on serving and releasing the files of an \
+    empty or absent share; `vesna share remove PATH` ends that";
 const CATALOG_NOTICE: &str = "If a catalog lists a withdrawn file, mirrors keep serving it until the \
     catalog's maintainer runs `vesna catalog remove` with its link.";
 const UNSAVED_ERROR: &str = "the withdrawal could not be stored in the data directory, so a restart \
@@ -265,7 +267,11 @@ pub(super) fn list_warnings(client: &Client) -> Result<Vec<String>> {
     shares.retain(|share| {
         share.is_missing || share.omitted.range(..=OmissionReason::Unreadable).next().is_some()
     });
-    Ok(shares.iter().map(describe_share).collect())
+    let mut warnings = Vec::from_iter(shares.iter().map(describe_share));
+    if shares.iter().any(|share| share.is_missing) && super::deposit::has_custodian(client)? {
+        warnings.push(MISSING_SHARE_WARNING.to_owned());
+    }
+    Ok(warnings)
 }
 
 /// Adds a share, and shows a progress bar until it is indexed.
@@ -362,6 +368,7 @@ fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
         ));
     }
     super::deposit::print_custodian_notice(client, WITHDRAWAL_NOTICE)?;
+    super::deposit::print_pin_notice(client)?;
     let CollectionList { collections } = client.get("collections")?;
     let mut is_listed = false;
     for CollectionResponse { link, collection } in collections {

@@ -131,6 +131,29 @@ fn removal_of_a_deleted_original_takes_its_name_out_of_the_released_edition() {
     assert_eq!(list_episodes(listener, &link), [1, 3]);
 }
 
+fn read_notices(node: &TestNode, arguments: &[&str]) -> String {
+    let output = node.build_command(arguments).output().unwrap();
+    assert!(output.status.success(), "{arguments:?}: {output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+fn commands_report_the_deleted_files_that_the_custodian_still_serves() {
+    let [publisher, custodian] = &start_line();
+    release_programme(publisher, custodian);
+    publisher.expect_success(&["deposit", "pin", &blake3::hash(&[1]).to_hex()]);
+    fs::remove_file(publisher.resolve_path("radio/Эфир 1.mp3")).unwrap();
+    wait_for_deposit(publisher, "complete", [0, 0, 4, 1]);
+    let notices = read_notices(publisher, &["share", "remove", "radio/Эфир 2.mp3"]);
+    assert!(notices.contains("Still pinned, and missing from your library: 1."), "{notices}");
+    let notices = read_notices(publisher, &["share", "remove", "radio/Эфир 1.mp3"]);
+    assert!(!notices.contains("Still pinned"), "{notices}");
+
+    assert!(!publisher.expect_success(&["status"]).contains("goes on serving"));
+    fs::remove_dir_all(publisher.resolve_path("radio")).unwrap();
+    wait_until(|| publisher.expect_success(&["status"]).contains("goes on serving"));
+}
+
 fn redirect_key(publisher: &TestNode) {
     publisher.write_file("key-passphrase.txt", b"five random words for a key");
     publisher.expect_success(&[
@@ -173,7 +196,7 @@ fn release_right_after_a_change_of_the_catalog_releases_its_newest_edition() {
     start_deposit(publisher, custodian);
     wait_for_deposit(publisher, "complete", [0, 0, 4, 0]);
     publisher.expect_success(&["catalog", "add", &hashes[1]]);
-    publisher.expect_success(&["catalog", "remove", &hashes[0]]);
+    assert!(read_notices(publisher, &["catalog", "remove", &hashes[0]]).contains("custodian"));
     publisher.expect_success(&["deposit", "release"]);
     let edition: Value = publisher.query_json(&["catalog", "list"])[0]["hash"].take();
     wait_until(|| get_file_state(publisher, edition.as_str().unwrap()) == "released");
