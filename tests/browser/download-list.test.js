@@ -140,6 +140,25 @@ test("one chosen episode of five counts as one file", async () => {
   await findRow(page, "Серия").getByText("1 of 1 file · left out: 4").waitFor();
 });
 
+test("Delete says that a moved file stays, and does not claim that no copy remains", async () => {
+  await source.shareFiles({ "Беседа.txt": "talk" });
+  const path = await downloader.runCommand("get", await source.getHash("Беседа.txt"));
+  await openView(page, "search");
+  await openView(page, "downloads");
+  await page.route("**/api/downloads/copies", (route) => {
+    renameSync(path, join(downloader.homeDirectory, "Беседа.txt"));
+    return route.continue();
+  });
+  await clickButton(findRow(page, "Беседа.txt"), "Delete");
+  const dialog = page.getByRole("dialog");
+  await dialog.getByText("will be deleted from this computer").waitFor();
+  assert.deepEqual(await dialog.getByRole("listitem").allInnerTexts(), [path]);
+  assert.match(await dialog.innerText(), /were not found/);
+  assert.doesNotMatch(await dialog.innerText(), /no other copy|Remove these copies/);
+  await clickButton(dialog, "Go back");
+  await page.unroute("**/api/downloads/copies");
+});
+
 test("a missing collection is pointed at its renamed directory", async () => {
   const findCollections = async () =>
     (await downloader.sendRequest("GET", "downloads")).downloads.filter((row) => row.collection);
