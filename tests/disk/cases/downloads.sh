@@ -171,8 +171,8 @@ test_download_inherits_the_group_and_the_acl_of_its_directory() {
     setfacl --default --modify user:1000:r inheriting/acl
     for directory in inheriting/{group,acl}; do
         run_quietly inheriting get --wait "$hash" --output "$root/$directory/a.ogg"
-        touch $directory/new.ogg
-        [[ $(getfacl $directory/a.ogg | tail -n +2) == "$(getfacl $directory/new.ogg | tail -n +2)" ]] ||
+        touch "$directory"/new.ogg
+        [[ $(getfacl "$directory"/a.ogg | tail -n +2) == "$(getfacl "$directory"/new.ogg | tail -n +2)" ]] ||
             fail "the download in $directory has other access than a new file"
         run_quietly inheriting download delete "$(get_last_id inheriting)"
     done
