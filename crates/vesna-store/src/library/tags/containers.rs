@@ -8,6 +8,7 @@ mod id3;
 mod mpeg;
 mod offsets;
 mod streams;
+mod truncation;
 mod vorbis;
 
 use std::fs::File;

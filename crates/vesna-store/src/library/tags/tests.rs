@@ -540,3 +540,17 @@ fn duration_with_an_unusual_header_is_true_or_absent() {
     });
     assert_eq!(found, cases);
 }
+
+/// FFmpeg wrote 4 s into each. The MP4 file has its index before its audio.
+#[test]
+fn truncated_file_shows_no_duration() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/durations");
+    let extensions = ["flac", "wav", "aiff", "wv", "wma", "webm", "m4a"];
+    let found = extensions.map(|extension| {
+        let content = std::fs::read(directory.join("whole").with_extension(extension)).unwrap();
+        let with_id3v1 = [content.clone(), build_id3v1(b"Galich")].concat();
+        let variants = [&content[..], &with_id3v1, &content[..content.len() * 3 / 4]];
+        (extension, variants.map(|variant| parse_tags(variant).duration_s))
+    });
+    assert_eq!(found, extensions.map(|extension| (extension, [4, 4, 0])));
+}

@@ -1,4 +1,4 @@
-//! The durations that the libraries get wrong for valid files.
+//! The durations that the libraries get wrong for valid or truncated files.
 
 use std::fs::File;
 
@@ -6,6 +6,7 @@ use positioned_io::ReadAt;
 
 use super::mpeg::read_mpeg_duration;
 use super::offsets::read_array;
+use super::truncation::is_truncated;
 use super::{Element, OggPage, iter_ogg_pages, take_integer};
 
 /// The longest Ogg page, in bytes.
@@ -13,6 +14,9 @@ const MAX_OGG_PAGE_LEN: u64 = 65_307;
 
 /// Returns the duration of `file` in seconds, or 0 if that is unknown. `None` leaves it to a library.
 pub(in crate::library::tags) fn read_duration(file: &File) -> Option<f64> {
+    if is_truncated(file) == Some(true) {
+        return Some(0.0);
+    }
     match &read_array::<8>(file, 0)? {
         [b'O', b'g', b'g', b'S', ..] => read_ogg_duration(file),
         // The header of a fragmented file covers only the samples before the first fragment.
