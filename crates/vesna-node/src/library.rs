@@ -1,10 +1,10 @@
 //! The commands and events of shares and of the files in them.
 
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 
 use serde::{Deserialize, Serialize};
-use vesna_store::{Acceptance, CommandClient, IndexProgress, JobQueue};
+use vesna_store::{Acceptance, CommandClient, IndexProgress, JobQueue, ShareRemoval};
 
 use crate::Error;
 use crate::channel::{Responder, Subscription, SubscriptionSender, create_subscription};
@@ -39,11 +39,17 @@ pub(crate) struct Library {
     jobs: JobQueue,
     /// Runs the commands that end an offer, so that no query or acceptance delays them.
     commands: JobQueue,
+    /// Stops serving the paths of the removals in `commands`, which may wait for a transaction.
+    suspensions: JobQueue,
 }
 
 impl Default for Library {
     fn default() -> Self {
-        Self { jobs: JobQueue::new("library", 1), commands: JobQueue::new("shares", 1) }
+        Self {
+            jobs: JobQueue::new("library", 1),
+            commands: JobQueue::new("shares", 1),
+            suspensions: JobQueue::new("suspend", 1),
+        }
     }
 }
 
@@ -57,6 +63,23 @@ impl Library {
     ) {
         let library = context.protocol.storage().library().clone();
         self.commands.submit((), move || responder.send(command(&library)));
+    }
+
+    /// Stops serving the absolute `path` at once, and withdraws it after the earlier commands.
+    pub(crate) fn remove_share(
+        &mut self,
+        context: &Context,
+        responder: Responder<ShareRemoval>,
+        path: PathBuf,
+    ) {
+        let (sender, receiver) = mpsc::channel();
+        let (library, suspended_path) =
+            (context.protocol.storage().library().clone(), path.clone());
+        self.suspensions.submit((), move || _ = sender.send(library.suspend_path(&suspended_path)));
+        self.run_command(context, responder, move |library| {
+            let _suspension = receiver.recv();
+            Ok(library.remove_displayed_path(&path)?)
+        });
     }
 
     /// Runs `query` off the loop, and sends its result to `responder`.

@@ -62,7 +62,8 @@ pub use library::{
     ContentReader, Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, Library,
     LibraryBackup, LibraryEntry, LocalFile, Offer, Omission, OmissionPage, OmissionReason,
     OwnCollection, Page, Preview, PreviewFile, PreviewItem, RECORDING_EXTENSIONS, Share,
-    ShareOptions, ShareRemoval, ShareRule, Totals, provision_shares, state as library_state,
+    ShareOptions, ShareRemoval, ShareRule, Suspension, Totals, provision_shares,
+    state as library_state,
 };
 pub use link_text::{decode_link_text, encode_link_text};
 pub use mirror::{MIRROR_PENDING_HIDES, MIRROR_PURGES, has_mirror, read_mirror_purges};

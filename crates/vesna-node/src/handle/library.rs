@@ -95,9 +95,13 @@ impl Handle {
 
     /// Stops offering everything at and below the absolute `path`. The files stay on disk.
     pub fn remove_share(&self, path: PathBuf) -> Reply<ShareRemoval> {
-        self.change_library(move |library| {
-            check_absolute_path(&path, "share")?;
-            Ok(library.remove_displayed_path(&path)?)
+        self.request(|responder| {
+            Command::Library(Box::new(|library, context| {
+                match check_absolute_path(&path, "share") {
+                    Ok(()) => library.remove_share(context, responder, path),
+                    Err(error) => responder.send(Err(error)),
+                }
+            }))
         })
     }
 

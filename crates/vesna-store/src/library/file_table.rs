@@ -23,6 +23,7 @@ use super::rules::{Coverage, Rules};
 use super::search_index::{SearchIndex, SlotId};
 use super::state::{Exclusion, KnownPath};
 use super::status::{Observation, Offer, PathFacts, Status, compute_status};
+use super::suspension::SuspendedPath;
 use super::term_index::{FileId, FileTerms, SHARD_COUNT};
 
 /// The most changes that [`FileTable::list_changes`] can return.
@@ -110,6 +111,7 @@ pub(super) struct FileTable {
     /// The [`Exclusion::size`] and the key of each exclusion.
     excluded_sizes: BTreeSet<(Fingerprint, Fingerprint)>,
     pub(super) known_paths: BTreeMap<Fingerprint, KnownPath>,
+    pub(super) suspended_paths: Vec<Arc<SuspendedPath>>,
     counts: Counts,
     counts_by_share: HashMap<u32, Counts>,
     scanned_count: usize,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Term};
 
 use super::cache::ScannedFile;
-use super::file_table::Slot;
+use super::file_table::{FileTable, Slot};
 use super::reader::OpenFile;
 use super::status::Observation;
 use super::{Library, Offer};
@@ -45,7 +45,7 @@ impl Library {
         loop {
             let table = self.table.read();
             let (mut matches, files) =
-                select_files(collections.clone(), table.find_by_terms(terms, seed), limit);
+                select_files(&table, collections.clone(), table.find_by_terms(terms, seed), limit);
             drop(table);
             let changed_files = self.find_changed_files(files);
             if changed_files.is_empty() {
@@ -116,7 +116,7 @@ impl Library {
             let copies = table.find_by_locator(locator).filter_map(|slot| {
                 let file =
                     slot.facts.get_content().filter(|file| file.hash().to_locator() == locator)?;
-                let offer = self.resolve_offer(slot.status.offer);
+                let offer = self.resolve_served_offer(&table, slot);
                 (is_eligible(slot, offer) && !changed_paths.contains(&file.path))
                     .then_some((file, offer))
             });
@@ -227,8 +227,16 @@ impl Library {
 
     /// Returns whether the offer of `scanned` ended while it was open, as a download's does.
     fn has_offer_ended(&self, scanned: &ScannedFile) -> bool {
-        let offer = self.table.read().find_by_path(&scanned.path).map(|slot| slot.status.offer);
-        self.resolve_offer(offer.unwrap_or_default()) == Offer::None
+        let table = self.table.read();
+        let slot = table.find_by_path(&scanned.path);
+        slot.is_none_or(|slot| self.resolve_served_offer(&table, slot) == Offer::None)
+    }
+
+    fn resolve_served_offer(&self, table: &FileTable, slot: &Slot) -> Offer {
+        match &slot.facts.scanned {
+            Some(file) if table.is_suspended(file) => Offer::None,
+            _ => self.resolve_offer(slot.status.offer),
+        }
     }
 
     /// Makes the next read of `hash` come from the file, and not from a small file's cached content.
@@ -246,8 +254,9 @@ fn is_offered(_: &Slot, offer: Offer) -> bool {
 }
 
 /// Returns up to `limit` distinct files, first from `collections` and then from `files`, and
-/// the files among them.
+/// the files among them. A suspended file counts toward `limit`, which bounds the time.
 fn select_files<'a>(
+    table: &FileTable,
     mut collections: Vec<FileInfo>,
     files: impl Iterator<Item = &'a ScannedFile>,
     limit: usize,
@@ -255,18 +264,21 @@ fn select_files<'a>(
     let is_truncated = collections.len() > limit;
     collections.truncate(limit);
     let mut matches = Matches { files: collections, is_truncated };
+    let max_file_count = limit - matches.files.len();
     let (mut hashes, mut selected_files) = (HashSet::new(), Vec::new());
     for scanned in files {
         if hashes.contains(&scanned.hash) {
             continue;
         }
-        if matches.files.len() == limit {
+        if hashes.len() == max_file_count {
             matches.is_truncated = true;
             break;
         }
         hashes.insert(scanned.hash);
-        matches.files.push(scanned.to_file_info());
-        selected_files.push(scanned.clone());
+        if !table.is_suspended(scanned) {
+            matches.files.push(scanned.to_file_info());
+            selected_files.push(scanned.clone());
+        }
     }
     (matches, selected_files)
 }

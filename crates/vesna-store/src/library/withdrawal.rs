@@ -129,6 +129,11 @@ impl Library {
     /// Like [`Self::remove_share`], but also for each path in a legacy encoding that is displayed
     /// as `path`, since the user cannot tell those apart.
     pub fn remove_displayed_path(&self, path: &Path) -> Result<ShareRemoval, Error> {
+        self.remove_known_paths(path, self.resolve_displayed_path(path))
+    }
+
+    /// Returns the canonical paths that the user names with `path`.
+    pub(super) fn resolve_displayed_path(&self, path: &Path) -> Vec<PathBuf> {
         let target = self.resolve_known_path(path);
         let displayed = decode_path(&target);
         let mut targets = BTreeSet::from([target]);
@@ -139,7 +144,7 @@ impl Library {
                 targets.insert(namesake.clone());
             }
         }
-        self.remove_known_paths(path, targets.into_iter().collect())
+        targets.into_iter().collect()
     }
 
     /// Withdraws each entry with `hash`, and excludes the hash even if there is none.

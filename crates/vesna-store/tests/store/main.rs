@@ -14,3 +14,4 @@ mod mirror;
 mod preview;
 mod saving;
 mod sharing;
+mod suspension;

@@ -1,0 +1,78 @@
+//! A withdrawal that waits for another command's transaction stops the offer meanwhile.
+
+use std::fs;
+use std::sync::{Arc, mpsc};
+use std::thread;
+
+use parking_lot::Mutex;
+use vesna_proto::{ReadError, Storage};
+use vesna_store::{Changeset, CommandEffect, CommandListener, ShareOptions};
+
+use crate::fixture::Fixture;
+
+/// Blocks the first transaction that accepts a file, until the sender of its receiver is dropped.
+struct BlockingListener(Mutex<Option<(mpsc::Sender<()>, mpsc::Receiver<()>)>>);
+
+impl CommandListener for BlockingListener {
+    fn prepare(&self, effect: &CommandEffect, _: &mut Changeset) {
+        if let Some((blocked, resumed)) = self.0.lock().take_if(|_| !effect.accepted.is_empty()) {
+            blocked.send(()).unwrap();
+            resumed.recv().unwrap_err();
+        }
+    }
+}
+
+#[test]
+fn suspension_applies_during_and_after_the_transaction_of_another_command() {
+    let mut fixture = Fixture::new();
+    let old = fixture.write_recording("share/d/tape old.ogg", 100);
+    let other = fixture.write_recording("share/tape other.ogg", 100);
+    fs::copy(fixture.get_path("share/d/tape old.ogg"), fixture.get_path("share/tape copy.ogg"))
+        .unwrap();
+    fixture.index_share("share");
+    fixture.serve(&old).unwrap();
+    let new = fixture.write_recording("share/d/tape new.ogg", 100);
+
+    let ((blocked_sender, blocked), (resume_sender, resumed)) = (mpsc::channel(), mpsc::channel());
+    let listener = Arc::new(BlockingListener(Mutex::new(Some((blocked_sender, resumed)))));
+    let (library, weak_listener) = (fixture.library().clone(), Arc::downgrade(&listener));
+    library.add_listener(weak_listener);
+    let share = fixture.get_path("share");
+    let command = thread::spawn(move || library.add_share(&share, ShareOptions::default()));
+    blocked.recv().unwrap();
+
+    let assert_only_other_is_offered = |fixture: &mut Fixture| {
+        assert_eq!(fixture.search("tape"), ["tape other.ogg"]);
+        fixture.serve(&other).unwrap();
+        for recording in [&old, &new] {
+            assert_eq!(fixture.store.find_by_locator(&recording.info.hash.to_locator()), None);
+            assert_eq!(fixture.serve(recording), Err(ReadError::Unavailable));
+        }
+    };
+    let suspension = fixture.library().suspend_path(&fixture.get_path("share/d"));
+    assert_only_other_is_offered(&mut fixture);
+    drop(resume_sender);
+    assert_eq!(command.join().unwrap().unwrap().accepted.file_count, 1);
+    assert_only_other_is_offered(&mut fixture);
+    let removal = fixture.library().remove_displayed_path(&fixture.get_path("share/d")).unwrap();
+    assert_eq!((removal.file_count, removal.withdrawn_copy_count), (2, 1));
+    drop(suspension);
+    assert_only_other_is_offered(&mut fixture);
+}
+
+#[test]
+fn suspension_of_an_outermost_share_spares_copies_and_ends_when_dropped() {
+    let mut fixture = Fixture::new();
+    let copied = fixture.write_recording("a/copied.ogg", 100);
+    let unique = fixture.write_recording("a/unique.ogg", 100);
+    fs::create_dir(fixture.get_path("b")).unwrap();
+    fs::copy(fixture.get_path("a/copied.ogg"), fixture.get_path("b/copied.ogg")).unwrap();
+    fixture.index_share("a");
+    fixture.index_share("b");
+
+    let suspension = fixture.library().suspend_path(&fixture.get_path("a"));
+    fixture.serve(&copied).unwrap();
+    assert_eq!(fixture.serve(&unique), Err(ReadError::Unavailable));
+    drop(suspension);
+    fixture.serve(&unique).unwrap();
+}
