@@ -1,5 +1,7 @@
 //! The commands on the mirror. Its quota is a setting.
 
+use std::collections::BTreeSet;
+
 use vesna_proto::{ContentHash, Protocol};
 use vesna_store::Store;
 
@@ -9,6 +11,9 @@ use crate::error::catalogs::CatalogCommandError;
 use crate::mirror::{Mirror, find_catalog};
 use crate::{Error, Handle, MirrorStatus, Reply, StableLink};
 
+/// The most hashes that the event loop looks up in one command.
+const MAX_LOOKUP_BATCH_LEN: usize = 1024;
+
 impl Handle {
     /// Returns the state of the mirror.
     pub fn get_mirror_status(&self) -> Reply<MirrorStatus> {
@@ -16,7 +21,20 @@ impl Handle {
     }
 
     /// Returns those of `hashes` that the mirror offers.
-    pub fn find_mirror_copies(&self, mut hashes: Vec<ContentHash>) -> Reply<Vec<ContentHash>> {
+    ///
+    /// Freeing a set of a million takes 0.2 s, so that happens on a thread of its own.
+    pub fn find_mirror_copies(&self, hashes: BTreeSet<ContentHash>) -> Reply<Vec<ContentHash>> {
+        self.run_procedure(move |handle| {
+            let (mut hashes, mut offered_hashes) = (hashes.into_iter().peekable(), Vec::new());
+            while hashes.peek().is_some() {
+                let batch = hashes.by_ref().take(MAX_LOOKUP_BATCH_LEN).collect();
+                offered_hashes.extend(handle.retain_mirror_copies(batch).wait()?);
+            }
+            Ok(offered_hashes)
+        })
+    }
+
+    fn retain_mirror_copies(&self, mut hashes: Vec<ContentHash>) -> Reply<Vec<ContentHash>> {
         self.call(Command::Mirror, |_, context| {
             let store = context.protocol.storage();
             hashes.retain(|hash| {

@@ -134,9 +134,9 @@ async fn remove_share(app: App, Input(request): Input<PathRequest>) -> JsonResul
         }
         result => result?,
     };
+    let mirror_hashes = app.node.find_mirror_copies(std::mem::take(&mut removal.hashes));
     app.node.save_deposit_removals().await?;
-    removal.mirror_hashes =
-        app.node.find_mirror_copies(removal.hashes.iter().copied().collect()).await?;
+    removal.mirror_hashes = mirror_hashes.await?;
     Ok(Json(removal))
 }
 

@@ -1,4 +1,5 @@
-//! Detects a file that ends before the audio which its header declares.
+//! Detects a file that ends before the audio which its header declares. The libraries already
+//! reject such a file in WAV, AIFF and Ogg.
 
 use std::fs::File;
 
@@ -9,8 +10,8 @@ use super::id3::ID3V1_LEN;
 use super::offsets::{find_ape_start, find_id3_end, read_array};
 use super::{
     ASF_DATA, ASF_HEADER_LEN, ASF_SIGNATURE, Element, MATROSKA_SEGMENT, MATROSKA_SIGNATURE,
-    MAX_ELEMENT_LEN, ParseHeader, RIFF_HEADER_LEN, parse_asf_header, parse_big_endian,
-    parse_box_header, parse_matroska_header, take_integer,
+    MAX_ELEMENT_LEN, ParseHeader, parse_asf_header, parse_big_endian, parse_box_header,
+    parse_matroska_header, take_integer,
 };
 
 /// Returns whether the audio of `file` is shorter than declared, or `None` if that is unknown.
@@ -20,26 +21,18 @@ pub(super) fn is_truncated(file: &File) -> Option<bool> {
     let (header_len, parse_header, audio_id): (u64, ParseHeader, u64) =
         match signature.first_chunk()? {
             b"fLaC" => return lacks_last_flac_frame(file, start, size),
-            b"RIFF" => (RIFF_HEADER_LEN, parse_little_endian_chunk, parse_big_endian(b"data")),
-            b"FORM" => (RIFF_HEADER_LEN, parse_big_endian_chunk, parse_big_endian(b"SSND")),
-            b"wvpk" => (0, parse_little_endian_chunk, parse_big_endian(b"wvpk")),
+            b"wvpk" => (0, parse_wavpack_header, parse_big_endian(b"wvpk")),
             ASF_SIGNATURE => (ASF_HEADER_LEN, parse_asf_header, ASF_DATA),
             MATROSKA_SIGNATURE => (0, parse_sized_matroska_header, MATROSKA_SEGMENT),
             _ if signature.ends_with(b"ftyp") => (0, parse_box_header, parse_big_endian(b"mdat")),
             _ => return None,
         };
     let mut elements = Element::from_file(file, start + header_len).iter_children(parse_header);
-    // A writer may omit the padding byte of the last chunk.
-    Some(elements.any(|element| element.id == audio_id && element.end > size + 1))
+    Some(elements.any(|element| element.id == audio_id && element.end > size))
 }
 
-fn parse_little_endian_chunk(bytes: &mut &[u8]) -> Option<(u64, u64)> {
-    Some((parse_big_endian(bytes.split_off(..4)?), take_integer(bytes, 4)?.next_multiple_of(2)))
-}
-
-fn parse_big_endian_chunk(bytes: &mut &[u8]) -> Option<(u64, u64)> {
-    let (id, len) = bytes.split_off(..8)?.split_at(4);
-    Some((parse_big_endian(id), parse_big_endian(len).next_multiple_of(2)))
+fn parse_wavpack_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
+    Some((parse_big_endian(bytes.split_off(..4)?), take_integer(bytes, 4)?))
 }
 
 /// Rejects an element of unknown length, for which all value bits of the length are set.
