@@ -42,12 +42,12 @@ Not tried: a catalog of 300,000 files, and the stall in a library of 1.5 million
 
 ## Second trial
 
-Another model then tried to break those fixes, in 20 scenarios with a stranger's node and one in Chromium with two tabs.
+Another model then tried to break those fixes, in 28 scenarios with a stranger's node and one in Chromium with two tabs.
 
 | Kind | Steps | Result | Fix |
 | --- | --- | --- | --- |
 | Leak | Rename an inner share with hidden names, of which one file, such as a jingle, is offered elsewhere too. | The guard took that copy for the renamed share, and `share accept` published the names. | A lost file that is pending in a new directory also shows a move. |
-| Leak | Rename it, and create another directory at its path. | `share accept` and `--auto` published the names. | The guard also compares the directory's identifier. |
+| Leak | Rename it, and create another directory at its path. | `share accept` and `--auto` published the names. | The guard also compares the directory's identifier, and finds it under its new name, since new files may have replaced all entries. |
 | Leak | Move it below the directory of a nightly `collection create`, or accept its new path. | The guard looked only below the command's path. | It looks below the outermost share, unless the command has `--directory-names`. |
 | Leak | Open a share's preview, run `share remove`, and click Apply. | The share was offered again. | A withdrawal ends the preview of a path at or below it. |
 | Leak | `POST /api/shares/accept` with `directory_names`, `all_files` or `auto` as `false` | It succeeded and ignored the option. The page could send a choice from an earlier dialog there. | The route refuses them, and the page previews without them. |

@@ -16,10 +16,10 @@ use super::status::{Observation, Offer};
 /// Checks the files of one transaction.
 pub(super) struct HiddenNameGuard<'a> {
     library: &'a Library,
-    /// The shares that hide their directory names, and are not known to be at their paths.
+    /// The shares that hide their directory names.
     shares: Vec<ShareRule>,
-    /// The first of `shares` that may have moved, once that is known.
-    moved_share: Option<PathBuf>,
+    /// The first of `shares` that may have moved. It is `None` until they have been checked.
+    moved_share: Option<Option<PathBuf>>,
     /// The directories whose names are known to be public.
     public_directories: HashSet<PathBuf>,
 }
@@ -43,12 +43,22 @@ impl<'a> HiddenNameGuard<'a> {
             return None;
         }
         if self.moved_share.is_none() {
-            let shares = std::mem::take(&mut self.shares);
-            let share = shares.into_iter().find(|share| self.may_have_moved(rules, share))?;
-            self.moved_share = Some(share.path.clone());
-            self.shares.push(share);
+            let mut shares = self.shares.clone().into_iter();
+            let share = shares.find(|share| self.may_have_moved(rules, share));
+            self.moved_share = Some(share.map(|share| share.path));
         }
-        self.moved_share.clone()
+        self.moved_share.clone().flatten().or_else(|| self.find_share_by_directory_id(rules, path))
+    }
+
+    /// Returns the share whose directory is now one of the new directories that `path` would name.
+    fn find_share_by_directory_id(&mut self, rules: &Rules, path: &Path) -> Option<PathBuf> {
+        let (name, depth) = (path.file_name()?, rules.get_directory_depth(path));
+        path.ancestors().skip(1).take(depth.into()).find_map(|directory| {
+            let id = ShareRule::read_directory_id(directory)?;
+            let share = self.shares.iter().find(|share| share.directory_id == Some(id))?;
+            let share_path = share.path.clone();
+            self.names_new_directory(rules, &directory.join(name)).then_some(share_path)
+        })
     }
 
     /// Returns whether the file at `path` would be sent with a directory that no entry names.

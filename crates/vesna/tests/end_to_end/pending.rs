@@ -248,6 +248,24 @@ fn renamed_share_keeps_its_names_hidden_although_another_directory_has_its_path(
 }
 
 #[test]
+fn renamed_share_keeps_its_names_hidden_although_new_files_have_replaced_its_entries() {
+    let node = start_with_hidden_names(&[]);
+    // A file system without exact creation times has no lasting identifier for a directory.
+    let created_at = fs::metadata(node.resolve_path("radio/guests")).unwrap().created();
+    let has_directory_id = created_at.is_ok_and(|time| {
+        let time = time.duration_since(std::time::UNIX_EPOCH).unwrap();
+        !time.subsec_nanos().is_multiple_of(10_000_000)
+    });
+    rename_path(&node, "radio/guests", "radio/former");
+    node.write_file("radio/guests/Ivan/talk.mp3", b"another talk");
+    node.expect_success(&["share", "accept", "radio/guests"]);
+    assert_eq!(list_public_names(&node).len(), 2);
+    if has_directory_id {
+        expect_hidden_names(&node, &["share", "accept"]);
+    }
+}
+
+#[test]
 fn command_beside_a_moved_share_keeps_its_names_hidden_unless_it_asks_for_them() {
     let node = start_with_hidden_names(&[]);
     rename_path(&node, "radio/guests", "radio/evening/guests");
