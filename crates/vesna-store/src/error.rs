@@ -18,6 +18,10 @@ pub enum Error {
         "{path:?} has a node's data but not its identity.vesna; put that file back, use another directory, or destroy the data with `vesna wipe`"
     )]
     DataWithoutIdentity { path: PathBuf },
+    #[error(
+        "{path:?} has both state.vesna and an earlier release's files, as after a copy over it; to import those files, move state.vesna and state.required.vesna away; to keep state.vesna, move these away: {file_names}"
+    )]
+    MixedReleases { path: PathBuf, file_names: String },
     #[error("{path:?} is in use by a running node")]
     Locked { path: PathBuf },
     #[error("the data is encrypted and needs its passphrase")]
@@ -56,10 +60,10 @@ pub enum Error {
     ExclusionNotInShare { path: PathBuf },
     #[error("{path:?} cannot be included: it is not a file or a directory of the share")]
     InclusionNotInShare { path: PathBuf },
-    #[error("the preview is no longer the last one; look at it again")]
+    #[error("the preview is no longer the last one, or its path was withdrawn; look at it again")]
     PreviewExpired,
     #[error(
-        "the share {path:?} hides its directory names and is missing, so they may be in a renamed directory; share that with --no-directory-names, or `vesna share remove` the old path to withdraw its files"
+        "the share {path:?} hides its directory names and has lost files, so a new directory may have those names; share that directory with --no-directory-names, accept it after a preview, or `vesna share remove` the old path to withdraw its files"
     )]
     UnnamedShareMissing { path: PathBuf },
     #[error("{path:?} is not shared")]
@@ -173,6 +177,7 @@ impl Error {
             }
             Self::Exists { .. }
             | Self::DataWithoutIdentity { .. }
+            | Self::MixedReleases { .. }
             | Self::Locked { .. }
             | Self::PreviewExpired
             | Self::UnnamedShareMissing { .. }

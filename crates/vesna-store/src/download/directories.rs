@@ -90,7 +90,7 @@ impl Directories {
 
     /// Reserves and returns a directory in `parent` for the collection `title`. It is absent or empty.
     pub(super) fn reserve_vacant_directory(&self, parent: &Path, title: &str) -> PathBuf {
-        let (parent, limit) = (&self.respell_own_path(parent), NameLimit::probe(parent));
+        let (parent, limit) = (&self.respell_parent(parent, title), NameLimit::probe(parent));
         let in_use = self.in_use.lock();
         let is_vacant = |path: &PathBuf| {
             let contains_path =
@@ -107,6 +107,25 @@ impl Directories {
         directory
     }
 
+    /// Returns `parent` as the directory of a collection `title` in it spells that, if it has one.
+    /// An edition finds the one that it follows by comparing those paths.
+    fn respell_parent(&self, parent: &Path, title: &str) -> PathBuf {
+        let name = fold_name(Path::new(&name::sanitize_name(title)));
+        let reserved = self.reserved.lock();
+        let namesakes = reserved.iter().filter(|(other, _)| other.starts_with(&name));
+        let directories = namesakes.flat_map(|(_, paths)| paths);
+        let mut spellings =
+            Vec::from_iter(directories.filter_map(|path| path.parent().map(Path::to_owned)));
+        drop(reserved);
+        let parent = self.respell_own_path(parent);
+        if spellings.contains(&parent) {
+            return parent;
+        }
+        let Ok(canonical) = parent.canonicalize() else { return parent };
+        spellings.retain(|other| other.canonicalize().is_ok_and(|other| other == canonical));
+        spellings.into_iter().min().unwrap_or(parent)
+    }
+
     pub(super) fn reserve_directory(&self, path: PathBuf) {
         self.reserved.lock().entry(fold_name(&path)).or_default().push(path);
     }
@@ -118,12 +137,13 @@ impl Directories {
         });
     }
 
-    /// Refuses an output `path` that is, or lies in, the directory of a collection.
+    /// Refuses an output `path` that is, or lies in, the directory of a collection or of its
+    /// retracted files. Deleting the collection deletes every download in those.
     pub(super) fn check_unreserved(&self, path: &Path) -> Result<(), Error> {
         let canonical = path.ancestors().find_map(|path| path.canonicalize().ok());
         let mut ancestors =
             path.ancestors().chain(canonical.iter().flat_map(|path| path.ancestors()));
-        match ancestors.find(|directory| self.is_reserved(directory)) {
+        match ancestors.find(|path| self.is_reserved(path) || self.is_retracted_directory(path)) {
             Some(directory) => Err(Error::SavingInCollection { path: directory.to_owned() }),
             None => Ok(()),
         }
@@ -137,6 +157,11 @@ impl Directories {
             return false;
         }
         fs::symlink_metadata(directory).ok().is_none_or(|metadata| metadata.is_dir())
+    }
+
+    fn is_retracted_directory(&self, path: &Path) -> bool {
+        let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(RETRACTED_SUFFIX));
+        name.is_some_and(|name| self.is_reserved(&path.with_file_name(name)))
     }
 
     fn is_reserved(&self, path: &Path) -> bool {
