@@ -4,6 +4,7 @@ This is a model-run review, by a model that wrote none of the changes. It compar
 
 A script matched the tests by name: Rust, browser, disk and NAT. At a2b301b, 468 of the 2,092 were deleted or renamed, and 138 had another body.
 The review found no raised timeout and no newly ignored test. The only changed memory bound is that of the passphrase, below.
+The later changes of tests, up to b2a66cb, were read too, and weaken none.
 
 | | Tests |
 | --- | --- |
@@ -51,6 +52,6 @@ The other 17 restored tests were not seen to fail.
 
 ## Weaker than 0.2.1
 
-- A catalog's edition with a removal waits for the maintainer's own waiting files. Before, it waited for none. `docs/catalogs.md` now says so.
+- A catalog's edition with a removal waits for the maintainer's own waiting files. Before, it waited for none. The command and `docs/catalogs.md` now say so.
 - If a whole shared directory is deleted, its waiting files are still released, since it looks like an absent disk. `share remove` stops them.
 - After a restore to another path, an edit does not hide the old version at the custodian.
