@@ -35,6 +35,7 @@ mod open;
 mod path_key;
 mod paths;
 mod plan;
+mod prepared_terms;
 mod preview;
 mod provision;
 mod reader;

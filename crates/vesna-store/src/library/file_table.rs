@@ -19,6 +19,7 @@ use super::OmissionReason;
 use super::cache::{Record, ScannedFile};
 use super::fingerprint::Fingerprint;
 use super::path_key::PathKey;
+use super::prepared_terms::PreparedTerms;
 use super::rules::{Coverage, Rules};
 use super::search_index::{SearchIndex, SlotId};
 use super::state::{Exclusion, KnownPath};
@@ -105,6 +106,7 @@ pub(super) struct FileTable {
     /// Keyed by a prefix of the locator. Copies of a file have the same one.
     by_locator: BTreeSet<(u64, SlotId)>,
     search_index: SearchIndex,
+    pub(super) prepared_terms: PreparedTerms,
     omissions: BTreeSet<(OmissionReason, PathKey)>,
     rules: Arc<Rules>,
     exclusions: BTreeMap<Fingerprint, Exclusion>,
@@ -202,7 +204,7 @@ impl FileTable {
             Some(file) if is_file_new || (is_offered && old_status.offer != Offer::ByName) => {
                 if is_offered {
                     if terms.is_empty() {
-                        terms = file.extract_terms();
+                        terms = self.prepared_terms.take_terms(file);
                     }
                     self.search_index.insert(id, &terms);
                 }

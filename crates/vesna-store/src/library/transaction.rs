@@ -13,8 +13,11 @@ use parking_lot::MutexGuard;
 use vesna_proto::ContentHash;
 
 use super::Library;
+use super::cache::ScannedFile;
+use super::file_table::FileTable;
 use super::fingerprint::Fingerprint;
 use super::log::MAX_BATCH_LEN;
+use super::prepared_terms::PreparedTerms;
 use super::rules::Rules;
 use super::state::{ENTRIES, EXCLUSIONS, Entry, EntryPath, Exclusion, KEY, KNOWN_PATHS, KnownPath};
 use crate::{Changeset, Error};
@@ -103,6 +106,12 @@ impl Library {
             copied_hashes: HashSet::new(),
             effect: CommandEffect::default(),
         }
+    }
+
+    fn prepare_terms(&self, list_files: impl FnOnce(&FileTable) -> Vec<ScannedFile>) {
+        let files = list_files(&self.table.read());
+        let terms = PreparedTerms::from_files(files);
+        self.table.write().prepared_terms = terms;
     }
 
     /// Stores the withdrawals that the disk has refused, unless a command is doing so.
@@ -223,12 +232,28 @@ impl Transaction<'_> {
             library.table.write().set_rules(Arc::new(self.rules.clone()));
         }
         for batch in std::mem::take(&mut self.entries).chunks(MAX_BATCH_LEN) {
+            library.prepare_terms(|table| {
+                let files = batch.iter().filter_map(|(path, entry)| {
+                    let entry =
+                        entry.filter(|entry| table.find_exclusion(&entry.hash).is_none())?;
+                    table.find_by_path(path)?.describe_new_offer(&entry)
+                });
+                files.collect()
+            });
             library.update_table(batch, |table, (path, entry)| {
                 table.update_slot(path, |facts| facts.entry = *entry);
             });
             library.append_cache_records();
         }
-        library.update_table(removed, |table, hash| table.set_exclusion(&hash, None));
+        for batch in removed.chunks(MAX_BATCH_LEN) {
+            library.prepare_terms(|table| {
+                let slots = batch.iter().flat_map(|hash| table.find_entries(hash));
+                slots.filter_map(|slot| slot.describe_new_offer(&slot.facts.entry?)).collect()
+            });
+            library.update_table(batch, |table, hash| table.set_exclusion(hash, None));
+            library.append_cache_records();
+        }
+        library.table.write().prepared_terms = PreparedTerms::default();
         library.update_table(std::mem::take(&mut self.known_paths), |table, (key, known_path)| {
             match known_path {
                 Some(known_path) => table.known_paths.insert(key, known_path),

@@ -1,0 +1,74 @@
+//! Derives the terms of the files that a transaction is about to offer, without a lock.
+//!
+//! That takes 45 µs a file. Under the file table's lock, it would delay each read of the event loop.
+
+use std::collections::HashMap;
+use std::ffi::OsStr;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+
+use super::cache::ScannedFile;
+use super::file_table::Slot;
+use super::state::Entry;
+use super::status::Offer;
+
+/// The terms of some files, by path, each with the file from which they were derived.
+#[derive(Default)]
+pub(super) struct PreparedTerms(HashMap<Arc<OsStr>, (ScannedFile, Vec<NonZeroU32>)>);
+
+impl PreparedTerms {
+    pub(super) fn from_files(files: Vec<ScannedFile>) -> Self {
+        let derive_terms = |file: ScannedFile| {
+            let terms = file.extract_terms();
+            (file.path.clone(), (file, terms))
+        };
+        Self(files.into_iter().map(derive_terms).collect())
+    }
+
+    /// Returns the terms of `file`. It derives them unless they were prepared for its description.
+    pub(super) fn take_terms(&mut self, file: &ScannedFile) -> Vec<NonZeroU32> {
+        match self.0.remove(&file.path) {
+            Some((prepared, terms))
+                if prepared.hash == file.hash
+                    && prepared.directory_depth == file.directory_depth
+                    && prepared.tags == file.tags =>
+            {
+                terms
+            }
+            _ => file.extract_terms(),
+        }
+    }
+}
+
+impl Slot {
+    /// Returns the file as `entry` would offer it, unless it is offered like that already.
+    pub(super) fn describe_new_offer(&self, entry: &Entry) -> Option<ScannedFile> {
+        let file = self.facts.get_content().filter(|file| file.describes(entry))?;
+        (self.status.offer != Offer::ByName || file.directory_depth != entry.directory_depth)
+            .then(|| ScannedFile { directory_depth: entry.directory_depth, ..file.clone() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vesna_proto::{ContentHash, Tags};
+
+    use super::*;
+    use crate::library::stamp::Stamp;
+
+    #[test]
+    fn terms_of_an_outdated_description_are_not_used() {
+        let path = OsStr::new("/share/private/tape.mp3").into();
+        let file = ScannedFile::new(path, ContentHash([1; 32]), Stamp::from_version(1, 1));
+        let tags = Some(Box::new(Tags { artist: "Galich".into(), ..Tags::default() }));
+        let outdated_files = [
+            ScannedFile { directory_depth: 1, ..file.clone() },
+            ScannedFile { tags, ..file.clone() },
+        ];
+        for outdated in outdated_files {
+            assert_ne!(outdated.extract_terms(), file.extract_terms());
+            let mut prepared = PreparedTerms::from_files(vec![outdated]);
+            assert_eq!(prepared.take_terms(&file), file.extract_terms());
+        }
+    }
+}
