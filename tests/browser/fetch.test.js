@@ -144,6 +144,9 @@ test("an unplayable file gives an error, and clearing the list keeps the files",
   await clickButton(findRow(page, LARGE_NAME), "Play");
   await page.getByText("The browser cannot play this file").waitFor();
   await clickButton(page, "Clear list");
+  // Show has set the filter, which finds a file that has left the list too.
+  await page.getByText("Taken off the list: 1").waitFor();
+  await page.locator("main input:visible").fill("");
   await page.getByText("No downloads yet").waitFor();
   assert.ok(INTERVIEW.equals(await readDownload(INTERVIEW_NAME)));
 });

@@ -16,6 +16,12 @@ const LISTINGS: Table<u64, Arc<Listing>> = Table::new("request_listings");
 /// Has a row while the partial downloads of a lost database remain.
 const LOST_REQUESTS: Table<(), ()> = Table::new("lost_requests");
 
+/// Adds the deletion of every request to `changes`.
+pub(crate) fn clear_tables(changes: &mut Changeset) {
+    changes.clear(REQUESTS);
+    changes.clear(LISTINGS);
+}
+
 impl DataDirectory {
     /// Returns whether the partial downloads that no request has may be those of lost requests.
     /// That holds from a start without any request until no such download remains.

@@ -76,15 +76,9 @@ fn copy_record_file(path: &Path, target: &DataDirectory) -> Result<(), Error> {
     let damaged = || Error::Damaged { path: path.to_owned() };
     let sealed = if Format::INDEX.split_header(&content, path).is_ok() {
         seal_batches(&name, &content[HEADER_LEN..], target.cipher())
-    } else if let Ok((_, body)) = Format::RESTRICTIONS.split_header(&content, path) {
-        let (flushed_count, log) = body.split_at_checked(size_of::<u32>()).ok_or_else(damaged)?;
-        seal_batches(&name, log, target.cipher()).map(|batches| [flushed_count, &batches].concat())
     } else if let Ok((version, body)) = Format::ANY_DOCUMENT.split_header(&content, path) {
         let label = document::build_label(&name, version);
         target.cipher().seal(&label, &Cipher::PLAINTEXT.open(&label, body).ok_or_else(damaged)?)
-    } else if name == super::RESTRICTIONS && content.is_empty() {
-        // Earlier releases left this file empty if they had nothing to store in it.
-        return Ok(());
     } else if super::IRREPLACEABLE.contains(&&*name) {
         return Err(damaged());
     } else {

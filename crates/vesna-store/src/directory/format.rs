@@ -26,7 +26,6 @@ impl Format {
     pub(crate) const INDEX: Self = Self::new(b'I', 3);
     pub(crate) const KEYS: Self = Self::new(b'K', 1);
     pub(crate) const PASSPHRASE: Self = Self::new(b'P', 2);
-    pub(crate) const RESTRICTIONS: Self = Self::new(b'R', 3);
     pub(crate) const TREE: Self = Self::new(b'T', 2);
 
     pub(crate) const fn new(kind: u8, version: u8) -> Self {

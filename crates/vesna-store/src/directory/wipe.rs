@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use super::lock::{self, LOCK_FILE, LockFile};
 use super::wipe_markers::is_disk_unmounted;
 use super::{
-    DEPOSIT_DIRECTORY, IRREPLACEABLE, PASSPHRASE, PUBLISHERS, REQUESTS, SUBDIRECTORIES,
+    DEPOSIT_DIRECTORY, DataDirectory, IRREPLACEABLE, PASSPHRASE, PUBLISHERS, SUBDIRECTORIES,
     build_file_path, encrypt, is_initialized, list_content_files, list_files, temporary,
 };
 use crate::error::IoResultExt;
-use crate::{Error, platform};
+use crate::{Changeset, Error, deposit_tables, platform};
 
 /// Overwrites the master key, and then every other document, smallest first.
 ///
@@ -82,10 +82,17 @@ pub fn may_have_only_copies(path: &Path) -> bool {
         || build_file_path(path, PUBLISHERS).exists()
 }
 
-/// Deletes all of a stopped node's state except its identity, its friends and its shares.
+/// Deletes the requests, caches, keys and copies of a stopped node without a passphrase. Its identity,
+/// its friends and what its user has shared or agreed to stay.
 pub fn discard_volatile_state(path: &Path) -> Result<(), Error> {
-    let _lock_file = LockFile::acquire(path)?;
-    delete_state(path, &Vec::from_iter(IRREPLACEABLE.into_iter().filter(|&name| name != REQUESTS)))
+    let directory = DataDirectory::open(path, None)?;
+    let mut changes = Changeset::default();
+    crate::requests::clear_tables(&mut changes);
+    changes.clear(deposit_tables::RECORDS);
+    changes.clear(deposit_tables::HELD_ROWS);
+    changes.clear(deposit_tables::COPY_KEYS);
+    directory.commit(changes)?;
+    delete_state(path, &IRREPLACEABLE)
 }
 
 pub(super) fn delete_state(directory: &Path, kept_names: &[&str]) -> Result<(), Error> {
