@@ -33,14 +33,40 @@ The model of requests expected a deleted retracted file to return. It now expect
 - **Reported bugs:** entries that return late, a timeout of 6 s, overlapping series, copied links, long names, a limited entry, durations of 11
   encodings, Arabic variants, a taken TCP port, a proxy's password, an invite without an address, `HEAD` and `Range`.
 
-Not tried: one of two port mappings, the badge of new episodes, `HEAD` of 2 GB, and whether a search that has timed out still floods.
+Not tried: one of two port mappings.
+
+## Second trial, of the renames and the fixes above
+
+Another model ran about 35 scenarios in the same way. None moved, overwrote or deleted an own or edited file.
+
+| Steps | Result | Fix | Test |
+| --- | --- | --- | --- |
+| Have another download in `NEW (retracted)`, locate a collection in `NEW`, and delete the collection. | That download was deleted too. | The collection does not take over `NEW`, as a new one would not. | `located_collection_deletes_no_other_download_…` |
+| A link with a name of 400 bytes that ends in a number | The number was cut. | The middle is cut instead. | `name_in_the_link_is_used_and_made_safe`, `long_name_keeps_its_episode_number` |
+
+Both end-to-end tests failed before their fixes. The first fix has a cost: a user who renames both `Title` and `Title (retracted)` can get a second
+copy, since nothing says whose the files in the latter are. That loses nothing, and a deletion cannot be undone.
+
+These held:
+
+- **Seven kills** while an edition rotated 300 names and retracted 43, followed by Delete, the wipe or `get`. Only the own and edited files stayed.
+- **42 random editions** with duplicates, swaps and colliding names, and with own files in both directories. `get` never succeeded with a wrong name.
+- An edit that keeps the size and the time, symbolic links in place of both directories, a read-only disk, and Delete during renames.
+- **Locate folder** in Russian at 360 px, and the badge of new episodes over the results of a query.
+- **`HEAD` of 2 GiB** took under 6 ms, and read 32 bytes.
+- **Searches with timeouts of 5 to 7 s** among 1,000 or 3,000 episodes. Hits went on for up to 4 s, about 1.2 MB on the link. That burst began before
+  the timeout and had the same shape for each, so it appears to be the last round of pages. The link was then idle for 15 to 35 s, until each run ended.
 
 ## What remains
 
-- After a restore, which has no requests, `get LINK` saves a second copy in `Title (2)`.
-- So does `--output NEW`, in `NEW/Title`, if the renamed collection was cleared or has received a new episode under its old name.
-- Delete names a shared episode's former path as a remaining copy after an edition has renamed it.
-- A name that is too long for its file system loses its end, which may be the episode's number.
+Each has a [known issue](../docs/known-issues.md#downloads).
+
+| Defect | Why it is not fixed |
+| --- | --- |
+| A second copy after a restore, or in a renamed directory that was cleared or updated | Only a list that the user has opened before is compared with the disk. A new one could test which files are there. |
+| Delete leaves the former `Title (retracted)` of a located collection. | No record ties those files to the collection. |
+| Delete names a shared episode's former path. | The library's missing entry is what lets `share remove` withdraw that content after a retraction. |
+| A holder cuts the end of a name of over 255 bytes. | Ranking relies on the cut mark being at the end of a hit's field. |
 
 ## Scripts that showed the bugs of fb2d487
 

@@ -215,11 +215,13 @@ fn name_in_the_link_is_used_and_made_safe() {
     let [downloader, source] = &start_line();
     let hash = source.share_file("lies/false name.mp3", b"content");
     let long_name = format!("{}.mp3", "я".repeat(200));
+    let numbered_name = format!("{}12.mp3", "я".repeat(200));
     for (name, expected) in [
         ("true%20name.mp3", "true name.mp3"),
         ("..%2F..%2Fidentity.vesna", "_.._identity.vesna"),
         ("CON.mp3", "_CON.mp3"),
         (&long_name, &format!("{}.mp3", "я".repeat(125))),
+        (&numbered_name, &format!("{}…{}12.mp3", "я".repeat(93), "я".repeat(30))),
     ] {
         let path = downloader.expect_success(&["get", &format!("vesna:{hash}?name={name}")]);
         assert_eq!(
@@ -242,10 +244,10 @@ fn directories_from_a_source_stay_out_of_those_of_the_home_directory() {
     assert_eq!(downloader.read_file("Vesna/Library/LaunchAgents/a.mp3"), b"content");
 }
 
-/// A name in Windows-1251 fits the disk, and takes twice as many bytes in a hit.
+/// Returns the path of a download whose name, in Windows-1251, fits its holder's disk, and takes
+/// twice as many bytes in a hit.
 #[cfg(target_os = "linux")]
-#[test]
-fn long_name_from_a_source_keeps_its_extension() {
+fn download_long_name() -> String {
     use std::os::unix::ffi::OsStrExt;
     let [downloader, source] = &start_line();
     let word = b"\xe8\xed\xf2\xe5\xf0\xe2\xfc\xfe \xf1 \xe0\xe2\xf2\xee\xf0\xee\xec ";
@@ -254,8 +256,22 @@ fn long_name_from_a_source_keeps_its_extension() {
     let path = source.resolve_path("radio").join(std::ffi::OsStr::from_bytes(&name));
     fs::rename(source.resolve_path("radio/a.mp3"), path).unwrap();
     source.expect_success(&["share", "add", "radio"]);
-    let path = downloader.expect_success(&["get", &blake3::hash(b"content").to_string()]);
+    downloader.expect_success(&["get", &blake3::hash(b"content").to_string()])
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn long_name_from_a_source_keeps_its_extension() {
+    let path = download_long_name();
     assert!(path.contains("интервью с автором") && path.ends_with(".mp3\n"), "{path}");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "known issue: the number is cut")]
+fn known_issue_long_name_from_a_source_loses_its_number() {
+    let path = download_long_name();
+    assert!(path.ends_with(" 1.mp3\n"), "known issue: the number is cut from {path}");
 }
 
 #[test]
