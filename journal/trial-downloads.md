@@ -50,7 +50,8 @@ copy, since nothing says whose the files in the latter are. That loses nothing, 
 These held:
 
 - **Seven kills** while an edition rotated 300 names and retracted 43, followed by Delete, the wipe or `get`. Only the own and edited files stayed.
-- **42 random editions** with duplicates, swaps and colliding names, and with own files in both directories. `get` never succeeded with a wrong name.
+- **42 random editions** with duplicates, swaps and colliding names, and with own files in both directories. No content was lost, and `get` never succeeded with other content
+  under a valid signed name.
 - An edit that keeps the size and the time, symbolic links in place of both directories, a read-only disk, and Delete during renames.
 - **Locate folder** in Russian at 360 px, and the badge of new episodes over the results of a query.
 - **`HEAD` of 2 GiB** took under 6 ms, and read 32 bytes.
