@@ -48,8 +48,8 @@ machine, at a load average of 15 to 29 from other work. The figures of 0.2.1 are
 | The slowest status request during those two | | 362 and 223 ms |
 | Start, until commands are answered | 6.5 s, 413 MB | 15.5 s, 568 MB |
 
-The whole-library rows are worse than before: each entry is now a sealed row. The slow status requests there were not traced. No writer holds
-the file table for more than a few milliseconds of its own work, and the same `share add` gave 56 and 69 ms in two earlier runs.
+The whole-library rows are worse than before: each entry is now a sealed row. The next section traces the slow status requests, and has
+later figures for those rows.
 
 | Change | By itself |
 | --- | --- |
@@ -60,8 +60,58 @@ the file table for more than a few milliseconds of its own work, and the same `s
 
 Withdrawing 40,000 of 45,000 files still peaks at 87 MB of anonymous memory, against a bound of 64.
 
+## The slow status requests
+
+A probe sent `status` every 10 ms while a friend searched. Around each request it read the loop thread's `schedstat`, which separates the wait
+for a CPU from the node's own delays, and `perf record` sampled all threads on the same clock. A million files, with the data directory on tmpfs.
+There were three causes.
+
+| Cause | Evidence | Change | Afterwards |
+| --- | --- | --- | --- |
+| Other work on the machine | The six slowest requests of a `share add` took 112–141 ms, of which the loop waited 98–139 ms for a CPU. | None | |
+| The set of withdrawn hashes | At the end of `share remove`, 196 and 174 ms in two runs. The API's only thread copied and freed a million hashes, and the loop spent 12–22 ms on looking them up in an empty mirror. | A thread of its own consumes the set, and the loop gets 1,024 hashes at a time. | At most 28 and 14 ms in two runs |
+| Terms derived under the file table's write lock | The writer held the lock nearly all the time, so each read waited up to 1 ms, or while the writer was preempted. One request took 63 ms without a wait for a CPU. | `prepared_terms.rs` derives them before each batch. | At most 13 ms. Side by side at 300,000 files: the 90th percentile from 2.9 to 1.2 ms. |
+
+The last run had a load average of about 14, and the first ones up to 90, so only the side-by-side figures compare directly. A scan that brings
+accepted files back, as after a disk returns, still derives terms under the lock. That was not measured.
+
+## A withdrawal during a large `share add`
+
+The transaction of a million files holds the journal and the database for about a minute. At 300,000 files, a friend still found a removed file,
+and the removal returned after 22 s.
+
+| Option | Verdict |
+| --- | --- |
+| Accept in many transactions | It gives up "one command is one transaction", and each one rewrites most pages. |
+| Roll the transaction back and repeat it | Repeated withdrawals starve it, and the phase after the commit cannot be rolled back. |
+| Change the files' status ahead of the withdrawal | The running command reads and overwrites that status. |
+| Filter in serving only (`suspension.rs`) | Chosen. It changes nothing that a command reads. |
+
+At a million files, a search that started 0.3 s after two removals found neither file, nor did one after the `share add`. The removals returned
+after 58 s. The suspension has its own queue, since the second removal waits behind the first. Collections and the custodian follow the commit.
+
+## With a custodian
+
+| Deposit | Rate | CPU time of the deposit threads in the 3 s after one change, publisher / custodian |
+| --- | --- | --- |
+| 2,000 files of 2 kB, tmpfs | 400 a second | 34–43 / 23–51 ms; 36 / 39 without a change, which is padding |
+| The same on ext4, three runs | 378, 342, and 107 at a load average of 44 | |
+| 100,000 files of 200 bytes, tmpfs | 632 a second | 41–45 / 22–30 ms; 39 / 23 without a change |
+
+So a change does not depend on the library's size. The custodian flushes each file twice, one file after the other. Parallel flushes might help
+on a busy disk, and were not tried.
+
+## Memory, not fixed
+
+A first `share add` of a million peaks at 922–989 MB in four runs, against a promise of 800: about 700 MB after the walk, 780 after hashing and
+900 during the transaction. A removal after it peaks at 1,362–1,520 MB. At 300,000 files, adding, removing and adding again in one process peak at
+294, 443 and 686 MB. With `MALLOC_ARENA_MAX=1` they peak at 272, 396 and 396 MB, so the growth from command to command is glibc keeping
+freed memory in each thread's arena, and a single command's peak is not. A withdrawal builds about ten collections with an element for each
+file, so no single one decides the peak.
+
 ## Wrong guesses
 
+- That a rehash or a large drop under the file table's lock caused the slow status requests. The drop was on the API's thread, without a lock.
 - That deriving terms again would take 5 µs a file. It takes 45.
 - That pending files could stay in the term index. Their identifiers left gaps, and a broad query, which starts at a random identifier, returned
   the same 3 files of 40. The index now has only offered files.
@@ -76,5 +126,8 @@ Withdrawing 40,000 of 45,000 files still peaks at 87 MB of anonymous memory, aga
 A mono MP3 with a VBRI header showed 65 s for 120. The kind is "the library trusts or extrapolates a header". Of 40 files that FFmpeg wrote or
 that were joined or cut from those, raw AAC was 6% off, a stream that starts at 3,000 s showed 3,120 s for 120, a chained Ogg file half its
 length, and a fragmented MP4 its first fragment. MPEG audio and AAC now count their frames unless a header covers the whole file or the bit
-rate is constant at 32 positions. The stream subtracts its start, and the other two show no duration. A truncated FLAC file still shows the
-duration in its header.
+rate is constant at 32 positions. The stream subtracts its start, and the other two show no duration.
+
+Of FFmpeg's files cut in half, FLAC, WavPack, WMA, WebM, Matroska and MP4 with a leading index showed the whole duration, and now show none. FLAC
+declares no length, so its tail must have the frame with the last sample. The libraries already showed none for WAV, AIFF and Ogg. FFmpeg writes
+neither Monkey's Audio nor Musepack, so those are not checked.
