@@ -13,4 +13,6 @@
 | link: `a_dial_of_wire_version_1_is_reported`, and the code of version 1 in `a_damaged_code_is_refused` | Deleted | Code for the first release's programs is gone. |
 | `friendships::invite_behind_a_proxy_says_…` | Now `invite_behind_a_proxy_warns_…`, with more assertions | The accepting friend is warned too. |
 | disk: `share_returns_when_the_data_disk_has_room` | Expects the file to be pending, and accepts it | A command accepts only what it has hashed. |
-| browser: `an unplayable file gives an error, and clearing the list keeps the files` | Empties the filter before it expects an empty list | Show now sets the filter, and a filter finds cleared files. |
+| browser: `an unplayable file gives an error, and clearing the list keeps the files` | Empties the filter first | Show now sets the filter. |
+| disk: `unreadable_files_are_listed` | Expects the repaired files to be pending, and accepts them | A command accepts only what it has hashed. |
+| disk: `changes_are_noticed_without_inotify` | Expects the new file to be pending, not offered | The sharing rule |

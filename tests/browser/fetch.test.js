@@ -143,10 +143,9 @@ test("a download pauses, explains a break, and completes", async () => {
 test("an unplayable file gives an error, and clearing the list keeps the files", async () => {
   await clickButton(findRow(page, LARGE_NAME), "Play");
   await page.getByText("The browser cannot play this file").waitFor();
+  // Show has set the filter, and only the listed downloads are cleared.
+  await page.getByRole("searchbox", { name: "Filter by name" }).fill("");
   await clickButton(page, "Clear list");
-  // Show has set the filter, which finds a file that has left the list too.
-  await page.getByText("Taken off the list: 1").waitFor();
-  await page.locator("main input:visible").fill("");
   await page.getByText("No downloads yet").waitFor();
   assert.ok(INTERVIEW.equals(await readDownload(INTERVIEW_NAME)));
 });

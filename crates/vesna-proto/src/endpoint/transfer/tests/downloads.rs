@@ -201,6 +201,13 @@ fn download_that_has_waited_for_hours_searches_every_3_minutes_at_the_peak() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: each of 15 downloads")]
+fn known_issue_many_waiting_downloads_find_a_returned_holder_late() {
+    let locators_per_hour = list_locator_intervals(15, 160.0).len() / 15;
+    assert!(locators_per_hour >= 12, "known issue: each of 15 downloads searches too rarely");
+}
+
+#[test]
 fn waiting_downloads_share_their_locators_and_yield_to_an_overload() {
     let shared_count = list_locator_intervals(10, 160.0).len();
     assert!((20..=45).contains(&shared_count), "{shared_count} locators an hour");
