@@ -187,6 +187,11 @@ impl DepositWorker {
             if !outputs.is_empty() || jobs.len() == MAX_QUEUED_INPUT_COUNT / 2 {
                 waker.wake_by_ref();
             }
+            // This comes after the outputs, which hide the files.
+            if jobs.is_empty() && self.store.has_unverified_files() {
+                self.store.verify_withdrawn_files(&mut self.deposits.depositor);
+                continue;
+            }
             let timeout = self.deposits.poll_timeout().map(|time| time - self.get_time());
             match timeout.map_or_else(|| Ok(jobs.recv()?), |timeout| jobs.recv_timeout(timeout)) {
                 Ok(job) => job(&mut self),

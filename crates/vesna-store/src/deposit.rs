@@ -13,6 +13,7 @@ mod look_up;
 mod recovery;
 mod sources;
 pub mod tables;
+mod verification;
 
 use std::collections::BTreeMap;
 use std::io;

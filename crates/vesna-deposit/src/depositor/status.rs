@@ -245,6 +245,16 @@ impl Depositor {
         entry_view.or_else(|| find_claim().map(FileView::from)).map(FileView::into_deposited_file)
     }
 
+    /// Returns whether a current or former custodian may have a complete copy of `hash`.
+    pub fn may_have_copy(&self, hash: &ContentHash) -> bool {
+        self.iter_replicas().any(|replica| {
+            let is_stored = |slot: &Slot| slot.record.was_stored || replica.is_stored(slot);
+            replica.header.is_list_lost
+                || replica.find_slot(hash).is_some_and(is_stored)
+                || replica.find_claim(hash).is_some()
+        })
+    }
+
     /// Returns the location of the entry that [`Self::get_file`] describes.
     pub fn get_location(&self, hash: &ContentHash) -> Option<Vec<u8>> {
         self.iter_replicas().find_map(|replica| {

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
 
 use super::tables::COMMANDS;
+use super::verification::UnverifiedFile;
 use crate::event::EventQueue;
 use crate::library::{CommandEffect, CommandListener};
 use crate::{Changeset, DataDirectory, Error, Event};
@@ -19,8 +20,11 @@ use crate::{Changeset, DataDirectory, Error, Event};
 /// What a deposit cannot derive from the library's state after a command.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Command {
-    /// The withdrawn files of which the user has a copy. The custodian may have the only one of any other.
+    /// The withdrawn files that were read in full. The custodian may have the only copy of any other.
     pub(super) deleted_hashes: Vec<ContentHash>,
+    /// The withdrawn files that the custodian is to delete if their local copies prove intact.
+    #[serde(default)]
+    pub(super) unverified_files: Vec<UnverifiedFile>,
     #[serde(with = "crate::path_format::list")]
     pub(super) withdrawn_paths: Vec<PathBuf>,
     /// The files that the user has named, whose tombstones end.
@@ -33,6 +37,9 @@ impl From<&CommandEffect> for Command {
     fn from(effect: &CommandEffect) -> Self {
         Self {
             deleted_hashes: effect.intact.clone(),
+            unverified_files: (effect.unchanged_files.iter())
+                .map(|(hash, path)| UnverifiedFile { hash: *hash, path: PathBuf::from(&**path) })
+                .collect(),
             withdrawn_paths: effect.withdrawn_paths.clone(),
             named_hashes: effect.named.clone(),
             replaced_hashes: effect.replaced.clone(),

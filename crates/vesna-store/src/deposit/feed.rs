@@ -10,6 +10,7 @@ use vesna_proto::ContentHash;
 
 use super::commands::Command;
 use super::tables::{COMMANDS, RETRACTED_FILES};
+use super::verification::{UnverifiedFile, Verifier};
 use super::{DepositStore, Location};
 use crate::library::EntryState;
 use crate::{Changeset, DataDirectory, Error, Library};
@@ -24,6 +25,7 @@ pub(super) struct Feed {
     pub(super) replaced_hashes: HashSet<ContentHash>,
     /// The numbers of the applied commands whose rows are not erased yet.
     applied_numbers: Vec<u64>,
+    verifier: Verifier,
     /// Whether the depositor has saved anything since the lists were last pruned.
     pub(super) has_new_records: bool,
     /// The deposited files that have a location and no entry. The library reports no change of them.
@@ -86,7 +88,7 @@ impl DepositStore {
         }
         let has_commands = !commands.is_empty();
         for (number, command) in commands {
-            self.apply_command(depositor, command);
+            self.apply_command(depositor, number, command);
             self.feed.applied_numbers.push(number);
         }
         match changed_hashes {
@@ -109,6 +111,18 @@ impl DepositStore {
         }
         self.publish_missing_hashes(depositor);
         self.repeat_withdrawals(depositor);
+    }
+
+    /// Returns whether [`Self::verify_withdrawn_files`] has work left.
+    pub fn has_unverified_files(&self) -> bool {
+        !self.feed.verifier.is_empty()
+    }
+
+    /// Hashes the local copies of withdrawn files for a bounded time, and has every custodian
+    /// delete those that are intact.
+    pub fn verify_withdrawn_files(&mut self, depositor: &mut Depositor) {
+        self.delete_verified_files(depositor);
+        self.erase_applied_commands(depositor);
     }
 
     /// Returns whether a share offers `hash`, or it is a current list or shard.
@@ -173,16 +187,20 @@ impl DepositStore {
     }
 
     /// A failed save leaves the change in `depositor`, which repeats the save.
-    fn apply_command(&mut self, depositor: &mut Depositor, command: Command) {
-        let Command { mut deleted_hashes, withdrawn_paths, named_hashes, replaced_hashes } =
-            command;
+    fn apply_command(&mut self, depositor: &mut Depositor, number: u64, command: Command) {
+        let Command {
+            deleted_hashes,
+            unverified_files,
+            withdrawn_paths,
+            named_hashes,
+            replaced_hashes,
+        } = command;
         if !named_hashes.is_empty() {
             let _ = depositor.readmit_files(self, &named_hashes);
         }
-        // A copy in another share, or a later command, may offer it.
-        deleted_hashes.retain(|hash| !self.is_offered(hash));
-        if !deleted_hashes.is_empty() {
-            let _ = self.delete_deposited_files(depositor, &deleted_hashes, true);
+        self.delete_withdrawn_files(depositor, deleted_hashes);
+        if !unverified_files.is_empty() {
+            self.start_verification(depositor, number, unverified_files);
         }
         if !replaced_hashes.is_empty() {
             self.feed.replaced_hashes.extend(&replaced_hashes);
@@ -191,6 +209,45 @@ impl DepositStore {
         }
         if !withdrawn_paths.is_empty() {
             self.hide_unlisted_files(depositor, &withdrawn_paths);
+        }
+    }
+
+    /// Queues the `files` of the command `number` for hashing. One of which no custodian has a copy
+    /// gets its tombstone at once, so that its name is never sent.
+    fn start_verification(
+        &mut self,
+        depositor: &mut Depositor,
+        number: u64,
+        files: Vec<UnverifiedFile>,
+    ) {
+        let mut unstored_hashes = Vec::new();
+        for file in files {
+            if depositor.may_have_copy(&file.hash) {
+                self.feed.verifier.add_file(number, file);
+            } else {
+                unstored_hashes.push(file.hash);
+            }
+        }
+        self.delete_excluded_files(depositor, unstored_hashes);
+        self.delete_verified_files(depositor);
+    }
+
+    fn delete_verified_files(&mut self, depositor: &mut Depositor) {
+        let hashes = self.feed.verifier.run_step();
+        self.delete_excluded_files(depositor, hashes);
+    }
+
+    /// Deletes those of `hashes` whose withdrawal no later command has ended.
+    fn delete_excluded_files(&mut self, depositor: &mut Depositor, mut hashes: Vec<ContentHash>) {
+        hashes.retain(|hash| self.sources.library.is_content_withdrawn(hash));
+        self.delete_withdrawn_files(depositor, hashes);
+    }
+
+    fn delete_withdrawn_files(&mut self, depositor: &mut Depositor, mut hashes: Vec<ContentHash>) {
+        // A copy in another share, or a later command, may offer it.
+        hashes.retain(|hash| !self.is_offered(hash));
+        if !hashes.is_empty() {
+            let _ = self.delete_deposited_files(depositor, &hashes, true);
         }
     }
 
@@ -212,10 +269,16 @@ impl DepositStore {
 
     /// After a failure, the next command tries again. A start repeats what is left, in order.
     fn erase_applied_commands(&mut self, depositor: &mut Depositor) {
+        let (unfinished_numbers, finished_numbers): (Vec<u64>, Vec<u64>) =
+            (self.feed.applied_numbers.iter())
+                .partition(|&&number| self.feed.verifier.has_command(number));
+        if finished_numbers.is_empty() {
+            return;
+        }
         let mut changes = Changeset::default();
-        self.feed.applied_numbers.iter().for_each(|number| changes.delete(COMMANDS, number));
+        finished_numbers.iter().for_each(|number| changes.delete(COMMANDS, number));
         if depositor.save(self).and_then(|()| self.commit(changes)).is_ok() {
-            self.feed.applied_numbers.clear();
+            self.feed.applied_numbers = unfinished_numbers;
         }
     }
 

@@ -68,7 +68,7 @@ impl DepositorStorage for DepositStore {
 
     fn is_indexing(&self) -> bool {
         let library = &self.sources.library;
-        library.is_indexing() || self.feed.is_behind(library)
+        library.is_indexing() || self.feed.is_behind(library) || self.has_unverified_files()
     }
 
     fn list_offered_hashes(&self) -> Vec<ContentHash> {

@@ -37,8 +37,10 @@ pub struct CommandEffect {
     pub replaced: Vec<ContentHash>,
     /// The contents that it excludes.
     pub withdrawn: Vec<ContentHash>,
-    /// Those of `withdrawn` of which the user has an unchanged file.
+    /// Those of `withdrawn` that the command has read in full.
     pub intact: Vec<ContentHash>,
+    /// Those of `withdrawn` that have a file with an unchanged size and times, and its path.
+    pub unchanged_files: Vec<(ContentHash, Arc<OsStr>)>,
     /// The canonical paths that the user has removed, with all below them.
     pub withdrawn_paths: Vec<PathBuf>,
 }

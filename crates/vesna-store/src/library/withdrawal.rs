@@ -1,6 +1,6 @@
 //! The commands that offer less.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -76,8 +76,8 @@ fn list_possible_namesakes(displayed: &Path) -> Vec<PathBuf> {
 pub(super) struct WithdrawnFiles {
     offered_count: u64,
     hashes: BTreeSet<ContentHash>,
-    /// Those of `hashes` whose files are unchanged.
-    intact_hashes: BTreeSet<ContentHash>,
+    /// Those of `hashes` whose files are unchanged, each with one such path.
+    unchanged_paths: BTreeMap<ContentHash, Arc<OsStr>>,
     /// The states of the files whose hashes were known.
     pub(super) read_states: BTreeSet<FileState>,
 }
@@ -398,8 +398,9 @@ impl Transaction<'_> {
             self.changed_roots.push(root.clone());
             self.effect.withdrawn_paths.push(root.clone());
         }
-        let withdrawn = self.effect.withdrawn.iter().copied();
-        self.effect.intact = withdrawn.filter(|hash| files.intact_hashes.contains(hash)).collect();
+        let withdrawn = self.effect.withdrawn.iter();
+        self.effect.unchanged_files =
+            withdrawn.filter_map(|hash| files.unchanged_paths.remove_entry(hash)).collect();
         files
     }
 
@@ -415,7 +416,7 @@ impl Transaction<'_> {
         if let Some((hash, stamp)) = file.content {
             if Stamp::read(path).is_some_and(|now| now.state() == stamp.state()) {
                 files.read_states.insert(stamp.state());
-                files.intact_hashes.insert(hash);
+                files.unchanged_paths.insert(hash, file.path.clone());
             }
             if stamp.size > 0 && !contents.contains(&(hash, stamp.size)) {
                 contents.push((hash, stamp.size));

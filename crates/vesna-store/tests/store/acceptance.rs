@@ -465,7 +465,9 @@ fn listener_and_list_of_changes_name_exactly_the_affected_contents() {
     fixture.remove_share("share/d");
     let [edit, withdrawal] = <[_; 2]>::try_from(log.0.lock().clone()).unwrap();
     assert_eq!((edit.accepted, edit.named, edit.replaced), (vec![new], vec![new], vec![old]));
-    assert_eq!((withdrawal.withdrawn, withdrawal.intact), (vec![deleted, intact], vec![intact]));
+    let unchanged_hashes = Vec::from_iter(withdrawal.unchanged_files.iter().map(|(hash, _)| *hash));
+    assert_eq!((withdrawal.withdrawn, unchanged_hashes), (vec![deleted, intact], vec![intact]));
+    assert_eq!(withdrawal.intact, []);
     assert_eq!(withdrawal.withdrawn_paths, [fixture.get_path("share/d")]);
     let mut expected = vec![old, new, deleted, intact];
     expected.sort();

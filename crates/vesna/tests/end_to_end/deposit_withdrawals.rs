@@ -65,6 +65,50 @@ pub(crate) fn restore_backup(publisher: &mut TestNode) {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the link is offline")]
+fn known_issue_withdrawal_after_a_restore_takes_the_link_offline() {
+    let [mut publisher, custodian, stranger] = start_line();
+    let link = deposit_series(&publisher, &custodian);
+    restore_backup(&mut publisher);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 3]);
+    publisher.share_file("Эфир 1.mp3", b"first");
+    publisher.share_file("Эфир личный.mp3", b"memo");
+    publisher.expect_success(&["share", "remove", "radio/Эфир личный.mp3"]);
+    wait_until_complete(&publisher);
+    let listing = show_collection(&stranger, &link);
+    assert!(!listing.contains("Эфир личный.mp3"));
+    assert!(listing.contains("Эфир 1.mp3"), "known issue: the link is offline");
+}
+
+#[cfg(unix)]
+#[test]
+#[should_panic(expected = "known issue: the later episode is unlisted")]
+fn known_issue_withdrawal_on_an_old_disk_image_unlists_later_episodes() {
+    let [mut publisher, custodian, stranger] = start_line();
+    let link = deposit_series(&publisher, &custodian);
+    let [data_path, image_path] = ["data", "image"].map(|name| publisher.resolve_path(name));
+    publisher.stop_process();
+    let mut copy_command = std::process::Command::new("cp");
+    assert!(copy_command.arg("-a").args([&data_path, &image_path]).status().unwrap().success());
+    publisher.run(&[]);
+    publisher.share_file("Эфир 2.mp3", b"second");
+    publisher.expect_success(&CREATE_EDITION);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 4, 0]);
+
+    publisher.stop_process();
+    fs::remove_dir_all(&data_path).unwrap();
+    fs::rename(&image_path, &data_path).unwrap();
+    publisher.run(&[]);
+    wait_until_complete(&publisher);
+    publisher.expect_success(&["share", "remove", "radio/Эфир личный.mp3"]);
+    wait_until_complete(&publisher);
+    let listing = show_collection(&stranger, &link);
+    assert!(!listing.contains("Эфир личный.mp3"));
+    assert!(listing.contains("Эфир 2.mp3"), "known issue: the later episode is unlisted");
+}
+
+#[test]
 fn offered_catalog_keeps_its_shards_until_its_successor_is_released() {
     let [mut maintainer, custodian] = start_line();
     maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
