@@ -471,14 +471,12 @@ impl Downloads {
     }
 
     /// Returns whether the collection `id` may move to `directory`, which then has no other download.
-    /// Neither has the directory of its retracted files, since Delete removes every download there.
     pub fn can_move_collection(&self, id: u64, directory: &Path) -> bool {
         let Some(collection) = self.get_collection(id) else { return false };
         let hashes: HashSet<ContentHash> =
             collection.listing.files.iter().map(|file| file.hash).collect();
         let mut files = self.entries.iter_below(directory).filter(|entry| entry.has_file());
         files.all(|entry| matches!(entry.role, Role::Unrequested) && hashes.contains(&entry.hash))
-            && !self.entries.iter_below(&get_retracted_directory(directory)).any(Entry::has_file)
             && self.iter_collections().all(|(_, other)| !other.directory.starts_with(directory))
     }
 

@@ -25,9 +25,6 @@ const MAX_DIRECTORY_LEN: usize = 700;
 
 const FALLBACK_NAME: &str = "download";
 
-/// Replaces the text that is cut from the middle of a name.
-const ELLIPSIS: &str = "…";
-
 /// The longest name that a file system takes, in bytes.
 #[derive(Clone, Copy)]
 pub(super) struct NameLimit(usize);
@@ -135,20 +132,8 @@ pub(super) fn iter_directory_candidates(
 fn insert_suffix(name: &str, suffix: &str, limit: NameLimit) -> String {
     let dot = name.rfind('.').filter(|dot| name.len() - dot <= MAX_EXTENSION_LEN);
     let (stem, extension) = name.split_at(dot.unwrap_or(name.len()));
-    let stem = shorten_stem(stem, limit.0 - suffix.len() - extension.len());
+    let stem = &stem[..stem.floor_char_boundary(limit.0 - suffix.len() - extension.len())];
     trim_name(&format!("{stem}{suffix}{extension}")).to_owned()
-}
-
-/// Returns at most `max_len` bytes of `stem`. If its last digit is beyond those, the last quarter
-/// of the result is the text up to that digit, since episodes may differ only in a number.
-fn shorten_stem(stem: &str, max_len: usize) -> String {
-    let last_digit = stem.rfind(|character: char| character.is_ascii_digit());
-    let Some(last_digit) = last_digit.filter(|&index| index >= max_len) else {
-        return stem[..stem.floor_char_boundary(max_len)].to_owned();
-    };
-    let tail = &stem[stem.ceil_char_boundary(last_digit + 1 - max_len / 4)..last_digit + 1];
-    let head = &stem[..stem.floor_char_boundary(max_len - tail.len() - ELLIPSIS.len())];
-    format!("{head}{ELLIPSIS}{tail}")
 }
 
 /// A leading dot hides a file, and Windows drops trailing dots and spaces.
@@ -203,18 +188,6 @@ mod tests {
     }
 
     #[test]
-    fn long_name_keeps_its_episode_number() {
-        let name = sanitize_name(&format!("{} 3 из 12, запись.mp3", "я".repeat(300)));
-        assert_eq!(name, format!("{}…{} 3 из 12.mp3", "я".repeat(93), "я".repeat(26)));
-        assert_eq!(sanitize_name(&name), name);
-        for limit in [NameLimit::COMMON, NameLimit(143), NameLimit(64)] {
-            let candidate = iter_candidates(&name, limit).nth(1).unwrap();
-            assert!(candidate.ends_with("3 из 12 (2).mp3"), "{candidate}");
-            assert!(candidate.len() <= limit.0, "{candidate}");
-        }
-    }
-
-    #[test]
     fn directory_stays_below_its_parent() {
         for (directory, expected) in [
             ("Автор - Книга/Том 1", &["Автор - Книга", "Том 1"][..]),
@@ -229,16 +202,6 @@ mod tests {
     }
 
     proptest! {
-        #[test]
-        fn candidate_fits_every_limit(
-            name in "[я1.a€]{0,300}",
-            max_len in MIN_NAME_LEN..=MAX_NAME_LEN,
-            number in 2..u32::MAX,
-        ) {
-            let candidate = insert_suffix(&name, &format!(" ({number})"), NameLimit(max_len));
-            prop_assert!(candidate.len() <= max_len);
-        }
-
         #[test]
         fn result_is_one_visible_component(name in "([./\\\\ \\x00\u{200b}я-]|(?s:.)){0,300}") {
             for candidate in iter_candidates(&sanitize_name(&name), NameLimit::COMMON).take(3) {

@@ -245,7 +245,7 @@ fn directories_from_a_source_stay_out_of_those_of_the_home_directory() {
 /// A name in Windows-1251 fits the disk, and takes twice as many bytes in a hit.
 #[cfg(target_os = "linux")]
 #[test]
-fn long_name_from_a_source_keeps_its_number_and_extension() {
+fn long_name_from_a_source_keeps_its_extension() {
     use std::os::unix::ffi::OsStrExt;
     let [downloader, source] = &start_line();
     let word = b"\xe8\xed\xf2\xe5\xf0\xe2\xfc\xfe \xf1 \xe0\xe2\xf2\xee\xf0\xee\xec ";
@@ -255,7 +255,7 @@ fn long_name_from_a_source_keeps_its_number_and_extension() {
     fs::rename(source.resolve_path("radio/a.mp3"), path).unwrap();
     source.expect_success(&["share", "add", "radio"]);
     let path = downloader.expect_success(&["get", &blake3::hash(b"content").to_string()]);
-    assert!(path.contains("интервью с автором") && path.ends_with(" 1.mp3\n"), "{path}");
+    assert!(path.contains("интервью с автором") && path.ends_with(".mp3\n"), "{path}");
 }
 
 #[test]

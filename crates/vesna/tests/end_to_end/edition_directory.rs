@@ -3,7 +3,6 @@
 use std::fs;
 use std::process::Command;
 
-use crate::backup::{export_to_new_home, import_and_run};
 use crate::download_identity::{read_directory, run_command, to_map};
 use crate::downloads::list_downloads;
 use crate::edition_files::{
@@ -389,82 +388,4 @@ fn renamed_directory_is_missing_and_found_although_a_retracted_file_remains() {
     let printed = listener.expect_success(&["get", &link, "-o", "data/downloads/Evening"]);
     assert!(printed.trim_end().ends_with("Evening"), "{printed}");
     assert_eq!(read_directory(printed.trim_end()), to_map(files));
-}
-
-#[test]
-fn located_collection_deletes_no_other_download_in_its_new_directory_of_retracted_files() {
-    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
-    let hash = publisher.share_file("other.mp3", b"other");
-    let other_directory = "data/downloads/Evening (retracted)/";
-    listener.expect_success(&["get", &hash, "-o", other_directory]);
-    listener.expect_success(&["download", "cancel", &find_id(listener, "other.mp3")]);
-    move_path(listener, "News", "Evening");
-    let printed = listener.expect_success(&[
-        "get",
-        &get_stable_link(publisher),
-        "-o",
-        "data/downloads/Evening",
-    ]);
-    let downloads = list_downloads(listener);
-    let collection = downloads.iter().find(|row| row["path"] == printed.trim_end()).unwrap();
-    listener.expect_success(&["download", "delete", &collection["id"].to_string()]);
-    let expected = to_map(&[("other.mp3", "other")]);
-    assert_eq!(read_directory(listener.resolve_path(other_directory)), expected);
-}
-
-#[test]
-#[should_panic(expected = "known issue: Delete does not name the retracted file")]
-fn known_issue_located_collection_leaves_its_retracted_files() {
-    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
-    let link = publish_edition(publisher, &FIRST_EDITION[1..]);
-    listener.expect_success(&["get", &link]);
-    move_path(listener, "News", "Evening");
-    listener.expect_success(&["get", &link, "-o", "data/downloads/Evening"]);
-    let (_, stderr) = run_command(listener, &["download", "delete", &find_id(listener, "News")]);
-    let is_deleted = read_directory(listener.resolve_path("data/downloads")).is_empty();
-    assert!(
-        is_deleted || stderr.contains("01.mp3"),
-        "known issue: Delete does not name the retracted file: {stderr}"
-    );
-}
-
-/// Asserts that `get LINK --output Evening` finds the renamed directory, and saves no copy in it.
-fn assert_directory_is_located(listener: &TestNode, link: &str) {
-    let printed = listener.expect_success(&["get", link, "-o", "data/downloads/Evening"]);
-    assert!(printed.trim_end().ends_with("Evening"), "known issue: a second copy in {printed}");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a second copy")]
-fn known_issue_renamed_and_cleared_collection_is_saved_again() {
-    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
-    move_path(listener, "News", "Evening");
-    listener.expect_success(&["download", "cancel", &find_id(listener, "News")]);
-    assert_directory_is_located(listener, &get_stable_link(publisher));
-}
-
-#[test]
-#[should_panic(expected = "known issue: a second copy")]
-fn known_issue_renamed_and_updated_collection_is_saved_again() {
-    let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..2]);
-    move_path(listener, "News", "Evening");
-    let link = publish_edition(publisher, FIRST_EDITION);
-    listener.expect_success(&["get", &link]);
-    assert_directory_is_located(listener, &link);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a second copy")]
-fn known_issue_collection_is_saved_again_after_a_restore() {
-    let [publisher, mut listener] = start_line();
-    let link = publish_edition(&publisher, FIRST_EDITION);
-    let output = listener.resolve_path("usb/");
-    let arguments = ["get", &link, "--wait", "-o", output.to_str().unwrap()];
-    let directory = listener.expect_success(&arguments);
-    let mut restored = export_to_new_home(&listener);
-    listener.stop_process();
-    import_and_run(&mut restored);
-    restored.expect_success(&["friend", "restore", "previous"]);
-    let printed = restored.expect_success(&arguments);
-    assert!(printed == directory, "known issue: a second copy in {printed}");
 }

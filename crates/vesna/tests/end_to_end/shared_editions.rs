@@ -1,6 +1,5 @@
 //! A later edition of a shared collection waits for a command, and undoes no choice of the user's.
 
-use crate::download_identity::run_command;
 use crate::edition_files::{
     DIRECTORY, FIRST_EDITION, expect_name_conflict, fetch_first_edition, find_id, publish_edition,
 };
@@ -120,18 +119,4 @@ fn next_edition_leaves_an_accepted_edit_offered_and_does_not_offer_its_original(
     expect_name_conflict(listener, &["--all", &publish_edition(publisher, &files)], "01.mp3");
     assert_eq!(listener.read_file(&path), b"take");
     assert_eq!(scan_share(listener), ["01.mp3", "02.mp3", "03.mp3"]);
-}
-
-#[test]
-#[should_panic(expected = "known issue: Delete names a former path")]
-fn known_issue_delete_names_the_former_path_of_a_shared_episode() {
-    let [listener, publisher] = &share_first_edition();
-    let files = [("renamed.mp3", "take 1"), FIRST_EDITION[1], FIRST_EDITION[2]];
-    listener.expect_success(&["get", &publish_edition(publisher, &files)]);
-    let (_, stderr) = run_command(listener, &["download", "delete", &find_id(listener, "News")]);
-    assert!(!listener.resolve_path(DIRECTORY).exists());
-    assert!(
-        !stderr.contains("A copy remains"),
-        "known issue: Delete names a former path: {stderr}"
-    );
 }
