@@ -46,6 +46,38 @@ image showed the loss.
 - After the restore of a backup, a withdrawal takes the link offline until `collection create` and the next release.
 - A custodian with a full disk cannot store a replacement edition, so the link is offline meanwhile.
 
+## A second trial
+
+Another model ran 13 scenarios on real nodes, for silent damage and for a lost or damaged `state.vesna`.
+
+`share remove` trusted a file's size and times, so it deleted the only intact copy of a file that the disk had damaged.
+
+| Option | Result |
+| --- | --- |
+| Hash before the withdrawal | Rejected: the file would be served meanwhile. |
+| Hash within the command's 20 s, and keep the rest | Rejected: a large withdrawal would leave most copies, without tombstones. |
+| Hide at once, and hash on the deposit thread, 8 MiB at a time | Chosen. The command's row stays until its last file is hashed, so a restart resumes. |
+
+A file of which no custodian has a copy gets its tombstone at once, or else its hidden entry would tell the custodian its name. A write to a
+loop device's image shows the loss before the change and not after it. A kill during the hashing of 21 GB lost no withdrawal.
+
+After a lost or damaged database, the publisher served nothing itself, with or without its custodian online. The custodian served nothing until
+it accepted again, and then returned the only copy of a file, also after both sides had lost theirs. An ended deposit stayed ended, and left no
+`deposit-recovery.vesna` at the custodian. By its code, that file has only deposit IDs and keys there.
+
+| Case | Decision |
+| --- | --- |
+| A withdrawal after a restore, or on an old disk image | A defect: both have `known_issue_` tests. |
+| `share remove` misses a pinned file after a directory rename | The rule: no directory is followed. The manual says so. |
+| A former custodian learns which files the library still has | Inherent in deleting only verified copies; in the threat model. |
+| The first list after the restore of an old backup | Inherent in serving that backup's only copies; in the threat model. |
+| A custodian that has lost its database does not list the deposits on its disk | It only withholds. The manual says so. |
+
+Two tests of restored catalogs had each failed once, and load was suspected. Both had expected a count of missing files from before a change in
+which files count, and later commits corrected that. Both then passed 24 runs, 8 at a time, on a loaded machine.
+
+The store's test of a withdrawal's effect now expects the unchanged file in `unchanged_files` instead of `intact`, since it was not hashed.
+
 ## The scripts of fb2d487
 
 26 of the 33 that mention deposits or catalogs pass unchanged. The other seven fail in their set-up, and pass with these changes:
