@@ -58,8 +58,8 @@ Another model ran 13 scenarios on real nodes, for silent damage and for a lost o
 | Hash within the command's 20 s, and keep the rest | Rejected: a large withdrawal would leave most copies, without tombstones. |
 | Hide at once, and hash on the deposit thread, 8 MiB at a time | Chosen. The command's row stays until its last file is hashed, so a restart resumes. |
 
-A file of which no custodian has a copy gets its tombstone at once, or else its hidden entry would tell the custodian its name. A write to a
-loop device's image shows the loss before the change and not after it. A kill during the hashing of 21 GB lost no withdrawal.
+A file of which no custodian has a copy gets its tombstone at once, or else its hidden entry would tell the custodian its name. The disk test
+`withdrawal_keeps_the_copy_of_a_damaged_file` fails before the change and passes after it. A kill during the hashing of 21 GB lost no withdrawal.
 
 After a lost or damaged database, the publisher served nothing itself, with or without its custodian online. The custodian served nothing until
 it accepted again, and then returned the only copy of a file, also after both sides had lost theirs. An ended deposit stayed ended, and left no

@@ -2,7 +2,8 @@
 # A publisher whose share is the mount point of a disk that is unplugged or damages a file.
 # shellcheck disable=SC2154 # tests/disk/run sets the variables.
 
-tests+=(unplugged_disk_changes_nothing_at_the_custodian stop_keeps_the_copy_of_a_damaged_file)
+tests+=(unplugged_disk_changes_nothing_at_the_custodian stop_keeps_the_copy_of_a_damaged_file
+    withdrawal_keeps_the_copy_of_a_damaged_file)
 
 has_deposit_count() { has_deposit_field depositor "\"$1\":{\"file_count\":$2,"; }
 
@@ -71,4 +72,39 @@ test_stop_keeps_the_copy_of_a_damaged_file() {
     cmp original.mp3 recovered.mp3 || fail "recovered.mp3 has the wrong content"
     kill_node author
     kill_node guardian
+}
+
+test_withdrawal_keeps_the_copy_of_a_damaged_file() {
+    local name offset file_hash
+    for name in reporter archivist; do
+        run_quietly $name init --listen 127.0.0.1:0
+        start_node $name
+    done
+    run_quietly archivist friend accept reporter \
+        "$(run_command reporter friend invite archivist 2>/dev/null)"
+    wait_until run_quietly reporter entry add archivist
+    mount_image withdrawn-disk 32M
+    echo "the original content" | tee withdrawn-original.mp3 >withdrawn-disk/1.mp3
+    echo "the intact content" >withdrawn-disk/2.mp3
+    run_quietly reporter share add withdrawn-disk
+    run_quietly archivist mirror quota 1
+    wait_until run_quietly reporter deposit request archivist
+    wait_until run_quietly archivist deposit accept reporter --quota-gb 1
+    wait_until has_deposit_field reporter '"released":{"file_count":2,'
+    file_hash=$(run_command reporter deposit files | grep -F 1.mp3 | cut -c 1-64)
+
+    sync withdrawn-disk/1.mp3
+    offset=$(grep -abo "the original content" withdrawn-disk.image | cut -d : -f 1)
+    printf X | dd of=withdrawn-disk.image bs=1 seek="$offset" conv=notrunc status=none
+    dd if=withdrawn-disk/1.mp3 iflag=nocache count=0 status=none
+    ! cmp --silent withdrawn-original.mp3 withdrawn-disk/1.mp3 || fail "the file is not damaged"
+
+    run_quietly reporter share remove withdrawn-disk
+    wait_until has_deposit_field reporter '"state":"complete"'
+    has_deposit_field reporter '"withheld":{"file_count":1,' || fail "expected one withheld file"
+    run_quietly reporter deposit recover "$file_hash" withdrawn-recovered.mp3 ||
+        fail "the copy is deleted"
+    cmp withdrawn-original.mp3 withdrawn-recovered.mp3 || fail "the recovered file differs"
+    kill_node reporter
+    kill_node archivist
 }
