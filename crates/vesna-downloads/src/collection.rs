@@ -69,6 +69,8 @@ pub(crate) struct Collection {
     pub(crate) is_cleared: bool,
     /// See [`SavedCollection::former_paths`].
     pub(crate) former_paths: BTreeSet<String>,
+    /// See [`SavedCollection::retracted_files`].
+    pub(crate) retracted_files: Vec<(ContentHash, u64)>,
     /// The indexes of the files under whose names the storage has last found other content.
     pub(crate) conflicts: Vec<usize>,
     /// As of its last refresh.
@@ -94,6 +96,7 @@ impl Collection {
             needs_lookup: saved.needs_lookup,
             is_cleared: saved.is_cleared,
             former_paths: saved.former_paths,
+            retracted_files: saved.retracted_files,
             conflicts: Vec::new(),
             member_count: 0,
         };
@@ -110,6 +113,7 @@ impl Collection {
             needs_lookup: self.needs_lookup,
             is_cleared: self.is_cleared,
             former_paths: self.former_paths.clone(),
+            retracted_files: self.retracted_files.clone(),
         }
     }
 
@@ -175,6 +179,7 @@ impl Downloads {
 
         let mut directory = edition.vacant_directory.clone();
         let former_paths = earlier_id.map(|id| self.list_former_paths(id, listing));
+        let retracted_files = earlier_id.map(|id| self.list_retracted_files(id, listing));
         if let Some(earlier) = earlier_id.and_then(|id| self.get_collection(id)) {
             directory = earlier.directory.clone();
             request.mount_point = earlier.request.mount_point.clone();
@@ -191,6 +196,7 @@ impl Downloads {
             origin: edition.origin,
             choices,
             former_paths: former_paths.unwrap_or_default(),
+            retracted_files: retracted_files.unwrap_or_default(),
             needs_lookup: listing.publisher_key.is_some(),
             ..SavedCollection::default()
         };
@@ -490,9 +496,9 @@ impl Downloads {
         directory: PathBuf,
         mount_point: Option<PathBuf>,
     ) {
-        let Some(old_directory) = self.get_collection(id).map(|old| old.directory.clone()) else {
-            return;
-        };
+        let Some(old) = self.get_collection(id) else { return };
+        let old_directory = old.directory.clone();
+        let retracted_files = self.list_retracted_files(id, &old.listing);
         if self.entries.collections_by_directory.contains_key(&directory) {
             return;
         }
@@ -502,6 +508,7 @@ impl Downloads {
             collection.request.output_path = directory.parent().map(|parent| parent.join(""));
             collection.request.mount_point = mount_point;
             collection.directory = directory.clone();
+            collection.retracted_files = retracted_files;
         });
         records.into_iter().for_each(|record| self.add_record_entry(record));
         self.create_members(id, selected);

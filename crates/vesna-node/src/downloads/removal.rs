@@ -317,7 +317,9 @@ impl DownloadDriver {
                 copies.push(OtherCopy::new(file.hash, CopyKind::Custodian, None, true));
             }
         }
-        for hash in BTreeSet::from_iter(deleted.values().map(|file| file.hash)) {
+        let mut hashes = BTreeSet::from_iter(deleted.values().map(|file| file.hash));
+        hashes.extend(ids.iter().flat_map(|&id| self.machine.list_detached_hashes(id)));
+        for hash in hashes {
             for download in self.machine.list_by_hash(hash) {
                 if !deleted.contains_key(&download.id) && !self.has_saved_file(download.id) {
                     let copy = OtherCopy::new(hash, CopyKind::Download, None, false);

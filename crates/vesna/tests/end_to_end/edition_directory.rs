@@ -413,19 +413,23 @@ fn located_collection_deletes_no_other_download_in_its_new_directory_of_retracte
 }
 
 #[test]
-#[should_panic(expected = "known issue: Delete does not name the retracted file")]
-fn known_issue_located_collection_leaves_its_retracted_files() {
-    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
-    let link = publish_edition(publisher, &FIRST_EDITION[1..]);
-    listener.expect_success(&["get", &link]);
-    move_path(listener, "News", "Evening");
-    listener.expect_success(&["get", &link, "-o", "data/downloads/Evening"]);
-    let (_, stderr) = run_command(listener, &["download", "delete", &find_id(listener, "News")]);
-    let is_deleted = !listener.resolve_path("data/downloads/News (retracted)/01.mp3").exists();
-    assert!(
-        is_deleted || stderr.contains("01.mp3"),
-        "known issue: Delete does not name the retracted file: {stderr}"
-    );
+fn delete_of_a_located_collection_names_its_former_retracted_files() {
+    for has_all_copies in [false, true] {
+        let [mut listener, publisher] = fetch_first_edition(FIRST_EDITION);
+        let link = publish_edition(&publisher, &FIRST_EDITION[1..]);
+        listener.expect_success(&["get", &link]);
+        move_path(&listener, "News", "Evening");
+        listener.expect_success(&["get", &link, "-o", "data/downloads/Evening"]);
+        listener.stop_process();
+        listener.run(&[]);
+        let id = find_id(&listener, "News");
+        let mut arguments = vec!["download", "delete", &id];
+        arguments.extend(has_all_copies.then_some("--all-copies"));
+        let (_, stderr) = run_command(&listener, &arguments);
+        let path = listener.resolve_path("data/downloads/News (retracted)/01.mp3");
+        assert_eq!(path.exists(), !has_all_copies, "{stderr}");
+        assert_eq!(stderr.contains("01.mp3"), !has_all_copies, "{stderr}");
+    }
 }
 
 /// Asserts that `get LINK --output Evening` finds the renamed directory, and saves no copy in it.
