@@ -65,7 +65,6 @@ Each has a [known issue](../docs/known-issues.md#downloads).
 | Defect | Why it is not fixed |
 | --- | --- |
 | A second copy after a restore, or in a renamed directory that was cleared or updated | Only a list that the user has opened before is compared with the disk. A new one could test which files are there. |
-| Delete names a shared episode's former path. | The library's missing entry is what lets `share remove` withdraw that content after a retraction. |
 | A holder cuts the end of a name of over 255 bytes. | Ranking relies on the cut mark being at the end of a hit's field. |
 
 ## Scripts that showed the bugs of fb2d487

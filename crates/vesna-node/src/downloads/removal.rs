@@ -113,6 +113,14 @@ impl OtherCopy {
     }
 }
 
+/// What the disk shows of the content of the downloads that a plan deletes.
+struct CopySearchResult {
+    /// The files in the shares that the library has not hashed yet.
+    unindexed_copies: Vec<(ContentHash, PathBuf)>,
+    /// The library's entries that name those downloads by a path that they no longer have.
+    former_paths: HashSet<(ContentHash, PathBuf)>,
+}
+
 /// A command that waits for requests to leave the list.
 pub(super) struct PendingRemoval {
     ids: HashSet<u64>,
@@ -186,9 +194,9 @@ impl DownloadDriver {
         timeout: Option<Duration>,
         continuation: impl FnOnce(&mut Self, &mut Context, Result<DeletionPlan, Error>) + Send + 'static,
     ) {
-        let files = self.machine.list_deleted_requests(&ids).unwrap_or_default().into_values();
+        let files = self.machine.list_deleted_requests(&ids).unwrap_or_default();
         let sizes_by_hash: HashMap<_, _> =
-            files.filter_map(|file| Some((file.hash, file.size?))).collect();
+            files.values().filter_map(|file| Some((file.hash, file.size?))).collect();
         let hashes = sizes_by_hash.keys().copied().collect();
         let store = context.protocol.storage();
         let (library, records) = (store.library().clone(), store.download_records().clone());
@@ -207,11 +215,20 @@ impl DownloadDriver {
             None => receiver.recv().ok(),
         };
         let kind = if timeout.is_some() { JobKind::DeletionPlan } else { JobKind::Withdrawal };
-        let collect_copies = move || std::iter::from_fn(receive_copy).collect();
-        self.jobs.submit(kind, collect_copies, move |downloads, context, unindexed_copies| {
+        let records = store.download_records().clone();
+        let collect_copies = move || {
+            let unindexed_copies = std::iter::from_fn(receive_copy).collect();
+            let mut former_paths = HashSet::new();
+            for file in files.values() {
+                let paths = file.path.iter().flat_map(|path| records.list_former_paths(path));
+                former_paths.extend(paths.map(|path| (file.hash, path)));
+            }
+            CopySearchResult { unindexed_copies, former_paths }
+        };
+        self.jobs.submit(kind, collect_copies, move |downloads, context, search_result| {
             // The list must first learn of the records that the search has added.
             downloads.run_query(context, None, move |downloads, context| {
-                let plan = downloads.build_plan(context, &ids, unindexed_copies);
+                let plan = downloads.build_plan(context, &ids, search_result);
                 continuation(downloads, context, plan);
             });
             downloads.run_due_queries(context);
@@ -297,8 +314,9 @@ impl DownloadDriver {
         &self,
         context: &Context,
         ids: &[u64],
-        unindexed_copies: Vec<(ContentHash, PathBuf)>,
+        search_result: CopySearchResult,
     ) -> Result<DeletionPlan, Error> {
+        let CopySearchResult { unindexed_copies, former_paths } = search_result;
         let deleted = self.machine.list_deleted_requests(ids)?;
         let store = context.protocol.storage();
         let (library, records) = (store.library(), store.download_records());
@@ -342,11 +360,15 @@ impl DownloadDriver {
             let mut own_files: BTreeMap<_, _> =
                 library.list_own_paths(&hash).into_iter().map(|path| (path, false)).collect();
             own_files.extend(scanned.map(|file| (file.path, file.offer != Offer::None)));
-            own_files.retain(|path, _| !records.is_download_path(path, &hash));
+            let is_former_path = |path: &PathBuf| former_paths.contains(&(hash, path.clone()));
+            let is_deposited = store.has_missing_deposited_file(&hash)
+                || (store.has_custodian() && own_files.keys().any(is_former_path));
+            own_files
+                .retain(|path, _| !records.is_download_path(path, &hash) && !is_former_path(path));
             copies.extend(own_files.into_iter().map(|(path, is_offered)| {
                 OtherCopy::new(hash, CopyKind::OwnFile, Some(path), is_offered)
             }));
-            if store.has_missing_deposited_file(&hash)
+            if is_deposited
                 && !copies.iter().any(|copy| (copy.hash, copy.kind) == (hash, CopyKind::Custodian))
             {
                 copies.push(OtherCopy::new(hash, CopyKind::Custodian, None, true));

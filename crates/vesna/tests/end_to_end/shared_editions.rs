@@ -123,15 +123,17 @@ fn next_edition_leaves_an_accepted_edit_offered_and_does_not_offer_its_original(
 }
 
 #[test]
-#[should_panic(expected = "known issue: Delete names a former path")]
-fn known_issue_delete_names_the_former_path_of_a_shared_episode() {
-    let [listener, publisher] = &share_first_edition();
-    let files = [("renamed.mp3", "take 1"), FIRST_EDITION[1], FIRST_EDITION[2]];
-    listener.expect_success(&["get", &publish_edition(publisher, &files)]);
-    let (_, stderr) = run_command(listener, &["download", "delete", &find_id(listener, "News")]);
-    assert!(!listener.resolve_path(DIRECTORY).exists());
-    assert!(
-        !stderr.contains("A copy remains"),
-        "known issue: Delete names a former path: {stderr}"
-    );
+fn delete_names_no_former_path_of_a_shared_episode_and_erases_it_from_the_library() {
+    let renamed_files = [("renamed.mp3", "take 1"), FIRST_EDITION[1], FIRST_EDITION[2]];
+    let swapped_files = [("01.mp3", "take 2"), ("02.mp3", "take 1"), FIRST_EDITION[2]];
+    for files in [&renamed_files[..], &swapped_files, &FIRST_EDITION[1..]] {
+        let [listener, publisher] = &share_first_edition();
+        listener.expect_success(&["get", &publish_edition(publisher, files)]);
+        let (_, stderr) =
+            run_command(listener, &["download", "delete", &find_id(listener, "News")]);
+        assert!(!listener.resolve_path(DIRECTORY).exists());
+        assert!(!stderr.contains("A copy remains"), "{files:?}: {stderr}");
+        let shares = listener.expect_success(&["share", "list", "--json"]);
+        assert!(!shares.contains("News"), "{files:?}: {shares}");
+    }
 }

@@ -1,9 +1,10 @@
 //! Deletes the file of a download, for Delete and for the wipe.
 
 use std::fs;
-use std::path::Path;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
 
-use vesna_downloads::{Deletion, Presence};
+use vesna_downloads::{Deletion, Presence, RETRACTED_SUFFIX};
 use vesna_proto::ContentHash;
 
 use super::record::resolve_parent;
@@ -84,6 +85,7 @@ impl DownloadRecords {
                 },
             )?;
         let canonical_path = record.canonical_path.clone().unwrap_or_else(|| resolve_parent(path));
+        let former_paths = self.list_former_paths(path);
         let writer = self.writer.lock();
         if self.get_entry(path).is_none_or(|current| current.record.hash != *hash) {
             return Ok(());
@@ -98,7 +100,40 @@ impl DownloadRecords {
         if record.origin == DownloadOrigin::Found {
             return Ok(());
         }
+        for former_path in former_paths.iter().filter(|former_path| is_absent(former_path)) {
+            self.library.forget_deleted_file(former_path)?;
+        }
         self.library.forget_deleted_file(&canonical_path)
+    }
+
+    /// Returns the canonical paths under which the library lists the download at `path`, and that
+    /// now have no file or another download, as after an edition has renamed it. Only its own top
+    /// directory counts, since its file proves that this disk is present. It reads the disk.
+    pub fn list_former_paths(&self, path: &Path) -> Vec<PathBuf> {
+        let Some(Entry { record, .. }) = self.get_entry(path) else { return Vec::new() };
+        let canonical_path = record.canonical_path.as_deref().unwrap_or(path);
+        let Some(directory) =
+            canonical_path.ancestors().skip(1).take(record.directory_count).last()
+        else {
+            return Vec::new();
+        };
+        let title =
+            directory.file_name().and_then(|name| name.to_str()?.strip_suffix(RETRACTED_SUFFIX));
+        let directory = title.map_or(directory.to_owned(), |title| directory.with_file_name(title));
+        let has_other_download = |former_path: &Path| {
+            self.get_download(former_path).is_some_and(|other| {
+                other.hash != record.hash && other.presence == Presence::Present
+            })
+        };
+        let mut paths = self.library.list_own_paths(&record.hash);
+        paths.retain(|former_path| {
+            former_path != canonical_path
+                && former_path.starts_with(&directory)
+                && record.origin != DownloadOrigin::Found
+                && record.read_state(path).is_ok()
+                && (is_absent(former_path) || has_other_download(former_path))
+        });
+        paths
     }
 
     /// Returns the edits that leave nothing of `entry`, unless a share has a copy of its content.
@@ -132,4 +167,8 @@ impl DownloadRecords {
         self.library.hold_file(entry.record.canonical_path.as_deref().unwrap_or(path), *hash, None);
         self.commit_edits(&writer, vec![Edit::EndOffer(path.to_owned())])
     }
+}
+
+fn is_absent(path: &Path) -> bool {
+    path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound)
 }
