@@ -44,8 +44,9 @@ Another model ran about 35 scenarios in the same way. None moved, overwrote or d
 | Have another download in `NEW (retracted)`, locate a collection in `NEW`, and delete the collection. | That download was deleted too. | The collection does not take over `NEW`, as a new one would not. | `located_collection_deletes_no_other_download_…` |
 | A link with a name of 400 bytes that ends in a number | The number was cut. | The middle is cut instead. | `name_in_the_link_is_used_and_made_safe`, `long_name_keeps_its_episode_number` |
 
-Both end-to-end tests failed before their fixes. The first fix has a cost: a user who renames both `Title` and `Title (retracted)` can get a second
-copy, since nothing says whose the files in the latter are. That loses nothing, and a deletion cannot be undone.
+Both end-to-end tests failed before their fixes. The first fix gave a second copy to a user who renamed both `Title` and `Title (retracted)`,
+since nothing said whose the files in the latter were. A collection now stores the hashes of its retracted files, which also lets Delete name
+those that stay behind. Moving them on Locate was rejected: it cannot cross disks, and only an edition renames files.
 
 These held:
 
@@ -64,7 +65,7 @@ Each has a [known issue](../docs/known-issues.md#downloads).
 
 | Defect | Why it is not fixed |
 | --- | --- |
-| A second copy after a restore, or in a renamed directory that was cleared or updated | Only a list that the user has opened before is compared with the disk. A new one could test which files are there. |
+| A second copy after a restore, or in a renamed directory that was cleared or updated | Only a list that the user has opened before is compared with the disk. A new one could test which files are there, or which were downloaded. An updated collection has files in two directories. |
 | A holder cuts the end of a name of over 255 bytes. | Ranking relies on the cut mark being at the end of a hit's field. |
 
 ## Scripts that showed the bugs of fb2d487

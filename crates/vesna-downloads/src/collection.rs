@@ -477,14 +477,18 @@ impl Downloads {
     }
 
     /// Returns whether the collection `id` may move to `directory`, which then has no other download.
-    /// Neither has the directory of its retracted files, since Delete removes every download there.
+    /// Its directory of retracted files may have only those, since Delete removes every download there.
     pub fn can_move_collection(&self, id: u64, directory: &Path) -> bool {
         let Some(collection) = self.get_collection(id) else { return false };
-        let hashes: HashSet<ContentHash> =
-            collection.listing.files.iter().map(|file| file.hash).collect();
-        let mut files = self.entries.iter_below(directory).filter(|entry| entry.has_file());
-        files.all(|entry| matches!(entry.role, Role::Unrequested) && hashes.contains(&entry.hash))
-            && !self.entries.iter_below(&get_retracted_directory(directory)).any(Entry::has_file)
+        let has_only = |directory: &Path, hashes: HashSet<ContentHash>| {
+            let mut files = self.entries.iter_below(directory).filter(|entry| entry.has_file());
+            files.all(|entry| {
+                matches!(entry.role, Role::Unrequested) && hashes.contains(&entry.hash)
+            })
+        };
+        let retracted_hashes = collection.retracted_files.iter().map(|&(hash, _)| hash).collect();
+        has_only(directory, collection.listing.files.iter().map(|file| file.hash).collect())
+            && has_only(&get_retracted_directory(directory), retracted_hashes)
             && self.iter_collections().all(|(_, other)| !other.directory.starts_with(directory))
     }
 

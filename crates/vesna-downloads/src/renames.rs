@@ -138,7 +138,11 @@ impl Downloads {
 
     /// Returns the hash and the size of each download of the signed collection `id`, or of its
     /// earlier editions, that still has a record and that `listing` lacks.
-    pub fn list_retracted_files(&self, id: u64, listing: &Listing) -> Vec<(ContentHash, u64)> {
+    pub(crate) fn list_retracted_files(
+        &self,
+        id: u64,
+        listing: &Listing,
+    ) -> Vec<(ContentHash, u64)> {
         let Some(collection) = self.get_collection(id).filter(|own| own.is_signed()) else {
             return Vec::new();
         };
@@ -153,6 +157,11 @@ impl Downloads {
                 && self.entries.iter_by_hash(*hash).any(|entry| entry.file.is_some())
         });
         files.into_iter().collect()
+    }
+
+    /// Returns [`crate::SavedCollection::retracted_files`] of the collection `id`.
+    pub fn get_retracted_files(&self, id: u64) -> &[(ContentHash, u64)] {
+        self.get_collection(id).map_or(&[], |collection| &collection.retracted_files)
     }
 
     /// Returns the hashes of the retracted files of the collection `id` that have stayed in a former

@@ -6,7 +6,7 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use vesna_downloads::{ListedFile, NewRequest};
+use vesna_downloads::{ListedFile, NewRequest, get_retracted_directory};
 use vesna_proto::ContentHash;
 
 use super::DownloadDriver;
@@ -38,12 +38,21 @@ impl DownloadDriver {
             .find_listing(id)
             .map(|(_, listing)| listing.files.clone())
             .unwrap_or_default();
+        let retracted_files = self.machine.get_retracted_files(id).to_vec();
         let records = context.protocol.storage().download_records().clone();
         let adopt_files = move || {
             let has_listed_file = |path: &PathBuf| files.iter().any(|file| has_file(path, file));
             let directory = candidates.into_iter().find(has_listed_file)?;
             let sizes = Vec::from_iter(files.iter().map(|file| (file.hash, file.size)));
-            let adopted = records.adopt_files(&old_directory, &directory, &sizes);
+            let adopted =
+                records.adopt_files(&old_directory, &directory, &sizes).and_then(|mut adopted| {
+                    let [old_path, path] =
+                        [&old_directory, &directory].map(|path| get_retracted_directory(path));
+                    if path.symlink_metadata().is_ok_and(|metadata| metadata.is_dir()) {
+                        adopted.extend(records.adopt_files(&old_path, &path, &retracted_files)?);
+                    }
+                    Ok(adopted)
+                });
             let adopted = adopted.inspect_err(|error| {
                 tracing::warn!(cause = ?error.kind(), "cannot record the files of a renamed directory");
             });

@@ -458,8 +458,7 @@ fn known_issue_renamed_and_updated_collection_is_saved_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a second copy")]
-fn known_issue_collection_renamed_with_its_retracted_files_is_saved_again() {
+fn collection_renamed_with_its_retracted_files_is_located_and_deleted_with_them() {
     let [mut listener, publisher] = fetch_first_edition(FIRST_EDITION);
     let link = publish_edition(&publisher, &FIRST_EDITION[1..]);
     listener.expect_success(&["get", &link]);
@@ -472,6 +471,26 @@ fn known_issue_collection_renamed_with_its_retracted_files_is_saved_again() {
         || listener.expect_success(&["download", "list", "--all"]).contains("Evening (retracted)");
     wait_until(is_recorded);
     assert_directory_is_located(&listener, &link);
+    listener.expect_success(&["download", "delete", &find_id(&listener, "News")]);
+    assert!(!listener.resolve_path("data/downloads/Evening (retracted)").exists());
+}
+
+#[test]
+fn located_collection_takes_over_its_moved_retracted_file_and_no_own_copy() {
+    let [listener, publisher] = &start_line();
+    listener.write_file("usb/Evening (retracted)/own.mp3", b"take 1");
+    listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION), "-o", "usb/"]);
+    let link = publish_edition(publisher, &FIRST_EDITION[1..]);
+    listener.expect_success(&["get", &link, "-o", "usb/"]);
+    let directory = listener.resolve_path("usb");
+    fs::rename(directory.join("News"), directory.join("Evening")).unwrap();
+    let retracted_directory = directory.join("Evening (retracted)");
+    fs::rename(directory.join("News (retracted)/01.mp3"), retracted_directory.join("01.mp3"))
+        .unwrap();
+    let printed = listener.expect_success(&["get", &link, "-o", "usb/Evening"]);
+    assert!(printed.trim_end().ends_with("Evening"), "{printed}");
+    listener.expect_success(&["download", "delete", &find_id(listener, "News")]);
+    assert_eq!(read_directory(retracted_directory), to_map(&[("own.mp3", "take 1")]));
 }
 
 #[test]
