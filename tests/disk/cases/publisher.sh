@@ -76,20 +76,20 @@ test_stop_keeps_the_copy_of_a_damaged_file() {
 
 test_withdrawal_keeps_the_copy_of_a_damaged_file() {
     local name offset file_hash
-    for name in reporter archivist; do
+    for name in reporter trustee; do
         run_quietly $name init --listen 127.0.0.1:0
         start_node $name
     done
-    run_quietly archivist friend accept reporter \
-        "$(run_command reporter friend invite archivist 2>/dev/null)"
-    wait_until run_quietly reporter entry add archivist
+    run_quietly trustee friend accept reporter \
+        "$(run_command reporter friend invite trustee 2>/dev/null)"
+    wait_until run_quietly reporter entry add trustee
     mount_image withdrawn-disk 32M
     echo "the original content" | tee withdrawn-original.mp3 >withdrawn-disk/1.mp3
     echo "the intact content" >withdrawn-disk/2.mp3
     run_quietly reporter share add withdrawn-disk
-    run_quietly archivist mirror quota 1
-    wait_until run_quietly reporter deposit request archivist
-    wait_until run_quietly archivist deposit accept reporter --quota-gb 1
+    run_quietly trustee mirror quota 1
+    wait_until run_quietly reporter deposit request trustee
+    wait_until run_quietly trustee deposit accept reporter --quota-gb 1
     wait_until has_deposit_field reporter '"released":{"file_count":2,'
     file_hash=$(run_command reporter deposit files | grep -F 1.mp3 | cut -c 1-64)
 
@@ -106,5 +106,5 @@ test_withdrawal_keeps_the_copy_of_a_damaged_file() {
         fail "the copy is deleted"
     cmp withdrawn-original.mp3 withdrawn-recovered.mp3 || fail "the recovered file differs"
     kill_node reporter
-    kill_node archivist
+    kill_node trustee
 }
