@@ -34,9 +34,27 @@ their first locators left together, so the holder learns nothing that links othe
 locators stay 2 minutes apart. A first version skipped the members whose last locator was more recent than that, and they waited their whole backoff
 again; now theirs is only postponed. All of 100 members arrive within 400 s of the return.
 
-**What stays.** The last of 15 or more separately requested files can take 45 minutes. Their directory is a stranger's claim, and may be as general as
-`Music`, so it does not count as a collection.
+**Series.** Files that were requested one by one, from one visible directory in the results of one search, count as a collection. Whoever answered
+that search could already link their downloads, by sending a hit for each. The directory alone is not enough: it is a stranger's claim, so a bait
+could be given the directory of any other file. A restart forgets the series.
+
+**Long waits.** The interval of a download may also grow to 1% of the time waited, up to 10 minutes. From its second day on, a node with one waiting
+download floods 144 locators a day instead of 720, and finds the holder within 15 minutes instead of 3. With five or more, nothing changes.
+
+**What stays, and why no rule ends it.** The last of 15 or more unrelated files can take 45 minutes. A file is found either by its own poll, or
+because another file was found. The first is bounded by *W* ÷ *B*, so a shorter interval is more load. The second shows the holder of the other file
+that one user waits for both.
+
+| Option, not built | Why |
+| --- | --- |
+| Several locators in one query | Every relay links them. Salting them hides nothing from whoever has the catalog: 3 million hashes take 0.1 s. |
+| The same with prefixes of 16 bits | Each download's first locator was whole, so a prefix identifies it among the network's few thousand waiting files. |
+| Prefixes of 8 bits, answered only by holders that have just returned | About 1,600 false hits for each query at the peak (calculated). |
+| After a completed download, one early locator for each other, within 5 minutes, paid from its next interval | No more load. But one bait makes a link about 7 times as likely (calculated), and baits can be repeated. |
+| 5 minutes for each download | 15 downloads flood six times as much. |
+| A returning holder floods a filter of its files | It publishes a library and its online times. |
 
 **Tests.** `download_that_has_waited_for_hours_searches_every_3_minutes_at_the_peak`, and
 `waiting_downloads_share_their_locators_and_yield_to_an_overload`, which bounds the cost and also passed before.
-`returned_holder_of_one_member_makes_only_the_rest_of_its_collection_search`.
+`returned_holder_of_one_member_makes_only_the_rest_of_its_collection_search`, `returned_holder_of_one_episode_makes_only_the_rest_of_its_series_search`
+and `sole_download_that_has_waited_for_a_day_floods_under_300_locators_in_the_next`.

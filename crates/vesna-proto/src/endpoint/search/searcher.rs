@@ -304,7 +304,11 @@ impl Searcher {
             }
         }
         let path = Path::from_reverse(link, cell.reverse, query.hops, context.rng);
-        Some(Source::new(context.now, hit.file, hit.token, path, cell.marks))
+        let search = match query.purpose {
+            QueryPurpose::Terms { search, .. } => Some(search),
+            QueryPurpose::File(_) => None,
+        };
+        Some(Source::new(context.now, hit.file, hit.token, path, cell.marks).with_search(search))
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context<'_>) {

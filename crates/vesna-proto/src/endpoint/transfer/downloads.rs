@@ -61,6 +61,7 @@ impl DownloadTable {
         // The cached hits answer the user's searches.
         if owner != Owner::Mirror {
             for source in self.hit_cache.take_sources(hash) {
+                download.collection_id = download.collection_id.or(source.compute_series_id());
                 download.add_source(source);
             }
         }

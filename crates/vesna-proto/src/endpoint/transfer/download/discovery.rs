@@ -25,9 +25,13 @@ const ANSWER_TIMEOUT: Duration = HIT_TIMEOUT.saturating_mul(MAX_FAILED_LOCATOR_C
 const MIN_BACKOFF_SHARE: f64 = 0.005;
 const MAX_BACKOFF: Duration = Duration::from_secs(30 * 60);
 
-/// A node whose downloads have no route repeats one of their locators this often, however long they
-/// have waited. See `journal/bug-returned-holder-is-found-late.md`.
+/// A node whose downloads have no route repeats one of their locators this often, in the first
+/// hours. See `journal/bug-returned-holder-is-found-late.md`.
 const HOLDER_POLL_INTERVAL: Duration = Duration::from_secs(120);
+
+/// After hours, a download's interval may grow to this share of the time waited, up to the limit.
+const LONG_WAIT_SHARE: f64 = 0.01;
+const MAX_LONG_WAIT_BACKOFF: Duration = Duration::from_secs(10 * 60);
 
 /// The multiple of the network's budget of locators, that of the reference peak, above which that
 /// interval grows, and the power with which it does.
@@ -281,7 +285,9 @@ impl Discovery {
                 since_locator.min(since_chunk) >= (HIT_TIMEOUT + backoff).mul_f64(factor)
             }
             SourceState::Broken | SourceState::Empty => {
-                let backoff = backoff.min(load.max_holder_backoff);
+                let long_wait_backoff =
+                    since_chunk.mul_f64(LONG_WAIT_SHARE).min(MAX_LONG_WAIT_BACKOFF);
+                let backoff = backoff.min(load.max_holder_backoff.max(long_wait_backoff));
                 self.priority != Priority::Repeat
                     || (self.is_expedited && since_locator >= HOLDER_POLL_INTERVAL)
                     || since_locator >= HIT_TIMEOUT + backoff.mul_f64(self.jitter)
@@ -399,6 +405,22 @@ mod tests {
         }
         assert!((100..2000).contains(&quiet.len()), "{} locators", quiet.len());
         assert!(busy.len() < 110, "{} locators", busy.len());
+    }
+
+    #[test]
+    fn sole_download_that_has_waited_for_a_day_floods_under_300_locators_in_the_next() {
+        let (tuning, mut rng) = (Tuning::default(), StdRng::seed_from_u64(1));
+        let load = LocatorLoad::new(160.0, 1, &tuning);
+        for _ in 0..8 {
+            let mut discovery = Discovery::new(Time::ZERO, false, &mut rng);
+            let is_sent = |&second: &u64| {
+                let now = Time::ZERO + Duration::from_secs(second);
+                let locator = discovery.find_due_locator(now, SourceState::Empty, load, &tuning);
+                locator.map(|locator| discovery.record_locator(now, &locator)).is_some()
+            };
+            let count = (0..2 * 86_400).filter(is_sent).filter(|&second| second >= 86_400).count();
+            assert!((90..300).contains(&count), "{count} locators");
+        }
     }
 
     #[test]

@@ -90,7 +90,7 @@ pub(super) struct Download {
     pub(super) serial: u64,
     pub(super) poll_at: Time,
     pub(super) owner: Owner,
-    /// The caller's number for the collection that lists the file.
+    /// The number of the collection that lists the file, or of the series that a search found it in.
     pub(super) collection_id: Option<u64>,
     /// The verified chunks of [`Owner::Memory`].
     pub(super) content: Box<[u8]>,

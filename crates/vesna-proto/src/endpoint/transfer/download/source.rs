@@ -9,7 +9,7 @@ use crate::endpoint::Path;
 use crate::endpoint::transfer::{AccessToken, CELL_LEN};
 use crate::route::ROUTE_LIFETIME;
 use crate::wire::Marks;
-use crate::{BreakReason, FileInfo, Time};
+use crate::{BreakReason, FileInfo, SearchId, Time};
 
 /// The failures that are retried at the shortest interval, about 70 s of them.
 const QUICK_RETRY_COUNT: u32 = 40;
@@ -23,6 +23,8 @@ pub(crate) struct Source {
     pub(crate) file: FileInfo,
     pub(super) token: AccessToken,
     pub(super) path: Path,
+    /// The keyword search that the hit answered.
+    pub(crate) search: Option<SearchId>,
     /// When the route and the access token arrived.
     issued_at: Time,
     /// The rate at which a circuit starts, in chunks per second.
@@ -47,12 +49,28 @@ impl Source {
             file,
             token,
             path,
+            search: None,
             issued_at: now,
             rate,
             retry_at: now,
             failure_count: 0,
             is_congested: false,
         }
+    }
+
+    pub(crate) fn with_search(self, search: Option<SearchId>) -> Self {
+        Self { search, ..self }
+    }
+
+    /// Returns a number for the files that one search has found in one visible directory.
+    ///
+    /// Any holder that answered that search could link their downloads by its tickets. So treating
+    /// them as one batch shows a stranger nothing more.
+    pub(in super::super) fn compute_series_id(&self) -> Option<u64> {
+        let search = self.search.filter(|_| !self.file.directory.is_empty())?;
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&search.0.to_be_bytes()).update(self.file.directory.as_bytes());
+        hasher.finalize().as_bytes().first_chunk().copied().map(u64::from_be_bytes)
     }
 
     pub(crate) fn get_expiry_time(&self) -> Time {

@@ -242,6 +242,43 @@ fn returned_holder_of_one_member_makes_only_the_rest_of_its_collection_search() 
 }
 
 #[test]
+fn returned_holder_of_one_episode_makes_only_the_rest_of_its_series_search() {
+    let mut testbed = Testbed::new(1);
+    testbed.downloader.locator_rate = 160.0;
+    testbed.is_delivered = |_| false;
+    // The others are from the same directory in other searches, or from no directory.
+    let origins = [(1, "1991"); 15].into_iter().chain((2..12).map(|search| (search, "1991")));
+    let mut files = Vec::new();
+    for (id, (search, directory)) in (0..).zip(origins.chain([(1, ""); 10])) {
+        let file = FileInfo { directory: directory.into(), ..testbed.share_file(id, 1000) };
+        let source = testbed.create_source(&file, 1e6).with_search(Some(crate::SearchId(search)));
+        testbed.downloads.add_source(source);
+        testbed.start_download(file.hash);
+        files.push(file);
+    }
+    let (episodes, others) = files.split_at(15);
+    testbed.run_for(7200.0);
+    testbed.locators.clear();
+    testbed.is_delivered = |_| true;
+    let (mut found_at, mut other_locator_count) = (None, 0);
+    while !episodes.iter().all(|file| testbed.is_verified(file.hash)) {
+        let delay = found_at.map_or(Duration::ZERO, |found_at| testbed.now() - found_at);
+        assert!(delay < Duration::from_secs(130), "some episodes still wait");
+        testbed.run_for(1.0);
+        for (sent_at, hash) in std::mem::take(&mut testbed.locators) {
+            match episodes.iter().find(|file| file.hash == hash) {
+                Some(file) => {
+                    add_source(&mut testbed, file, 1e6);
+                    found_at.get_or_insert(sent_at);
+                }
+                None => other_locator_count += usize::from(found_at.is_some()),
+            }
+        }
+    }
+    assert!(other_locator_count < others.len() / 4, "{other_locator_count} other locators");
+}
+
+#[test]
 fn holder_whose_keepalives_arrive_is_no_longer_reported_as_missing() {
     let (mut testbed, hash) = start_silent_download();
     testbed.wait_until(26.0, |testbed| is_not_found(testbed, hash));
