@@ -1,12 +1,6 @@
 # shellcheck shell=bash
 # A custodian's and a mirror's copies on a disk that is read-only, full or absent.
 
-tests+=(read_only_custodian_confirms_no_deletion deposit_outlasts_its_absent_disk
-    mirror_that_starts_on_a_read_only_disk_has_its_copies
-    mirror_gives_way_to_a_large_deposited_file purge_survives_a_power_loss
-    mirror_on_a_nearly_full_disk_that_is_mounted_late_keeps_its_copies
-    full_deposit_disk_evicts_no_copy_from_another_disk)
-
 # Usage: create_depositor NAME CUSTODIAN. Deposits the directory NAME-share, which must exist.
 create_depositor() {
     create_sharer "$1" "$2"

@@ -2,18 +2,6 @@
 # Downloads on disks that lose power, are unmounted or are nearly full.
 # shellcheck disable=SC2154 # tests/disk/run sets the variables.
 
-tests+=(reported_bytes_survive_a_power_loss download_is_not_saved_below_an_unmounted_disk
-    full_destination_blocks_no_other encrypted_downloads_leave_space_for_their_copies
-    import_from_a_deposit_waits_for_space directory_that_was_copied_back_to_exfat_is_wiped
-    original_that_has_replaced_a_download_on_exfat_is_kept wipe_names_an_unmounted_subdirectory
-    original_with_the_inode_of_a_download_is_kept wipe_names_an_unmounted_bind_mount
-    wipe_names_a_mount_point_that_was_used_without_its_disk restore_keeps_the_mount_markers
-    wipe_names_a_directory_that_had_files_before_its_first_mount
-    long_names_are_shortened_on_encfs download_inherits_the_group_and_the_acl_of_its_directory
-    completed_download_keeps_its_record_through_a_power_loss
-    wipe_empties_a_linked_disk
-    wipe_names_a_linked_mount_point_that_was_used_without_its_disk start_refuses_a_set_up_below_a_listed_mount_point)
-
 test_reported_bytes_survive_a_power_loss() {
     mount_image progress 128M
     create_downloader progress

@@ -3,11 +3,6 @@
 # A share on a disk that returns under another device number.
 # Needs mkfs.exfat and mount.exfat-fuse.
 
-tests+=(exclusion_in_another_letter_case_applies remount_withdraws_no_other_file
-    remount_swaps_no_names edited_and_moved_file_is_pending_on_exfat
-    deleted_file_is_purged_under_another_device_number
-    renamed_exclusion_offers_no_new_file renamed_inner_share_is_pending_on_exfat)
-
 # Usage: start_on_exfat NAME. Starts the node NAME, and mounts a new disk at NAME-disk.
 start_on_exfat() {
     truncate --size 16M "$1.image"

@@ -47,5 +47,3 @@ test_traffic_count_survives_a_restart_on_a_full_disk() {
     (($(run_command metered status --json | grep -oP '"month_bytes":\K\d+') > 4000000)) || fail "the count fell"
     kill_node metered
 }
-
-tests+=(traffic_count_survives_a_restart_on_a_full_disk mirror_on_a_read_only_disk_offers_nothing_until_it_can_write)

@@ -2,9 +2,6 @@
 # Settings, new nodes and exported files after a power loss that follows their confirmation.
 # shellcheck disable=SC2154 # tests/disk/run sets the variables.
 
-tests+=(settings_survive_a_power_loss new_node_survives_a_power_loss
-    exported_files_survive_a_power_loss wipe_ends_a_node_on_a_read_only_disk)
-
 test_settings_survive_a_power_loss() {
     mount_image settings 32M
     run_quietly settings init --listen 127.0.0.1:0
@@ -64,8 +61,6 @@ test_wipe_ends_a_node_on_a_read_only_disk() {
     flock --nonblock 0 <aborted/data/run.lock || fail "the node still runs"
     kill_node aborted
 }
-
-tests+=(configuration_that_is_linked_to_a_read_only_disk_is_replaced)
 
 test_configuration_that_is_linked_to_a_read_only_disk_is_replaced() {
     mkdir -p linked/data read-only-store

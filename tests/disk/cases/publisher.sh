@@ -2,9 +2,6 @@
 # A publisher whose share is the mount point of a disk that is unplugged or damages a file.
 # shellcheck disable=SC2154 # tests/disk/run sets the variables.
 
-tests+=(unplugged_disk_changes_nothing_at_the_custodian stop_keeps_the_copy_of_a_damaged_file
-    withdrawal_keeps_the_copy_of_a_damaged_file)
-
 has_deposit_count() { has_deposit_field depositor "\"$1\":{\"file_count\":$2,"; }
 
 test_unplugged_disk_changes_nothing_at_the_custodian() {

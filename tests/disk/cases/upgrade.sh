@@ -2,7 +2,6 @@
 # shellcheck disable=SC2154 # `run` sets `binary` and `case_directory`.
 # Kills, power loss and full or read-only disks during the import of each release's data directory.
 
-tests+=(import_survives_kills_and_power_loss import_waits_for_a_writable_disk)
 upgraded_nodes=(0.1.0/plain 12702c6/publisher fb2d487/publisher 4fc8f42/{publisher,custodian,listener})
 
 # Usage: open_fixture RELEASE/NODE DISK. Its stored paths are absolute, so other tests share the lock.

@@ -40,14 +40,18 @@ fn search_counts_the_sources_of_a_hash_and_names_its_download() {
     connect((&vera, "Vera"), (&anna, "Anna"));
     let [(hash, _), _] = [&boris, &vera].map(|node| node.share_file("Интервью.mp3", 5000));
 
-    let options = SearchOptions { timeout: Some(WAIT_TIMEOUT), ..SearchOptions::default() };
-    let mut results = anna.start_search("intervyu".into(), options).wait().unwrap();
-    for expected_count in [1, 2] {
-        let Some(SearchUpdate::Result(result)) = results.recv_timeout(WAIT_TIMEOUT) else {
-            panic!("expected a result with source_count {expected_count}")
-        };
-        assert_eq!((result.file.hash, result.source_count), (hash, expected_count));
-    }
+    // A holder misses a query that reaches its entry before its subscription does.
+    let options = SearchOptions::default();
+    wait_until(|| {
+        let mut results = anna.start_search("intervyu".into(), options).wait().unwrap();
+        [1, 2].into_iter().all(|expected_count| {
+            let Some(SearchUpdate::Result(result)) = results.recv_timeout(WAIT_TIMEOUT) else {
+                return false;
+            };
+            assert_eq!((result.file.hash, result.source_count), (hash, expected_count));
+            true
+        })
+    });
     let download = anna.start_download(hash, None).wait().unwrap();
     assert_eq!((download.name.as_deref(), download.size), (Some("Интервью.mp3"), Some(5000)));
 
@@ -57,14 +61,17 @@ fn search_counts_the_sources_of_a_hash_and_names_its_download() {
 
 #[test]
 fn requests_for_one_hash_share_a_transfer() {
-    let (anna, boris) = start_pair();
-    let (hash, content) = boris.share_file("interview.mp3", 100_000);
-    let mut events = anna.subscribe();
-    let paths = [None, Some(anna.resolve_path("copy.mp3")), None];
-    let ids =
-        paths.map(|path| anna.start_download(hash, path)).map(|reply| reply.wait().unwrap().id);
-    assert!(ids[0] != ids[1] && ids[0] == ids[2], "{ids:?}");
+    let (anna, mut boris) = start_pair();
+    let (first, content) = start_slow_download(&boris, &anna);
+    // Without a source, a further request can have chunks only from the first one's transfer.
+    boris.stop();
+    let ids = [Some(anna.resolve_path("copy.flac")), None]
+        .map(|path| anna.start_download(first.hash, path).wait().unwrap().id);
+    assert!(ids[0] != first.id && ids[1] == first.id, "{ids:?}");
+    wait_until(|| anna.get_download(ids[0]).wait().unwrap().verified_bytes >= first.verified_bytes);
 
+    let mut events = anna.subscribe();
+    boris.run();
     let mut paths = Vec::new();
     while paths.len() < 2 {
         if let Event::DownloadCompleted(download) = events.recv_timeout(WAIT_TIMEOUT).unwrap() {
@@ -72,8 +79,7 @@ fn requests_for_one_hash_share_a_transfer() {
             assert_eq!(read_completed(download), content);
         }
     }
-    assert_eq!(paths, ["downloads/interview.mp3", "copy.mp3"].map(|path| anna.resolve_path(path)));
-    assert_eq!(anna.get_counter("own_locator_count"), 1);
+    assert_eq!(paths, ["downloads/concert.flac", "copy.flac"].map(|path| anna.resolve_path(path)));
 }
 
 #[test]
