@@ -154,10 +154,6 @@ impl Entries {
         self.selector.active
     }
 
-    pub(super) fn unpacks_hits(&self, link: LinkId) -> bool {
-        self.find_friend(link).is_some_and(|friend| friend.status.unpacks_hits)
-    }
-
     pub(super) fn get_friend_info(&self, link: LinkId) -> Option<FriendInfo> {
         let uplink_bits_per_s =
             (8.0 * self.to_candidate(self.find_friend(link)?).bound_uplink_rate()) as u64;

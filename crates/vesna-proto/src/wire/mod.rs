@@ -31,4 +31,4 @@ pub use reader::{DecodeError, Reader};
 pub use search::{Answer, Batch, EntryStatus, MAX_LIST_LEN, RelayStatus, SearchMessage, Summary};
 
 /// The versions of the wire protocol that this release speaks.
-pub const VERSIONS: RangeInclusive<u8> = 2..=2;
+pub const VERSIONS: RangeInclusive<u8> = 3..=3;

@@ -50,7 +50,6 @@ impl Scope {
     pub const LOCATOR: Self = Self(2);
     /// Nothing: the key and the target carry a [`Beacon`].
     pub const BEACON: Self = Self(3);
-    // Scopes 4 and 5 are reserved: mirrors of protocol version 2 flood them, and nothing answers.
 }
 
 /// The scopes whose queries a client subscribes to.

@@ -1,4 +1,4 @@
-//! The bytes of version 2. A change that fails here needs a new version.
+//! The bytes of version 3. A change that fails here needs a new version.
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -43,7 +43,6 @@ fn search_messages() {
         locator_rate: 5,
         is_draining: true,
         is_leaf: true,
-        unpacks_hits: true,
         sample_bits: 4,
     };
     for (message, channel, fields) in [
@@ -56,7 +55,7 @@ fn search_messages() {
         (
             SearchMessage::EntryStatus(entry_status),
             Channel::ToClient,
-            "82 0000000001 00000002 0000000003 0004 0005 47",
+            "82 0000000001 00000002 0000000003 0004 0005 43",
         ),
         (
             SearchMessage::Attach([Scope::SAMPLE, Scope::LOCATOR].into_iter().collect()),
