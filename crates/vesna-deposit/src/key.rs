@@ -71,6 +71,7 @@ pub(crate) struct ManifestKeys {
     row_key: Zeroizing<[u8; 32]>,
     row_tag: Zeroizing<[u8; 32]>,
     head_tag: Zeroizing<[u8; 32]>,
+    directory_tag: Zeroizing<[u8; 32]>,
     location_nonce: Zeroizing<[u8; 32]>,
     location: LessSafeKey,
 }
@@ -85,6 +86,7 @@ impl ManifestKeys {
             row_key: Zeroizing::new(blake3::derive_key("vesna 4 row key", &secret.0)),
             row_tag: derive_key("vesna 4 row tag"),
             head_tag: derive_key("vesna 4 head tag"),
+            directory_tag: derive_key("vesna 4 directory tag"),
             location_nonce: derive_key("vesna 4 location nonce"),
             location: LessSafeKey::new(location.expect("the key has 32 bytes")),
         }
@@ -92,6 +94,10 @@ impl ManifestKeys {
 
     pub(crate) fn compute_row_key(&self, hash: &ContentHash) -> RowKey {
         RowKey(compute_keyed_hash(&self.row_key, &hash.0))
+    }
+
+    pub(crate) fn compute_directory_tag(&self, directory: &[u8]) -> u64 {
+        u64::from_be_bytes(compute_keyed_hash(&self.directory_tag, directory))
     }
 
     pub(crate) fn compute_row_tag(&self, row: &Row) -> Tag {

@@ -123,6 +123,8 @@ pub(crate) struct Entry {
     #[serde(with = "bytes")]
     pub(crate) sealed_location: Vec<u8>,
     pub(crate) directory_names: DirectoryNames,
+    /// A keyed hash of a recording's visible directory, or 0. One ticket opens the files that share it.
+    pub(crate) directory_tag: u64,
     /// For a collection, zero unless a member has left the path that it lists, which holds back its
     /// release. While the library does not know the collection, each rename toggles a digest in it.
     pub(crate) rename_digest: u64,
@@ -221,6 +223,7 @@ impl Entry {
             replaced_keys: Vec::new(),
             sealed_location: Vec::new(),
             directory_names: DirectoryNames::None,
+            directory_tag: 0,
             rename_digest: 0,
         }
     }

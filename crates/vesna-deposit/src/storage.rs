@@ -25,7 +25,8 @@ pub trait CustodianStorage {
     fn check_copies(&mut self, id: DepositId) -> bool;
 
     /// Serves the copy of `hash` under `description`, or stops serving it. It changes only memory.
-    fn serve_file(&mut self, id: DepositId, hash: &ContentHash, description: Option<&FileInfo>);
+    /// The number tells directories of one name apart, and is 0 if the directory is unknown.
+    fn serve_file(&mut self, id: DepositId, hash: &ContentHash, description: Option<(&FileInfo, u64)>);
 
     /// Starts or resumes a partial copy for each hash and size, and deletes the other partial ones.
     /// Returns the stored chunks of as many of the first files as the disk has space for.
@@ -115,6 +116,11 @@ pub trait DepositorStorage {
 
     /// Returns the state of `hash`. `location` is that of its entry, or empty if it has none.
     fn look_up_file(&self, hash: &ContentHash, location: &[u8]) -> LibraryState;
+
+    /// Returns the directory of the recording `file`, in any encoding, if that is known.
+    fn find_directory(&self, file: &LibraryFile) -> Option<Vec<u8>> {
+        Some(file.file.directory.as_bytes().to_vec())
+    }
 
     /// Returns whether the recording `file` is in a subdirectory of a share that hides directory names.
     fn has_hidden_directory(&self, file: &LibraryFile) -> bool;

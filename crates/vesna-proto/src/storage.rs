@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::task::Poll;
 
 use crate::mirror::MirrorStorage;
-use crate::{ContentHash, FileInfo, Locator};
+use crate::{ContentHash, FileInfo, GroupClaim, GroupId, Locator};
 
 /// The hash of one normalized search word. Never zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -44,6 +44,31 @@ pub trait Storage {
 
     /// Returns the shared file whose hash has this locator.
     fn find_by_locator(&mut self, locator: &Locator) -> Option<FileInfo>;
+
+    /// Returns the group that a ticket for `file` opens, if it has one. `file` is a result of
+    /// [`Self::find_by_terms`] or [`Self::find_by_locator`], and its description selects the store.
+    fn find_group(&mut self, _file: &FileInfo) -> Option<GroupId> {
+        None
+    }
+
+    /// Returns whether the claimed file is now offered in the claimed group.
+    ///
+    /// Whether the answer is pending must not depend on that file.
+    fn poll_membership(&mut self, _claim: &GroupClaim) -> Poll<bool> {
+        Poll::Ready(false)
+    }
+
+    /// Returns the first `limit` files with all of `terms` in the directory `group`, in an order
+    /// that does not vary. There are none unless `anchor` is one of that directory's files.
+    fn find_in_group(
+        &mut self,
+        _group: GroupId,
+        _anchor: &ContentHash,
+        _terms: &[Term],
+        _limit: usize,
+    ) -> Matches {
+        Matches::default()
+    }
 
     /// Returns the mirror. Its offered copies count as shared files in the other methods.
     fn mirror(&mut self) -> &mut dyn MirrorStorage;

@@ -8,7 +8,7 @@ use std::task::Poll;
 use crate::mirror::{MemoryMirror, MirrorStorage};
 use crate::tree::{Tree, count_chunks};
 use crate::{
-    ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError, WriteStatus,
+    ContentHash, FileInfo, GroupClaim, GroupId, Locator, Matches, ReadError, Storage, Term, WriteError, WriteStatus,
 };
 
 /// The disk of a node that finds no file, and discards the chunks that it downloads.
@@ -26,6 +26,8 @@ pub(crate) struct MemoryStorage {
     pub(crate) written_indexes: Vec<u32>,
     /// The files that it serves.
     pub(crate) files: BTreeMap<ContentHash, (Tree, Vec<u8>)>,
+    /// The group of each file that has one.
+    pub(crate) groups: BTreeMap<ContentHash, GroupId>,
     pub(crate) mirror: MemoryMirror,
 }
 
@@ -36,6 +38,15 @@ impl Storage for MemoryStorage {
 
     fn find_by_locator(&mut self, _: &Locator) -> Option<FileInfo> {
         None
+    }
+
+    fn find_group(&mut self, file: &FileInfo) -> Option<GroupId> {
+        self.groups.get(&file.hash).copied()
+    }
+
+    fn poll_membership(&mut self, claim: &GroupClaim) -> Poll<bool> {
+        let is_member = self.groups.get(&claim.hash) == Some(&claim.group);
+        if self.is_stalled { Poll::Pending } else { Poll::Ready(is_member) }
     }
 
     fn mirror(&mut self) -> &mut dyn MirrorStorage {

@@ -8,6 +8,7 @@
 //! threads may read while one writes.
 
 mod copy_file;
+mod groups;
 mod index;
 mod verification;
 
@@ -54,12 +55,15 @@ pub struct CopyDescription {
     /// Whether this partial copy has the intact chunks of a complete one, and may be the only copy.
     #[serde(default)]
     pub is_damaged: bool,
+    /// Tells a deposit's directories of one name apart, or 0. Its manifest gives it at each start.
+    #[serde(skip)]
+    pub directory_tag: u64,
 }
 
 impl CopyDescription {
     /// Returns the description of `file` in `state`, with an `owner_data` and a `rank` of 0.
     pub fn new(file: FileInfo, state: CopyState) -> Self {
-        Self { file, state, owner_data: 0, rank: 0, is_damaged: false }
+        Self { file, state, owner_data: 0, rank: 0, is_damaged: false, directory_tag: 0 }
     }
 
     fn new_partial(hash: ContentHash, size: u64) -> Self {
@@ -94,6 +98,8 @@ pub struct CopyStore {
     pub(crate) keeps_min_owner_data: bool,
     /// Whether the state in a copy's file is ignored, so that only [`Self::set_offer`] offers it.
     pub(crate) ignores_stored_state: bool,
+    /// Whether only a copy with a `directory_tag` is in the group of its directory.
+    pub(crate) needs_directory_tags: bool,
 }
 
 impl CopyStore {
@@ -112,6 +118,7 @@ impl CopyStore {
             verification: Mutex::default(),
             keeps_min_owner_data: false,
             ignores_stored_state: false,
+            needs_directory_tags: false,
         }
     }
 
@@ -349,14 +356,14 @@ impl CopyStore {
     }
 
     /// Offers the complete copy of `hash` as `file`, or stops offering it. It changes only memory.
-    pub(crate) fn set_offer(&self, hash: &ContentHash, file: Option<&FileInfo>) {
-        let Some(file) = file else { return self.index.lock().hide(hash) };
+    pub(crate) fn set_offer(&self, hash: &ContentHash, offer: Option<(&FileInfo, u64)>) {
+        let Some((file, directory_tag)) = offer else { return self.index.lock().hide(hash) };
         let terms = extract_file_terms(file);
         let mut index = self.index.lock();
         let copy = index.find_complete_file(hash).zip(index.get_description(hash));
         if let Some(((id, size), old)) = copy {
             let file = FileInfo { hash: *hash, size, ..file.clone() };
-            let description = CopyDescription { file, state: CopyState::Offered, ..old };
+            let description = CopyDescription { file, state: CopyState::Offered, directory_tag, ..old };
             index.insert_complete(id, description, terms);
         }
     }
@@ -441,7 +448,7 @@ impl CopyStore {
         }
         let index = self.index.lock();
         let mut matches = index.find_by_terms(terms, seed);
-        let files = matches.by_ref().take(limit).cloned().collect();
+        let files = matches.by_ref().take(limit).map(|copy| copy.file.clone()).collect();
         Matches { files, is_truncated: matches.next().is_some() }
     }
 

@@ -18,6 +18,7 @@ mod event;
 mod jobs;
 mod library;
 mod link_text;
+mod list_members;
 mod lru;
 mod mirror;
 mod panic;

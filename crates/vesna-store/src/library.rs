@@ -23,6 +23,7 @@ mod content;
 mod entries;
 mod file_table;
 mod fingerprint;
+mod groups;
 mod hasher;
 mod hashing;
 mod held_files;

@@ -11,7 +11,7 @@ use vesna_deposit::{Deposits, ManifestSecret};
 use vesna_downloads::{CollectionOrigin, Deletion, SavedFile, SignedDirectory, Target, TargetKind};
 use vesna_proto::mirror::MirrorStorage;
 use vesna_proto::{
-    ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError, WriteStatus,
+    ContentHash, FileInfo, GroupClaim, GroupId, Locator, Matches, ReadError, Storage, Term, WriteError, WriteStatus,
 };
 
 use crate::chunk_io::ChunkReader;
@@ -362,6 +362,24 @@ impl Storage for Store {
 
     fn find_by_locator(&mut self, locator: &Locator) -> Option<FileInfo> {
         self.sources.find_by_locator(locator)
+    }
+
+    fn find_group(&mut self, file: &FileInfo) -> Option<GroupId> {
+        self.sources.find_group(file)
+    }
+
+    fn poll_membership(&mut self, claim: &GroupClaim) -> Poll<bool> {
+        self.sources.poll_membership(claim)
+    }
+
+    fn find_in_group(
+        &mut self,
+        group: GroupId,
+        anchor: &ContentHash,
+        terms: &[Term],
+        limit: usize,
+    ) -> Matches {
+        self.sources.find_in_group(group, anchor, terms, limit).unwrap_or_default()
     }
 
     fn mirror(&mut self) -> &mut dyn MirrorStorage {

@@ -1,13 +1,15 @@
 //! A node's disk, in memory. It holds references into the [`Catalog`] and no content.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::task::Poll;
 
 use foldhash::HashMap;
 use vesna_proto::mirror::{MemoryMirror, MirrorStorage};
 use vesna_proto::{
-    ChunkSet, ContentHash, FileInfo, Locator, Matches, ReadError, Resume, Storage, Term,
+    ChunkSet, ContentHash, FileInfo, GroupClaim, GroupId, Locator, Matches, ReadError, Resume, Storage, Term,
     WriteError, tree,
 };
 use vesna_scenario::Id;
@@ -15,6 +17,7 @@ use vesna_scenario::Id;
 use crate::catalog::{Catalog, FileIndex};
 
 mod deposit;
+mod groups;
 mod mirror;
 
 /// The [`Storage`] of a simulated node.
@@ -42,6 +45,8 @@ pub struct Disk {
     /// The editions and shards of the mirrors' catalog that the node offers, and whether it made them.
     catalog_parts: HashMap<Locator, FileInfo>,
     is_maintainer: bool,
+    /// The members of each shared collection.
+    collections: HashMap<ContentHash, BTreeSet<ContentHash>>,
     /// Each term of each shared file, sorted.
     postings: Vec<(Term, FileIndex)>,
     partials: HashMap<FileIndex, ChunkSet>,
@@ -53,6 +58,8 @@ struct SharedCopy {
     file_index: FileIndex,
     is_corrupt: bool,
     is_downloaded: bool,
+    /// Whether searches find it. A served download is offered by hash only.
+    is_named: bool,
 }
 
 impl Disk {
@@ -68,6 +75,7 @@ impl Disk {
             mirror: Box::default(),
             catalog_parts: HashMap::default(),
             is_maintainer: false,
+            collections: HashMap::default(),
             deposits: Box::default(),
             catalog,
             copies: HashMap::default(),
@@ -122,7 +130,7 @@ impl Disk {
         let file_index = self.catalog.find_index(hash).expect("a verified hash is known");
         let missing_count = self.partials.remove(&file_index).map(|set| set.count_absent());
         assert_eq!(missing_count, Some(0), "missing chunks of verified file {file_index}");
-        let copy = SharedCopy { file_index, is_corrupt: false, is_downloaded: true };
+        let copy = SharedCopy { file_index, is_corrupt: false, is_downloaded: true, is_named: false };
         if self.shares_downloads {
             self.copies.entry(hash.to_locator()).or_insert(copy);
         }
@@ -131,8 +139,8 @@ impl Disk {
     fn share_files(&mut self, files: &[FileIndex], is_downloaded: bool) {
         for &file_index in files {
             let entry = self.catalog.get_entry(file_index);
-            let copy = SharedCopy { file_index, is_corrupt: false, is_downloaded };
-            self.copies.entry(entry.locator).or_insert(copy);
+            let copy = SharedCopy { file_index, is_corrupt: false, is_downloaded, is_named: true };
+            self.copies.entry(entry.locator).or_insert(copy).is_named = true;
             self.postings.extend(entry.terms.iter().map(|&term| (term, file_index)));
         }
         self.postings.sort();
@@ -181,6 +189,18 @@ impl Storage for Disk {
             return self.catalog_parts.get(locator).cloned();
         };
         Some(self.describe(&self.catalog.get_entry(copy.file_index).info))
+    }
+
+    fn find_group(&mut self, file: &FileInfo) -> Option<GroupId> {
+        self.find_file_group(file)
+    }
+
+    fn poll_membership(&mut self, claim: &GroupClaim) -> Poll<bool> {
+        Poll::Ready(self.is_member(claim))
+    }
+
+    fn find_in_group(&mut self, group: GroupId, _: &ContentHash, terms: &[Term], limit: usize) -> Matches {
+        self.list_group(group, terms, limit)
     }
 
     fn mirror(&mut self) -> &mut dyn MirrorStorage {

@@ -275,7 +275,9 @@ impl Replica {
     ) -> Entry {
         let has_hidden_directory =
             file.kind == FileKind::Recording && storage.has_hidden_directory(&file);
+        let directory = storage.find_directory(&file).filter(|_| !file.file.directory.is_empty());
         let mut entry = build_entry(&self.keys, file, 0);
+        entry.directory_tag = directory.map_or(0, |path| self.keys.compute_directory_tag(&path));
         if has_hidden_directory {
             entry.directory_names = DirectoryNames::Hidden;
         }

@@ -1,6 +1,7 @@
 //! What a node's own searches, downloads and uploads share.
 
 use std::collections::VecDeque;
+use std::task::Poll;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -11,7 +12,7 @@ use crate::route::{Purpose, Route, Router, VirtualHops};
 use crate::scheduler::Scheduler;
 use crate::wire::{Body, Cell, Kind, Label, Marks, Query, QueryBody, QueryId};
 use crate::work::WorkBudget;
-use crate::{Event, LinkId, Role, Storage, Time, Tuning};
+use crate::{Event, FileInfo, GroupClaim, GroupId, LinkId, Role, Storage, Time, Tuning};
 
 /// The owner of what a [`Context`] borrows.
 pub(crate) struct Resources<S> {
@@ -120,6 +121,24 @@ impl Context<'_> {
     /// Returns whether `link` leads to an entry that may carry downloads.
     pub(crate) fn is_usable(&self, link: LinkId) -> bool {
         self.scheduler.has_link(link) && self.entries.retired.get(link).is_none()
+    }
+
+    /// Returns what a ticket for `file` opens: its group, or else that file alone.
+    pub(crate) fn find_group(&mut self, file: &FileInfo) -> GroupId {
+        self.storage.find_group(file).unwrap_or_else(|| GroupId::for_file(&file.hash))
+    }
+
+    /// Returns whether a ticket for the claimed group opens the claimed file.
+    pub(crate) fn poll_membership(&mut self, claim: &GroupClaim) -> Poll<bool> {
+        match claim.group == GroupId::for_file(&claim.hash) {
+            true => Poll::Ready(true),
+            false => self.storage.poll_membership(claim),
+        }
+    }
+
+    /// Returns the virtual hops of this node as the source of `group`.
+    pub(crate) fn derive_source_hops(&self, group: GroupId) -> VirtualHops {
+        self.router.derive_hops(Role::Source, group.as_bytes(), self.tuning)
     }
 
     /// Adds the proof of work to `body`, and hands it to the active entry, if there is one.

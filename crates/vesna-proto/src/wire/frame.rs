@@ -1,9 +1,10 @@
 //! The encrypted messages between the two ends of a circuit.
 //!
 //! ```text
-//! open body:            ticket (64) | downloader's nonce (16) | sealed frame | tag (16)
+//! open body:            ticket (28) | downloader's nonce (16) | sealed hashes and frame | tag (16)
 //! request body:                   end of the circuit's ID (8) | sealed frame | tag (16)
 //! status or data body:                    source's nonce (16) | sealed frame | tag (16)
+//! hashes:               the file of the ticket's hit (32) | the file to open (32)
 //! frame:                newest counter received (4) | type (1) | fields | padding
 //! ```
 //!
@@ -48,7 +49,7 @@ const CLOSE_REASONS: [Option<BreakReason>; 9] = [
 ];
 
 /// What a source needs to know about a circuit, sealed by that source.
-pub(crate) type Ticket = [u8; 64];
+pub(crate) type Ticket = [u8; 28];
 
 /// The secret that belongs to a ticket.
 pub(crate) type CircuitSecret = [u8; 16];

@@ -96,11 +96,11 @@ fn cells_and_errors() {
 fn hit_plaintext() {
     let tags = Tags { title: "t".into(), date: "1968".into(), duration_s: 3, ..Tags::default() };
     let file = FileInfo { hash: HASH, name: "n".into(), directory: "d".into(), size: 2, tags };
-    let token = AccessToken::decode(&mut Reader::new(&[0x11; 80])).unwrap();
+    let token = AccessToken::decode(&mut Reader::new(&[0x11; 44])).unwrap();
     let hit = Hit { file, token, flags: HitFlags { has_more: true, ..HitFlags::default() } };
     check(
         &hit.encode(),
-        "11*80 01 aa*32 0000000000000002 00000003 016e 0164 0174 00 00 0431393638",
+        "11*44 01 aa*32 0000000000000002 00000003 016e 0164 0174 00 00 0431393638",
     );
 }
 

@@ -174,9 +174,10 @@ impl Index {
         &self,
         terms: &[Term],
         seed: u64,
-    ) -> impl Iterator<Item = &FileInfo> {
+    ) -> impl Iterator<Item = &CopyDescription> {
         self.by_term
             .find_files(terms, self.copies.len() as FileId, seed)
-            .filter_map(|id| self.copies[id as usize].as_ref()?.get_offered_file())
+            .filter_map(|id| Some(&self.copies[id as usize].as_ref()?.description))
+            .filter(|copy| copy.state.is_offered())
     }
 }

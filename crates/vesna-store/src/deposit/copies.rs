@@ -82,6 +82,7 @@ impl DepositStore {
         let device_and_inode = read_device_and_inode(&path)?;
         let mut store = CopyStore::new(path, &key.0);
         store.ignores_stored_state = true;
+        store.needs_directory_tags = true;
         store.load(&AtomicBool::new(false))?;
         let store = Arc::new(store);
         self.sources.deposits.0.write().insert(id, store.clone());
@@ -139,7 +140,7 @@ impl CustodianStorage for DepositStore {
         known_count != Some(store.get_external_change_count())
     }
 
-    fn serve_file(&mut self, id: DepositId, hash: &ContentHash, description: Option<&FileInfo>) {
+    fn serve_file(&mut self, id: DepositId, hash: &ContentHash, description: Option<(&FileInfo, u64)>) {
         if let Ok(store) = self.find_store(id) {
             store.set_offer(hash, description);
         }

@@ -107,6 +107,11 @@ impl DepositorStorage for DepositStore {
         }
     }
 
+    fn find_directory(&self, file: &LibraryFile) -> Option<Vec<u8>> {
+        let Location { path, .. } = Location::decode(&file.location)?;
+        Some(path.parent()?.as_os_str().as_encoded_bytes().to_vec())
+    }
+
     fn has_hidden_directory(&self, file: &LibraryFile) -> bool {
         let Some(Location { path, directory_depth }) = Location::decode(&file.location) else {
             return false;

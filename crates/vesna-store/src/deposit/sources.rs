@@ -6,13 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
 
 use parking_lot::RwLock;
 use vesna_deposit::DepositId;
 use vesna_proto::mirror::CopyState;
 use vesna_proto::terms::extract_file_terms;
-use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Term};
+use vesna_proto::{ContentHash, FileInfo, GroupClaim, GroupId, GroupKind, Locator, Matches, ReadError, Term};
 
+use crate::list_members::ListMembers;
 use crate::mirror::SharedMirror;
 use crate::{Announcement, Catalogs, CopyStore, Library};
 
@@ -64,6 +66,7 @@ pub(crate) struct Sources {
     /// The deposits whose last write of state has failed. That may have been a withdrawal.
     pub(super) unsaved_ids: RwLock<BTreeSet<DepositId>>,
     has_mirror: AtomicBool,
+    list_members: ListMembers,
 }
 
 impl Sources {
@@ -84,6 +87,7 @@ impl Sources {
             deposits,
             unsaved_ids: RwLock::default(),
             has_mirror: false.into(),
+            list_members: ListMembers::new(),
         }
     }
 
@@ -146,6 +150,58 @@ impl Sources {
             let mut file = stores.iter().find_map(|store| store.find_by_locator(locator))?;
             self.deposits.apply_precedence(&mut file, |_| true);
             Some(file)
+        })
+    }
+
+    /// Returns the group of `file` in the first source that describes it so.
+    pub(crate) fn find_group(&self, file: &FileInfo) -> Option<GroupId> {
+        GroupKind::from_file(file)?;
+        self.get_served_library().and_then(|library| library.find_group(file)).or_else(|| {
+            let stores = self.list_served_stores();
+            let mut groups = stores.iter().filter_map(|store| store.find_group(&file.hash));
+            groups.find(|(_, own)| own == file).map(|(group, _)| group)
+        })
+    }
+
+    /// Returns whether the one source that has the claimed group offers the claimed file in it.
+    pub(crate) fn poll_membership(&self, claim: &GroupClaim) -> Poll<bool> {
+        let library = self.get_served_library();
+        if library.is_some_and(|library| library.is_member(claim)) {
+            return Poll::Ready(true);
+        }
+        for store in self.list_served_stores() {
+            let find_in_group = |hash| store.find_group(hash).filter(|it| it.0 == claim.group);
+            if find_in_group(&claim.hash).is_some() {
+                return Poll::Ready(true);
+            }
+            if let Some((_, list)) = find_in_group(&claim.anchor)
+                && GroupKind::from_file(&list) == Some(GroupKind::List)
+            {
+                // The user's own shards list files of the library.
+                let is_offered = match self.catalogs.shards() {
+                    Some(shards) if Arc::ptr_eq(shards, &store) => {
+                        library.is_some_and(|library| library.is_offered_by_name(&claim.hash))
+                    }
+                    _ => store.find_by_locator(&claim.hash.to_locator()).is_some(),
+                };
+                let listed = self.list_members.poll_listed(&store, list, &claim.hash);
+                return listed.map(|is_listed| is_listed && is_offered);
+            }
+        }
+        Poll::Ready(false)
+    }
+
+    pub(crate) fn find_in_group(
+        &self,
+        group: GroupId,
+        anchor: &ContentHash,
+        terms: &[Term],
+        limit: usize,
+    ) -> Option<Matches> {
+        let library = self.get_served_library();
+        library.and_then(|library| library.find_in_group(group, anchor, terms, limit)).or_else(|| {
+            let stores = self.list_served_stores();
+            stores.iter().find_map(|store| store.find_in_group(group, anchor, terms, limit))
         })
     }
 

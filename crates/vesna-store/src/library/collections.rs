@@ -24,7 +24,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use vesna_proto::tree;
-use vesna_proto::{ContentHash, FileInfo, Locator, ReadError, Term};
+use vesna_proto::{ContentHash, FileInfo, GroupId, Locator, ReadError, Term};
 
 pub(super) use self::backup::StatementBackup;
 pub(crate) use self::deposit::{DepositList, ListState};
@@ -34,7 +34,7 @@ use self::offering::{Offering, ServedFile};
 use self::record::Origin;
 pub use self::state::{CollectionCause, CollectionState};
 use self::storage::Ending;
-use super::{Library, Omission, OmissionReason, names};
+use super::{Library, Omission, OmissionReason, groups, names};
 use crate::{CollectionClaim, DataDirectory, Error, Publishers, Resolution};
 
 const MAX_OMISSION_COUNT: usize = 10;
@@ -188,6 +188,35 @@ impl Library {
         files.sort_by_key(|file| file.hash);
         files.dedup_by_key(|file| file.hash);
         files
+    }
+
+    /// Returns the group of the offered collection with the hash `list`.
+    pub(super) fn find_collection_group(&self, list: &ContentHash) -> Option<GroupId> {
+        self.has_offered_list(list, |_, _| true).then(|| GroupId::for_list(groups::STORE, list))
+    }
+
+    /// Returns whether `hash` is the offered collection `list`, or one of its offered files.
+    ///
+    /// The file must be in the collection's directory. The author of a fetched list could otherwise
+    /// test the whole library.
+    pub(super) fn is_collection_member(&self, list: &ContentHash, hash: &ContentHash) -> bool {
+        self.has_offered_list(list, |offering, root| {
+            hash == list
+                || (offering.members().iter().any(|member| member.hash == *hash)
+                    && self.has_named_copy(hash, |copy| copy.path().starts_with(root)))
+        })
+    }
+
+    fn has_offered_list(
+        &self,
+        list: &ContentHash,
+        is_match: impl Fn(&Offering, &Path) -> bool,
+    ) -> bool {
+        self.get_offerings().iter().any(|offering| {
+            offering.record.edition.file.hash == *list
+                && offering.path().is_some_and(|root| is_match(offering, root))
+                && self.is_offered(offering)
+        })
     }
 
     pub(super) fn read_collection_chunk(

@@ -232,7 +232,7 @@ impl Library {
         slot.is_none_or(|slot| self.resolve_served_offer(&table, slot) == Offer::None)
     }
 
-    fn resolve_served_offer(&self, table: &FileTable, slot: &Slot) -> Offer {
+    pub(super) fn resolve_served_offer(&self, table: &FileTable, slot: &Slot) -> Offer {
         match &slot.facts.scanned {
             Some(file) if table.is_suspended(file) => Offer::None,
             _ => self.resolve_offer(slot.status.offer),

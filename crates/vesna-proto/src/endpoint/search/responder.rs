@@ -18,7 +18,7 @@ use crate::terms::prepend_matched_words;
 use crate::wire::hit::{Hit, HitClass, HitFlags, compute_file_tag, compute_max_text_lens};
 use crate::wire::page::PageRequest;
 use crate::wire::{Kind, Query, Scope, Summary, Target};
-use crate::{FileInfo, LinkId, Locator, Matches, Role, Time};
+use crate::{FileInfo, LinkId, Locator, Matches, Time};
 
 /// The most matches that a holder sends for a sample. If it has more, it sends one.
 pub(super) const MAX_SAMPLE_LEN: usize = 8;
@@ -223,7 +223,8 @@ pub(super) fn send_hit(
         prepend_matched_words(&mut file, &query.body.target.to_terms(), max_lens);
     }
     let (hash, public_key) = (file.hash, &query.body.public_key);
-    let hit = Hit { token: AccessToken::issue(context, &hash), file, flags };
+    let group = context.find_group(&file);
+    let hit = Hit { token: AccessToken::issue(context, group), file, flags };
     let payload = Payload {
         kind: Kind::Hit,
         label: query.body.compute_id(),
@@ -231,7 +232,7 @@ pub(super) fn send_hit(
         marks: delivery.class.to_marks(),
         body: hit.seal(public_key, context.rng)?,
     };
-    let hops = context.router.derive_hops(Role::Source, &hash.0, context.tuning);
+    let hops = context.derive_source_hops(group);
     let path = Path::from_reverse(link, query.route.clone(), hops, context.rng);
     let delay = hops.draw_hit_delay(context.rng) + delivery.delay;
     let transit = context.create_transit(&path, hit.token.ticket(), payload);

@@ -18,7 +18,7 @@ mod locator_budget;
 mod tests;
 mod upload;
 
-pub(crate) use access_token::AccessToken;
+pub(crate) use access_token::{AccessToken, Grant};
 pub use download::Resume;
 pub(crate) use download::{Owner, Source};
 pub(crate) use downloads::DownloadTable;

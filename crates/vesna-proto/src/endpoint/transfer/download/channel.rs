@@ -13,7 +13,7 @@ use crate::endpoint::transfer::{AccessToken, DropReason};
 use crate::endpoint::{Context, Path, Payload};
 use crate::wire::frame::{CircuitId, CircuitNonce, Frame, FrameKey};
 use crate::wire::{Body, Cell, Kind, Label, Marks};
-use crate::{LinkId, Time};
+use crate::{ContentHash, LinkId, Time};
 
 /// After this silence a keepalive of the source is missing, and a link may be about to time out.
 const SUSPECT_SILENCE: Duration = Duration::from_secs(4);
@@ -29,6 +29,8 @@ pub(super) struct Channel {
     pub(super) is_closed_by_source: bool,
     id: CircuitId,
     token: AccessToken,
+    /// The file of the ticket's hit, and the file to open.
+    hashes: [ContentHash; 2],
     nonce: CircuitNonce,
     /// Known from the source's first reply.
     key: Option<FrameKey>,
@@ -48,6 +50,7 @@ impl Channel {
             is_closed_by_source: false,
             id: CircuitId::derive(&source.token.ticket, &nonce),
             token: source.token.clone(),
+            hashes: [source.anchor, source.file.hash],
             nonce,
             key: None,
             received_counters: [0; 2],
@@ -115,7 +118,7 @@ impl Channel {
         weight: f64,
     ) -> u32 {
         let now = context.now;
-        let mut body = Body::with_capacity(128);
+        let mut body = Body::with_capacity(160);
         let open_key;
         let (kind, key) = match &self.key {
             Some(key) => {
@@ -130,6 +133,9 @@ impl Channel {
             }
         };
         let offset = body.as_mut_slice().len();
+        if kind == Kind::Open {
+            body.as_output().extend(self.hashes.iter().flat_map(|hash| hash.0));
+        }
         frame.encode(self.get_ack(), body.as_output());
         let counter = self.liveness.record_sent(now);
         key.seal(kind, counter, &mut body, offset);

@@ -9,7 +9,7 @@ use crate::endpoint::Path;
 use crate::endpoint::transfer::{AccessToken, CELL_LEN};
 use crate::route::ROUTE_LIFETIME;
 use crate::wire::Marks;
-use crate::{BreakReason, FileInfo, SearchId, Time};
+use crate::{BreakReason, ContentHash, FileInfo, SearchId, Time};
 
 /// The failures that are retried at the shortest interval, about 70 s of them.
 const QUICK_RETRY_COUNT: u32 = 40;
@@ -21,6 +21,8 @@ pub(super) const MIN_INITIAL_RATE: f64 = 1.0;
 #[derive(Clone)]
 pub(crate) struct Source {
     pub(crate) file: FileInfo,
+    /// The file of the hit. It differs from `file` on a route that a batch has lent.
+    pub(super) anchor: ContentHash,
     pub(super) token: AccessToken,
     pub(super) path: Path,
     /// The keyword search that the hit answered.
@@ -46,6 +48,7 @@ impl Source {
     ) -> Self {
         let rate = (marks.get_spare_rate() / CELL_LEN).max(MIN_INITIAL_RATE);
         Self {
+            anchor: file.hash,
             file,
             token,
             path,

@@ -109,7 +109,9 @@ impl Testbed {
 
     /// Returns the access token and the path of a new hit of the holder.
     pub(super) fn issue_hit(&mut self, hash: &ContentHash) -> (AccessToken, Path) {
-        let token = AccessToken::issue(&mut self.holder.borrow_context(), hash);
+        let context = &mut self.holder.borrow_context();
+        let group = context.find_group(&FileInfo::new_unnamed(*hash, 0));
+        let token = AccessToken::issue(context, group);
         let Node { now, resources: Resources { router, rng, .. }, .. } = &mut self.holder;
         let hops = VirtualHops::default();
         let (mut route, arrival) =

@@ -9,14 +9,14 @@ use super::testbed::Testbed;
 use crate::endpoint::transfer::{AccessToken, DropReason};
 use crate::endpoint::{Path, Payload};
 use crate::route::ROUTE_LIFETIME;
-use crate::wire::frame::{CircuitId, Frame, FrameKey, Request};
+use crate::wire::frame::{CircuitId, Frame, FrameKey, Request, Run};
 use crate::wire::{Body, Kind, Label, Marks};
-use crate::{CHUNK_LEN, Time};
+use crate::{CHUNK_LEN, ContentHash, GroupId, Time};
 
 /// Sends an open with `frame`, under `label` or else its own label, which it returns.
 fn send_open(
     testbed: &mut Testbed,
-    (token, path): (&AccessToken, &Path),
+    (token, path, hash): (&AccessToken, &Path, ContentHash),
     label: Option<Label>,
     frame: &Frame<'_>,
 ) -> Label {
@@ -25,6 +25,7 @@ fn send_open(
     let mut body = Body::with_capacity(128);
     body.as_output().extend(token.ticket.iter().chain(&nonce));
     let offset = body.as_mut_slice().len();
+    body.as_output().extend([[0; 32], hash.0].as_flattened());
     frame.encode(0, body.as_output());
     FrameKey::derive(&token.secret, &[nonce]).seal(Kind::Open, 1, &mut body, offset);
     let payload = Payload { kind: Kind::Open, label, counter: 1, marks: Marks::new(1.0), body };
@@ -35,7 +36,7 @@ fn send_open(
 
 fn send_empty_open(
     testbed: &mut Testbed,
-    hit: (&AccessToken, &Path),
+    hit: (&AccessToken, &Path, ContentHash),
     label: Option<Label>,
 ) -> Label {
     send_open(testbed, hit, label, &Frame::Request(Request::default()))
@@ -52,11 +53,11 @@ fn label_of_one_circuit_on_another_file_is_refused_whether_or_not_that_circuit_i
         let hashes = [1, 2].map(|id| testbed.share_file(id, 100).hash);
         let [first, second] = hashes.map(|hash| testbed.issue_hit(&hash));
         let label = match is_same_holder {
-            true => send_empty_open(&mut testbed, (&first.0, &first.1), None),
+            true => send_empty_open(&mut testbed, (&first.0, &first.1, hashes[0]), None),
             false => 7,
         };
-        send_empty_open(&mut testbed, (&second.0, &second.1), Some(label));
-        let own_label = send_empty_open(&mut testbed, (&second.0, &second.1), None);
+        send_empty_open(&mut testbed, (&second.0, &second.1, hashes[1]), Some(label));
+        let own_label = send_empty_open(&mut testbed, (&second.0, &second.1, hashes[1]), None);
         testbed.run_for(2.5);
         assert_eq!(testbed.drop_reasons, [DropReason::UnknownCircuit]);
         assert_eq!(testbed.replies.len(), 1 + usize::from(is_same_holder));
@@ -69,7 +70,7 @@ fn ticket_opens_nothing_on_the_route_of_another_hit_for_the_same_file() {
     let mut testbed = Testbed::new(2);
     let hash = testbed.share_file(1, 100).hash;
     let [(token, _), (_, path)] = [(); 2].map(|()| testbed.issue_hit(&hash));
-    send_empty_open(&mut testbed, (&token, &path), None);
+    send_empty_open(&mut testbed, (&token, &path, hash), None);
     testbed.run_for(3.0);
     assert_eq!(testbed.drop_reasons, [DropReason::WrongRoute]);
     assert_eq!(testbed.replies, []);
@@ -121,7 +122,7 @@ fn one_ticket_opens_four_circuits() {
     let hash = testbed.share_file(1, 100).hash;
     let (token, path) = testbed.issue_hit(&hash);
     for _ in 0..100 {
-        send_empty_open(&mut testbed, (&token, &path), None);
+        send_empty_open(&mut testbed, (&token, &path, hash), None);
     }
     testbed.run_for(3.0);
     assert_eq!(list_answered_labels(&testbed).len(), 4);
@@ -136,7 +137,7 @@ fn download_starts_and_finishes_while_opens_keep_the_table_full() {
     for second in 0..20 {
         for hash in &hashes[..600] {
             let (token, path) = testbed.issue_hit(hash);
-            send_empty_open(&mut testbed, (&token, &path), None);
+            send_empty_open(&mut testbed, (&token, &path, *hash), None);
         }
         testbed.is_recording = false;
         if second == 10 {
@@ -155,7 +156,96 @@ fn frame_of_an_unknown_type_counts_as_a_keepalive() {
     let mut testbed = Testbed::new(7);
     let hash = testbed.share_file(1, 100).hash;
     let (token, path) = testbed.issue_hit(&hash);
-    let label = send_open(&mut testbed, (&token, &path), None, &Frame::Unknown(200));
+    let label = send_open(&mut testbed, (&token, &path, hash), None, &Frame::Unknown(200));
     testbed.run_for(3.0);
     assert_eq!(list_answered_labels(&testbed), [label].into());
+}
+
+/// Shares files with `ids`, in the directory `name`.
+fn share_directory(testbed: &mut Testbed, name: &str, ids: std::ops::Range<u32>) -> Vec<ContentHash> {
+    let hashes = Vec::from_iter(ids.map(|id| testbed.share_file(id, 100).hash));
+    let group = GroupId::for_directory(&[], name.as_bytes());
+    testbed.holder.resources.storage.groups.extend(hashes.iter().map(|&hash| (hash, group)));
+    hashes
+}
+
+/// Returns the kinds and lengths of the replies to an open of the file that `select_hash` returns, with
+/// the time of the first, on a ticket for the first of `[own directory, other directory, no directory]`.
+fn record_replies(select_hash: impl Fn(&[Vec<ContentHash>; 3]) -> ContentHash) -> (Vec<(Kind, usize)>, f64) {
+    let mut testbed = Testbed::new(8);
+    let own = share_directory(&mut testbed, "own", 0..2);
+    let other = share_directory(&mut testbed, "other", 2..4);
+    let hashes = [own, other, vec![testbed.share_file(4, 100).hash]];
+    // Enough downloads to make the source refuse a further one as busy, if it looked at them.
+    for hash in [hashes[1][0]; 8] {
+        let (token, path) = testbed.issue_hit(&hash);
+        send_empty_open(&mut testbed, (&token, &path, hash), None);
+    }
+    let (token, path) = testbed.issue_hit(&hashes[0][0]);
+    let runs = vec![Run { chunks: 0..1, omitted_node_count: 0 }];
+    let frame = Frame::Request(Request { runs, ..Request::default() });
+    let label = send_open(&mut testbed, (&token, &path, select_hash(&hashes)), None, &frame);
+    let delay_s = testbed.wait_until(5.0, |testbed| list_answered_labels(testbed).contains(&label));
+    testbed.run_for(2.0);
+    let replies = testbed.replies.iter().filter(|cell| cell.label == label);
+    (replies.map(|cell| (cell.kind, cell.get_encoded_len())).collect(), delay_s)
+}
+
+#[test]
+fn ticket_opens_its_group_and_has_one_refusal_for_every_other_file() {
+    assert_eq!(record_replies(|hashes| hashes[0][1]).0[0].0, Kind::Data);
+    let absent = record_replies(|_| ContentHash([9; 32]));
+    assert!(matches!(absent.0[..], [(Kind::Status, _)]), "{absent:?}");
+    assert_eq!(record_replies(|hashes| hashes[1][0]), absent);
+    assert_eq!(record_replies(|hashes| hashes[2][0]), absent);
+}
+
+#[test]
+fn ticket_for_a_file_without_a_group_opens_no_other() {
+    let mut testbed = Testbed::new(9);
+    let hashes = [1, 2].map(|id| testbed.share_file(id, 100).hash);
+    let (token, path) = testbed.issue_hit(&hashes[0]);
+    send_empty_open(&mut testbed, (&token, &path, hashes[1]), None);
+    testbed.run_for(3.0);
+    assert_eq!((testbed.replies.len(), testbed.uploads.count_open()), (1, 0));
+}
+
+#[test]
+fn open_waits_while_the_storage_reads_the_list() {
+    let mut testbed = Testbed::new(10);
+    let hashes = share_directory(&mut testbed, "own", 0..2);
+    let (token, path) = testbed.issue_hit(&hashes[0]);
+    testbed.holder.resources.storage.is_stalled = true;
+    send_empty_open(&mut testbed, (&token, &path, hashes[1]), None);
+    testbed.run_for(4.0);
+    assert_eq!(testbed.replies, []);
+    testbed.holder.resources.storage.is_stalled = false;
+    testbed.wait_until(0.2, |testbed| testbed.uploads.count_open() == 1);
+}
+
+#[test]
+fn ticket_for_a_group_opens_256_circuits_and_refused_ones_take_none_of_them() {
+    let mut testbed = Testbed::new(11);
+    let hashes = share_directory(&mut testbed, "own", 0..300);
+    let (token, path) = testbed.issue_hit(&hashes[0]);
+    for hash in (0..=u8::MAX).map(|byte| ContentHash([byte; 32])) {
+        send_empty_open(&mut testbed, (&token, &path, hash), None);
+    }
+    testbed.run_for(2.5);
+    for &hash in &hashes {
+        send_empty_open(&mut testbed, (&token, &path, hash), None);
+    }
+    testbed.run_for(2.5);
+    assert_eq!(testbed.uploads.count_open(), 256);
+    assert_eq!(testbed.drop_reasons, [DropReason::OverLimit; 44]);
+}
+
+#[test]
+fn tickets_for_one_group_have_no_byte_in_common() {
+    let mut testbed = Testbed::new(12);
+    let hash = share_directory(&mut testbed, "own", 0..1)[0];
+    let tickets = Vec::from_iter((0..64).map(|_| testbed.issue_hit(&hash).0.ticket));
+    for index in 0..tickets[0].len() {
+        assert!(BTreeSet::from_iter(tickets.iter().map(|ticket| ticket[index])).len() > 40);
+    }
 }

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use rand::RngExt;
 
+use super::access::Access;
 use super::admission::{CircuitLoad, Service};
 use crate::endpoint::transfer::liveness::{KEEPALIVE_INTERVAL, Liveness};
-use crate::endpoint::transfer::{AccessToken, CELL_LEN, DropReason};
+use crate::endpoint::transfer::{AccessToken, CELL_LEN, DropReason, Grant};
 use crate::endpoint::{Context, Path, Payload};
 use crate::rate::RateMeter;
 use crate::route::Origin;
@@ -16,9 +17,9 @@ use crate::wire::frame::{
     CircuitNonce, DATA_OVERHEAD, Frame, FrameKey, LONG_CHUNK_LEN, Request, Run, SHORT_CHUNK_LEN,
     Ticket,
 };
-use crate::wire::{Body, Cell, Kind, Label, Marks};
+use crate::wire::{Body, Cell, Kind, Label, Marks, Reader};
 use crate::{
-    BreakReason, CHUNK_LEN, ContentHash, Event, LinkId, MAX_QUEUE_DELAY, ReadError, Role, Time,
+    BreakReason, CHUNK_LEN, ContentHash, Event, GroupClaim, LinkId, MAX_QUEUE_DELAY, ReadError, Role, Time,
 };
 
 /// How long a closed circuit is kept after its last cell, so that opens under way do not start it
@@ -27,6 +28,9 @@ const LINGER_TIME: Duration = Duration::from_secs(5);
 
 /// The interval between fresh tokens. Each allows further circuits, so the first is not sent at once.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
+
+/// A ticket with less time left is renewed at once, so that a series of short circuits keeps its route.
+const MIN_TICKET_LIFETIME: Duration = Duration::from_secs(8 * 60);
 
 /// What has arrived for a circuit, and waits for the virtual hops.
 pub(super) enum Input {
@@ -67,7 +71,9 @@ struct RequestedChunk {
 }
 
 pub(super) struct Upload {
-    pub(super) hash: ContentHash,
+    /// The first open cell gives the hashes.
+    pub(super) claim: GroupClaim,
+    pub(super) access: Access,
     /// The subject of the circuit's routes. A route of another hit or circuit opens nothing here.
     pub(super) ticket: Ticket,
     pub(super) service: Service,
@@ -102,14 +108,16 @@ impl Upload {
     pub(super) fn new(
         context: &mut Context<'_>,
         label: Label,
-        hash: ContentHash,
-        token: &AccessToken,
+        (token, grant): (AccessToken, Grant),
         downloader_nonce: CircuitNonce,
         path: Path,
     ) -> Self {
         let nonce = context.rng.random();
+        let unknown_hash = ContentHash([0; 32]);
+        let is_old = grant.expires_at - context.now < MIN_TICKET_LIFETIME;
         Self {
-            hash,
+            claim: GroupClaim { group: grant.group, anchor: unknown_hash, hash: unknown_hash },
+            access: Access::Pending { since: context.now },
             ticket: token.ticket,
             service: Service::Shared,
             release_at: context.now,
@@ -130,7 +138,7 @@ impl Upload {
             arrived_counter: 0,
             received_counter: 0,
             status_at: context.now,
-            renewal_at: context.now + RENEWAL_INTERVAL,
+            renewal_at: context.now + if is_old { Duration::ZERO } else { RENEWAL_INTERVAL },
         }
     }
 
@@ -149,7 +157,14 @@ impl Upload {
         let key = if kind == Kind::Open { &self.open_key } else { &self.key };
         let offset = body.as_mut_slice().len() - sealed_len;
         let plaintext = key.open(kind, counter, &mut body.as_mut_slice()[offset..]);
-        let (ack, frame) = Frame::decode(plaintext.ok_or(DropReason::Unauthenticated)?)?;
+        let mut reader = Reader::new(plaintext.ok_or(DropReason::Unauthenticated)?);
+        if kind == Kind::Open {
+            let hashes = (ContentHash(reader.read_array()?), ContentHash(reader.read_array()?));
+            if self.arrived_counter == 0 {
+                (self.claim.anchor, self.claim.hash) = hashes;
+            }
+        }
+        let (ack, frame) = Frame::decode(reader.into_rest())?;
         let command = match frame {
             Frame::Request(request) => {
                 self.is_fast_holder = request.is_fast_holder;
@@ -170,9 +185,12 @@ impl Upload {
     }
 
     pub(super) fn prefetch_chunks(&self, context: &mut Context<'_>, input: &Input) {
-        if let Input::Cell { command: Command::Send(Request { runs, .. }), .. } = input {
-            runs.iter()
-                .for_each(|run| context.storage.prefetch_chunks(&self.hash, run.chunks.clone()));
+        if let Input::Cell { command: Command::Send(Request { runs, .. }), .. } = input
+            && self.access == Access::Granted
+        {
+            for run in runs {
+                context.storage.prefetch_chunks(&self.claim.hash, run.chunks.clone());
+            }
         }
     }
 
@@ -191,7 +209,7 @@ impl Upload {
 
     /// Returns whether [`Self::service`] must be decided before `input` is applied.
     pub(super) fn needs_admission(&self, input: &Input) -> bool {
-        matches!(
+        self.access == Access::Granted && matches!(
             (input, self.state),
             (Input::Cell { .. }, State::Opening) | (Input::Timer, State::Open { .. })
         )
@@ -212,7 +230,7 @@ impl Upload {
                     self.send_close(context, reason);
                 }
             }
-            _ if self.service == Service::Refused => self.abort(context, BreakReason::SourceBusy),
+            _ if self.is_refused() => self.refuse(context),
             (Command::Send(Request { runs, halving_count, .. }), _) => {
                 self.halving_count = halving_count;
                 self.send_chunks(context, runs);
@@ -234,8 +252,8 @@ impl Upload {
     /// Sends a keepalive or detects a break. Returns when to be called again, if ever.
     pub(super) fn handle_timer(&mut self, context: &mut Context<'_>) -> Option<Time> {
         let now = context.now;
-        if self.service == Service::Refused {
-            self.abort(context, BreakReason::SourceBusy);
+        if self.is_refused() {
+            self.refuse(context);
         }
         if !self.is_closed() && now >= self.liveness.get_deadline() {
             self.close(context, Some(BreakReason::Timeout));
@@ -247,7 +265,7 @@ impl Upload {
             let mut frame = Frame::Status;
             // A retired entry keeps only the routes that it has.
             if now >= self.renewal_at && context.is_usable(self.path.link) {
-                let token = AccessToken::issue(context, &self.hash);
+                let token = AccessToken::issue(context, self.claim.group);
                 (self.renewed_ticket, self.renewal_at) =
                     (Some(token.ticket), now + RENEWAL_INTERVAL);
                 frame = Frame::Renewal(token);
@@ -265,7 +283,7 @@ impl Upload {
     /// Returns whether the circuit stands for a download that is served, or waits to be.
     pub(super) fn is_competing(&self) -> bool {
         match self.state {
-            State::Opening | State::Open { .. } => true,
+            State::Opening | State::Open { .. } => self.access == Access::Granted,
             State::Closed { reason, .. } => reason == Some(BreakReason::SourceBusy),
         }
     }
@@ -287,8 +305,19 @@ impl Upload {
         }
     }
 
-    fn is_closed(&self) -> bool {
+    pub(super) fn is_closed(&self) -> bool {
         matches!(self.state, State::Closed { .. })
+    }
+
+    fn is_refused(&self) -> bool {
+        self.access != Access::Granted || self.service == Service::Refused
+    }
+
+    fn refuse(&mut self, context: &mut Context<'_>) {
+        match self.access {
+            Access::Granted => self.abort(context, BreakReason::SourceBusy),
+            _ => self.abort(context, BreakReason::SourceUnavailable),
+        }
     }
 
     fn send_chunks(&mut self, context: &mut Context<'_>, runs: Vec<Run>) {
@@ -326,7 +355,7 @@ impl Upload {
         {
             let mut body = self.start_body(counter, &Frame::Data { index, padded_chunk: &[] });
             let offset = body.as_output().len();
-            if let Err(error) = context.storage.read_chunk(&self.hash, index, body.as_output()) {
+            if let Err(error) = context.storage.read_chunk(&self.claim.hash, index, body.as_output()) {
                 let reason = match error {
                     ReadError::Pending => {
                         self.is_reading = true;
@@ -409,8 +438,10 @@ impl Upload {
     fn close(&mut self, context: &mut Context<'_>, reason: Option<BreakReason>) {
         self.state = State::Closed { until: context.now + LINGER_TIME, reason };
         self.status_at = context.now;
-        if let Some(reason) = reason {
-            let (hash, role) = (self.hash, Role::Source);
+        // A downloader that tries a ticket on another file expects a refusal.
+        let is_expected = self.access != Access::Granted && self.claim.anchor != self.claim.hash;
+        if let Some(reason) = reason.filter(|_| !is_expected) {
+            let (hash, role) = (self.claim.hash, Role::Source);
             context.events.push_back(Event::CircuitBroken { hash, role, reason });
         }
     }

@@ -16,17 +16,21 @@ use crate::endpoint::{Context, Path};
 use crate::route::Origin;
 use crate::wire::frame::{CircuitId, CircuitNonce, Ticket};
 use crate::wire::{Cell, Kind, Reader, RouteError};
-use crate::{BreakReason, LinkId, Role, Time};
+use crate::{BreakReason, LinkId, Time};
 
+mod access;
 mod admission;
 mod circuit;
 
-/// The most circuits. One more evicts the circuit that has been silent for longest.
+/// The most circuits. One more evicts a closed one, or else the one that has been silent for longest.
 const MAX_UPLOAD_COUNT: usize = 4096;
 const MAX_INPUT_COUNT: usize = 4 * MAX_UPLOAD_COUNT;
 
-/// The most circuits of one ticket, closed ones included. A downloader needs one at a time.
-const MAX_CIRCUITS_PER_TICKET: usize = 4;
+/// The most circuits of one ticket, of which closed ones give way. A downloader opens half as many.
+const MAX_CIRCUITS_PER_TICKET: usize = 256;
+
+/// The most of those for one file, closed ones included. A downloader needs one at a time.
+const MAX_CIRCUITS_PER_FILE: usize = 4;
 
 /// The circuits on which this node is the source.
 pub(crate) struct Uploads {
@@ -64,11 +68,11 @@ impl Uploads {
         }
         let mut new_upload = None;
         if let Some((ticket, nonce)) = opening.filter(|_| !self.uploads.contains_key(&id)) {
-            let (token, hash) =
+            let (token, grant) =
                 AccessToken::redeem(context, ticket).ok_or(DropReason::InvalidTicket)?;
-            let hops = context.router.derive_hops(Role::Source, &hash.0, context.tuning);
+            let hops = context.derive_source_hops(grant.group);
             let path = Path::from_reverse(link, cell.reverse.clone(), hops, context.rng);
-            new_upload = Some(Upload::new(context, label, hash, &token, nonce, path));
+            new_upload = Some(Upload::new(context, label, (token, grant), nonce, path));
         }
         let upload = new_upload.as_mut().or(self.uploads.get_mut(&id));
         let upload = upload.ok_or(DropReason::UnknownCircuit)?;
@@ -78,7 +82,8 @@ impl Uploads {
         let input = upload.open_cell(context, link, cell, sealed_len)?;
         let release_at = upload.delay_input(context);
         let is_new = new_upload.map(|upload| self.insert(id, upload)).transpose()?.is_some();
-        if let Some(upload) = self.uploads.get(&id) {
+        if let Some(upload) = self.uploads.get_mut(&id) {
+            upload.access.update(context, &upload.claim);
             upload.prefetch_chunks(context, &input);
         }
         self.inputs.push(release_at, (id, input));
@@ -124,11 +129,17 @@ impl Uploads {
     pub(crate) fn apply_next_input(&mut self, context: &mut Context<'_>) -> bool {
         let Some((id, input)) = self.inputs.pop_due(context.now) else { return false };
         let Some(mut upload) = self.uploads.remove(&id) else { return true };
+        upload.access.update(context, &upload.claim);
+        if let Some(hold_end) = upload.access.get_hold_end(context.now) {
+            self.inputs.push(hold_end, (id, input));
+            self.uploads.insert(id, upload);
+            return true;
+        }
         if upload.needs_admission(&input) {
             let others = self
                 .uploads
                 .values()
-                .filter(|other| other.hash == upload.hash && other.is_competing());
+                .filter(|other| other.claim.hash == upload.claim.hash && other.is_competing());
             let others: Vec<CircuitLoad> =
                 others.map(|other| other.get_load(context.now)).collect();
             let load = upload.get_load(context.now);
@@ -167,15 +178,22 @@ impl Uploads {
     }
 
     fn insert(&mut self, id: CircuitId, upload: Upload) -> Result<(), DropReason> {
-        let same_ticket = self.uploads.values().filter(|other| other.ticket == upload.ticket);
-        if same_ticket.count() >= MAX_CIRCUITS_PER_TICKET {
+        let same_ticket = self.uploads.iter().filter(|(_, other)| other.ticket == upload.ticket);
+        let same_file = same_ticket.clone().filter(|(_, it)| it.claim.hash == upload.claim.hash);
+        if same_file.count() >= MAX_CIRCUITS_PER_FILE {
             return Err(DropReason::OverLimit);
         }
-        if self.uploads.len() == MAX_UPLOAD_COUNT
-            && let Some((&evicted, _)) =
-                self.uploads.iter().min_by_key(|(_, other)| other.release_at)
-        {
-            self.uploads.remove(&evicted);
+        let get_rank = |(_, other): &(_, &Upload)| (!other.is_closed(), other.release_at);
+        let evicted = if same_ticket.clone().count() >= MAX_CIRCUITS_PER_TICKET {
+            let closed = same_ticket.filter(|(_, other)| other.is_closed()).min_by_key(get_rank);
+            Some(closed.ok_or(DropReason::OverLimit)?)
+        } else if self.uploads.len() == MAX_UPLOAD_COUNT {
+            self.uploads.iter().min_by_key(get_rank)
+        } else {
+            None
+        };
+        if let Some((&evicted_id, _)) = evicted {
+            self.uploads.remove(&evicted_id);
         }
         self.uploads.insert(id, upload);
         Ok(())

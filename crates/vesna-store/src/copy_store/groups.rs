@@ -1,0 +1,53 @@
+//! The groups of a store of copies: its directories, and its editions and shards.
+
+use std::sync::atomic::Ordering;
+
+use vesna_proto::{ContentHash, FileInfo, GroupId, GroupKind, Matches, Term};
+
+use super::{CopyDescription, CopyStore};
+
+impl CopyStore {
+    /// Returns the group of the offered copy of `hash`, and the description that it has that under.
+    pub(crate) fn find_group(&self, hash: &ContentHash) -> Option<(GroupId, FileInfo)> {
+        let copy = self.find_offered_description(hash)?;
+        Some((self.compute_group(&copy)?, copy.file))
+    }
+
+    /// Returns the first `limit` copies with `terms` in the directory `group`, if it has `anchor`.
+    pub(crate) fn find_in_group(
+        &self,
+        group: GroupId,
+        anchor: &ContentHash,
+        terms: &[Term],
+        limit: usize,
+    ) -> Option<Matches> {
+        let anchor = self.find_offered_description(anchor)?;
+        if self.compute_group(&anchor) != Some(group) || anchor.file.directory.is_empty() {
+            return None;
+        }
+        let index = self.index.lock();
+        let mut members = index.find_by_terms(terms, 0).filter(|copy| {
+            (copy.directory_tag, &copy.file.directory)
+                == (anchor.directory_tag, &anchor.file.directory)
+        });
+        let files = members.by_ref().take(limit).map(|copy| copy.file.clone()).collect();
+        Some(Matches { files, is_truncated: members.next().is_some() })
+    }
+
+    fn find_offered_description(&self, hash: &ContentHash) -> Option<CopyDescription> {
+        let copy = self.get_description(hash).filter(|copy| copy.state.is_offered());
+        copy.filter(|_| !self.is_suspended.load(Ordering::SeqCst))
+    }
+
+    fn compute_group(&self, copy: &CopyDescription) -> Option<GroupId> {
+        let store = self.directory.path.as_os_str().as_encoded_bytes();
+        match GroupKind::from_file(&copy.file)? {
+            GroupKind::List => Some(GroupId::for_list(store, &copy.file.hash)),
+            GroupKind::Directory if self.needs_directory_tags && copy.directory_tag == 0 => None,
+            GroupKind::Directory => {
+                let tag = copy.directory_tag.to_be_bytes();
+                Some(GroupId::for_directory(store, &[&tag, copy.file.directory.as_bytes()].concat()))
+            }
+        }
+    }
+}
