@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use vesna_proto::{ContentHash, Resume};
 
-use crate::{CollectionOrigin, Download, DownloadFailure, SignedDirectory};
+use crate::{CollectionOrigin, Download, DownloadFailure, SeriesId, SignedDirectory};
 
 /// Work for the caller. Actions on the storage for one hash must run in order.
 #[derive(Debug, PartialEq)]
@@ -85,6 +85,8 @@ pub struct Target {
     pub name: String,
     /// What is known of the content.
     pub kind: TargetKind,
+    /// For a member, the series of its collection. The file's record keeps it.
+    pub series_id: Option<SeriesId>,
     /// For a member, another file of its collection that has the same content.
     pub sibling_path: Option<PathBuf>,
     /// The recorded file of the entry, which completes it if it is intact.

@@ -4,7 +4,7 @@
 //! else there, so no stranger's file passes for a signed one.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,13 +15,16 @@ use crate::entry::{Entry, Role};
 use crate::plan::EarlierEdition;
 use crate::{
     Action, Change, Choices, DownloadFailure, DownloadState, Downloads, FailureCause, FileRecord,
-    Label, Listing, MAX_UNFINISHED_COUNT, Membership, Pending, Presence, Request, SavedCollection,
-    Selection, get_retracted_directory,
+    FoundDirectory, Label, Listing, MAX_UNFINISHED_COUNT, Membership, Pending, Presence, Request,
+    SavedCollection, Selection, get_retracted_directory,
 };
 
 /// How often a collection may list one file, as it may a cover in each episode's directory. The
 /// work on a hash grows with the square of its entries.
 const MAX_COPY_COUNT: usize = 500;
+
+/// The limit of [`SavedCollection::replaced_ids`].
+const MAX_REPLACED_ID_COUNT: usize = 100;
 
 /// A collection that has arrived.
 #[derive(Clone, Debug)]
@@ -36,6 +39,8 @@ pub struct NewEdition {
     pub is_key_retired: bool,
     /// The directory that the storage has reserved, for the case that it follows no other edition.
     pub vacant_directory: PathBuf,
+    /// The directory that it prefers to `vacant_directory`, since that has files of its series.
+    pub found_directory: Option<FoundDirectory>,
 }
 
 /// Who has chosen the files of a collection, and so might use it to test which the node holds.
@@ -69,8 +74,8 @@ pub(crate) struct Collection {
     pub(crate) is_cleared: bool,
     /// See [`SavedCollection::former_paths`].
     pub(crate) former_paths: BTreeSet<String>,
-    /// See [`SavedCollection::retracted_files`].
-    pub(crate) retracted_files: Vec<(ContentHash, u64)>,
+    /// See [`SavedCollection::replaced_ids`].
+    pub(crate) replaced_ids: Vec<u64>,
     /// The indexes of the files under whose names the storage has last found other content.
     pub(crate) conflicts: Vec<usize>,
     /// As of its last refresh.
@@ -96,7 +101,7 @@ impl Collection {
             needs_lookup: saved.needs_lookup,
             is_cleared: saved.is_cleared,
             former_paths: saved.former_paths,
-            retracted_files: saved.retracted_files,
+            replaced_ids: saved.replaced_ids,
             conflicts: Vec::new(),
             member_count: 0,
         };
@@ -113,7 +118,7 @@ impl Collection {
             needs_lookup: self.needs_lookup,
             is_cleared: self.is_cleared,
             former_paths: self.former_paths.clone(),
-            retracted_files: self.retracted_files.clone(),
+            replaced_ids: self.replaced_ids.clone(),
         }
     }
 
@@ -179,15 +184,23 @@ impl Downloads {
 
         let mut directory = edition.vacant_directory.clone();
         let former_paths = earlier_id.map(|id| self.list_former_paths(id, listing));
-        let retracted_files = earlier_id.map(|id| self.list_retracted_files(id, listing));
+        let replaced_ids = earlier_id.map(|id| self.list_replaced_ids(id));
         if let Some(earlier) = earlier_id.and_then(|id| self.get_collection(id)) {
             directory = earlier.directory.clone();
             request.mount_point = earlier.request.mount_point.clone();
             if request.output_path.as_deref() == Some(&directory) {
                 request.output_path = earlier.request.output_path.clone();
             }
+        } else if let Some(found) = self.check_found_directory(edition) {
+            directory = found.to_owned();
+            if directory.parent() != edition.vacant_directory.parent() {
+                request.output_path = directory.parent().map(|parent| parent.join(""));
+            }
         }
         self.check_edition_capacity(listing, earlier_id, &selections, &choices)?;
+        if earlier_id.is_none() && directory != edition.vacant_directory {
+            self.actions.push_back(Action::ReserveDirectory(directory.clone()));
+        }
         let unfinished_hashes = earlier_id.map(|id| self.remove_edition(id)).unwrap_or_default();
 
         let saved = SavedCollection {
@@ -196,7 +209,7 @@ impl Downloads {
             origin: edition.origin,
             choices,
             former_paths: former_paths.unwrap_or_default(),
-            retracted_files: retracted_files.unwrap_or_default(),
+            replaced_ids: replaced_ids.unwrap_or_default(),
             needs_lookup: listing.publisher_key.is_some(),
             ..SavedCollection::default()
         };
@@ -219,6 +232,21 @@ impl Downloads {
         self.report_change(id, Change::State);
         self.actions.push_back(Action::StoreEdition(id));
         Ok(Some(directory))
+    }
+
+    /// Returns the [`SavedCollection::replaced_ids`] of the edition that replaces the collection `id`.
+    fn list_replaced_ids(&self, id: u64) -> Vec<u64> {
+        let earlier_ids = self.get_collection(id).into_iter().flat_map(|own| &own.replaced_ids);
+        [id].into_iter().chain(earlier_ids.copied()).take(MAX_REPLACED_ID_COUNT).collect()
+    }
+
+    /// Returns the ID of the collection that has replaced the request `id`, or else `id`.
+    pub fn resolve_id(&self, id: u64) -> u64 {
+        if self.entries.get(id).is_some() {
+            return id;
+        }
+        let successor = self.iter_collections().find(|(_, own)| own.replaced_ids.contains(&id));
+        successor.map_or(id, |(entry, _)| entry.id)
     }
 
     fn describe_earlier_edition(&self, id: u64) -> Option<EarlierEdition<'_>> {
@@ -302,7 +330,7 @@ impl Downloads {
     }
 
     /// Removes the members of `id`, and returns their records and the hashes of the unfinished ones.
-    fn remove_members(&mut self, id: u64) -> (Vec<FileRecord>, Vec<ContentHash>) {
+    pub(crate) fn remove_members(&mut self, id: u64) -> (Vec<FileRecord>, Vec<ContentHash>) {
         let (mut records, mut unfinished_hashes) = (Vec::new(), Vec::new());
         for member_id in self.entries.list_member_ids(id) {
             self.report_change(member_id, Change::Removed);
@@ -425,7 +453,11 @@ impl Downloads {
     /// Editions have one title and one key. Anyone can make an unsigned collection, so those must
     /// also list a file in common. Whether the user has kept that file must not matter, since the
     /// author sees which files are then requested. An edition under a retired key follows no other.
-    fn list_predecessors(&self, id: u64, edition: &NewEdition) -> Vec<(&Entry, &Collection)> {
+    pub(crate) fn list_predecessors(
+        &self,
+        id: u64,
+        edition: &NewEdition,
+    ) -> Vec<(&Entry, &Collection)> {
         let (hash, listing) = (self.entries.get(id).map(|entry| entry.hash), &edition.listing);
         let hashes: HashSet<ContentHash> = listing.files.iter().map(|file| file.hash).collect();
         let predecessors = self.iter_collections().filter(|(entry, earlier)| {
@@ -462,64 +494,6 @@ impl Downloads {
                 (earlier.listing.serial, is_at_output(earlier), other.id)
             })
             .map(|(other, _)| other.id)
-    }
-
-    /// Returns the ID and the directory of an edition that `edition`, the content of `id`, follows,
-    /// and whose directory has none of its files. The user may have renamed that.
-    pub fn find_missing_edition(&self, id: u64, edition: &NewEdition) -> Option<(u64, PathBuf)> {
-        let predecessors = self.list_predecessors(id, edition).into_iter();
-        predecessors
-            .filter(|(_, earlier)| {
-                !self.entries.iter_below(&earlier.directory).any(Entry::is_saved)
-            })
-            .max_by_key(|(other, earlier)| (earlier.listing.serial, other.id))
-            .map(|(other, earlier)| (other.id, earlier.directory.clone()))
-    }
-
-    /// Returns whether the collection `id` may move to `directory`, which then has no other download.
-    /// Its directory of retracted files may have only those, since Delete removes every download there.
-    pub fn can_move_collection(&self, id: u64, directory: &Path) -> bool {
-        let Some(collection) = self.get_collection(id) else { return false };
-        let has_only = |directory: &Path, hashes: HashSet<ContentHash>| {
-            let mut files = self.entries.iter_below(directory).filter(|entry| entry.has_file());
-            files.all(|entry| {
-                matches!(entry.role, Role::Unrequested) && hashes.contains(&entry.hash)
-            })
-        };
-        let retracted_hashes = collection.retracted_files.iter().map(|&(hash, _)| hash).collect();
-        has_only(directory, collection.listing.files.iter().map(|file| file.hash).collect())
-            && has_only(&get_retracted_directory(directory), retracted_hashes)
-            && self.iter_collections().all(|(_, other)| !other.directory.starts_with(directory))
-    }
-
-    /// Gives the collection `id` the `directory` in which the storage has recorded its files.
-    pub fn move_collection(
-        &mut self,
-        now: Time,
-        id: u64,
-        directory: PathBuf,
-        mount_point: Option<PathBuf>,
-    ) {
-        let Some(old) = self.get_collection(id) else { return };
-        let old_directory = old.directory.clone();
-        let retracted_files = self.list_retracted_files(id, &old.listing);
-        if self.entries.collections_by_directory.contains_key(&directory) {
-            return;
-        }
-        let selected = self.get_choices(id).selected;
-        let (records, unfinished_hashes) = self.remove_members(id);
-        self.update_collection(id, |collection| {
-            collection.request.output_path = directory.parent().map(|parent| parent.join(""));
-            collection.request.mount_point = mount_point;
-            collection.directory = directory.clone();
-            collection.retracted_files = retracted_files;
-        });
-        records.into_iter().for_each(|record| self.add_record_entry(record));
-        self.create_members(id, selected);
-        unfinished_hashes.into_iter().for_each(|hash| self.advance_transfer(now, hash));
-        self.actions.push_back(Action::ReserveDirectory(directory));
-        self.actions.push_back(Action::ReleaseDirectory(old_directory));
-        self.report_change(id, Change::State);
     }
 
     /// Marks all but the newest among the editions of `listing`.

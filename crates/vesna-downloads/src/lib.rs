@@ -15,6 +15,7 @@ mod collection;
 mod download;
 mod entry;
 mod entry_list;
+mod location;
 mod machine;
 mod members;
 pub mod path_format;
@@ -34,6 +35,7 @@ pub use collection::{CollectionOrigin, NewEdition};
 pub use download::{
     CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Membership,
 };
+pub use location::{FoundDirectory, Predecessor, SeriesId};
 pub use machine::{Downloads, MAX_UNFINISHED_COUNT, RequestError};
 pub use plan::{Choices, ListedFile, Listing, Pending};
 pub use records::{FileRecord, Presence};

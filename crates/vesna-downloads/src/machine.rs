@@ -258,6 +258,7 @@ impl Downloads {
 
     /// Pauses the running entries among `ids` and their members.
     pub fn pause_requests(&mut self, now: Time, ids: &[u64]) -> Result<(), RequestError> {
+        let ids = &self.resolve_ids(ids);
         for id in self.list_file_ids(ids, |entry| entry.state == DownloadState::Running)? {
             self.change_state(now, id, DownloadState::Paused);
         }
@@ -269,6 +270,7 @@ impl Downloads {
     ///
     /// One that waits for a holder searches at once. A finished collection fetches all that it lacks.
     pub fn resume_requests(&mut self, now: Time, ids: &[u64]) -> Result<(), RequestError> {
+        let ids = &self.resolve_ids(ids);
         let resumed_ids = self.list_file_ids(ids, |entry| {
             entry.state != DownloadState::Completed && !self.is_cleared(entry)
         })?;
@@ -282,6 +284,10 @@ impl Downloads {
         resumed_ids.into_iter().for_each(|id| self.resume_entry(now, id));
         self.refresh_collections(now);
         Ok(())
+    }
+
+    pub(crate) fn resolve_ids(&self, ids: &[u64]) -> Vec<u64> {
+        ids.iter().map(|&id| self.resolve_id(id)).collect()
     }
 
     fn count_unrequested_files(&self, id: u64) -> usize {

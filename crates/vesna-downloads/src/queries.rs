@@ -9,9 +9,9 @@ use crate::entry::{Activity, Entry, Role};
 use crate::{Download, Downloads, Label, Listing, NewRequest, RequestError, Target, TargetKind};
 
 impl Downloads {
-    /// Returns the entry `id`.
+    /// Returns the entry `id`, or the collection that has replaced it.
     pub fn get_download(&self, id: u64) -> Result<Download, RequestError> {
-        Ok(self.describe_entry(self.get_entry(id)?))
+        Ok(self.describe_entry(self.get_entry(self.resolve_id(id))?))
     }
 
     /// Returns the entries in the list, oldest first.
@@ -43,6 +43,7 @@ impl Downloads {
 
     /// Returns the paths of the files of the entry `id` and of its members.
     pub fn iter_saved_paths(&self, id: u64) -> impl Iterator<Item = &Path> {
+        let id = self.resolve_id(id);
         let entries = self.entries.get(id).into_iter().chain(self.entries.iter_members(id));
         entries.filter_map(Entry::get_saved_path)
     }
@@ -188,6 +189,7 @@ impl Downloads {
             directory: entry.label.directory.clone(),
             name: entry.label.name.clone(),
             kind: TargetKind::Unknown,
+            series_id: None,
             sibling_path: None,
             saved_file: entry.file.as_deref().filter(|_| entry.is_saved()).cloned(),
         };
@@ -206,6 +208,7 @@ impl Downloads {
             target.output_path = Some(collection.directory.join(""));
             target.mount_point = collection.request.mount_point.clone();
             target.kind = TargetKind::Member(collection.origin);
+            target.series_id = Some(collection.listing.compute_series_id());
             let mut saved_paths =
                 same_entries.filter(|other| other.is_saved()).filter_map(Entry::get_saved_path);
             target.sibling_path =

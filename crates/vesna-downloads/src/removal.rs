@@ -64,8 +64,9 @@ impl Downloads {
         ids: &[u64],
         removal: Removal,
     ) -> Result<Vec<u64>, RequestError> {
-        let ids = BTreeSet::from_iter(ids.iter().copied());
         let keeps_files = matches!(removal, Removal::KeepFile | Removal::DeleteIfNew);
+        // The successor of a replaced request may have files that the user has not seen.
+        let ids = BTreeSet::from_iter(if keeps_files { self.resolve_ids(ids) } else { ids.into() });
         for &id in &ids {
             let entry = self.get_entry(id)?;
             if let Role::Retracted(membership) = entry.role

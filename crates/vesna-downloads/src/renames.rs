@@ -136,50 +136,6 @@ impl Downloads {
         paths
     }
 
-    /// Returns the hash and the size of each download of the signed collection `id`, or of its
-    /// earlier editions, that still has a record and that `listing` lacks.
-    pub(crate) fn list_retracted_files(
-        &self,
-        id: u64,
-        listing: &Listing,
-    ) -> Vec<(ContentHash, u64)> {
-        let Some(collection) = self.get_collection(id).filter(|own| own.is_signed()) else {
-            return Vec::new();
-        };
-        let listed_hashes: HashSet<ContentHash> =
-            listing.files.iter().map(|file| file.hash).collect();
-        let members = self.entries.iter_members(id);
-        let mut files: BTreeSet<(ContentHash, u64)> =
-            members.filter_map(|member| Some((member.hash, member.file.as_ref()?.size))).collect();
-        files.extend(&collection.retracted_files);
-        files.retain(|(hash, _)| {
-            !listed_hashes.contains(hash)
-                && self.entries.iter_by_hash(*hash).any(|entry| entry.file.is_some())
-        });
-        files.into_iter().collect()
-    }
-
-    /// Returns [`crate::SavedCollection::retracted_files`] of the collection `id`.
-    pub fn get_retracted_files(&self, id: u64) -> &[(ContentHash, u64)] {
-        self.get_collection(id).map_or(&[], |collection| &collection.retracted_files)
-    }
-
-    /// Returns the hashes of the retracted files of the collection `id` that have stayed in a former
-    /// directory of retracted files. They are no members, so deleting `id` leaves them.
-    pub fn list_detached_hashes(&self, id: u64) -> Vec<ContentHash> {
-        let Some(collection) = self.get_collection(id) else { return Vec::new() };
-        let is_retracted_directory = |path: &Path| {
-            path.file_name().is_some_and(|name| name.to_string_lossy().ends_with(RETRACTED_SUFFIX))
-        };
-        let is_detached = |entry: &Entry| {
-            matches!(entry.role, Role::Unrequested)
-                && (entry.get_saved_path())
-                    .is_some_and(|path| path.ancestors().skip(1).any(is_retracted_directory))
-        };
-        let hashes = collection.retracted_files.iter().map(|&(hash, _)| hash);
-        hashes.filter(|&hash| self.entries.iter_by_hash(hash).any(is_detached)).collect()
-    }
-
     /// Has the names of the collection `id` corrected and checked, if it is signed and listed.
     pub(crate) fn schedule_renames(&mut self, id: u64) {
         if self.get_collection(id).is_some_and(|own| own.is_signed() && !own.is_cleared) {

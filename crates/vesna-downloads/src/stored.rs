@@ -102,10 +102,10 @@ pub struct SavedCollection {
     /// The relative paths of the files that a signed edition has changed, until they are renamed.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub former_paths: BTreeSet<String>,
-    /// The hash and the size of each download that a signed edition has retracted. They identify
-    /// those files after the directory of the collection has changed.
+    /// The IDs of the requests whose directory it has taken over, the latest first. A client may
+    /// still wait for one of them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub retracted_files: Vec<(ContentHash, u64)>,
+    pub replaced_ids: Vec<u64>,
 }
 
 impl StoredRequests {

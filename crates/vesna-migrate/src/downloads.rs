@@ -9,7 +9,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use vesna_downloads::SavedFile;
+use vesna_downloads::{SavedFile, SeriesId};
 use vesna_proto::ContentHash;
 use vesna_store::library_state::{Fingerprint, FingerprintKey};
 use vesna_store::{
@@ -192,6 +192,10 @@ impl<'a> Sources<'a> {
             },
             canonical_path: Some(canonical_path).filter(|other| *other != path),
             absence: None,
+            series_id: collection.and_then(|request| {
+                let key = request.collection.as_ref()?.publisher_key.as_deref();
+                Some(SeriesId::new(key, &request.label.name))
+            }),
         };
         InventoryFile { path, record }
     }
@@ -214,6 +218,7 @@ impl<'a> Sources<'a> {
             is_output_created: false,
             created_ns,
             is_unproven: origin != DownloadOrigin::Created,
+            series_id: None,
         }
     }
 
@@ -236,6 +241,7 @@ impl<'a> Sources<'a> {
                 is_output_created: false,
                 created_ns: 0,
                 is_unproven: true,
+                series_id: None,
             };
             inventory.tombstones.push(self.create_tombstone(content, old.size, Some(location)));
         }

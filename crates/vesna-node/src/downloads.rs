@@ -6,10 +6,10 @@ mod destination;
 mod filter;
 mod jobs;
 mod links;
+mod location;
 mod lookups;
 mod queries;
 mod removal;
-mod renamed_directory;
 mod storage;
 
 use std::collections::HashSet;

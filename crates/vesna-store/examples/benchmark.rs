@@ -209,6 +209,7 @@ fn measure_large_files(root: &Path) -> Result {
         name: file.name,
         kind: TargetKind::Unknown,
         mount_point: None,
+        series_id: None,
         sibling_path: None,
         saved_file: None,
     };

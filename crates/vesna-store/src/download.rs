@@ -33,7 +33,7 @@ pub(crate) use self::records::REQUEST_COMPLETIONS;
 pub use self::records::{
     CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange,
     DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat, InventoryFile,
-    SavedDownload, StoredPath, Tombstone, TombstoneLocation,
+    SavedDownload, SeriesContent, StoredPath, Tombstone, TombstoneLocation,
 };
 use crate::chunk_io::ChunkWriter;
 use crate::directory::{PARTIAL_DIRECTORY, list_content_files};

@@ -36,6 +36,7 @@ pub(crate) fn create_edition(listing: Listing, vacant_directory: PathBuf) -> New
         origin,
         is_key_retired: false,
         vacant_directory,
+        found_directory: None,
     }
 }
 

@@ -1,9 +1,10 @@
 //! Requests for a stable link whose collection has not arrived.
 
-use vesna_downloads::{EditionRank, NewRequest, Selection};
+use vesna_downloads::{DownloadState, EditionRank, NewRequest, Removal, Selection};
 
 use crate::collections::{
-    assert_transfers, create_listing, deliver_collection, open_collection, select_path,
+    assert_transfers, complete_episodes, create_listing, deliver_collection, open_collection,
+    select_path,
 };
 use crate::harness::{Harness, create_hash, create_request};
 
@@ -111,4 +112,50 @@ fn request_does_not_wait_for_a_lost_edition_with_a_future_serial() {
     harness.downloads.replace_hash(harness.now, id, create_hash(1001), current);
     harness.run_actions();
     assert_transfers(&harness, [1001]);
+}
+
+/// Requests a replaced edition by its stable link and the newest by its hash, and opens both.
+fn open_edition_twice(harness: &mut Harness, is_link_opened_first: bool) -> [u64; 2] {
+    let link_id = harness.start(create_link_request(1000, Selection::All));
+    let hash_id = harness.start(create_request(1001, "series"));
+    let listing = create_listing(0..3, Some("key"));
+    if !is_link_opened_first {
+        assert_eq!(deliver_collection(harness, 1001, listing.clone()), hash_id);
+    }
+    harness.downloads.replace_hash(harness.now, link_id, create_hash(1001), None);
+    assert_eq!(deliver_collection(harness, 1001, listing.clone()), link_id);
+    if is_link_opened_first {
+        assert_eq!(deliver_collection(harness, 1001, listing), hash_id);
+    }
+    [link_id, hash_id]
+}
+
+#[test]
+fn both_ids_name_the_collection_whichever_request_opens_it_first() {
+    for is_link_opened_first in [true, false] {
+        let mut harness = Harness::new();
+        let ids = open_edition_twice(&mut harness, is_link_opened_first);
+        harness.restart();
+        for id in ids {
+            harness.downloads.pause_requests(harness.now, &[id]).unwrap();
+            assert_eq!(ids.map(|id| harness.get_state(id)), [DownloadState::Paused; 2]);
+            harness.downloads.resume_requests(harness.now, &[id]).unwrap();
+            harness.run_actions();
+        }
+        complete_episodes(&mut harness, 0..3);
+        assert_eq!(ids.map(|id| harness.get_state(id)), [DownloadState::Completed; 2]);
+        assert_eq!(harness.downloads.list_downloads().len(), 4);
+    }
+}
+
+#[test]
+fn replaced_id_cancels_its_successor_but_deletes_no_file() {
+    let mut harness = Harness::new();
+    let [replaced_id, id] = open_edition_twice(&mut harness, true);
+    complete_episodes(&mut harness, 0..1);
+    let mut remove =
+        |removal| harness.downloads.remove_requests(harness.now, &[replaced_id], removal);
+    assert!(remove(Removal::DeleteFile).is_err());
+    remove(Removal::KeepFile).unwrap();
+    assert_eq!(harness.get_state(id), DownloadState::Cancelled);
 }

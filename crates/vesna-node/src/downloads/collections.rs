@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use vesna_downloads::{CollectionOrigin, Listing, NewEdition, Target, TargetKind};
+use vesna_downloads::{CollectionOrigin, FoundDirectory, Listing, NewEdition, Target, TargetKind};
 use vesna_proto::{ContentHash, FileInfo, StallReason};
 use vesna_store::Collection;
 
@@ -21,6 +21,7 @@ pub(super) struct ReadCollection {
     listing: Arc<Listing>,
     content: Vec<u8>,
     vacant_directory: PathBuf,
+    pub(super) found_directory: Option<FoundDirectory>,
 }
 
 impl DownloadDriver {
@@ -34,14 +35,22 @@ impl DownloadDriver {
         vacant_directory: PathBuf,
     ) {
         let (hash, listing) = (ContentHash::from_content(&content), collection.to_listing().into());
-        let read = ReadCollection { id, hash, collection, listing, content, vacant_directory };
+        let read = ReadCollection {
+            id,
+            hash,
+            collection,
+            listing,
+            content,
+            vacant_directory,
+            found_directory: None,
+        };
         self.run_query(context, None, |downloads, context| {
-            downloads.adopt_renamed_directory(context, read);
+            downloads.locate_collection(context, read);
             downloads.run_actions(context);
         });
     }
 
-    /// Opens `read`. An edition that would take over another's directory waits for the lookup of its link.
+    /// Opens `read`. An edition that would take over another's files waits for the lookup of its link.
     pub(super) fn open_collection(&mut self, context: &mut Context, read: ReadCollection) {
         let hash = read.hash;
         let Some(link) = read.collection.to_stable_link() else {
@@ -56,7 +65,7 @@ impl DownloadDriver {
         let earlier_hash =
             earlier.and_then(|id| self.machine.find_listing(id)).map(|(hash, _)| hash);
         if edition.origin != CollectionOrigin::Local
-            && earlier_hash.is_some_and(|earlier| earlier != hash)
+            && earlier_hash.map_or(read.found_directory.is_some(), |earlier| earlier != hash)
         {
             return self.start_lookup(context, (hash, link), Some(read));
         }
@@ -88,6 +97,15 @@ impl DownloadDriver {
             context.protocol.storage().library().is_key_retired(&link, collection.serial)
                 || resolution.is_some_and(|resolution| resolution.is_key_retired(link.key))
         });
+        let is_superseded =
+            collection.to_stable_link().zip(resolution).is_some_and(|(link, found)| {
+                found.get_status(link.key, collection.serial) != EditionStatus::Current
+            });
+        let mut found_directory = read.found_directory.clone();
+        // It must not retract the files of a newer edition.
+        if let Some(found) = found_directory.as_mut().filter(|_| is_superseded) {
+            found.hashes = read.listing.files.iter().map(|file| file.hash).collect();
+        }
         NewEdition {
             listing: read.listing.clone(),
             stable_link: collection.to_stable_link().map(|link| link.to_string()),
@@ -97,6 +115,7 @@ impl DownloadDriver {
             },
             is_key_retired,
             vacant_directory: read.vacant_directory.clone(),
+            found_directory,
         }
     }
 

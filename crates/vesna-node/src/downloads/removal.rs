@@ -235,6 +235,16 @@ impl DownloadDriver {
         });
     }
 
+    /// Returns the hashes of the files of the collections among `ids` that have stayed in a former
+    /// directory. They are no members, so the deletion leaves them.
+    fn list_detached_hashes(&self, context: &Context, ids: &[u64]) -> Vec<ContentHash> {
+        let series_ids = ids.iter().filter_map(|&id| self.machine.get_series_id(id)).collect();
+        let records = context.protocol.storage().download_records();
+        let downloads = records.list_series_downloads(&series_ids).into_iter();
+        let detached = downloads.filter(|saved| self.machine.is_unrequested(&saved.file.path));
+        detached.map(|saved| saved.hash).collect()
+    }
+
     fn execute_plan(
         &mut self,
         context: &mut Context,
@@ -336,7 +346,7 @@ impl DownloadDriver {
             }
         }
         let mut hashes = BTreeSet::from_iter(deleted.values().map(|file| file.hash));
-        hashes.extend(ids.iter().flat_map(|&id| self.machine.list_detached_hashes(id)));
+        hashes.extend(self.list_detached_hashes(context, ids));
         for hash in hashes {
             for download in self.machine.list_by_hash(hash) {
                 if !deleted.contains_key(&download.id) && !self.has_saved_file(download.id) {

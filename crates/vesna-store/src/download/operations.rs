@@ -154,7 +154,13 @@ impl Operations {
         };
         let file = (target.saved_file.clone().filter(|file| file.path == path && !is_new))
             .unwrap_or_else(|| destination.to_saved_file(path, size));
-        let file = self.records.complete_file(&file, target.hash, tree_path, Some(target.id))?;
+        let file = self.records.complete_file(
+            &file,
+            target.hash,
+            target.series_id,
+            tree_path,
+            Some(target.id),
+        )?;
         partial.delete_files();
         Ok((file, is_new))
     }
@@ -208,6 +214,7 @@ impl Operations {
             size,
             saved_path: target.saved_file.as_ref().map(|file| file.path.clone()),
             destination,
+            series_id: target.series_id,
             allows_offer: false,
             is_cancelled,
         }

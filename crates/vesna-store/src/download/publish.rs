@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
+use vesna_downloads::SeriesId;
 use vesna_proto::ContentHash;
 
 use super::content_file::{self, ContentFile};
@@ -34,6 +35,7 @@ pub(super) struct SaveAttempt<'a> {
     /// The path of [`vesna_downloads::Target::saved_file`].
     pub(super) saved_path: Option<PathBuf>,
     pub(super) destination: &'a Destination,
+    pub(super) series_id: Option<SeriesId>,
     /// Whether `share_downloads` may offer the file.
     pub(super) allows_offer: bool,
     pub(super) is_cancelled: &'a AtomicBool,
@@ -122,6 +124,7 @@ impl SaveAttempt<'_> {
             hash: self.hash,
             created_directory_count,
             is_output_created,
+            series_id: self.series_id,
             allows_offer: self.allows_offer,
         };
         let mut last_path = PathBuf::new();

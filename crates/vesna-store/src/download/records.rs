@@ -13,6 +13,7 @@ mod inventory;
 mod record;
 mod renaming;
 mod saving;
+mod series;
 mod state;
 mod tombstone;
 
@@ -33,6 +34,7 @@ use self::file_stat::FileState;
 pub use self::inventory::{DownloadInventory, InventoryFile};
 pub use self::record::{DayCount, DownloadOrigin, DownloadRecord};
 pub(super) use self::saving::NewFile;
+pub use self::series::SeriesContent;
 use self::state::{Edit, Entry, State};
 pub use self::tombstone::{Tombstone, TombstoneLocation};
 use crate::event::EventQueue;

@@ -52,7 +52,8 @@ impl Operations {
             return Ok(false);
         };
         let file = destination.to_saved_file(path, old.size);
-        let is_renamed = self.records.rename_file(&old.path, &target.hash, &file.path)?;
+        let is_renamed =
+            self.records.rename_file(&old.path, &target.hash, target.series_id, &file.path)?;
         if is_renamed {
             target.saved_file = Some(file);
         }

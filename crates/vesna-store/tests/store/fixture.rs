@@ -48,6 +48,7 @@ impl Recording {
             name,
             kind: TargetKind::Unknown,
             mount_point: None,
+            series_id: None,
             sibling_path: None,
             saved_file: None,
         }

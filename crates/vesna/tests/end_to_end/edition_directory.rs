@@ -435,26 +435,31 @@ fn delete_of_a_located_collection_names_its_former_retracted_files() {
 /// Asserts that `get LINK --output Evening` finds the renamed directory, and saves no copy in it.
 fn assert_directory_is_located(listener: &TestNode, link: &str) {
     let printed = listener.expect_success(&["get", link, "-o", "data/downloads/Evening"]);
-    assert!(printed.trim_end().ends_with("Evening"), "known issue: a second copy in {printed}");
+    assert!(printed.trim_end().ends_with("Evening"), "a second copy in {printed}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a second copy")]
-fn known_issue_renamed_and_cleared_collection_is_saved_again() {
+fn renamed_and_cleared_collection_is_not_saved_again() {
     let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
     move_path(listener, "News", "Evening");
     listener.expect_success(&["download", "cancel", &find_id(listener, "News")]);
     assert_directory_is_located(listener, &get_stable_link(publisher));
+    listener.expect_success(&["download", "delete", &find_id(listener, "News")]);
+    assert!(!listener.resolve_path("data/downloads/Evening").exists());
 }
 
 #[test]
-#[should_panic(expected = "known issue: a second copy")]
-fn known_issue_renamed_and_updated_collection_is_saved_again() {
+fn renamed_and_updated_collection_is_not_saved_again() {
     let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..2]);
     move_path(listener, "News", "Evening");
     let link = publish_edition(publisher, FIRST_EDITION);
     listener.expect_success(&["get", &link]);
     assert_directory_is_located(listener, &link);
+    let directory = listener.resolve_path("data/downloads/Evening");
+    assert_eq!(read_directory(&directory), to_map(FIRST_EDITION));
+    assert!(!listener.resolve_path(DIRECTORY).exists());
+    listener.expect_success(&["download", "delete", &find_id(listener, "News")]);
+    assert!(!directory.exists());
 }
 
 #[test]
@@ -494,8 +499,7 @@ fn located_collection_takes_over_its_moved_retracted_file_and_no_own_copy() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a second copy")]
-fn known_issue_collection_is_saved_again_after_a_restore() {
+fn collection_is_not_saved_again_after_a_restore() {
     let [publisher, mut listener] = start_line();
     let link = publish_edition(&publisher, FIRST_EDITION);
     let output = listener.resolve_path("usb/");
@@ -506,5 +510,48 @@ fn known_issue_collection_is_saved_again_after_a_restore() {
     import_and_run(&mut restored);
     restored.expect_success(&["friend", "restore", "previous"]);
     let printed = restored.expect_success(&arguments);
-    assert!(printed == directory, "known issue: a second copy in {printed}");
+    assert!(printed == directory, "a second copy in {printed}");
+    assert_eq!(read_directory(directory.trim_end()), to_map(FIRST_EDITION));
+}
+
+#[test]
+fn next_edition_after_a_restore_takes_a_copied_directory_whose_files_stay_the_users_own() {
+    let [publisher, mut listener] = start_line();
+    listener.expect_success(&["get", &publish_edition(&publisher, &FIRST_EDITION[..2])]);
+    let mut restored = export_to_new_home(&listener);
+    listener.stop_process();
+    import_and_run(&mut restored);
+    restored.expect_success(&["friend", "restore", "previous"]);
+    for (name, content) in &FIRST_EDITION[..2] {
+        restored.write_file(&format!("usb/News/{name}"), content.as_bytes());
+    }
+    let link = publish_edition(&publisher, FIRST_EDITION);
+    restored.expect_success(&["get", &link, "--wait", "-o", "usb/"]);
+    let directory = restored.resolve_path("usb/News");
+    assert_eq!(read_directory(&directory), to_map(FIRST_EDITION));
+    restored.expect_success(&["download", "delete", &find_id(&restored, "News")]);
+    assert_eq!(read_directory(directory), to_map(&FIRST_EDITION[..2]));
+}
+
+#[test]
+fn namesake_with_another_key_takes_no_directory_of_a_cleared_collection() {
+    let [publisher, listener, stranger] = &start_line();
+    listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
+    move_path(listener, "News", "Podcasts/News");
+    listener.expect_success(&["download", "cancel", &find_id(listener, "News")]);
+    let link = publish_edition(stranger, FIRST_EDITION);
+    let printed = listener.expect_success(&["get", &link, "-o", "data/downloads/Podcasts"]);
+    assert!(printed.trim_end().ends_with("News (2)"), "{printed}");
+}
+
+#[test]
+fn output_directory_with_a_moved_or_copied_episode_does_not_become_the_collections() {
+    let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..2]);
+    let link = publish_edition(publisher, FIRST_EDITION);
+    listener.expect_success(&["get", &link]);
+    move_path(listener, "News/03.mp3", "Music/03.mp3");
+    listener.write_file("data/downloads/Music/01.mp3", FIRST_EDITION[0].1.as_bytes());
+    let printed = listener.expect_success(&["get", &link, "-o", "data/downloads/Music"]);
+    assert!(printed.trim_end().ends_with("Music/News"), "{printed}");
+    assert_directory(listener, &FIRST_EDITION[..2]);
 }

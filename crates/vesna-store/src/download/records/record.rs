@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use vesna_downloads::{Presence, SavedFile};
+use vesna_downloads::{Presence, SavedFile, SeriesId};
 use vesna_proto::ContentHash;
 
 use super::file_stat::FileState;
@@ -44,6 +44,9 @@ pub struct DownloadRecord {
     pub mount_point: Option<PathBuf>,
     /// For how long that disk has been absent.
     pub absence: Option<DayCount>,
+    /// The series of the collection that the file belongs to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub series_id: Option<SeriesId>,
     /// Where the node is about to move the file, or was interrupted while it did.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rename: Option<Box<Rename>>,
@@ -118,6 +121,7 @@ impl DownloadRecord {
             canonical_path: None,
             mount_point: None,
             absence: None,
+            series_id: None,
             rename: None,
         };
         record.set_verified(&file.path, state);

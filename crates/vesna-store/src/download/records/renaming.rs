@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use parking_lot::MutexGuard;
-use vesna_downloads::{Deletion, Presence};
+use vesna_downloads::{Deletion, Presence, SeriesId};
 use vesna_proto::ContentHash;
 
 use super::file_stat::FileState;
@@ -25,6 +25,7 @@ impl DownloadRecords {
         &self,
         old_path: &Path,
         hash: &ContentHash,
+        series_id: Option<SeriesId>,
         path: &Path,
     ) -> Result<bool, Error> {
         let _checker = self.checker.lock();
@@ -53,6 +54,7 @@ impl DownloadRecords {
         let directories = Vec::from_iter(parent.ancestors().take(relative_path.iter().count() - 1));
         let is_created = |path: &&Path| !has_visible_file(path) || self.is_created_directory(path);
         let created_count = directories.iter().rposition(is_created).map_or(0, |index| index + 1);
+        entry.record.series_id = series_id.or(entry.record.series_id);
         entry.record.rename = Some(Box::new(Rename {
             path: relative_path.to_owned(),
             created_directory_count: created_count,
@@ -136,12 +138,7 @@ impl DownloadRecords {
 
     /// Returns whether the file at `path`, recorded or not, has `hash` and `size`. It reads the
     /// disk, and hashes a file only once for each state of its metadata.
-    pub(in crate::download) fn has_content(
-        &self,
-        path: &Path,
-        hash: &ContentHash,
-        size: u64,
-    ) -> bool {
+    pub fn has_content(&self, path: &Path, hash: &ContentHash, size: u64) -> bool {
         let Ok(Some(state)) = FileState::read(path) else { return false };
         let entry = self.get_entry(path);
         if let Some(entry) = entry.filter(|own| own.record.verified_stat == Some(state.stat)) {

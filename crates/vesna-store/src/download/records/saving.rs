@@ -1,20 +1,16 @@
 //! Records the file that completes a request: one that the node creates, or one that it finds.
 
-use std::collections::{HashMap, HashSet};
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use vesna_downloads::SavedFile;
+use vesna_downloads::{SavedFile, SeriesId};
 use vesna_proto::ContentHash;
-use walkdir::WalkDir;
 
 use super::file_stat::FileState;
 use super::record::resolve_parent;
 use super::state::{Edit, Entry};
-use super::{
-    DownloadChange, DownloadOrigin, DownloadRecord, DownloadRecords, SavedDownload, Tombstone,
-};
+use super::{DownloadChange, DownloadOrigin, DownloadRecord, DownloadRecords, Tombstone};
 use crate::directory::generate_bytes;
 use crate::error::IoResultExt;
 use crate::{Error, platform};
@@ -30,6 +26,7 @@ pub(in crate::download) struct NewFile<'a> {
     /// See [`DownloadRecord::created_directory_count`].
     pub(in crate::download) created_directory_count: usize,
     pub(in crate::download) is_output_created: bool,
+    pub(in crate::download) series_id: Option<SeriesId>,
     /// Whether `share_downloads` may offer it by hash.
     pub(in crate::download) allows_offer: bool,
 }
@@ -50,6 +47,7 @@ impl DownloadRecords {
         let record = DownloadRecord {
             created_directory_count: new.created_directory_count,
             is_output_created: new.is_output_created,
+            series_id: new.series_id,
             verified_stat: None,
             ..DownloadRecord::new(file, new.hash, DownloadOrigin::Pending, state)
         };
@@ -95,6 +93,7 @@ impl DownloadRecords {
         &self,
         file: &SavedFile,
         hash: ContentHash,
+        series_id: Option<SeriesId>,
         tree_path: Option<&Path>,
         target_id: Option<u64>,
     ) -> Result<SavedFile, Error> {
@@ -118,6 +117,7 @@ impl DownloadRecords {
         if is_pending {
             entry.record.origin = DownloadOrigin::Created;
         }
+        entry.record.series_id = series_id.or(entry.record.series_id);
         entry.presence = vesna_downloads::Presence::Present;
         entry.record.set_verified(&path, state);
         let is_unchanged = previous.as_ref() == Some(&entry);
@@ -145,49 +145,6 @@ impl DownloadRecords {
             self.library.hold_file(&canonical_path, hash, offer_end_unix_s);
         }
         Ok(entry.record.to_saved_file(&path))
-    }
-
-    /// Records each file below `directory` that has one of the hashes and sizes of `files`, and
-    /// returns them. It erases the records of those hashes below `old_directory` that lack their
-    /// files. It reads the disk.
-    pub fn adopt_files(
-        &self,
-        old_directory: &Path,
-        directory: &Path,
-        files: &[(ContentHash, u64)],
-    ) -> Result<Vec<SavedDownload>, Error> {
-        let sizes: HashSet<_> = files.iter().map(|&(_, size)| size).collect();
-        let sizes_by_hash: HashMap<_, _> = files.iter().copied().collect();
-        let mut downloads = Vec::new();
-        for entry in WalkDir::new(directory).sort_by_file_name().into_iter().flatten() {
-            let (directory_count, path) = (entry.depth(), entry.into_path());
-            if let Ok(Some(state)) = FileState::read(&path)
-                && sizes.contains(&state.stat.size)
-                && let Some(hash) =
-                    state.compute_hash(&path, || self.is_stopping()).add_context("read", &path)?
-                && sizes_by_hash.contains_key(&hash)
-            {
-                self.erase_missing_records(old_directory, &hash)?;
-                let file = SavedFile { path, size: state.stat.size, directory_count };
-                downloads
-                    .extend(self.get_download(&self.complete_file(&file, hash, None, None)?.path));
-            }
-        }
-        Ok(downloads)
-    }
-
-    /// Replaces each record of `hash` below `directory` by a tombstone, if it has no file.
-    fn erase_missing_records(&self, directory: &Path, hash: &ContentHash) -> Result<(), Error> {
-        let paths = self.state.read().list_paths(hash);
-        for path in paths.iter().filter(|path| path.starts_with(directory) && !path.exists()) {
-            let writer = self.writer.lock();
-            let Some(entry) = self.get_entry(path) else { continue };
-            let edits = self.create_tombstone(path, &entry).into_iter();
-            self.commit_edits(&writer, edits.chain([Edit::Remove(path.to_path_buf())]).collect())?;
-            self.update_held_file(Some((path, &entry)), None);
-            self.report_erasure(path, *hash);
-        }
-        Ok(())
     }
 
     /// Returns the record for `file`, which has none, and the tombstone that it replaces. The file

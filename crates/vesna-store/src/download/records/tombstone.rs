@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use vesna_downloads::SavedFile;
+use vesna_downloads::{SavedFile, SeriesId};
 use vesna_proto::ContentHash;
 use walkdir::WalkDir;
 
@@ -47,6 +47,9 @@ pub struct TombstoneLocation {
     pub created_ns: u64,
     /// Whether the record had [`DownloadOrigin::Unproven`].
     pub is_unproven: bool,
+    /// See [`DownloadRecord::series_id`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub series_id: Option<SeriesId>,
 }
 
 /// A file that [`find_files`] has found to be a download.
@@ -77,6 +80,7 @@ impl Tombstone {
             is_output_created: record.is_output_created,
             created_ns: record.created_ns,
             is_unproven: record.origin == DownloadOrigin::Unproven,
+            series_id: record.series_id,
         };
         Some(Self { location: Some(location), ..Self::from_content(key, record) })
     }
@@ -85,6 +89,10 @@ impl Tombstone {
     pub(super) fn from_content(key: FingerprintKey, record: &DownloadRecord) -> Self {
         let content = key.hash_content(&record.hash);
         Self { key, content, size: record.size, location: None }
+    }
+
+    pub(super) fn get_series_id(&self) -> Option<SeriesId> {
+        self.location.as_ref()?.series_id
     }
 
     pub(super) fn has_content(&self, hash: &ContentHash) -> bool {
@@ -133,6 +141,7 @@ impl Tombstone {
             location.is_output_created
                 && location.output_directory == record.get_output_directory(&path)
         });
+        record.series_id = self.get_series_id();
         record.saved_at_unix_s = state.stat.modified_ns / 1_000_000_000;
         if (self.location.as_ref())
             .is_none_or(|location| location.is_unproven || state.is_older_than(location.created_ns))

@@ -118,16 +118,21 @@ impl<'a> Watcher<'a> {
         }
     }
 
-    /// Returns the edition that has taken over the unfinished files of the removed collection `id`.
+    /// Returns the edition that has taken over the unfinished files of the removed request `id`.
     fn find_successor(&self, id: u64) -> Result<Option<Download>> {
         let Watched { download: old, is_removed } = &self.downloads[&id];
-        if !is_removed || old.collection.is_none() || old.state != DownloadState::Running {
+        if !is_removed || old.state != DownloadState::Running {
             return Ok(None);
         }
-        let DownloadList { downloads } = self.client.get("downloads")?;
-        Ok(downloads
-            .into_iter()
-            .find(|new| new.id != id && new.collection.is_some() && new.path == old.path))
+        Ok(self.read_download(id)?.filter(|new| new.id != id))
+    }
+
+    /// Returns the listed download `id`, or the collection that has replaced it.
+    fn read_download(&self, id: u64) -> Result<Option<Download>> {
+        match self.client.get(&format!("downloads/{id}")) {
+            Err(ClientError::Rejected(error)) if error.reason == "unknown_download" => Ok(None),
+            result => Ok(Some(result?).filter(|own: &Download| !own.is_cleared)),
+        }
     }
 
     /// Returns whether all members of `selection` are completed, and the collection has the state
@@ -243,12 +248,7 @@ impl<'a> Watcher<'a> {
     fn read_list(&mut self) -> Result<()> {
         let downloads = match Vec::from_iter(self.downloads.keys())[..] {
             // The whole list may be long, and makes the node check every saved file.
-            [id] => match self.client.get(&format!("downloads/{id}")) {
-                Err(ClientError::Rejected(error)) if error.reason == "unknown_download" => {
-                    Vec::new()
-                }
-                result => Vec::from_iter(Some(result?).filter(|own: &Download| !own.is_cleared)),
-            },
+            [id] => Vec::from_iter(self.read_download(id)?),
             _ => self.client.get::<DownloadList>("downloads")?.downloads,
         };
         self.downloads.values_mut().for_each(|watched| watched.is_removed = true);
