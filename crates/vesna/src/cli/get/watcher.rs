@@ -248,7 +248,7 @@ impl<'a> Watcher<'a> {
     fn read_list(&mut self) -> Result<()> {
         let downloads = match Vec::from_iter(self.downloads.keys())[..] {
             // The whole list may be long, and makes the node check every saved file.
-            [id] => Vec::from_iter(self.read_download(id)?),
+            [&id] => Vec::from_iter(self.read_download(id)?),
             _ => self.client.get::<DownloadList>("downloads")?.downloads,
         };
         self.downloads.values_mut().for_each(|watched| watched.is_removed = true);
