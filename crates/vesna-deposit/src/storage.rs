@@ -26,7 +26,12 @@ pub trait CustodianStorage {
 
     /// Serves the copy of `hash` under `description`, or stops serving it. It changes only memory.
     /// The number tells directories of one name apart, and is 0 if the directory is unknown.
-    fn serve_file(&mut self, id: DepositId, hash: &ContentHash, description: Option<(&FileInfo, u64)>);
+    fn serve_file(
+        &mut self,
+        id: DepositId,
+        hash: &ContentHash,
+        description: Option<(&FileInfo, u64)>,
+    );
 
     /// Starts or resumes a partial copy for each hash and size, and deletes the other partial ones.
     /// Returns the stored chunks of as many of the first files as the disk has space for.

@@ -8,7 +8,8 @@ use std::task::Poll;
 use crate::mirror::{MemoryMirror, MirrorStorage};
 use crate::tree::{Tree, count_chunks};
 use crate::{
-    ContentHash, FileInfo, GroupClaim, GroupId, Locator, Matches, ReadError, Storage, Term, WriteError, WriteStatus,
+    ContentHash, FileInfo, GroupClaim, GroupId, Locator, Matches, ReadError, Storage, Term,
+    WriteError, WriteStatus,
 };
 
 /// The disk of a node that finds no file, and discards the chunks that it downloads.

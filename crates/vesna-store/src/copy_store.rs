@@ -363,7 +363,8 @@ impl CopyStore {
         let copy = index.find_complete_file(hash).zip(index.get_description(hash));
         if let Some(((id, size), old)) = copy {
             let file = FileInfo { hash: *hash, size, ..file.clone() };
-            let description = CopyDescription { file, state: CopyState::Offered, directory_tag, ..old };
+            let description =
+                CopyDescription { file, state: CopyState::Offered, directory_tag, ..old };
             index.insert_complete(id, description, terms);
         }
     }

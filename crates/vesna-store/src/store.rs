@@ -11,7 +11,8 @@ use vesna_deposit::{Deposits, ManifestSecret};
 use vesna_downloads::{CollectionOrigin, Deletion, SavedFile, SignedDirectory, Target, TargetKind};
 use vesna_proto::mirror::MirrorStorage;
 use vesna_proto::{
-    ContentHash, FileInfo, GroupClaim, GroupId, Locator, Matches, ReadError, Storage, Term, WriteError, WriteStatus,
+    ContentHash, FileInfo, GroupClaim, GroupId, Locator, Matches, ReadError, Storage, Term,
+    WriteError, WriteStatus,
 };
 
 use crate::chunk_io::ChunkReader;

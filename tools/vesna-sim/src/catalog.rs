@@ -68,10 +68,11 @@ impl CatalogEntry {
             }
             chunk_index += 1;
         };
+        let (directory, name) = file.name.rsplit_once('/').unwrap_or(("", &file.name));
         let info = FileInfo {
             hash,
-            name: file.name.clone(),
-            directory: String::new(),
+            name: name.into(),
+            directory: directory.into(),
             size: file.size,
             tags: Tags::default(),
         };

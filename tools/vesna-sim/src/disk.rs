@@ -9,8 +9,8 @@ use std::task::Poll;
 use foldhash::HashMap;
 use vesna_proto::mirror::{MemoryMirror, MirrorStorage};
 use vesna_proto::{
-    ChunkSet, ContentHash, FileInfo, GroupClaim, GroupId, Locator, Matches, ReadError, Resume, Storage, Term,
-    WriteError, tree,
+    ChunkSet, ContentHash, FileInfo, GroupClaim, GroupId, Locator, Matches, ReadError, Resume,
+    Storage, Term, WriteError, tree,
 };
 use vesna_scenario::Id;
 
@@ -130,7 +130,8 @@ impl Disk {
         let file_index = self.catalog.find_index(hash).expect("a verified hash is known");
         let missing_count = self.partials.remove(&file_index).map(|set| set.count_absent());
         assert_eq!(missing_count, Some(0), "missing chunks of verified file {file_index}");
-        let copy = SharedCopy { file_index, is_corrupt: false, is_downloaded: true, is_named: false };
+        let copy =
+            SharedCopy { file_index, is_corrupt: false, is_downloaded: true, is_named: false };
         if self.shares_downloads {
             self.copies.entry(hash.to_locator()).or_insert(copy);
         }
@@ -199,7 +200,13 @@ impl Storage for Disk {
         Poll::Ready(self.is_member(claim))
     }
 
-    fn find_in_group(&mut self, group: GroupId, _: &ContentHash, terms: &[Term], limit: usize) -> Matches {
+    fn find_in_group(
+        &mut self,
+        group: GroupId,
+        _: &ContentHash,
+        terms: &[Term],
+        limit: usize,
+    ) -> Matches {
         self.list_group(group, terms, limit)
     }
 

@@ -324,7 +324,11 @@ impl Inventory {
             let is_served = slot.get_available_entry().is_some()
                 && slot.held.is_released
                 && !self.account.is_closed();
-            storage.serve_file(self.id, &entry.file.hash, is_served.then_some((&entry.file, entry.directory_tag)));
+            storage.serve_file(
+                self.id,
+                &entry.file.hash,
+                is_served.then_some((&entry.file, entry.directory_tag)),
+            );
         }
     }
 

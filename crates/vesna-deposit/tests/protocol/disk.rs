@@ -289,9 +289,14 @@ impl CustodianStorage for Disk {
         self.have_copies_changed
     }
 
-    fn serve_file(&mut self, _id: DepositId, hash: &ContentHash, description: Option<(&FileInfo, u64)>) {
+    fn serve_file(
+        &mut self,
+        _id: DepositId,
+        hash: &ContentHash,
+        description: Option<(&FileInfo, u64)>,
+    ) {
         match description {
-            Some(file) => self.served.insert(*hash, file.clone()),
+            Some((file, _)) => self.served.insert(*hash, file.clone()),
             None => self.served.remove(hash),
         };
     }

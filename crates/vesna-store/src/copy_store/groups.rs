@@ -46,7 +46,10 @@ impl CopyStore {
             GroupKind::Directory if self.needs_directory_tags && copy.directory_tag == 0 => None,
             GroupKind::Directory => {
                 let tag = copy.directory_tag.to_be_bytes();
-                Some(GroupId::for_directory(store, &[&tag, copy.file.directory.as_bytes()].concat()))
+                Some(GroupId::for_directory(
+                    store,
+                    &[&tag, copy.file.directory.as_bytes()].concat(),
+                ))
             }
         }
     }

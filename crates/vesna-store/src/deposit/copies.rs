@@ -140,7 +140,12 @@ impl CustodianStorage for DepositStore {
         known_count != Some(store.get_external_change_count())
     }
 
-    fn serve_file(&mut self, id: DepositId, hash: &ContentHash, description: Option<(&FileInfo, u64)>) {
+    fn serve_file(
+        &mut self,
+        id: DepositId,
+        hash: &ContentHash,
+        description: Option<(&FileInfo, u64)>,
+    ) {
         if let Ok(store) = self.find_store(id) {
             store.set_offer(hash, description);
         }

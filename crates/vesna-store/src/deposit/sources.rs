@@ -12,7 +12,9 @@ use parking_lot::RwLock;
 use vesna_deposit::DepositId;
 use vesna_proto::mirror::CopyState;
 use vesna_proto::terms::extract_file_terms;
-use vesna_proto::{ContentHash, FileInfo, GroupClaim, GroupId, GroupKind, Locator, Matches, ReadError, Term};
+use vesna_proto::{
+    ContentHash, FileInfo, GroupClaim, GroupId, GroupKind, Locator, Matches, ReadError, Term,
+};
 
 use crate::list_members::ListMembers;
 use crate::mirror::SharedMirror;
@@ -199,10 +201,12 @@ impl Sources {
         limit: usize,
     ) -> Option<Matches> {
         let library = self.get_served_library();
-        library.and_then(|library| library.find_in_group(group, anchor, terms, limit)).or_else(|| {
-            let stores = self.list_served_stores();
-            stores.iter().find_map(|store| store.find_in_group(group, anchor, terms, limit))
-        })
+        library.and_then(|library| library.find_in_group(group, anchor, terms, limit)).or_else(
+            || {
+                let stores = self.list_served_stores();
+                stores.iter().find_map(|store| store.find_in_group(group, anchor, terms, limit))
+            },
+        )
     }
 
     /// Appends the encoded chunk `index` of `hash` to `output`, from the first source that has it.

@@ -25,7 +25,8 @@ impl Library {
         match GroupKind::from_file(file)? {
             GroupKind::List => self.find_collection_group(&file.hash),
             GroupKind::Directory => self.find_named_copy(&file.hash, |copy| {
-                get_directory_group(copy).filter(|_| copy.to_file_info().directory == file.directory)
+                get_directory_group(copy)
+                    .filter(|_| copy.to_file_info().directory == file.directory)
             }),
         }
     }

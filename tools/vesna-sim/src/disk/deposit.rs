@@ -101,7 +101,12 @@ impl CustodianStorage for Disk {
         false
     }
 
-    fn serve_file(&mut self, id: DepositId, hash: &ContentHash, description: Option<(&FileInfo, u64)>) {
+    fn serve_file(
+        &mut self,
+        id: DepositId,
+        hash: &ContentHash,
+        description: Option<(&FileInfo, u64)>,
+    ) {
         let Some(file_index) = self.catalog.find_index(hash) else { return };
         let served_hashes = &mut self.deposits.open_stored(id).served_hashes;
         if description.is_some() {

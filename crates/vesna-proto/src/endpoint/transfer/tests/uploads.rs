@@ -162,7 +162,11 @@ fn frame_of_an_unknown_type_counts_as_a_keepalive() {
 }
 
 /// Shares files with `ids`, in the directory `name`.
-fn share_directory(testbed: &mut Testbed, name: &str, ids: std::ops::Range<u32>) -> Vec<ContentHash> {
+fn share_directory(
+    testbed: &mut Testbed,
+    name: &str,
+    ids: std::ops::Range<u32>,
+) -> Vec<ContentHash> {
     let hashes = Vec::from_iter(ids.map(|id| testbed.share_file(id, 100).hash));
     let group = GroupId::for_directory(&[], name.as_bytes());
     testbed.holder.resources.storage.groups.extend(hashes.iter().map(|&hash| (hash, group)));
@@ -171,7 +175,9 @@ fn share_directory(testbed: &mut Testbed, name: &str, ids: std::ops::Range<u32>)
 
 /// Returns the kinds and lengths of the replies to an open of the file that `select_hash` returns, with
 /// the time of the first, on a ticket for the first of `[own directory, other directory, no directory]`.
-fn record_replies(select_hash: impl Fn(&[Vec<ContentHash>; 3]) -> ContentHash) -> (Vec<(Kind, usize)>, f64) {
+fn record_replies(
+    select_hash: impl Fn(&[Vec<ContentHash>; 3]) -> ContentHash,
+) -> (Vec<(Kind, usize)>, f64) {
     let mut testbed = Testbed::new(8);
     let own = share_directory(&mut testbed, "own", 0..2);
     let other = share_directory(&mut testbed, "other", 2..4);

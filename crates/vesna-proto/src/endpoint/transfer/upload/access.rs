@@ -19,10 +19,14 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Access {
     /// The storage is reading the group's list.
-    Pending { since: Time },
+    Pending {
+        since: Time,
+    },
     Granted,
     /// No input takes effect before `at`.
-    Refused { at: Time },
+    Refused {
+        at: Time,
+    },
 }
 
 impl Access {

@@ -19,7 +19,8 @@ use crate::wire::frame::{
 };
 use crate::wire::{Body, Cell, Kind, Label, Marks, Reader};
 use crate::{
-    BreakReason, CHUNK_LEN, ContentHash, Event, GroupClaim, LinkId, MAX_QUEUE_DELAY, ReadError, Role, Time,
+    BreakReason, CHUNK_LEN, ContentHash, Event, GroupClaim, LinkId, MAX_QUEUE_DELAY, ReadError,
+    Role, Time,
 };
 
 /// How long a closed circuit is kept after its last cell, so that opens under way do not start it
@@ -209,10 +210,11 @@ impl Upload {
 
     /// Returns whether [`Self::service`] must be decided before `input` is applied.
     pub(super) fn needs_admission(&self, input: &Input) -> bool {
-        self.access == Access::Granted && matches!(
-            (input, self.state),
-            (Input::Cell { .. }, State::Opening) | (Input::Timer, State::Open { .. })
-        )
+        self.access == Access::Granted
+            && matches!(
+                (input, self.state),
+                (Input::Cell { .. }, State::Opening) | (Input::Timer, State::Open { .. })
+            )
     }
 
     pub(super) fn record_cell(&mut self, counter: u32, ack: u32, marks: Marks, path: Path) {
@@ -355,7 +357,9 @@ impl Upload {
         {
             let mut body = self.start_body(counter, &Frame::Data { index, padded_chunk: &[] });
             let offset = body.as_output().len();
-            if let Err(error) = context.storage.read_chunk(&self.claim.hash, index, body.as_output()) {
+            if let Err(error) =
+                context.storage.read_chunk(&self.claim.hash, index, body.as_output())
+            {
                 let reason = match error {
                     ReadError::Pending => {
                         self.is_reading = true;
