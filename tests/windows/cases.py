@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 import time
@@ -14,6 +15,8 @@ TIMEOUT_S = 120
 PASSPHRASE = "пять случайных слов через пробел"
 APPROVED_KEY = r"HKCU\Software\Microsoft\Windows\CurrentVersion\Explorer\StartupApproved\Run"
 RUN_KEY = r"HKCU\Software\Microsoft\Windows\CurrentVersion\Run"
+CLASSES_KEY = r"HKCU\Software\Classes"
+UNINSTALL_KEY = r"HKCU\Software\Microsoft\Windows\CurrentVersion\Uninstall"
 CENSOR_RULES = "table inet censor { chain input { type filter hook input priority 0; meta l4proto udp drop; }; }"
 
 # A device name, forbidden characters and Cyrillic.
@@ -82,11 +85,11 @@ def send_request(data_directory, method, path, body=None):
         raise AssertionError(f"{method} {path}: {error.read().decode()}") from error
 
 
-def double_click(expected_state):
+def double_click(expected_state, program=ROOT / "vesna.exe"):
     """Runs the program without arguments, and enters the passphrase as its page does."""
     opened_path = ROOT / "opened"
     opened_path.unlink(missing_ok=True)
-    run_command("wine", ROOT / "vesna.exe")
+    run_command("wine", program)
     wait_until(opened_path.exists, "a browser is opened")
     [directory] = (ROOT / "prefix").glob("drive_c/users/*/AppData/Local/vesna")
     assert send_request(directory, "GET", "startup")["state"] == expected_state
@@ -100,6 +103,33 @@ def write_recordings(directory, names):
     for name, content in contents.items():
         (directory / name).write_bytes(content)
     return contents
+
+
+def check_installer():
+    shutil.copy(ROOT / "bcryptprimitives.dll", ROOT / "prefix/drive_c/windows/system32")
+    run_command("wine", ROOT / "installer.exe", "/S")
+    [program] = (ROOT / "prefix").glob("drive_c/users/*/AppData/Local/Programs/Vesna/vesna.exe")
+    [shortcut] = (ROOT / "prefix").glob("drive_c/users/*/AppData/Roaming/**/Programs/Vesna.lnk")
+    assert (program.parent / "manual/docs/box.ru.md").exists()
+    assert "windows-registry" in (program.parent / "licenses.txt").read_text()
+    assert 'vesna.exe" start -- "%1"' in run_command("wine", "reg", "query", CLASSES_KEY, "/s")
+    assert "uninstall.exe" in run_command("wine", "reg", "query", UNINSTALL_KEY, "/s")
+
+    # An upgrade and a removal each stop the running node, and keep its data.
+    data_directory = double_click("new", program)
+    run_command("wine", ROOT / "installer.exe", "/S")
+    double_click("locked", program)
+    send_request(data_directory, "PUT", "autostart", {"is_enabled": True})
+    (program.parent / "manual/own.mp3").write_bytes(b"own")
+    run_command("wine", program.parent / "uninstall.exe", "/S")
+    # The uninstaller goes on in a copy of itself, and deletes its original last.
+    wait_until(lambda: not (program.parent / "uninstall.exe").exists(), "the program is removed")
+    assert sorted(path.name for path in program.parent.rglob("*")) == ["manual", "own.mp3"]
+    assert not shortcut.exists() and not (data_directory / "api.json").exists()
+    assert (data_directory / "identity.vesna").exists()
+    for key in r"HKCU\Software\Microsoft\Windows\CurrentVersion", CLASSES_KEY:
+        assert "vesna" not in run_command("wine", "reg", "query", key, "/s").lower(), key
+    print("ok an installation, an upgrade and a removal", flush=True)
 
 
 def main():
@@ -162,6 +192,7 @@ def main():
         assert "vesna" not in run_command("wine", "reg", "query", key)
     assert not data_directory.exists(), list(data_directory.iterdir())
     print("ok the login entry, and a wipe", flush=True)
+    check_installer()
 
 
 if __name__ == "__main__":

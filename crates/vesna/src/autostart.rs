@@ -77,11 +77,9 @@ fn list_stored_entries(data_directory: &Path) -> Result<Vec<Entry>> {
 
 /// Returns the entry that starts `data_directory`, and is named after `name_path`.
 fn build_named_entry(data_directory: &Path, name_path: &Path) -> Result<Entry> {
-    let name_hash = blake3::hash(name_path.to_string_lossy().as_bytes());
     let directory = data_directory.to_string_lossy();
     let program_path = PROGRAM_PATH.as_ref().context("cannot find this program's path")?;
-    let (name, program_path) =
-        (format!("vesna-{:.8}", name_hash.to_hex()), program_path.to_string_lossy());
+    let (name, program_path) = (build_name(name_path), program_path.to_string_lossy());
     let arguments = ["--data-dir", &directory, "start", "--at-login"];
     cfg_select! {
         target_os = "linux" => Ok(Entry::new(&name, &program_path, &arguments)),
@@ -92,6 +90,11 @@ fn build_named_entry(data_directory: &Path, name_path: &Path) -> Result<Entry> {
             .set_windows_enable_mode(auto_launch::WindowsEnableMode::CurrentUser)
             .build()?),
     }
+}
+
+/// Returns the name of the login entry and of the service of the data directory at `path`.
+pub(crate) fn build_name(path: &Path) -> String {
+    format!("vesna-{:.8}", blake3::hash(path.to_string_lossy().as_bytes()).to_hex())
 }
 
 /// Returns the path by which this program was invoked. That may be a symbolic link which outlives

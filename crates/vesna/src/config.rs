@@ -46,6 +46,8 @@ struct ConfigFile {
     port_mapping: bool,
     proxy: String,
     language: String,
+    /// Not in [`Config`], since the API is bound before the node starts.
+    api_port: u16,
 }
 
 impl Default for ConfigFile {
@@ -70,6 +72,7 @@ impl From<&Config> for ConfigFile {
             port_mapping: config.port_mapping,
             proxy: config.proxy.clone(),
             language: config.language.clone(),
+            api_port: 0,
         }
     }
 }
@@ -102,6 +105,30 @@ pub(crate) fn load_text(data_directory: &Path, text: &str) -> Result<Config> {
         proxy: file.proxy,
         language: file.language,
     })
+}
+
+/// Reads `api_port`, in which 0 means any free port.
+pub(crate) fn load_api_port(data_directory: &Path) -> Result<u16> {
+    parse_api_port(&read_text(data_directory)?.unwrap_or_default())
+}
+
+pub(crate) fn parse_api_port(text: &str) -> Result<u16> {
+    Ok(parse(text)?.api_port)
+}
+
+/// Returns `text` with `api_port` as its value of that setting.
+pub(crate) fn replace_api_port(text: &str, api_port: u16) -> Result<String> {
+    let mut document: DocumentMut = text.parse()?;
+    if parse_api_port(text)? != api_port {
+        replace_value(&mut document["api_port"], toml_edit::value(i64::from(api_port)));
+    }
+    Ok(document.to_string())
+}
+
+pub(crate) fn save_api_port(data_directory: &Path, api_port: u16) -> Result<()> {
+    let text = replace_api_port(&read_complete_text(data_directory)?, api_port)?;
+    write_text(data_directory, &text)
+        .with_context(|| format!("cannot write {}", get_path(data_directory).display()))
 }
 
 /// Like [`load`], for a node that is to start. The defaults in place of a lost file would delete a

@@ -35,7 +35,7 @@ pub fn run_node<E: Into<anyhow::Error>>(
     result
 }
 
-/// Like [`run_node`], but serves the page first if the node needs set-up or a passphrase, or fails
+/// Like [`run_node`], but serves the API first if the node needs set-up or a passphrase, or fails
 /// to start.
 pub(crate) fn run_node_from_page(data_directory: &Path) -> Result<()> {
     vesna_store::install_panic_hook();

@@ -12,6 +12,7 @@ mod demo;
 mod login_file;
 mod paths;
 mod process;
+mod service;
 mod setup;
 mod web;
 mod wipe;

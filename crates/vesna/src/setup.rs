@@ -30,10 +30,11 @@ pub(crate) const DOWNLOAD_SUBDIRECTORY: &str = "Vesna";
 #[serde(tag = "reason", rename_all = "snake_case")]
 pub(crate) enum StartupError {
     #[error(
-        "the node waits for its set-up or its passphrase; `vesna web` opens the page that asks"
+        "the node waits for its set-up or its passphrase; run `vesna unlock`, or `vesna web` for \
+         the page that asks"
     )]
     NodeNotStarted,
-    #[error("the node is locked; enter the passphrase in its page, which `vesna web` opens")]
+    #[error("the node is locked; run `vesna unlock`, or enter the passphrase in its page")]
     PageLocked,
     #[error("the node is already set up, so this passphrase or backup was not applied")]
     AlreadySetUp,

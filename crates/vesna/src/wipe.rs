@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 pub(crate) use self::downloads::DownloadRecords;
 pub use self::downloads::{RemainingFile, WipeReport};
 use crate::api::{ENDPOINT_FILE_NAMES, LOCK_FILE_NAME};
+use crate::service::Service;
 use crate::{autostart, config, login_file, process};
 
 /// Deletes all that a stopped node has stored, and `data_directory` unless it has other files.
@@ -50,9 +51,10 @@ pub(crate) fn delete_directory(data_directory: &Path) -> Result<Vec<RemainingFil
         .map(|name| delete_file(&data_directory.join(name)));
     let result = results.fold(store_result, Result::and);
     let entry_result = autostart::remove_entry(data_directory);
+    let service_result = Service::find(data_directory).map_or(Ok(()), |service| service.remove());
     remove_empty_directories(data_directory);
     login_file::delete_visible_file(data_directory);
-    result.and(entry_result).map(|()| remaining_files.collect())
+    result.and(entry_result).and(service_result).map(|()| remaining_files.collect())
 }
 
 /// Removes `data_directory`, unless it has downloads or other files of the user's.

@@ -17,7 +17,7 @@ const code = getLoginCode();
 if (code) history.replaceState(null, "", "/");
 const session = await logIn(code);
 
-// The port, and with it `localStorage`, is new at every start, so the node stores the language.
+// The port, and with it `localStorage`, is by default new at every start, so the node stores the language.
 // Modules translate their text when they load, so they are imported only now.
 const startup = session && (await sendRequest("GET", "/api/startup"));
 const language = startup?.language;

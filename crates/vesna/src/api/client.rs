@@ -3,15 +3,20 @@
 use std::io::{self, BufReader, ErrorKind};
 use std::marker::PhantomData;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use ureq::config::Config;
 use ureq::http::{Method, Request, header};
+use ureq::unversioned::resolver::DefaultResolver;
+use ureq::unversioned::transport::{ConnectionDetails, Connector, TcpConnector};
 use ureq::{Agent, BodyReader};
 
 use super::Endpoint;
+use super::proof::{self, Challenge};
 use super::types::{ErrorBody, LoginCode, LoginCodeRequest};
 
 /// How long a `vesna run` that a script started just before gets to publish its endpoint.
@@ -36,6 +41,12 @@ pub enum ClientError {
     /// The connection ended or timed out.
     #[error("the node has stopped or does not respond")]
     Transport(#[from] ureq::Error),
+    /// Whatever answers on the node's port has not proved to be the node.
+    #[error(
+        "the passphrase was not sent, since the node has stopped or another program has its port; \
+         after an upgrade, run `vesna stop` and start it again"
+    )]
+    Unauthenticated,
     /// A body is not the expected JSON.
     #[error(transparent)]
     Json(#[from] serde_json::Error),
@@ -85,13 +96,7 @@ impl Client {
     }
 
     fn with_timeout(endpoint: Endpoint, timeout: Option<Duration>) -> Self {
-        let config = Agent::config_builder()
-            // A proxy from the environment would receive the token and the searches.
-            .proxy(None)
-            .max_redirects(0)
-            .http_status_as_error(false)
-            .timeout_recv_response(timeout);
-        Self { agent: config.build().into(), endpoint }
+        Self { agent: build_config(timeout).into(), endpoint }
     }
 
     /// Sends a `GET` request.
@@ -106,6 +111,35 @@ impl Client {
         body: &impl Serialize,
     ) -> Result<T, ClientError> {
         self.call(Method::POST, path, body)
+    }
+
+    /// Sends a `POST` request that has a passphrase, on a connection on which the node has first
+    /// authenticated itself.
+    pub fn post_secret<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, ClientError> {
+        let connector = SingleUseConnector::default();
+        let agent =
+            Agent::with_parts(self.agent.config().clone(), connector, DefaultResolver::default());
+        let Endpoint { address, proof_key, .. } = &self.endpoint;
+        let challenge = Challenge::generate();
+        let response = (agent.post(format!("http://{address}{}", proof::PATH)))
+            .send(serde_json::to_vec(&challenge)?)
+            .and_then(|mut response| response.body_mut().read_to_vec());
+        let proof = response.ok().and_then(|body| serde_json::from_slice(&body).ok());
+        if proof_key.is_empty()
+            || !proof.is_some_and(|proof| challenge.is_answered_by(&proof, proof_key))
+        {
+            return Err(ClientError::Unauthenticated);
+        }
+        Self { agent, endpoint: self.endpoint.clone() }.post(path, body)
+    }
+
+    /// Returns the port on which the node serves the API and the page.
+    pub fn get_port(&self) -> u16 {
+        self.endpoint.address.port()
     }
 
     /// Sends a request. A `body` of `()` is no body.
@@ -132,8 +166,17 @@ impl Client {
 
     /// Returns a URL that logs one browser in to the web page, and shows it `link`.
     pub fn create_page_url(&self, link: Option<String>) -> Result<String, ClientError> {
+        self.create_forwarded_url(self.get_port(), link)
+    }
+
+    /// Like [`Self::create_page_url`], for a browser whose own `port` is forwarded to the node's.
+    pub fn create_forwarded_url(
+        &self,
+        port: u16,
+        link: Option<String>,
+    ) -> Result<String, ClientError> {
         let login: LoginCode = self.post("login-codes", &LoginCodeRequest { link })?;
-        Ok(format!("http://{}/#login={}", self.endpoint.address, login.code))
+        Ok(format!("http://{}:{port}/#login={}", self.endpoint.address.ip(), login.code))
     }
 
     fn send_request(
@@ -157,6 +200,37 @@ impl Client {
         } else {
             Err(ClientError::Rejected(serde_json::from_reader(reader)?))
         }
+    }
+}
+
+fn build_config(timeout: Option<Duration>) -> Config {
+    Agent::config_builder()
+        // A proxy from the environment would receive the token and the searches.
+        .proxy(None)
+        .max_redirects(0)
+        .http_status_as_error(false)
+        .timeout_recv_response(timeout)
+        .build()
+}
+
+/// Opens one connection. An agent would replace a closed one, and perhaps reach another process.
+#[derive(Debug, Default)]
+struct SingleUseConnector {
+    is_used: AtomicBool,
+}
+
+impl Connector for SingleUseConnector {
+    type Out = <TcpConnector as Connector>::Out;
+
+    fn connect(
+        &self,
+        details: &ConnectionDetails,
+        chained: Option<()>,
+    ) -> Result<Option<Self::Out>, ureq::Error> {
+        if self.is_used.swap(true, Ordering::Relaxed) {
+            return Err(ureq::Error::ConnectionFailed);
+        }
+        TcpConnector::default().connect(details, chained)
     }
 }
 

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use super::guard::Guard;
 use crate::paths::stage_file;
 
 const FILE_NAME: &str = "api.json";
@@ -29,11 +30,15 @@ pub struct Endpoint {
     pub address: SocketAddr,
     /// The bearer token.
     pub token: String,
+    /// The key with which the node answers a challenge. It is empty for a node of release 0.2.
+    #[serde(default)]
+    pub proof_key: String,
 }
 
 impl Endpoint {
-    pub(super) fn new(address: SocketAddr, token: String) -> Self {
-        Self { version: FORMAT_VERSION, address, token }
+    pub(super) fn new(address: SocketAddr, guard: &Guard) -> Self {
+        let (token, proof_key) = (guard.token().to_owned(), guard.proof_key().to_owned());
+        Self { version: FORMAT_VERSION, address, token, proof_key }
     }
 
     /// Returns the endpoint of the node that runs in `data_directory`.

@@ -28,6 +28,9 @@ const LOGIN_CODE_LIFETIME: Duration = Duration::from_secs(600);
 /// The most unused login codes. A further one replaces the oldest.
 const MAX_LOGIN_CODE_COUNT: usize = 64;
 
+/// The host names that no other site can have.
+const LOOPBACK_HOSTS: [&str; 3] = ["127.0.0.1", "localhost", "[::1]"];
+
 /// What the screen that asks for the passphrase needs.
 const LOCKED_PAGE_ROUTES: [(&str, &str); 4] =
     [("GET", "startup"), ("POST", "startup"), ("POST", "wipe"), ("POST", "login-codes")];
@@ -47,9 +50,10 @@ const DEFAULT_HEADERS: [(&str, &str); 4] = [
 
 /// The secrets of one run of a node.
 pub(super) struct Guard {
-    hosts: [String; 2],
     /// The token in the endpoint file. No browser gets it.
     token: String,
+    /// The key of [`super::proof`]. Clients hold it, and never send it.
+    proof_key: String,
     page_access: Mutex<PageAccess>,
 }
 
@@ -94,16 +98,20 @@ impl PageAccess {
 }
 
 impl Guard {
-    pub(super) fn new(port: u16) -> Self {
+    pub(super) fn new() -> Self {
         Self {
-            hosts: ["127.0.0.1", "localhost"].map(|host| format!("{host}:{port}")),
             token: generate_secret(),
+            proof_key: generate_secret(),
             page_access: Mutex::new(PageAccess::generate(false)),
         }
     }
 
     pub(super) fn token(&self) -> &str {
         &self.token
+    }
+
+    pub(super) fn proof_key(&self) -> &str {
+        &self.proof_key
     }
 
     /// Returns a code that [`Self::redeem_login_code`] accepts once.
@@ -121,7 +129,12 @@ impl Guard {
         login_codes.retain(|login| now < login.expiry);
         let index = login_codes.iter().position(|login| is_secret_equal(code, &login.code))?;
         let link = login_codes.remove(index)?.link;
-        Some(Login { token: token.clone(), content_token: content_token.clone(), link })
+        Some(Login {
+            token: token.clone(),
+            content_token: content_token.clone(),
+            proof_key: self.proof_key.clone(),
+            link,
+        })
     }
 
     /// Invalidates the tokens of every tab and every unused login code. With `is_locked`, later tabs
@@ -146,8 +159,8 @@ impl Guard {
         let get_header =
             |name| request.headers().get(name).map(|value| value.to_str().unwrap_or_default());
         let host = get_header(header::HOST.as_str()).unwrap_or_default();
-        if !self.hosts.iter().any(|expected| host.eq_ignore_ascii_case(expected)) {
-            let message = format!("the Host header must be {}", self.hosts.join(" or "));
+        if !is_loopback_host(host) {
+            let message = format!("the Host header must name {}", LOOPBACK_HOSTS.join(" or "));
             return Err(ApiError::new(StatusCode::FORBIDDEN, message));
         }
         let origin = get_header(header::ORIGIN.as_str());
@@ -229,7 +242,16 @@ fn end_at_revocation(response: Response, mut revocation: watch::Receiver<()>) ->
     })
 }
 
-fn generate_secret() -> String {
+/// Returns whether the `Host` header `host` names loopback. An SSH forward may have any port.
+fn is_loopback_host(host: &str) -> bool {
+    let name = match host.rsplit_once(':') {
+        Some((name, port)) if port.parse::<u16>().is_ok() => name,
+        _ => host,
+    };
+    LOOPBACK_HOSTS.iter().any(|expected| name.eq_ignore_ascii_case(expected))
+}
+
+pub(super) fn generate_secret() -> String {
     hex::encode(rand::random::<[u8; 32]>())
 }
 
@@ -243,7 +265,7 @@ mod tests {
 
     #[test]
     fn login_code_works_once_until_it_expires() {
-        let (guard, now) = (Guard::new(1), Instant::now());
+        let (guard, now) = (Guard::new(), Instant::now());
         let [first, second] = [(); 2].map(|()| guard.create_login_code(None, now));
         assert!(guard.redeem_login_code("", now).is_none());
         assert_ne!(guard.redeem_login_code(&first, now).unwrap().token, guard.token());

@@ -33,6 +33,7 @@ pub struct LoginCodeRequest {
 pub struct Login {
     pub token: String,
     pub content_token: String,
+    pub proof_key: String,
     pub link: Option<String>,
 }
 

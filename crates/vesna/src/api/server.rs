@@ -22,7 +22,7 @@ use super::error::convert_rejection;
 use super::guard::{Guard, guard_request};
 use super::routes::{AppState, build_router};
 use super::startup::Startup;
-use crate::{login_file, process};
+use crate::{config, login_file, process};
 
 pub(crate) const LOCK_FILE_NAME: &str = "run.lock";
 
@@ -51,12 +51,12 @@ impl Server {
         })?;
         let describe_failure = || format!("cannot write to {}", data_directory.display());
         let registration = process::register_node(data_directory).with_context(describe_failure)?;
-        let listener =
-            TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).context("cannot bind the API's port")?;
+        // The node's start reports an invalid file, in the page too.
+        let listener = bind_listener(config::load_api_port(data_directory).unwrap_or(0))?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
-        let guard = Arc::new(Guard::new(address.port()));
-        let endpoint_file = Endpoint::new(address, guard.token().to_owned())
+        let guard = Arc::new(Guard::new());
+        let endpoint_file = Endpoint::new(address, &guard)
             .publish(data_directory)
             .with_context(describe_failure)?;
         Ok(Self {
@@ -100,6 +100,7 @@ impl Server {
         let listener = tokio::net::TcpListener::from_std(self.listener.try_clone()?)?;
         let router = router
             .merge(super::login::build_router(Arc::clone(&self.guard), self.data_directory.clone()))
+            .merge(super::proof::build_router(self.guard.proof_key()))
             .merge(crate::web::build_router())
             .layer(DefaultBodyLimit::max(MAX_BODY_LEN))
             .layer(middleware::map_response(convert_rejection))
@@ -117,6 +118,14 @@ impl Drop for Server {
     fn drop(&mut self) {
         login_file::delete_visible_file(&self.data_directory);
     }
+}
+
+/// Binds `api_port` on loopback, or any free port for 0.
+pub(crate) fn bind_listener(api_port: u16) -> Result<TcpListener> {
+    TcpListener::bind((Ipv4Addr::LOCALHOST, api_port)).with_context(|| match api_port {
+        0 => "cannot bind the API's port".to_owned(),
+        _ => format!("cannot use api_port {api_port}; choose another one, or 0"),
+    })
 }
 
 /// Takes the lock that a node's process holds from start to exit. Returns `None` if it is held.

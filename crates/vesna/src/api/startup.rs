@@ -16,6 +16,7 @@ use zeroize::Zeroizing;
 use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult};
 use super::secrets::run_to_completion;
+use crate::service::Service;
 use crate::setup::{self, StartupError};
 use crate::wipe::{self, DownloadRecords, WipeReport};
 use crate::{autostart, config};
@@ -62,6 +63,12 @@ pub struct BackupUpload {
 #[serde(deny_unknown_fields)]
 pub struct Autostart {
     pub is_enabled: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct AutostartStatus {
+    pub is_enabled: bool,
+    pub has_service: bool,
 }
 
 impl StartupRequest {
@@ -221,10 +228,11 @@ fn convert_error(error: anyhow::Error) -> ApiError {
     }
 }
 
-async fn get_autostart(app: App) -> JsonResult<Autostart> {
-    let is_enabled =
-        autostart::is_enabled(&app.data_directory.lock().await).map_err(ApiError::io)?;
-    Ok(Json(Autostart { is_enabled }))
+async fn get_autostart(app: App) -> JsonResult<AutostartStatus> {
+    let directory = app.data_directory.lock().await;
+    let is_enabled = autostart::is_enabled(&directory).map_err(ApiError::io)?;
+    let has_service = Service::find(&directory).is_some_and(|service| service.is_installed());
+    Ok(Json(AutostartStatus { is_enabled, has_service }))
 }
 
 async fn set_autostart(app: App, Input(request): Input<Autostart>) -> JsonResult<Autostart> {

@@ -6,7 +6,7 @@ use clap::{Parser, Subcommand, ValueHint};
 
 use super::{
     backup, catalog, collection, deposit, download, entry, follow, friend, get, lifecycle, mirror,
-    passphrase, publisher, search, share, start, web, wipe,
+    passphrase, publisher, search, service, share, start, web, wipe,
 };
 
 /// Search and share recordings anonymously, connected only to friends
@@ -34,6 +34,11 @@ pub(super) enum Command {
     Run(lifecycle::RunArguments),
     /// Stop the running node
     Stop,
+    /// Give the passphrase to a node that waits for it, such as a service after a boot
+    Unlock(passphrase::PassphraseSource),
+    /// Run the node from boot, without a login
+    #[command(subcommand)]
+    Service(service::ServiceCommand),
     /// Print the address of the web page, and open it in a browser
     Web(web::WebArguments),
     /// Invite, accept, list and remove friends

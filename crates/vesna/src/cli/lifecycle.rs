@@ -42,6 +42,9 @@ pub(super) struct RunArguments {
     /// Exit with status 0 if a node already runs in the data directory
     #[arg(long)]
     skip_if_running: bool,
+    /// Wait for `vesna unlock` or the page to give the passphrase, instead of asking
+    #[arg(long)]
+    wait_for_unlock: bool,
     #[command(flatten)]
     passphrase: PassphraseSource,
 }
@@ -84,7 +87,7 @@ pub(super) fn init_node(
 
 pub(super) fn run_node(
     data_directory: &Path,
-    RunArguments { log_level, skip_if_running, passphrase: source }: RunArguments,
+    RunArguments { log_level, skip_if_running, wait_for_unlock, passphrase: source }: RunArguments,
 ) -> Result<()> {
     // The directory's lock is no evidence of a node, since other commands hold it briefly.
     if skip_if_running && Endpoint::read(data_directory).is_ok() {
@@ -98,6 +101,10 @@ pub(super) fn run_node(
 
     autostart::refresh_entry(data_directory);
     let config = config::load_existing(data_directory)?;
+    if wait_for_unlock && source.path.is_none() && vesna_store::has_passphrase(data_directory) {
+        tracing::info!("the node is offline until `vesna unlock` gives it the passphrase");
+        return daemon::run_node_from_page(data_directory);
+    }
     daemon::run_node(data_directory, || {
         let node =
             source.unlock(|passphrase| Node::start(data_directory, passphrase, config.clone()))?;

@@ -20,6 +20,7 @@ pub(crate) mod output;
 pub(crate) mod passphrase;
 mod publisher;
 mod search;
+mod service;
 pub(crate) mod share;
 mod start;
 pub(crate) mod status;
@@ -87,6 +88,9 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         Command::Init(arguments) => lifecycle::init_node(&find_directory()?, arguments),
         Command::Run(arguments) => lifecycle::run_node(&find_existing_directory()?, arguments),
         Command::Stop => lifecycle::stop_node(&find_existing_directory()?),
+        Command::Unlock(source) => passphrase::unlock_node(&find_existing_directory()?, &source),
+        // The data directory of a service that is to be removed may be gone.
+        Command::Service(command) => service::run_command(&find_directory()?, command),
         Command::Passphrase(arguments) => {
             passphrase::set_passphrase(&find_existing_directory()?, arguments)
         }

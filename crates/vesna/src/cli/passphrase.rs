@@ -1,4 +1,4 @@
-//! `passphrase`, and how every command obtains one: from a file or the terminal.
+//! `passphrase`, `unlock`, and how every command obtains one: from a file or the terminal.
 //!
 //! A passphrase is never an argument or an environment variable, which other processes can read.
 
@@ -12,7 +12,7 @@ use vesna_node::ErrorKind;
 use zeroize::Zeroizing;
 
 use super::output::{can_prompt, print_notice};
-use crate::api::types::PassphraseRequest;
+use crate::api::types::{PassphraseRequest, StartupRequest, StartupState, StartupStatus};
 use crate::api::{Client, Endpoint};
 
 /// The longest passphrase in a file, in bytes.
@@ -91,13 +91,29 @@ pub(super) fn set_passphrase(data_directory: &Path, arguments: PassphraseArgumen
     match current {
         Some(current) => vesna_store::change_passphrase(data_directory, &current, &new)?,
         None => match Endpoint::read(data_directory) {
-            Ok(endpoint) => {
-                Client::new(endpoint).post("passphrase", &PassphraseRequest { current, new })?
-            }
+            Ok(endpoint) => Client::new(endpoint)
+                .post_secret("passphrase", &PassphraseRequest { current, new })?,
             Err(_) => vesna_node::add_passphrase(data_directory, &new)?,
         },
     }
     print_notice("The passphrase is set. `vesna run` asks for it from now on.");
+    Ok(())
+}
+
+/// Gives the passphrase to a node that waits for it, or that the page has locked.
+pub(super) fn unlock_node(data_directory: &Path, source: &PassphraseSource) -> Result<()> {
+    let client = Client::connect(data_directory)?.without_timeout();
+    let passphrase = match client.get::<StartupStatus>("startup")?.state {
+        StartupState::Running => {
+            print_notice("The node is already running, and is not locked.");
+            return Ok(());
+        }
+        StartupState::New => bail!("the node is not set up; `vesna web` opens the page for that"),
+        // It is checked here, so a mistyped one, which may be another secret, is sent nowhere.
+        StartupState::Locked | StartupState::Failed => source.obtain_current(data_directory)?,
+    };
+    client.post_secret::<()>("startup", &StartupRequest { passphrase, backup: None })?;
+    print_notice("The node is running.");
     Ok(())
 }
 

@@ -114,7 +114,7 @@ pub(super) fn run_command(
             let prompt = "Passphrase for the key file: ";
             let new = require_new(key_passphrase_path.as_deref(), KEY_PASSPHRASE_OPTION, prompt)?;
             let KeyExport { key, content } =
-                client.post("publishers/export", &PassphraseRequest { current, new })?;
+                client.post_secret("publishers/export", &PassphraseRequest { current, new })?;
             file.save(&content)?;
             client.post::<()>("publishers/confirm-export", &KeyResponse { key })?;
             print_notice(format_args!(
@@ -129,7 +129,7 @@ pub(super) fn run_command(
             let passphrase =
                 require_existing(key_passphrase_path.as_deref(), KEY_PASSPHRASE_OPTION, prompt)?;
             let request = KeyImport { content, passphrase, replace };
-            print_key(client.post::<KeyResponse>("publishers/import", &request)?.key)
+            print_key(client.post_secret::<KeyResponse>("publishers/import", &request)?.key)
         }
         PublisherCommand::Redirect { key } => {
             let is_new = key.is_none();

@@ -47,6 +47,8 @@ impl RestorePlan {
             });
         };
         let base = config::load_text(data_directory, &text).context("the backup's settings")?;
+        // The backup's port may be taken on this computer.
+        let text = config::replace_api_port(&text, config::load_api_port(data_directory)?)?;
         let mut new = Config {
             upload_limit_kbit: choose_limit(base.upload_limit_kbit, local.upload_limit_kbit),
             download_limit_kbit: choose_limit(base.download_limit_kbit, local.download_limit_kbit),

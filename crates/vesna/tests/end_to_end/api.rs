@@ -91,6 +91,12 @@ fn only_the_owner_passes_the_guard() {
         (format!("Host: localhost:{port}"), 200),
         (format!("Origin: http://{address}"), 200),
         (format!("Host: rebound.example:{port}"), 403),
+        // An SSH forward may have another port, and also listens on IPv6.
+        ("Host: 127.0.0.1:8080".to_owned(), 200),
+        ("Host: [::1]:8080".to_owned(), 200),
+        ("Host: localhost".to_owned(), 200),
+        ("Host: 127.0.0.1.rebound.example:8080".to_owned(), 403),
+        ("Host: localhost:8080@rebound.example".to_owned(), 403),
         (format!("Origin: http://127.0.0.1:{}", port - 1), 403),
         ("Origin: null".to_owned(), 403),
     ] {

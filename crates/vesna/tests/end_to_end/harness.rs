@@ -253,7 +253,7 @@ pub(crate) fn start_line<const NODE_COUNT: usize>() -> [TestNode; NODE_COUNT] {
 
 /// Returns a free port that no other node of any test process has. `init` would choose one that is
 /// only unbound, as is that of a node which is starting or stopped.
-fn allocate_port() -> u16 {
+pub(crate) fn allocate_port() -> u16 {
     static ALLOCATOR: Mutex<PortAllocator> = Mutex::new(PortAllocator::new());
     ALLOCATOR.lock().unwrap().allocate_port()
 }

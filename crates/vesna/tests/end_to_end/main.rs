@@ -61,6 +61,8 @@ mod search;
 #[cfg(unix)]
 mod secrets;
 mod series;
+#[cfg(target_os = "linux")]
+mod service;
 mod settings;
 #[cfg(unix)]
 mod shared_editions;

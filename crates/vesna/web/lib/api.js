@@ -119,7 +119,7 @@
 
 /** @typedef {{ sent_bytes: number, received_bytes: number }} TrafficSample */
 /** @typedef {{ name: string, code: string, qr_rows: string[], expires_at_unix_s: number, addresses: string[], has_public_address: boolean }} Invite */
-/** @typedef {{ token: string, content_token: string, link?: string | null }} Session */
+/** @typedef {{ token: string, content_token: string, proof_key: string, link?: string | null }} Session */
 
 const LOGIN_CODE_KEY = "login-code";
 
@@ -200,6 +200,26 @@ export async function renewLoginCode() {
  */
 export async function sendRequest(method, path, body) {
   return (await fetchResponse(method, path, body)).json();
+}
+
+/**
+ * Posts a `body` that has a passphrase, once the node has proved that it is the one that logged this
+ * tab in. Another user of the machine can take the port of a node that has stopped.
+ * @param {string} path
+ * @param {object} body
+ */
+export async function sendSecret(path, body) {
+  const encoder = new TextEncoder();
+  const challenge = crypto.randomUUID();
+  const { proof } = await sendRequest("POST", "/proof", { challenge }).catch(throwStopped);
+  const algorithm = { name: "HMAC", hash: "SHA-256" };
+  const keyBytes = encoder.encode(session?.proof_key);
+  const key = await crypto.subtle.importKey("raw", keyBytes, algorithm, false, ["verify"]);
+  const signature = Uint8Array.from(String(proof).match(/../g) ?? [], (pair) => parseInt(pair, 16));
+  if (!(await crypto.subtle.verify(algorithm, key, signature, encoder.encode(challenge)))) {
+    throw new ApiError("node_replaced");
+  }
+  return sendRequest("POST", path, body);
 }
 
 /**

@@ -36,7 +36,8 @@ export class AdviceCard {
     setText(this.#fastFriends, translate("advice.fastFriends", { count }));
     this.#fastFriends.hidden = !status.value?.needs_fast_friends;
     this.#stayOnline.hidden = !isMirror;
-    this.#startAtLogin.hidden = !isMirror || autostart.value?.is_enabled !== false;
+    const { is_enabled = true, has_service = false } = autostart.value ?? {};
+    this.#startAtLogin.hidden = !isMirror || is_enabled || has_service;
     this.element.hidden = this.#fastFriends.hidden && !isMirror;
   }
 }

@@ -67,6 +67,7 @@ export const mirror = new Resource(
 /** The mirror's part of the settings view. */
 export class MirrorCard {
   #summary = createElement("p", { className: "muted" });
+  #benefit = createElement("p", { hidden: true }, translate("mirror.stayOnline"));
   #quotaButton = createButton("mirror.setUp", openMirrorDialog);
   #purgeButton = createButton("mirror.purge", confirmPurge);
   #offButton = createButton("mirror.turnOff", confirmTurnOff);
@@ -76,6 +77,7 @@ export class MirrorCard {
     createElement("h2", {}, translate("mirror.title")),
     createElement("p", {}, translate("mirror.purpose")),
     this.#summary,
+    this.#benefit,
     createBox("cluster", this.#quotaButton, this.#purgeButton, this.#offButton),
   );
 
@@ -86,6 +88,7 @@ export class MirrorCard {
     mirror.subscribe((status) => {
       this.#purgeButton.hidden = !hasUnlistedCopies(status);
       setText(this.#summary, describeStatus(status));
+      this.#benefit.hidden = status.quota_bytes === 0;
       this.#offButton.hidden = status.quota_bytes === 0;
       setButtonLabel(this.#quotaButton, status.quota_bytes ? "mirror.change" : "mirror.setUp");
     }, signal);

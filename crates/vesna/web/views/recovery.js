@@ -1,6 +1,6 @@
 // What works without the passphrase: restoring a backup, and the wipe.
 
-import { ApiError, sendRequest } from "../lib/api.js";
+import { ApiError, sendSecret } from "../lib/api.js";
 import { createBox, createElement } from "../lib/dom.js";
 import { encodeHex } from "../lib/files.js";
 import { translate } from "../lib/i18n.js";
@@ -69,7 +69,7 @@ export function openRestoreDialog(onStart, { isReplacing = false, typedPassphras
           resume_mirror: resumeMirror.checked,
         };
         const body = { passphrase: passphrase.value, backup };
-        const result = await sendRequest("POST", "/api/startup", body);
+        const result = await sendSecret("/api/startup", body);
         dialog.close();
         onStart(result);
       },

@@ -1,6 +1,6 @@
 // What protects the user if the computer is seized: the passphrase, a backup, locking and wiping.
 
-import { ApiError, lockPages, sendRequest } from "../lib/api.js";
+import { ApiError, lockPages, sendRequest, sendSecret } from "../lib/api.js";
 import { createBox, createElement, setChildren, setText } from "../lib/dom.js";
 import { decodeHex, saveFile } from "../lib/files.js";
 import { translate } from "../lib/i18n.js";
@@ -64,7 +64,7 @@ export class SecretsCard {
     const title = this.#hasPassphrase ? "passphrase.change" : "passphrase.add";
     const notice = createNotice(translate("passphrase.notice"));
     this.#askPassphrases(title, notice, "passphrase.new", async (body) => {
-      await sendRequest("POST", "/api/passphrase", body);
+      await sendSecret("/api/passphrase", body);
       this.#setPassphraseState(true);
       showToast(translate("passphrase.saved"));
     });
@@ -73,7 +73,7 @@ export class SecretsCard {
   #openBackupDialog() {
     const text = createElement("p", {}, translate("backup.text"));
     this.#askPassphrases("backup.make", text, "backup.passphrase", async (body) => {
-      const { content } = await sendRequest("POST", "/api/backup", body);
+      const { content } = await sendSecret("/api/backup", body);
       saveFile(BACKUP_FILE_NAME, [decodeHex(content)]);
     });
   }

@@ -1,6 +1,6 @@
 // Starting and stopping without a terminal: set-up, the passphrase, and the start at login.
 
-import { ApiError, sendRequest } from "../lib/api.js";
+import { ApiError, sendRequest, sendSecret } from "../lib/api.js";
 import { createElement, setChildren } from "../lib/dom.js";
 import { translate } from "../lib/i18n.js";
 import { Resource } from "../lib/resources.js";
@@ -22,7 +22,7 @@ const PASSPHRASE_REASONS = ["wrong_passphrase", "passphrase_required", "not_encr
 const AUTOSTART_INTERVAL_MS = 60_000;
 
 export const autostart = new Resource(
-  /** @returns {Promise<{ is_enabled: boolean }>} */
+  /** @returns {Promise<{ is_enabled: boolean, has_service: boolean }>} */
   () => sendRequest("GET", "/api/autostart"),
   () => AUTOSTART_INTERVAL_MS,
 );
@@ -50,7 +50,7 @@ export async function waitForNode(state) {
           throw new ApiError("passphrases_differ");
         }
         try {
-          resolve(await sendRequest("POST", "/api/startup", { passphrase: first.value || null }));
+          resolve(await sendSecret("/api/startup", { passphrase: first.value || null }));
         } catch (error) {
           const isSetUp = error instanceof ApiError && PASSPHRASE_REASONS.includes(error.reason);
           throw state === "new" && isSetUp ? new ApiError("already_set_up") : error;
@@ -75,10 +75,12 @@ export async function waitForNode(state) {
 
 export class StartupCard {
   #autostart = createInput({ type: "checkbox", onchange: () => this.#save() });
+  #serviceNote = createElement("p", { hidden: true }, translate("startup.service"));
   element = createElement(
     "section",
     { className: "card stack" },
     createElement("h2", {}, translate("startup.title")),
+    this.#serviceNote,
     createField("startup.atLogin", this.#autostart, { hint: "startup.atLoginHint" }),
     createActionRow(
       createButton("startup.stop", () => sendRequest("POST", "/api/shutdown")),
@@ -88,7 +90,10 @@ export class StartupCard {
 
   /** @param {AbortSignal} signal */
   activate(signal) {
-    autostart.subscribe(({ is_enabled }) => (this.#autostart.checked = is_enabled), signal);
+    autostart.subscribe(({ is_enabled, has_service }) => {
+      this.#autostart.checked = is_enabled;
+      this.#serviceNote.hidden = !has_service;
+    }, signal);
     autostart.refresh();
   }
 

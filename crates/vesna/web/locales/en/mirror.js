@@ -4,6 +4,8 @@ export const MIRROR = {
     "A mirror stores copies of other people’s recordings. That makes them faster to get, and keeps them if their holder is gone.",
   "mirror.risk":
     "You choose a catalog, and its maintainer chooses the recordings. They may be illegal where you live. They are encrypted, but without a passphrase whoever takes this computer also has the key. The command “vesna wipe” destroys them.",
+  "mirror.stayOnline":
+    "While this computer stays on, others can get your copies at any hour, friends can use you as their entry, and downloads have one more path. In a simulated evening, everybody’s downloads were nearly twice as fast when half of the mirrors stayed on. On Linux, “vesna service install” keeps Vesna running without a login.",
   "mirror.quota": "Disk space, GB",
   "mirror.quotaHint":
     "100 GB is a good size. Copies are made mostly outside peak hours, and give way when your disk fills up. Lowering the space deletes the copies that no longer fit.",

@@ -12,6 +12,10 @@ export const STARTUP = {
   "startup.atLogin": "Start Vesna when I log in",
   "startup.atLoginHint":
     "Your friends depend on your being online. If you have a passphrase, this page opens to ask for it.",
+  "startup.service":
+    "Vesna is installed as a service, and starts with this computer. “vesna service remove” ends that.",
+  "error.node_replaced":
+    "Nothing was sent: Vesna has restarted, or another program answers at this address. Get a new address with “vesna web”.",
   "startup.stop": "Stop Vesna",
   "startup.stopHint": "Closing this page does not stop it.",
   "recovery.locked": "Forgot the passphrase? It cannot be recovered, but these work without it.",
