@@ -2,15 +2,17 @@
 
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, readdir, rm } from "node:fs/promises";
+import { mkdtemp, readdir, rm, writeFile } from "node:fs/promises";
 import { connect, createServer } from "node:net";
 import { tmpdir, userInfo } from "node:os";
 import { join } from "node:path";
 import { promisify } from "node:util";
 import { waitUntil } from "./network.js";
 
+/** The server's only account. It exists only in that process, through nss_wrapper. */
+const USERNAME = "forward-test";
 /** As root, sshd would need a system account and a directory in /run. */
-const NOBODY = { username: "nobody", uid: 65534, gid: 65534 };
+const UNPRIVILEGED_IDS = { uid: 60999, gid: 60999 };
 
 /** Resolves to a port that is free now. */
 export async function findFreePort() {
@@ -37,14 +39,17 @@ export async function startForward(remotePort) {
   const directory = await mkdtemp(join(tmpdir(), "vesna-ssh-"));
   const run = (program, ...args) => promisify(execFile)(program, args, { cwd: directory });
   // Installing the package would enable the machine's own SSH service.
-  await run("apt-get", "download", "-qq", "openssh-server", "libwrap0");
+  await run("apt-get", "download", "-qq", "openssh-server", "libwrap0", "libnss-wrapper");
   for (const name of await readdir(directory)) await run("dpkg-deb", "--extract", name, "root");
   const [hostKey, userKey] = ["host", "user"].map((name) => join(directory, name));
   for (const path of [hostKey, userKey]) {
     await run("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", path);
   }
-  const { username, uid, gid } = userInfo().uid === 0 ? NOBODY : userInfo();
-  await run("chown", `${uid}:${gid}`, directory, hostKey, `${userKey}.pub`);
+  const { uid, gid } = userInfo().uid === 0 ? UNPRIVILEGED_IDS : userInfo();
+  const [passwdPath, groupPath] = ["passwd", "group"].map((name) => join(directory, name));
+  await writeFile(passwdPath, `${USERNAME}:x:${uid}:${gid}::${directory}:/bin/false\n`);
+  await writeFile(groupPath, `${USERNAME}:x:${gid}:\n`);
+  await run("chown", `${uid}:${gid}`, directory, hostKey, `${userKey}.pub`, passwdPath, groupPath);
 
   const processes = [];
   const startProgram = (program, args, settings, options) => {
@@ -54,7 +59,13 @@ export async function startForward(remotePort) {
     process.once("exit", () => child.kill());
     processes.push(child);
   };
-  const libraryPath = (await run("find", join(directory, "root"), "-name", "libwrap.so.0")).stdout;
+  const { stdout } = await run("find", join(directory, "root"), "-name", "libnss_wrapper.so");
+  const env = {
+    LD_LIBRARY_PATH: join(stdout.trim(), ".."),
+    LD_PRELOAD: stdout.trim(),
+    NSS_WRAPPER_PASSWD: passwdPath,
+    NSS_WRAPPER_GROUP: groupPath,
+  };
   const serverPort = await findFreePort();
   startProgram(
     join(directory, "root/usr/sbin/sshd"),
@@ -68,12 +79,12 @@ export async function startForward(remotePort) {
       PidFile: "none",
       LogLevel: "FATAL",
     },
-    { uid, gid, env: { LD_LIBRARY_PATH: join(libraryPath.trim(), "..") } },
+    { uid, gid, env },
   );
   await waitForPort(serverPort);
   const port = await findFreePort();
   const forward = `127.0.0.1:${port}:127.0.0.1:${remotePort}`;
-  startProgram("ssh", ["-N", "-F", "none", "-L", forward, `${username}@127.0.0.1`], {
+  startProgram("ssh", ["-N", "-F", "none", "-L", forward, `${USERNAME}@127.0.0.1`], {
     Port: serverPort,
     IdentityFile: userKey,
     IdentityAgent: "none",
