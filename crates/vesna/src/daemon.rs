@@ -50,7 +50,10 @@ pub(crate) fn run_node_from_page(data_directory: &Path) -> Result<()> {
             None => server.serve_startup().await.context("cannot serve the page")?,
         };
         match node {
-            Some(node) => serve_until_stopped(&server, node).await,
+            Some(node) => {
+                tracing::info!("the node is running");
+                serve_until_stopped(&server, node).await
+            }
             None => Ok(()),
         }
     });

@@ -28,13 +28,12 @@ impl Service {
     pub(crate) fn find(data_directory: &Path) -> Option<Self> {
         // A manager that starts at boot does not have the shell's `XDG_CONFIG_HOME`.
         let home = dirs::home_dir().filter(|_| cfg!(target_os = "linux"))?;
-        let canonical_path = data_directory.canonicalize();
-        let name = autostart::build_name(canonical_path.as_deref().unwrap_or(data_directory));
-        Some(Self {
-            data_directory: data_directory.to_owned(),
-            unit_name: format!("{name}.service"),
-            unit_directory: home.join(".config/systemd/user"),
-        })
+        let unit_directory = home.join(".config/systemd/user");
+        let unit_name = find_unit_name(&unit_directory, data_directory).unwrap_or_else(|| {
+            let canonical_path = data_directory.canonicalize();
+            autostart::build_name(canonical_path.as_deref().unwrap_or(data_directory)) + ".service"
+        });
+        Some(Self { data_directory: data_directory.to_owned(), unit_name, unit_directory })
     }
 
     pub(crate) fn get_unit_name(&self) -> &str {
@@ -103,13 +102,30 @@ impl Service {
     }
 }
 
+/// Returns the unit whose command has `data_directory`. Its name is of no use once a link in that
+/// path has another target, or none.
+fn find_unit_name(unit_directory: &Path, data_directory: &Path) -> Option<String> {
+    let option = build_directory_option(data_directory).ok()?;
+    let entries = fs::read_dir(unit_directory).ok()?.flatten();
+    (entries.filter_map(|entry| entry.file_name().into_string().ok()))
+        .filter(|name| name.starts_with("vesna-") && name.ends_with(".service"))
+        .find(|name| {
+            fs::read_to_string(unit_directory.join(name)).is_ok_and(|text| text.contains(&option))
+        })
+}
+
+fn build_directory_option(data_directory: &Path) -> Result<String> {
+    let normal_path: PathBuf = data_directory.components().collect();
+    // systemd substitutes variables in the arguments, though not in the program's path.
+    Ok(format!(" --data-dir {} ", quote_path(&normal_path)?.replace('$', "$$")))
+}
+
 fn build_unit_text(program_path: &Path, data_directory: &Path) -> Result<String> {
-    // systemd substitutes variables in the arguments, but not in the program's path.
-    let (program, directory) = (quote_path(program_path)?, quote_path(data_directory)?);
-    let command = format!("ExecStart={program} --data-dir {}", directory.replace('$', "$$"));
+    let (program, option) = (quote_path(program_path)?, build_directory_option(data_directory)?);
+    let command = format!("ExecStart={program}{option}");
     let lines = (TEMPLATE.lines())
         .filter(|line| !line.starts_with('#') && !line.starts_with("Documentation="))
-        .map(|line| line.replace(&format!("ExecStart={TEMPLATE_PROGRAM}"), &command) + "\n");
+        .map(|line| line.replace(&format!("ExecStart={TEMPLATE_PROGRAM} "), &command) + "\n");
     Ok(lines.collect::<String>().trim_start().to_owned())
 }
 
@@ -163,5 +179,18 @@ fn get_user_id() -> u32 {
     cfg_select! {
         unix => rustix::process::getuid().as_raw(),
         _ => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unit_escapes_its_paths() {
+        let text = build_unit_text(Path::new("/a b%/vesna"), Path::new(r#"/да $H %h "q" \b/"#));
+        let expected = r#"ExecStart="/a b%%/vesna" --data-dir "/да $$H %%h \"q\" \\b" run "#;
+        assert!(text.unwrap().lines().any(|line| line.starts_with(expected)));
+        assert!(build_unit_text(Path::new("/vesna"), Path::new("/a\nUser=root")).is_err());
     }
 }

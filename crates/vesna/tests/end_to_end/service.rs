@@ -166,6 +166,20 @@ fn each_wipe_removes_the_service() {
 }
 
 #[test]
+fn service_is_found_after_its_directory_has_moved_behind_a_link() {
+    let machine = Machine::new(&[]);
+    machine.run_command(&["service", "install"], true);
+    machine.0.expect_success(&["stop"]);
+    let [link, target] = ["data", "disk"].map(|name| machine.0.resolve_path(name));
+    fs::rename(&link, &target).unwrap();
+    std::os::unix::fs::symlink(target, link).unwrap();
+    machine.run_command(&["service", "install"], true);
+    assert_eq!(machine.list_units("").len(), 1);
+    machine.run_command(&["wipe", "--yes"], true);
+    assert!(!machine.has_unit());
+}
+
+#[test]
 fn refused_installation_changes_nothing() {
     let mut machine = Machine::new(&[]);
     machine.0.run(&[]);
