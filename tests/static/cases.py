@@ -92,7 +92,7 @@ def check_static(path):
 
 def check_fetch(source, destination, path, file, timeout_s=TIMEOUT_S):
     output_path = destination.home / f"from-{source.name}"
-    arguments = ["get", file["hash"], "--output", output_path]
+    arguments = ["get", "--wait", file["hash"], "--output", output_path]
     destination.run(*arguments, program=destination.program, timeout_s=timeout_s)
     assert filecmp.cmp(path, output_path, shallow=False)
     output_path.unlink()
