@@ -1,6 +1,7 @@
 // An SSH forward on loopback, through a server of the test's own.
 
 import { execFile, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { mkdtemp, readdir, rm, writeFile } from "node:fs/promises";
 import { connect, createServer } from "node:net";
@@ -14,13 +15,15 @@ const USERNAME = "forward-test";
 /** As root, sshd would need a system account and a directory in /run. */
 const UNPRIVILEGED_IDS = { uid: 60999, gid: 60999 };
 
-/** Resolves to a port that is free now. */
-export async function findFreePort() {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address();
-  await new Promise((resolve) => server.close(resolve));
-  return port;
+/** Resolves to a free port above Linux's ephemeral ones, which any connection could take. */
+export function findFreePort() {
+  return waitUntil("a port is free", () => {
+    const port = randomInt(61_000, 65_536);
+    return new Promise((resolve) => {
+      const server = createServer().on("error", () => resolve(undefined));
+      server.listen(port, "127.0.0.1", () => server.close(() => resolve(port)));
+    });
+  });
 }
 
 function waitForPort(port) {
