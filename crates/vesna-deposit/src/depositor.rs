@@ -25,7 +25,7 @@ use vesna_proto::{ContentHash, LinkId, Time};
 pub use self::commands::ChoiceError;
 pub(crate) use self::library::build_entry;
 use self::recovery::Recovery;
-pub use self::recovery::RecoveryError;
+pub use self::recovery::{AbsentCollection, RecoveryError};
 pub use self::replica::Record;
 use self::replica::Replica;
 pub(crate) use self::replica::{DepositHeader, Standing};
@@ -256,8 +256,10 @@ impl Depositor {
                 session.handle_acknowledgement(now, has_chunks, refusal);
             }
             ToDepositor::Response(part) => {
-                if let Some(response) = session.handle_response_part(replica, &mut context, part) {
-                    self.handle_read_response(response);
+                if let Some((read, response)) =
+                    session.handle_response_part(replica, &mut context, part)
+                {
+                    self.handle_read_response(read, response);
                 }
             }
         }

@@ -26,8 +26,8 @@ use vesna_proto::{LinkId, Time, WallClock};
 
 pub use self::custodian::{Account, Custodian, DepositSummary, HeldRow};
 pub use self::depositor::{
-    ChoiceError, DepositProgress, DepositedFile, Depositor, DepositorHeader, FileState, FileTotals,
-    FormerState, Record, RecoveryError, SessionState,
+    AbsentCollection, ChoiceError, DepositProgress, DepositedFile, Depositor, DepositorHeader,
+    FileState, FileTotals, FormerState, Record, RecoveryError, SessionState,
 };
 pub use self::import::{
     ImportedCopy, ImportedDeposit, ImportedFile, ImportedRole, import_account, import_depositor,

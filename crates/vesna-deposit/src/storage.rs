@@ -122,6 +122,12 @@ pub trait DepositorStorage {
     /// Returns whether the collection `hash` names a file under a path that the file has left.
     fn has_moved_member(&self, hash: &ContentHash) -> bool;
 
+    /// Returns whether the collection `hash` names a file in a subdirectory.
+    fn has_directory_names(&self, hash: &ContentHash) -> bool;
+
+    /// Returns whether the library could sign the collection `file` again, if it had its content.
+    fn can_sign_again(&self, file: &FileInfo) -> bool;
+
     /// Returns whether the edition or statement `new` replaces `old`. Each is a description and a
     /// location.
     fn is_successor(&self, new: (&FileInfo, &[u8]), old: (&FileInfo, &[u8])) -> bool;

@@ -3,6 +3,7 @@
 //! The rules are in `vesna-deposit`. This module stores their state in [`tables`], and answers
 //! their questions from the library. Nothing on the disk says which friend has which deposit.
 
+mod adoption;
 mod backup;
 mod commands;
 mod copies;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 
 use vesna_deposit::{Custodian, Depositor, Deposits, ManifestSecret};
 
+use self::adoption::Adoption;
 pub use self::backup::DepositBackup;
 use self::commands::CommandLog;
 use self::copies::DirectoryVersions;
@@ -42,6 +44,7 @@ pub struct DepositStore {
     commands: Arc<CommandLog>,
     lists: Lists,
     feed: Feed,
+    adoption: Adoption,
 }
 
 impl DepositStore {
@@ -75,6 +78,7 @@ impl DepositStore {
             directory_versions: DirectoryVersions::new(),
             lists: Lists::load(&directory)?,
             feed: Feed::load(&directory)?,
+            adoption: Adoption::default(),
             directory,
             sources,
             commands,

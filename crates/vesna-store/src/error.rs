@@ -63,7 +63,7 @@ pub enum Error {
     #[error("the preview is no longer the last one, or its path was withdrawn; look at it again")]
     PreviewExpired,
     #[error(
-        "the share {path:?} hides its directory names and has lost files, so a new directory may have those names; share that directory with --no-directory-names, accept it after a preview, or `vesna share remove` the old path to withdraw its files"
+        "the share {path:?} hides its directory names and has lost files, so a new directory may have those names; share that directory with --no-directory-names or --directory-names, accept it after a preview, or `vesna share remove` the old path to withdraw its files"
     )]
     UnnamedShareMissing { path: PathBuf },
     #[error("{path:?} is not shared")]

@@ -234,6 +234,13 @@ impl Replica {
             (_, Some(old)) => (Presence::Absent, old),
         };
         if self.is_withdrawn(&key) || self.names_withdrawn_file(&entry) {
+            if presence == Presence::Absent && self.is_needed_for_revision(storage, &key) {
+                self.modify_entry(key, |entry| {
+                    entry.visibility = Visibility::Excluded;
+                    entry.set_pinned(false);
+                });
+                return self.set_presence(key, presence);
+            }
             if !is_new {
                 self.put_tombstone(key, Cause::Removed);
             }
@@ -290,7 +297,7 @@ impl Replica {
         let Some(old) = old else {
             entry.order = self.take_order();
             if entry.kind == FileKind::Collection {
-                entry.directory_names = self.find_directory_names(&entry);
+                entry.directory_names = self.find_directory_names(storage, &entry);
             } else if entry.kind == FileKind::Recording {
                 self.inherit_release_position(storage, &mut entry);
             }

@@ -88,6 +88,17 @@ impl Replica {
         entry.kind == FileKind::Collection && entry.members.iter().any(|key| self.is_withdrawn(key))
     }
 
+    /// Returns whether `key` is a collection whose copy the library may read back, to sign it again
+    /// without its withdrawn files. It is hidden meanwhile.
+    pub(super) fn is_needed_for_revision(
+        &self,
+        storage: &impl DepositorStorage,
+        key: &RowKey,
+    ) -> bool {
+        let slot = self.slots.get(key).filter(|slot| slot.record.was_stored && !self.is_closed());
+        slot.and_then(Slot::entry).is_some_and(|entry| storage.can_sign_again(&entry.file))
+    }
+
     /// Returns the visibility of `collection` that its members allow.
     ///
     /// If it `is_detached` from their paths, as after a restore or a move, they also decide whether it
@@ -112,9 +123,13 @@ impl Replica {
     }
 
     /// Returns what the new `collection` shows of its members' directories.
-    pub(super) fn find_directory_names(&self, collection: &Entry) -> DirectoryNames {
+    pub(super) fn find_directory_names(
+        &self,
+        storage: &impl DepositorStorage,
+        collection: &Entry,
+    ) -> DirectoryNames {
         let mut members = collection.members.iter().filter_map(|key| self.slots.get(key));
-        if members.any(publishes_directory) {
+        if members.any(publishes_directory) || storage.has_directory_names(&collection.file.hash) {
             DirectoryNames::Published
         } else {
             DirectoryNames::None

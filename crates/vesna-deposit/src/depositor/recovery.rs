@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 
-use vesna_proto::{ContentHash, tree};
+use vesna_proto::{ContentHash, FileInfo, FileKind, tree};
 
-use super::{Depositor, SessionState};
+use super::replica::{Presence, Slot};
+use super::{Deposit, Depositor, SessionState};
+use crate::manifest::Visibility;
 use crate::message::Response;
 
 /// Why a chunk was not recovered.
@@ -20,11 +22,42 @@ pub enum RecoveryError {
     Damaged,
 }
 
+/// A collection of which the current custodian has a copy, and the library may have none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AbsentCollection {
+    /// Its description.
+    pub file: FileInfo,
+    /// The location that the library gave it.
+    pub location: Vec<u8>,
+    /// Whether the library has dropped it for a released successor.
+    pub is_discarded: bool,
+    /// Whether it names a file that has the tombstone of a withdrawal.
+    pub has_withdrawn_member: bool,
+    /// The files that it names and that the user's rules leave out.
+    pub excluded_members: Vec<ContentHash>,
+}
+
+/// The progress of [`Depositor::poll_edition`].
+struct EditionRead {
+    hash: ContentHash,
+    size: u64,
+    next_index: u32,
+    content: Result<Vec<u8>, RecoveryError>,
+}
+
+impl EditionRead {
+    fn get_next_chunk(&self) -> Option<(ContentHash, u32)> {
+        let is_incomplete = self.content.is_ok() && self.next_index < tree::count_chunks(self.size);
+        is_incomplete.then_some((self.hash, self.next_index))
+    }
+}
+
 /// The chunks to recover. Their results have the order of their requests.
 #[derive(Default)]
 pub(super) struct Recovery {
     requests: VecDeque<(ContentHash, u32)>,
     results: VecDeque<Result<Vec<u8>, RecoveryError>>,
+    edition: Option<EditionRead>,
 }
 
 impl Depositor {
@@ -47,14 +80,55 @@ impl Depositor {
         Some(Err(error))
     }
 
-    /// Returns the chunk that the deposit at `deposit_index` is to read now, if any.
-    pub(super) fn get_next_read(&self, deposit_index: usize) -> Option<(ContentHash, u32)> {
-        let &(hash, index) = self.recovery.requests.front().filter(|_| !self.is_reading())?;
-        (self.find_source(&hash, index) == Ok(deposit_index)).then_some((hash, index))
+    /// Returns the absent collections that the depositor itself has listed, in their order.
+    pub fn list_absent_collections(&self) -> Vec<AbsentCollection> {
+        let Some(Deposit { replica, .. }) = self.find_current() else { return Vec::new() };
+        let mut collections = Vec::new();
+        for (slot, entry) in replica.iter_editions() {
+            if entry.kind != FileKind::Collection
+                || slot.presence != Presence::Absent
+                || !replica.is_stored(slot)
+                || entry.members.is_empty()
+            {
+                continue;
+            }
+            let members = entry.members.iter().filter_map(|key| replica.slots.get(key));
+            let excluded_members =
+                members.filter_map(Slot::entry).filter(|it| it.visibility == Visibility::Excluded);
+            collections.push(AbsentCollection {
+                file: entry.file.clone(),
+                location: replica.keys.open_location(&entry.sealed_location),
+                is_discarded: entry.visibility == Visibility::Missing,
+                has_withdrawn_member: replica.names_withdrawn_file(entry),
+                excluded_members: excluded_members.map(|member| member.file.hash).collect(),
+            });
+        }
+        collections
     }
 
-    pub(super) fn handle_read_response(&mut self, response: Response) {
-        let Some((hash, index)) = self.recovery.requests.pop_front() else { return };
+    /// Reads all of `file` back, and returns its verified content once that has arrived. It waits
+    /// for a custodian that is offline. Another `file`, or none, cancels the read.
+    pub fn poll_edition(
+        &mut self,
+        file: Option<&FileInfo>,
+    ) -> Option<Result<Vec<u8>, RecoveryError>> {
+        let edition = &mut self.recovery.edition;
+        edition.take_if(|read| file.is_none_or(|file| file.hash != read.hash));
+        let &FileInfo { hash, size, .. } = file?;
+        edition.get_or_insert(EditionRead { hash, size, next_index: 0, content: Ok(Vec::new()) });
+        edition.take_if(|read| read.get_next_chunk().is_none()).map(|read| read.content)
+    }
+
+    /// Returns the chunk that the deposit at `deposit_index` is to read now, if any.
+    pub(super) fn get_next_read(&self, deposit_index: usize) -> Option<(ContentHash, u32)> {
+        let edition_read = self.recovery.edition.as_ref().and_then(EditionRead::get_next_chunk);
+        let mut reads = edition_read.into_iter().chain(self.recovery.requests.front().copied());
+        let read = reads.find(|(hash, index)| self.find_source(hash, *index) == Ok(deposit_index));
+        read.filter(|_| !self.is_reading())
+    }
+
+    pub(super) fn handle_read_response(&mut self, read: (ContentHash, u32), response: Response) {
+        let (hash, index) = read;
         let result = match (self.get_file(&hash).map(|it| it.file.size), response) {
             (None, _) => Err(RecoveryError::NotStored),
             (Some(size), Response::Chunk(mut chunk))
@@ -64,7 +138,17 @@ impl Depositor {
             }
             _ => Err(RecoveryError::Damaged),
         };
-        self.recovery.results.push_back(result);
+        let Recovery { requests, results, edition } = &mut self.recovery;
+        if let Some(edition) = edition.as_mut().filter(|it| it.get_next_chunk() == Some(read)) {
+            edition.next_index += 1;
+            match (&mut edition.content, result) {
+                (Ok(content), Ok(chunk)) => content.extend(chunk),
+                (content, result) => *content = result,
+            }
+        } else if requests.front() == Some(&read) {
+            requests.pop_front();
+            results.push_back(result);
+        }
     }
 
     fn is_reading(&self) -> bool {

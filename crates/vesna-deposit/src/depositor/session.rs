@@ -56,7 +56,7 @@ enum Pending {
     },
     Start(Vec<Upload>),
     Commit,
-    Read,
+    Read((ContentHash, u32)),
     End,
 }
 
@@ -111,7 +111,7 @@ impl Session {
     }
 
     pub(super) fn is_reading(&self) -> bool {
-        matches!(self.pending, Some(Pending::Read))
+        matches!(self.pending, Some(Pending::Read(_)))
     }
 
     pub(super) fn has_failed(&self) -> bool {
@@ -186,13 +186,13 @@ impl Session {
         }
     }
 
-    /// Handles a part of a response. Returns the response if it answers a `Read`.
+    /// Handles a part of a response. If it answers a `Read`, returns that chunk and the response.
     pub(super) fn handle_response_part(
         &mut self,
         replica: &mut Replica,
         context: &mut Context<impl DepositorStorage>,
         part: Part,
-    ) -> Option<Response> {
+    ) -> Option<((ContentHash, u32), Response)> {
         self.pending.as_ref()?;
         let Some(result) = self.exchange.receive_part(part) else {
             self.continuation = Some(ToCustodian::Continue);
@@ -200,7 +200,7 @@ impl Session {
         };
         let now = context.now;
         match (self.pending.take()?, result.unwrap_or_else(Response::Refused)) {
-            (Pending::Read, response) => return Some(response),
+            (Pending::Read(read), response) => return Some((read, response)),
             (Pending::Hello, Response::Report(report, changes)) => {
                 self.refusal = None;
                 self.refused_priority = None;
@@ -291,7 +291,7 @@ impl Session {
             return update;
         }
         if let Some((hash, index)) = context.read {
-            return Some((Request::Read { hash, index }, Pending::Read));
+            return Some((Request::Read { hash, index }, Pending::Read((hash, index))));
         }
         if is_closed {
             return self.poll_ending(replica, context, report);

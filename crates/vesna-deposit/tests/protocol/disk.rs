@@ -234,6 +234,14 @@ impl DepositorStorage for Disk {
         file.file.directory.is_empty()
     }
 
+    fn has_directory_names(&self, _hash: &ContentHash) -> bool {
+        false
+    }
+
+    fn can_sign_again(&self, _file: &FileInfo) -> bool {
+        false
+    }
+
     fn has_moved_member(&self, hash: &ContentHash) -> bool {
         self.outdated_lists.contains(hash)
     }

@@ -368,6 +368,14 @@ impl Publishers {
         })
     }
 
+    /// Makes each later serial exceed `serial`, which a later state of this node has signed.
+    pub(crate) fn record_signed_serial(&self, serial: u64) -> Result<(), Error> {
+        self.document.update(|document| {
+            document.last_serial = document.last_serial.max(serial);
+            Ok(())
+        })
+    }
+
     /// Like [`Self::reserve_serial`], for a redirect after the one with `min_serial`. It ignores the
     /// future serial of an edition, which would outrank the next redirect from the exported key.
     pub(crate) fn reserve_redirect_serial(

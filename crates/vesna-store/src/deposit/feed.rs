@@ -47,6 +47,11 @@ impl Feed {
             || Some(library.get_collections_revision()) != self.collections_revision
     }
 
+    /// Makes the next update read the library's lists.
+    pub(super) fn invalidate_lists(&mut self) {
+        self.collections_revision = None;
+    }
+
     pub(super) fn record_look_up(&self, hash: &ContentHash, is_unlisted: bool) {
         self.changed_hashes.borrow_mut().push(*hash);
         if is_unlisted {
@@ -68,7 +73,15 @@ impl DepositStore {
         if !self.commands.is_enabled() {
             return;
         }
+        self.apply_library_changes(depositor);
+        while self.adopt_editions(depositor) {
+            self.apply_library_changes(depositor);
+        }
+    }
+
+    fn apply_library_changes(&mut self, depositor: &mut Depositor) {
         if std::mem::take(&mut self.feed.has_new_records) {
+            self.adoption.needs_selection = true;
             self.prune_lists(depositor);
             self.erase_retractions(depositor);
         }
@@ -85,6 +98,7 @@ impl DepositStore {
             || collections_revision != self.feed.collections_revision
         {
             list_hashes = self.read_lists();
+            self.adoption.needs_selection = true;
         }
         let has_commands = !commands.is_empty();
         for (number, command) in commands {
@@ -184,6 +198,9 @@ impl DepositStore {
         self.feed.excluded_hashes.extend(&hashes);
         depositor.update_files(self, &hashes);
         self.feed.excluded_hashes = retracted_hashes;
+        if !depositor.list_collections_naming(&hashes).is_empty() {
+            self.sources.library.exclude_unlisted_contents(&hashes);
+        }
     }
 
     /// A failed save leaves the change in `depositor`, which repeats the save.

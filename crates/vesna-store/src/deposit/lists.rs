@@ -16,7 +16,7 @@ use vesna_proto::{ContentHash, FileInfo};
 use super::tables::{RETAINED_LISTS, RetainedList};
 use super::{DepositStore, Location};
 use crate::library::{DepositList, EntryState, ListState};
-use crate::{Announcement, Changeset, DataDirectory, EditionKind, Error, Library};
+use crate::{Announcement, Changeset, Collection, DataDirectory, EditionKind, Error, Library};
 
 #[derive(Default)]
 pub(super) struct Lists {
@@ -69,6 +69,17 @@ impl Lists {
         let mut hashes: Vec<_> = self.shards.keys().copied().collect();
         hashes.extend(&self.order);
         hashes
+    }
+
+    /// Returns whether the library had the list `hash` at the last reading.
+    pub(super) fn contains(&self, hash: &ContentHash) -> bool {
+        self.current.contains_key(hash)
+    }
+
+    /// Returns whether the current collection `hash` names a file in a subdirectory.
+    pub(super) fn has_directory_names(&self, hash: &ContentHash) -> bool {
+        let listed = self.current.get(hash).and_then(|list| Collection::parse(&list.content).ok());
+        listed.is_some_and(|listed| listed.members.iter().any(|member| member.path.contains('/')))
     }
 
     /// Returns whether the current list `hash` names a file that the library offers elsewhere.
@@ -234,7 +245,11 @@ impl DepositStore {
                 && depositor.get_file(hash).is_some()
             {
                 // The next start tries again.
-                let _ = self.sources.library.adopt_edition(&path, list.file.clone(), &list.content);
+                let _ = self.sources.library.adopt_earlier_edition(
+                    &path,
+                    list.file.clone(),
+                    &list.content,
+                );
             }
         }
     }

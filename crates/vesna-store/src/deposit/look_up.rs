@@ -68,7 +68,10 @@ impl DepositorStorage for DepositStore {
 
     fn is_indexing(&self) -> bool {
         let library = &self.sources.library;
-        library.is_indexing() || self.feed.is_behind(library) || self.has_unverified_files()
+        library.is_indexing()
+            || self.feed.is_behind(library)
+            || self.has_unverified_files()
+            || self.is_adopting()
     }
 
     fn list_offered_hashes(&self) -> Vec<ContentHash> {
@@ -120,6 +123,14 @@ impl DepositorStorage for DepositStore {
 
     fn has_moved_member(&self, hash: &ContentHash) -> bool {
         self.lists.has_moved_member(&self.sources.library, hash)
+    }
+
+    fn has_directory_names(&self, hash: &ContentHash) -> bool {
+        self.lists.has_directory_names(hash)
+    }
+
+    fn can_sign_again(&self, file: &FileInfo) -> bool {
+        self.sources.library.find_own_title(file).is_some()
     }
 
     fn is_successor(&self, new: (&FileInfo, &[u8]), old: (&FileInfo, &[u8])) -> bool {

@@ -136,6 +136,7 @@ impl Library {
         let mut transaction = self.begin_transaction();
         request.first_serial = transaction.serial();
         let old_rules = self.get_rules();
+        transaction.record_replacement(&root, None);
         let share = request.update_rules(&mut transaction.rules)?;
         let mut read_states = transaction.withdraw_paths(&request.options.exclude).read_states;
         if transaction.rules != *old_rules {
@@ -371,6 +372,7 @@ impl Transaction<'_> {
         }
         let has_other_path = table.find_by_hash(&file.hash).nth(1).is_some();
         drop(table);
+        self.record_replacement(path, old_hash.filter(|&hash| hash != file.hash));
         if has_other_path && self.copied_hashes.insert(file.hash) {
             self.remove_deleted_entries(&file.hash, devices);
         }

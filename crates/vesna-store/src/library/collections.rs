@@ -4,6 +4,7 @@
 //! while one of its files is, unless it is the user's own and names something withdrawn or hidden.
 //! A catalog or a statement has no directory, and is always offered.
 
+mod adoption;
 mod backup;
 mod correction;
 mod creation;

@@ -3,6 +3,7 @@
 //! While such a share may have moved, only a command with a preview names a new directory.
 
 use std::collections::HashSet;
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
 use vesna_proto::ContentHash;
@@ -10,8 +11,10 @@ use vesna_proto::ContentHash;
 use super::Library;
 use super::file_table::Slot;
 use super::rules::Rules;
-use super::state::ShareRule;
+use super::stamp::Stamp;
+use super::state::{Entry, ShareRule};
 use super::status::{Observation, Offer};
+use super::transaction::Transaction;
 
 /// Checks the files of one transaction.
 pub(super) struct HiddenNameGuard<'a> {
@@ -44,7 +47,11 @@ impl<'a> HiddenNameGuard<'a> {
         }
         if self.moved_share.is_none() {
             let mut shares = self.shares.clone().into_iter();
-            let share = shares.find(|share| self.may_have_moved(rules, share));
+            let share = shares.find(|share| {
+                // This transaction may have set it.
+                rules.get_share(&share.path).is_some_and(|share| share.was_replaced)
+                    || self.may_have_moved(rules, share)
+            });
             self.moved_share = Some(share.map(|share| share.path));
         }
         self.moved_share.clone().flatten().or_else(|| self.find_share_by_directory_id(rules, path))
@@ -81,32 +88,110 @@ impl<'a> HiddenNameGuard<'a> {
     }
 
     /// A share may have moved if a file that it has lost is pending in a new directory, or if its
-    /// directory is gone and none of its files is offered anywhere.
+    /// directory is gone, unless that is shared or all of its files are offered elsewhere.
     fn may_have_moved(&mut self, rules: &Rules, share: &ShareRule) -> bool {
         let library = self.library;
+        if self.has_pending_replaced_content(rules, share) {
+            return true;
+        }
         let entries = library.iter_slots(Some(&share.path), |slot| {
             Some((slot.path.clone(), slot.facts.entry?.hash))
         });
         let is_replaced =
             |id| ShareRule::read_directory_id(&share.path).is_some_and(|current| current != id);
-        let mut is_missing = !share.path.exists() || share.directory_id.is_some_and(is_replaced);
+        let is_missing = (!share.path.exists() || share.directory_id.is_some_and(is_replaced))
+            && share.directory_id.is_none_or(|_| library.has_lost_directory(rules, share));
+        let mut has_entries = false;
         for (path, hash) in entries {
-            let pending_paths = library.list_paths(&hash, is_pending);
-            if pending_paths.iter().any(|pending| self.names_new_directory(rules, pending))
-                && !Path::new(&path).exists()
+            has_entries = true;
+            let is_offered = || {
+                let offered = library.list_paths(&hash, |slot| slot.status.offer == Offer::ByName);
+                offered.iter().any(|path| path.exists())
+            };
+            if (is_missing && !is_offered())
+                || (self.is_pending_in_new_directory(rules, &hash) && !library.is_intact(&path))
             {
                 return true;
             }
-            if is_missing {
-                let offered = library.list_paths(&hash, |slot| slot.status.offer == Offer::ByName);
-                is_missing = !offered.iter().any(|path| path.exists());
+        }
+        is_missing && !has_entries
+    }
+
+    /// Returns whether a content that an edit has replaced in `share` is pending in a new directory.
+    fn has_pending_replaced_content(&mut self, rules: &Rules, share: &ShareRule) -> bool {
+        if !rules.replaced_contents.values().any(|id| *id == share.id) {
+            return false;
+        }
+        let mut hashes = self.library.iter_slots(None, |slot| {
+            let hash = slot.facts.scanned.as_ref().filter(|_| is_pending(slot))?.hash();
+            let share_id = rules.replaced_contents.get(&rules.key.hash_content(&hash));
+            (share_id == Some(&share.id)).then_some(hash)
+        });
+        hashes.any(|hash| self.is_pending_in_new_directory(rules, &hash))
+    }
+
+    fn is_pending_in_new_directory(&mut self, rules: &Rules, hash: &ContentHash) -> bool {
+        let pending_paths = self.library.list_paths(hash, is_pending);
+        pending_paths.iter().any(|pending| self.names_new_directory(rules, pending))
+    }
+}
+
+impl Transaction<'_> {
+    /// Keeps what shows a move of the shares with hidden names at and above `path`, before a change
+    /// there erases it. `replaced_hash` is the content that the change replaces.
+    pub(super) fn record_replacement(&mut self, path: &Path, replaced_hash: Option<ContentHash>) {
+        let shares = (self.rules.iter_enclosing_shares(path))
+            .filter(|share| !share.is_file && !share.directory_names && !share.was_replaced);
+        for share in Vec::from_iter(shares.cloned()) {
+            if let Some(hash) = replaced_hash
+                && self.rules.iter_enclosing_shares(&share.path).nth(1).is_some()
+            {
+                let key = self.rules.key.hash_content(&hash);
+                self.rules.replaced_contents.insert(key, share.id);
+            }
+            if self.checked_share_ids.insert(share.id)
+                && self.library.has_lost_directory(&self.rules, &share)
+            {
+                self.rules.insert_share(ShareRule { was_replaced: true, ..share });
             }
         }
-        is_missing
     }
 }
 
 impl Library {
+    /// Returns whether `share` has another directory by now, and no share has the old one. Without
+    /// a directory identifier, that is assumed once none of its accepted files is left.
+    fn has_lost_directory(&self, rules: &Rules, share: &ShareRule) -> bool {
+        if let Some(id) = share.directory_id {
+            let has_directory = |share: &ShareRule| {
+                share.directory_id == Some(id)
+                    && ShareRule::read_directory_id(&share.path) == Some(id)
+            };
+            return !rules.iter_shares().any(has_directory);
+        }
+        let paths =
+            self.iter_slots(Some(&share.path), |slot| slot.facts.entry.map(|_| slot.path.clone()));
+        let mut paths = paths.peekable();
+        paths.peek().is_some() && !paths.any(|path| self.is_intact(&path))
+    }
+
+    /// Returns whether the file at `path` has the size and the time of its entry, or is still offered.
+    fn is_intact(&self, path: &OsStr) -> bool {
+        let Some(stamp) = Stamp::read(Path::new(path)) else { return false };
+        let table = self.table.read();
+        table.find_by_path(path).is_some_and(|slot| {
+            let is_accepted =
+                |entry: Entry| (entry.size, entry.modified_ns) == (stamp.size, stamp.modified_ns);
+            let is_offered = slot.status.offer == Offer::ByName
+                && slot
+                    .facts
+                    .scanned
+                    .as_ref()
+                    .is_some_and(|file| file.stamp.state() == stamp.state());
+            is_offered || slot.facts.entry.is_some_and(is_accepted)
+        })
+    }
+
     /// Returns the paths with `hash` that `is_match` selects, unless that content is excluded.
     fn list_paths(&self, hash: &ContentHash, is_match: impl Fn(&Slot) -> bool) -> Vec<PathBuf> {
         let table = self.table.read();

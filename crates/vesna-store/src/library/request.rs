@@ -171,6 +171,8 @@ impl Request {
                 .unwrap_or_else(|| rules.inherits_directory_names(root)),
             is_auto: was_auto && !is_file && options.auto != Some(false),
             directory_id: ShareRule::read_directory_id(root),
+            was_replaced: options.directory_names != Some(true)
+                && existing.is_some_and(|share| share.was_replaced),
         };
         if let Some(old) = current {
             rules.restrict_inner_shares(&old, &share);

@@ -1,6 +1,6 @@
 //! The shares and the withdrawn paths. Of those at and above a path, the longest decides.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::OsString;
 use std::fs;
 use std::ops::Bound;
@@ -9,11 +9,13 @@ use std::path::{Path, PathBuf};
 use super::fingerprint::{Fingerprint, FingerprintKey};
 use super::names;
 use super::stamp::Stamp;
-use super::state::{KEY, SHARES, ShareRule, UNNAMED_DIRECTORIES, WITHDRAWN_PATHS};
+use super::state::{
+    KEY, REPLACED_CONTENTS, SHARES, ShareRule, UNNAMED_DIRECTORIES, WITHDRAWN_PATHS,
+};
 use crate::error::IoResultExt;
 use crate::{Changeset, DataDirectory, Error};
 
-/// Its size grows with the number of commands, and not with that of the files.
+/// Its size grows with the number of commands and of [`REPLACED_CONTENTS`], and not with the library.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(super) struct Rules {
     pub(super) key: FingerprintKey,
@@ -22,6 +24,7 @@ pub(super) struct Rules {
     share_paths: BTreeSet<PathBuf>,
     withdrawn_paths: BTreeSet<Fingerprint>,
     unnamed_directories: BTreeSet<Fingerprint>,
+    pub(super) replaced_contents: BTreeMap<Fingerprint, u32>,
 }
 
 /// What the rules say about a path.
@@ -51,6 +54,7 @@ impl Rules {
         directory.visit_rows(UNNAMED_DIRECTORIES, |path, ()| {
             _ = rules.unnamed_directories.insert(path)
         })?;
+        rules.replaced_contents.extend(directory.load_rows(REPLACED_CONTENTS)?);
         Ok(rules)
     }
 
@@ -68,6 +72,12 @@ impl Rules {
         ] {
             old.difference(new).for_each(|path| changes.delete(table, path));
             new.difference(old).for_each(|path| changes.put(table, path, &()));
+        }
+        for key in stored.replaced_contents.keys().chain(self.replaced_contents.keys()) {
+            let share_id = self.replaced_contents.get(key);
+            if share_id != stored.replaced_contents.get(key) {
+                changes.set(REPLACED_CONTENTS, key, share_id);
+            }
         }
     }
 
@@ -191,6 +201,7 @@ impl Rules {
     pub(super) fn remove_shares(&mut self, is_removed: impl Fn(&ShareRule) -> bool) {
         for (_, share) in self.shares.extract_if(|_, share| is_removed(share)) {
             self.share_paths.remove(&share.path);
+            self.replaced_contents.retain(|_, id| *id != share.id);
         }
     }
 

@@ -27,6 +27,9 @@ pub const EXCLUSIONS: Table<Fingerprint, Exclusion> = Table::new("exclusions");
 /// The directories below which no directory is named. They outlast their shares.
 pub const UNNAMED_DIRECTORIES: Table<Fingerprint, ()> = Table::new("unnamed_directories");
 
+/// The contents that edits have replaced in an inner share with hidden names, with its ID.
+pub const REPLACED_CONTENTS: Table<Fingerprint, u32> = Table::new("replaced_contents");
+
 /// The paths that have no entry, and yet are not new.
 pub const KNOWN_PATHS: Table<Fingerprint, KnownPath> = Table::new("known_paths");
 
@@ -53,6 +56,10 @@ pub struct ShareRule {
     /// another disk. It is absent where the file system has no lasting identifiers.
     #[serde(default)]
     pub directory_id: Option<u64>,
+    /// Whether it hides its directory names, and has accepted files in place of those that may have
+    /// moved elsewhere with those names. Only its removal or `--directory-names` ends that.
+    #[serde(default)]
+    pub was_replaced: bool,
 }
 
 /// The key of an [`Entry`].

@@ -85,6 +85,8 @@ pub(super) struct Transaction<'a> {
     pub(super) changed_roots: Vec<PathBuf>,
     /// The accepted contents whose other entries have been looked at.
     pub(super) copied_hashes: HashSet<ContentHash>,
+    /// The shares whose directories have been compared with their entries, by their IDs.
+    pub(super) checked_share_ids: HashSet<u32>,
     pub(super) effect: CommandEffect,
 }
 
@@ -106,6 +108,7 @@ impl Library {
             known_paths: Vec::new(),
             changed_roots: Vec::new(),
             copied_hashes: HashSet::new(),
+            checked_share_ids: HashSet::new(),
             effect: CommandEffect::default(),
         }
     }

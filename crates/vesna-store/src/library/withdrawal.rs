@@ -188,6 +188,18 @@ impl Library {
         })
     }
 
+    /// Excludes those of `hashes` that have no entry until any command accepts them, and takes them
+    /// out of the collections. An unsaved exclusion applies, and is stored later.
+    pub(crate) fn exclude_unlisted_contents(&self, hashes: &[ContentHash]) {
+        let mut transaction = self.begin_transaction();
+        for hash in hashes.iter().filter(|hash| self.find_entry(hash).is_none()) {
+            transaction.exclude_content(*hash, None, None);
+        }
+        transaction.commit_withdrawal();
+        // After a failure, the collections are withheld until the next maintenance.
+        let _ = self.prune_collections();
+    }
+
     /// Withdraws the canonical `targets`, which the user has named as `path`.
     fn remove_known_paths(
         &self,
@@ -213,6 +225,7 @@ impl Library {
         let mut old_copy_count = self.list_offered_copies(&files.hashes, &targets).len();
         let mut is_saved = transaction.commit_withdrawal();
         self.close_files();
+        is_saved &= self.withdraw_detached_collections(&targets).is_ok();
         self.maintain_collections();
 
         let deadline = Instant::now() + HASHING_TIMEOUT;

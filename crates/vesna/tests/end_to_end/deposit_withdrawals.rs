@@ -12,7 +12,8 @@ use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit}
 use crate::harness::{TestNode, generate_content, start_line, wait_until};
 use crate::withdrawals::{append_tag, rename_path};
 
-const CREATE_EDITION: [&str; 6] = ["collection", "create", "radio", "--sign", "--title", "Серия"];
+pub(crate) const CREATE_EDITION: [&str; 6] =
+    ["collection", "create", "radio", "--sign", "--title", "Серия"];
 
 pub(crate) fn count_stored_files(custodian: &TestNode) -> u64 {
     get_status(custodian)["stored"][0]["file_count"].as_u64().unwrap_or(0)
@@ -33,13 +34,13 @@ pub(crate) fn wait_until_complete(publisher: &TestNode) {
 }
 
 /// Returns what `collection show` prints for `link`, which is nothing if no edition is offered.
-fn show_collection(stranger: &TestNode, link: &str) -> String {
+pub(crate) fn show_collection(stranger: &TestNode, link: &str) -> String {
     let output = stranger.build_command(&["collection", "show", link]).output().unwrap();
     String::from_utf8(output.stdout).unwrap()
 }
 
 /// Releases two episodes and their signed collection, and returns its stable link.
-fn deposit_series(publisher: &TestNode, custodian: &TestNode) -> String {
+pub(crate) fn deposit_series(publisher: &TestNode, custodian: &TestNode) -> String {
     publisher.share_file("Эфир 1.mp3", b"first");
     publisher.share_file("Эфир личный.mp3", b"memo");
     let link = publisher.query_json(&CREATE_EDITION)[0]["stable_link"].as_str().unwrap().to_owned();
@@ -62,50 +63,6 @@ pub(crate) fn restore_backup(publisher: &mut TestNode) {
     import_and_run(&mut restored);
     restored.expect_success(&["friend", "restore", "next"]);
     *publisher = restored;
-}
-
-#[test]
-#[should_panic(expected = "known issue: the link is offline")]
-fn known_issue_withdrawal_after_a_restore_takes_the_link_offline() {
-    let [mut publisher, custodian, stranger] = start_line();
-    let link = deposit_series(&publisher, &custodian);
-    restore_backup(&mut publisher);
-    wait_for_deposit(&publisher, "complete", [0, 0, 3, 3]);
-    publisher.share_file("Эфир 1.mp3", b"first");
-    publisher.share_file("Эфир личный.mp3", b"memo");
-    publisher.expect_success(&["share", "remove", "radio/Эфир личный.mp3"]);
-    wait_until_complete(&publisher);
-    let listing = show_collection(&stranger, &link);
-    assert!(!listing.contains("Эфир личный.mp3"));
-    assert!(listing.contains("Эфир 1.mp3"), "known issue: the link is offline");
-}
-
-#[cfg(unix)]
-#[test]
-#[should_panic(expected = "known issue: the later episode is unlisted")]
-fn known_issue_withdrawal_on_an_old_disk_image_unlists_later_episodes() {
-    let [mut publisher, custodian, stranger] = start_line();
-    let link = deposit_series(&publisher, &custodian);
-    let [data_path, image_path] = ["data", "image"].map(|name| publisher.resolve_path(name));
-    publisher.stop_process();
-    let mut copy_command = std::process::Command::new("cp");
-    assert!(copy_command.arg("-a").args([&data_path, &image_path]).status().unwrap().success());
-    publisher.run(&[]);
-    publisher.share_file("Эфир 2.mp3", b"second");
-    publisher.expect_success(&CREATE_EDITION);
-    publisher.expect_success(&["deposit", "release"]);
-    wait_for_deposit(&publisher, "complete", [0, 0, 4, 0]);
-
-    publisher.stop_process();
-    fs::remove_dir_all(&data_path).unwrap();
-    fs::rename(&image_path, &data_path).unwrap();
-    publisher.run(&[]);
-    wait_until_complete(&publisher);
-    publisher.expect_success(&["share", "remove", "radio/Эфир личный.mp3"]);
-    wait_until_complete(&publisher);
-    let listing = show_collection(&stranger, &link);
-    assert!(!listing.contains("Эфир личный.mp3"));
-    assert!(listing.contains("Эфир 2.mp3"), "known issue: the later episode is unlisted");
 }
 
 #[test]

@@ -20,6 +20,7 @@ mod deposit_editions;
 mod deposit_faults;
 mod deposit_origins;
 mod deposit_reports;
+mod deposit_restores;
 mod deposit_upgrade;
 mod deposit_withdrawals;
 mod deposits;

@@ -266,6 +266,42 @@ fn renamed_share_keeps_its_names_hidden_although_new_files_have_replaced_its_ent
 }
 
 #[test]
+fn moved_names_stay_hidden_after_the_old_path_is_shared_anew_with_other_files() {
+    // Copying instead of renaming changes the directory's identifier, as FAT does at each mount.
+    for (moved_path, is_copied) in [("guests", false), ("guests", true), ("guests/Ivan", false)] {
+        let mut node = start_with_hidden_names(&[]);
+        let moved_path = format!("radio/{moved_path}");
+        if is_copied {
+            node.write_file("radio/former/Ivan/talk.mp3", b"retagged talk");
+            fs::remove_dir_all(node.resolve_path(&moved_path)).unwrap();
+        } else {
+            fs::create_dir(node.resolve_path("radio/former")).unwrap();
+            rename_path(&node, &moved_path, "radio/former/Ivan");
+        }
+        node.write_file("radio/guests/Ivan/talk.mp3", b"another talk");
+        node.expect_success(&["share", "add", "radio/guests"]);
+        node.stop_process();
+        node.run(&[]);
+        expect_hidden_names(&node, &["share", "accept"]);
+
+        node.expect_success(&["share", "add", "radio/former", "--no-directory-names"]);
+        node.write_file("radio/evening/2.mp3", b"second");
+        node.expect_success(&["share", "accept"]);
+        assert_eq!(list_public_names(&node).len(), 4, "{moved_path} {is_copied}");
+    }
+}
+
+#[test]
+fn moved_share_with_only_new_files_stays_hidden_although_an_old_one_is_offered_elsewhere() {
+    let node = start_with_hidden_names(&[]);
+    node.write_file("radio/guests/jingle.mp3", b"first");
+    node.expect_success(&["share", "accept"]);
+    node.write_file("radio/former/Ivan/talk.mp3", b"retagged talk");
+    fs::remove_dir_all(node.resolve_path("radio/guests")).unwrap();
+    expect_hidden_names(&node, &["share", "accept"]);
+}
+
+#[test]
 fn command_beside_a_moved_share_keeps_its_names_hidden_unless_it_asks_for_them() {
     let node = start_with_hidden_names(&[]);
     rename_path(&node, "radio/guests", "radio/evening/guests");

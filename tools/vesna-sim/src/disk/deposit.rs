@@ -237,6 +237,14 @@ impl DepositorStorage for Disk {
         false
     }
 
+    fn has_directory_names(&self, _hash: &ContentHash) -> bool {
+        false
+    }
+
+    fn can_sign_again(&self, _file: &FileInfo) -> bool {
+        false
+    }
+
     fn has_moved_member(&self, _hash: &ContentHash) -> bool {
         false
     }

@@ -1,6 +1,6 @@
 //! The collections, catalogs and statements as a deposit sees them.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -110,37 +110,6 @@ impl Library {
     /// Sets whether a new edition keeps those before it, until [`Self::discard_editions_before`].
     pub fn keep_edition_history(&self, is_kept: bool) {
         self.collections.keeps_history.store(is_kept, Ordering::Relaxed);
-    }
-
-    /// Durably adds an edition that only the deposit has to the history of the user's collection of
-    /// `directory`, if that has a newer one. A withdrawal then signs it again too.
-    pub fn adopt_edition(
-        &self,
-        directory: &Path,
-        file: FileInfo,
-        content: &[u8],
-    ) -> Result<(), Error> {
-        let serial = Collection::parse(content)?.serial;
-        self.update_offerings(Ending::Replaced, |offerings| {
-            let is_target =
-                |own: &&mut Arc<Offering>| own.is_own() && own.path() == Some(directory);
-            let Some(offering) = offerings.iter_mut().find(is_target) else { return Ok(()) };
-            let is_not_older =
-                |listed: Option<&Collection>| listed.is_some_and(|listed| listed.serial >= serial);
-            let index = offering.iter_collections().position(is_not_older);
-            if let Some(index) = index
-                && offering
-                    .record
-                    .iter_editions()
-                    .all(|kept| kept.file.hash != file.hash && !kept.replaces.contains(&file.hash))
-            {
-                let mut record = offering.record.clone();
-                record.earlier_editions.insert(index, StoredEdition::new(file, content));
-                *offering = Offering::new(record);
-            }
-            Ok(())
-        })?;
-        self.prune_collections()
     }
 
     /// Erases the editions before the one with `released_hash`, durably.

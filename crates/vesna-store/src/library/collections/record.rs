@@ -14,6 +14,10 @@ pub(super) struct Record {
     pub(super) path: Option<PathBuf>,
     pub(super) title: String,
     pub(super) origin: Origin,
+    /// Whether it was read back from a custodian while no share had `path`, as after a restore.
+    /// Its files outside the shares are then missing, and not withdrawn.
+    #[serde(default)]
+    pub(super) is_detached: bool,
     /// Orders the collections by the time at which each was made or fetched.
     #[serde(default)]
     pub(super) sequence_number: u64,
@@ -48,6 +52,9 @@ pub(super) struct StoredEdition {
     pub(super) content: Vec<u8>,
     /// The hashes that this edition had before withdrawals took files out of it.
     pub(super) replaces: Vec<ContentHash>,
+    /// The serial of the first of `replaces`, which orders it among adopted editions.
+    #[serde(default)]
+    pub(super) original_serial: Option<u64>,
 }
 
 impl Record {
@@ -57,6 +64,7 @@ impl Record {
             path: path.map(Path::to_owned),
             title: title.to_owned(),
             origin: Origin::Own { is_title_approved: false },
+            is_detached: false,
             sequence_number: 0,
             edition,
             earlier_editions: Vec::new(),
@@ -86,7 +94,7 @@ impl Record {
 
 impl StoredEdition {
     pub(super) fn new(file: FileInfo, content: &[u8]) -> Self {
-        Self { file, content: content.to_vec(), replaces: Vec::new() }
+        Self { file, content: content.to_vec(), replaces: Vec::new(), original_serial: None }
     }
 }
 

@@ -15,13 +15,16 @@ use crate::{Collection, CollectionMember, Edition, EditionStatus, Error};
 
 impl Library {
     /// Returns the record that replaces that of `offering`, if one of its editions names a
-    /// withdrawn file.
+    /// withdrawn file or is outranked by an earlier one.
     pub(super) fn revise_collection(&self, offering: &Offering) -> Result<Option<Record>, Error> {
-        let (Some(root), Some(first_index)) =
-            (offering.path(), self.get_restriction(offering).first_withdrawn_index)
-        else {
+        let withdrawn_index = self.get_restriction(offering).first_withdrawn_index;
+        let first_index =
+            withdrawn_index.into_iter().chain(self.find_outranked_index(offering)).min();
+        let (Some(root), Some(first_index)) = (offering.path(), first_index) else {
             return Ok(None);
         };
+        let serials = offering.iter_collections().flatten().map(|listed| listed.serial);
+        let mut last_serial = serials.max().unwrap_or(0);
         let mut record = offering.record.clone();
         let mut editions = Vec::from_iter(record.iter_editions().take(first_index).cloned());
         let mut newest = None;
@@ -32,7 +35,7 @@ impl Library {
         {
             editions.extend(newest.take());
             if let Some(listed) = listed.filter(|listed| self.can_sign_again(offering, listed)) {
-                newest = self.revise_edition(root, old, listed)?;
+                newest = self.revise_edition(root, old, listed, &mut last_serial)?;
             }
             match &mut newest {
                 Some(edition) => edition.replaces.append(&mut replaced_hashes),
@@ -57,6 +60,22 @@ impl Library {
         Ok(Some(record))
     }
 
+    /// Returns the index of the first edition that would lose to an earlier one of its link, which
+    /// an old disk has signed before it knew of this one.
+    fn find_outranked_index(&self, offering: &Offering) -> Option<usize> {
+        let lists = Vec::from_iter(offering.iter_collections());
+        (1..lists.len()).find(|&index| {
+            lists[index].is_some_and(|listed| {
+                let outranks = |earlier: &&Collection| {
+                    earlier.serial >= listed.serial.max(1)
+                        && earlier.to_stable_link() == listed.to_stable_link()
+                };
+                lists[..index].iter().flatten().any(outranks)
+                    && self.can_sign_again(offering, listed)
+            })
+        })
+    }
+
     /// Returns whether the node has the key of `listed`, and a new signature would not undo a
     /// redirect, a revocation, or an edition that was signed elsewhere.
     fn can_sign_again(&self, offering: &Offering, listed: &Collection) -> bool {
@@ -67,12 +86,13 @@ impl Library {
             })
     }
 
-    /// Returns `old` without its withdrawn files, unless none remains.
+    /// Returns `old` without its withdrawn files, unless none remains. It raises `last_serial`.
     fn revise_edition(
         &self,
         root: &Path,
         old: &StoredEdition,
         listed: &Collection,
+        last_serial: &mut u64,
     ) -> Result<Option<StoredEdition>, Error> {
         let members = self.list_remaining_members(root, listed);
         if members.is_empty() {
@@ -80,11 +100,14 @@ impl Library {
         }
         let mut edition = if listed.publisher_key.is_some() {
             let Signer { key, serial } = self.reserve_edition(&listed.title)?;
-            (&Edition::sign_files(&key, serial, &listed.title, &members, Some(listed))?).into()
+            *last_serial = serial.max(last_serial.saturating_add(1));
+            (&Edition::sign_files(&key, *last_serial, &listed.title, &members, Some(listed))?)
+                .into()
         } else {
             encode_unsigned(&listed.title, &members)?
         };
         edition.replaces.clone_from(&old.replaces);
+        edition.original_serial = old.original_serial.or(Some(listed.serial));
         if edition.file.hash != old.file.hash {
             edition.replaces.push(old.file.hash);
         }

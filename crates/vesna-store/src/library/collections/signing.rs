@@ -179,7 +179,7 @@ impl Offering {
     }
 
     /// Returns whether this is the user's signed collection or catalog with the link of `title`.
-    fn is_edition_of(&self, title: &str) -> bool {
+    pub(super) fn is_edition_of(&self, title: &str) -> bool {
         self.get_own().is_some_and(|own| {
             !own.kind.is_statement() && own.to_stable_link() == StableLink::new(own.key, title)
         })

@@ -146,11 +146,10 @@ impl Library {
             return if sent_depth < depth { MemberState::Hidden } else { MemberState::Offered };
         }
         let path = root.join(&member.path);
-        if self.is_content_withdrawn(&member.hash)
-            || self.is_path_withdrawn(&path)
-            || self.list_enclosing_shares(&path).is_empty()
-        {
+        if self.is_content_withdrawn(&member.hash) || self.is_path_withdrawn(&path) {
             MemberState::Withdrawn
+        } else if self.list_enclosing_shares(&path).is_empty() {
+            if self.is_detached(root) { MemberState::Missing } else { MemberState::Withdrawn }
         } else if usize::from(self.get_directory_depth(&path)) < depth {
             MemberState::Hidden
         } else {

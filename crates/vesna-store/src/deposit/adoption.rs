@@ -1,0 +1,90 @@
+//! Reads back the user's signed collections that only the custodian has, as after a restore.
+//!
+//! The manifest authenticates each one's hash and directory, and the library verifies its signature.
+
+use std::collections::HashSet;
+
+use vesna_deposit::{AbsentCollection, Depositor, RecoveryError};
+use vesna_proto::ContentHash;
+
+use super::{DepositStore, Location};
+
+#[derive(Default)]
+pub(super) struct Adoption {
+    /// Whether the manifest or the library has changed since the last selection.
+    pub(super) needs_selection: bool,
+    /// The edition that is being read.
+    current: Option<AbsentCollection>,
+    /// The editions that could not be read or stored. The next start tries again.
+    failed_hashes: HashSet<ContentHash>,
+}
+
+impl DepositStore {
+    /// Continues the adoption. Returns whether that has changed the library.
+    pub(super) fn adopt_editions(&mut self, depositor: &mut Depositor) -> bool {
+        loop {
+            if std::mem::take(&mut self.adoption.needs_selection) {
+                self.adoption.current = self.select_edition(depositor);
+            }
+            let file = self.adoption.current.as_ref().map(|edition| &edition.file);
+            let Some(result) = depositor.poll_edition(file) else { return false };
+            let Some(edition) = self.adoption.current.take() else { return false };
+            self.adoption.needs_selection = true;
+            if self.adopt_edition(depositor, &edition, result).is_some() {
+                return true;
+            }
+            self.adoption.failed_hashes.insert(edition.file.hash);
+        }
+    }
+
+    /// Returns whether an edition is being read back.
+    pub(super) fn is_adopting(&self) -> bool {
+        self.adoption.current.is_some()
+    }
+
+    /// Returns the first edition whose collection the library has, or that names a withdrawn file.
+    fn select_edition(&mut self, depositor: &mut Depositor) -> Option<AbsentCollection> {
+        let library = self.sources.library.clone();
+        for edition in depositor.list_absent_collections() {
+            let hash = edition.file.hash;
+            if self.lists.contains(&hash) || self.adoption.failed_hashes.contains(&hash) {
+                continue;
+            }
+            let Some(title) = library.find_own_title(&edition.file) else { continue };
+            let is_withdrawn = |member: &ContentHash| {
+                let location = depositor.get_location(member).and_then(|it| Location::decode(&it));
+                library.is_content_withdrawn(member)
+                    || location.is_some_and(|location| library.is_path_withdrawn(&location.path))
+            };
+            if edition.is_discarded {
+                // An old disk has deposited it again, behind the successor that was released.
+                let _ = depositor.remove_files(self, &[hash]);
+            } else if library.has_own_collection(&title)
+                || edition.has_withdrawn_member
+                || edition.excluded_members.iter().any(is_withdrawn)
+            {
+                return Some(edition);
+            }
+        }
+        None
+    }
+
+    fn adopt_edition(
+        &mut self,
+        depositor: &mut Depositor,
+        edition: &AbsentCollection,
+        content: Result<Vec<u8>, RecoveryError>,
+    ) -> Option<()> {
+        let directory = Location::decode(&edition.location)?.path;
+        let library = &self.sources.library;
+        library.adopt_signed_edition(&directory, edition.file.clone(), &content.ok()?).ok()?;
+        let hash = edition.file.hash;
+        if library.list_deposit_lists().iter().all(|list| list.file.hash != hash) {
+            // The library has signed it again. A failed save is repeated.
+            let _ = self.delete_deposited_files(depositor, &[hash], true);
+        }
+        // The next update reads the lists, even if the library already had this one.
+        self.feed.invalidate_lists();
+        Some(())
+    }
+}

@@ -1,0 +1,188 @@
+//! A withdrawal keeps a stable link online, although the publisher's disk lacks its editions.
+
+use crate::backup::PASSPHRASE;
+use crate::deposit_withdrawals::{
+    CREATE_EDITION, count_stored_files, deposit_series, restore_backup, show_collection,
+    wait_until_complete,
+};
+use crate::deposits::{search_names, start_deposit, wait_for_deposit};
+use crate::harness::{TestNode, start_line, wait_until};
+
+const PRIVATE_NAME: &str = "Эфир личный.mp3";
+const WITHDRAW: [&str; 3] = ["share", "remove", "radio/Эфир личный.mp3"];
+
+/// Waits until `link` opens an edition with exactly `expected_names`.
+#[track_caller]
+fn wait_for_listing(stranger: &TestNode, link: &str, expected_names: &[&str]) {
+    wait_until(|| {
+        let listing = show_collection(stranger, link);
+        ["Эфир 1.mp3", "Эфир 2.mp3", "Эфир 3.mp3", PRIVATE_NAME]
+            .iter()
+            .all(|name| listing.contains(name) == expected_names.contains(name))
+    });
+}
+
+fn share_series(publisher: &TestNode) {
+    publisher.share_file("Эфир 1.mp3", b"first");
+    publisher.share_file(PRIVATE_NAME, b"memo");
+}
+
+#[test]
+fn withdrawal_after_a_restore_keeps_the_link_online() {
+    let [mut publisher, custodian, stranger] = start_line();
+    let link = deposit_series(&publisher, &custodian);
+    restore_backup(&mut publisher);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 3]);
+    share_series(&publisher);
+    publisher.expect_success(&WITHDRAW);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+    wait_for_listing(&stranger, &link, &["Эфир 1.mp3"]);
+    assert_eq!(count_stored_files(&custodian), 2);
+}
+
+#[test]
+fn offline_withdrawal_after_a_restore_keeps_the_order_of_the_editions() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    let link = deposit_series(&publisher, &custodian);
+    custodian.kill();
+    restore_backup(&mut publisher);
+    share_series(&publisher);
+    publisher.share_file("Эфир 2.mp3", b"second");
+    publisher.expect_success(&CREATE_EDITION);
+    publisher.expect_success(&WITHDRAW);
+    publisher.kill();
+    publisher.run(&PASSPHRASE);
+    custodian.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 2, 2, 0]);
+    wait_for_listing(&stranger, &link, &["Эфир 1.mp3"]);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 0]);
+    wait_for_listing(&stranger, &link, &["Эфир 1.mp3", "Эфир 2.mp3"]);
+}
+
+#[test]
+fn withdrawals_of_former_paths_revise_a_collection_without_a_share() {
+    let [mut publisher, custodian, stranger] = start_line();
+    publisher.share_file("Эфир 2.mp3", b"second");
+    share_series(&publisher);
+    let link = publisher.query_json(&CREATE_EDITION)[0]["stable_link"].as_str().unwrap().to_owned();
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 4, 0]);
+    let root = publisher.resolve_path("radio");
+    restore_backup(&mut publisher);
+    wait_for_deposit(&publisher, "complete", [0, 0, 4, 4]);
+    let withdraw_path = |name: &str| {
+        publisher.expect_success(&["share", "remove", root.join(name).to_str().unwrap()]);
+    };
+    withdraw_path(PRIVATE_NAME);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 3]);
+    withdraw_path("Эфир 2.mp3");
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 3]);
+    wait_for_listing(&stranger, &link, &["Эфир 1.mp3"]);
+    withdraw_path("");
+    wait_for_deposit(&publisher, "complete", [0, 0, 0, 3]);
+}
+
+#[test]
+fn withdrawal_after_a_restore_publishes_no_hidden_directory_name() {
+    let [mut publisher, custodian, stranger] = start_line();
+    let share_files = |publisher: &TestNode| {
+        publisher.share_file("Иванов/Эфир 1.mp3", b"first");
+        publisher.share_file(PRIVATE_NAME, b"memo");
+    };
+    share_files(&publisher);
+    let link = publisher.query_json(&CREATE_EDITION)[0]["stable_link"].as_str().unwrap().to_owned();
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 0]);
+    restore_backup(&mut publisher);
+    share_files(&publisher);
+    publisher.expect_success(&["share", "add", "radio", "--no-directory-names"]);
+    wait_until_complete(&publisher);
+    publisher.expect_success(&WITHDRAW);
+    wait_until(|| publisher.query_json(&["collection", "list"]).len() == 1);
+    wait_until_complete(&publisher);
+    assert_eq!(search_names(&stranger), ["Эфир 1.mp3"]);
+    assert_eq!(show_collection(&stranger, &link), "");
+}
+
+/// Runs `change`, and then stops `publisher` and returns its data directory to the state before.
+#[cfg(unix)]
+fn undo_on_disk(publisher: &mut TestNode, change: impl FnOnce(&TestNode)) {
+    let [data_path, image_path] = ["data", "image"].map(|name| publisher.resolve_path(name));
+    publisher.stop_process();
+    let mut copy_command = std::process::Command::new("cp");
+    assert!(copy_command.arg("-a").args([&data_path, &image_path]).status().unwrap().success());
+    publisher.run(&[]);
+    change(publisher);
+    publisher.stop_process();
+    std::fs::remove_dir_all(&data_path).unwrap();
+    std::fs::rename(&image_path, &data_path).unwrap();
+}
+
+#[cfg(unix)]
+fn release_second_episode(publisher: &TestNode) {
+    publisher.share_file("Эфир 2.mp3", b"second");
+    publisher.expect_success(&CREATE_EDITION);
+    wait_until_complete(publisher);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_for_deposit(publisher, "complete", [0, 0, 4, 0]);
+}
+
+#[cfg(unix)]
+#[test]
+fn withdrawal_on_an_old_disk_image_keeps_later_episodes_listed() {
+    let [mut publisher, custodian, stranger] = start_line();
+    let link = deposit_series(&publisher, &custodian);
+    undo_on_disk(&mut publisher, release_second_episode);
+    publisher.run(&[]);
+    wait_until_complete(&publisher);
+    publisher.expect_success(&WITHDRAW);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 1]);
+    wait_for_listing(&stranger, &link, &["Эфир 1.mp3", "Эфир 2.mp3"]);
+    assert_eq!(count_stored_files(&custodian), 3);
+}
+
+#[cfg(unix)]
+#[test]
+fn offline_withdrawal_on_an_old_disk_image_keeps_released_and_waiting_editions() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    let link = deposit_series(&publisher, &custodian);
+    undo_on_disk(&mut publisher, |publisher| {
+        release_second_episode(publisher);
+        publisher.share_file("Эфир 3.mp3", b"third");
+        publisher.expect_success(&CREATE_EDITION);
+        wait_for_deposit(publisher, "complete", [0, 2, 4, 0]);
+    });
+    custodian.kill();
+    publisher.run(&[]);
+    publisher.expect_success(&WITHDRAW);
+    custodian.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 2, 3, 2]);
+    wait_for_listing(&stranger, &link, &["Эфир 1.mp3", "Эфир 2.mp3"]);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 4, 2]);
+    wait_for_listing(&stranger, &link, &["Эфир 1.mp3", "Эфир 2.mp3", "Эфир 3.mp3"]);
+}
+
+#[cfg(unix)]
+#[test]
+fn old_disk_image_does_not_outrank_an_edition_that_lacks_the_withdrawn_file() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    let link = deposit_series(&publisher, &custodian);
+    undo_on_disk(&mut publisher, |publisher| {
+        release_second_episode(publisher);
+        publisher.expect_success(&WITHDRAW);
+        wait_for_deposit(publisher, "complete", [0, 0, 3, 0]);
+    });
+    custodian.kill();
+    publisher.run(&[]);
+    // Each of these takes a serial, so the image's last one is not below the custodian's.
+    for name in ["a", "b", "c"] {
+        publisher.share_file(&format!("{name}/{name}.mp3"), name.as_bytes());
+        publisher.expect_success(&["collection", "create", &format!("radio/{name}"), "--sign"]);
+    }
+    publisher.expect_success(&WITHDRAW);
+    custodian.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 6, 3, 0]);
+    wait_for_listing(&stranger, &link, &["Эфир 1.mp3", "Эфир 2.mp3"]);
+}
