@@ -42,3 +42,6 @@ The link is then offline until `collection create`. An unsigned collection that 
 
 The two `known_issue_` tests are now `withdrawal_after_a_restore_keeps_the_link_online` and
 `withdrawal_on_an_old_disk_image_keeps_later_episodes_listed`.
+`restored_publisher_takes_back_an_excluded_file_and_the_edition_that_names_it` expected the link to be offline, and now expects the remaining episode.
+`new_edition_after_a_restore_keeps_a_waiting_edition` no longer counts the earlier edition as missing. For the same reason,
+`emptied_custodian_lacks_an_edition_from_before_a_restore_until_the_next_release` is now `emptied_custodian_gets_an_edition_from_before_a_restore`.

@@ -269,9 +269,10 @@ fn restored_publisher_takes_back_an_excluded_file_and_the_edition_that_names_it(
     publisher.write_file("radio/Эфир 1.mp3", b"first");
     publisher.write_file("radio/Эфир личный.mp3", b"memo");
     publisher.expect_success(&["share", "add", "radio", "--exclude", "radio/Эфир личный.mp3"]);
-    wait_until(|| get_status(&publisher)["own"]["released"]["file_count"] == 1);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
     assert_eq!(search_names(&stranger), ["Эфир 1.mp3"]);
-    assert_eq!(show_collection(&stranger, &link), "");
+    let listing = show_collection(&stranger, &link);
+    assert!(listing.contains("Эфир 1.mp3") && !listing.contains("личный"), "{listing}");
 
     publisher.expect_success(&CREATE_EDITION);
     publisher.expect_success(&["deposit", "release"]);
@@ -461,13 +462,13 @@ fn new_edition_after_a_restore_keeps_a_waiting_edition() {
     publisher.share_file("Эфир 1.mp3", b"first");
     publisher.share_file("Эфир 2.mp3", b"second");
     publisher.expect_success(&CREATE_EDITION);
-    wait_until(|| get_status(&publisher)["own"]["missing"]["file_count"] == 1);
+    wait_until(|| get_status(&publisher)["own"]["missing"]["file_count"] == 0);
     wait_until_complete(&publisher);
     let waiting_count = get_status(&publisher)["own"]["waiting"]["file_count"].take();
     assert_eq!(waiting_count, 4, "the waiting edition is deleted");
     publisher.stop_process();
     publisher.run(&PASSPHRASE);
-    wait_for_deposit(&publisher, "complete", [0, 4, 0, 1]);
+    wait_for_deposit(&publisher, "complete", [0, 4, 0, 0]);
 }
 
 #[test]
@@ -758,7 +759,7 @@ fn new_custodian_offers_a_catalog_whose_successor_waits() {
 }
 
 #[test]
-fn emptied_custodian_lacks_an_edition_from_before_a_restore_until_the_next_release() {
+fn emptied_custodian_gets_an_edition_from_before_a_restore() {
     let [mut publisher, mut custodian] = start_line();
     deposit_series(&publisher, &custodian);
     restore_backup(&mut publisher);
@@ -767,9 +768,10 @@ fn emptied_custodian_lacks_an_edition_from_before_a_restore_until_the_next_relea
     publisher.share_file("Эфир личный.mp3", b"memo");
     publisher.share_file("Эфир 2.mp3", b"second");
     publisher.expect_success(&CREATE_EDITION);
-    wait_for_deposit(&publisher, "complete", [0, 2, 3, 1]);
+    wait_for_deposit(&publisher, "complete", [0, 2, 3, 0]);
     replace_deposit_disk(&publisher, &mut custodian);
-    wait_for_deposit(&publisher, "complete", [0, 2, 2, 1]);
+    wait_for_deposit(&publisher, "complete", [0, 2, 3, 0]);
+    assert_eq!(count_stored_files(&custodian), 5);
     publisher.expect_success(&["deposit", "release"]);
     wait_for_deposit(&publisher, "complete", [0, 0, 4, 0]);
 }
