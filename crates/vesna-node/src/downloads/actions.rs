@@ -1,7 +1,7 @@
 //! Executes the state machine's actions, and passes the store's answers back to it.
 
 use vesna_downloads::{Action, Change, DownloadFailure, FailureCause, SaveError};
-use vesna_proto::ContentHash;
+use vesna_proto::{ContentHash, ListEntry};
 use vesna_store::DownloadEvent;
 
 use super::storage::LAZY_COMMIT_DELAY;
@@ -29,9 +29,8 @@ impl DownloadDriver {
             Action::StartTransfer { hash, resume } => {
                 self.discard_member_hits(context, hash);
                 context.protocol.start_download(context.time, hash, resume);
-                let downloads = self.machine.list_by_hash(hash);
-                if let Some(membership) = downloads.iter().find_map(|download| download.member_of) {
-                    context.protocol.set_download_collection(hash, membership.id);
+                if let Some(entry) = self.find_list_entry(hash) {
+                    context.protocol.set_download_collection(context.time, hash, &entry);
                 }
                 self.copy_status(context, hash);
                 // The library may have gained the file since the recovery has looked there.
@@ -81,6 +80,17 @@ impl DownloadDriver {
                 context.events.publish(create_event(change, download));
             }
         }
+    }
+
+    /// Returns how the first collection that has requested `hash` lists it.
+    fn find_list_entry(&self, hash: ContentHash) -> Option<ListEntry> {
+        self.machine.list_by_hash(hash).iter().find_map(|download| {
+            let (list, listing) = self.machine.find_listing(download.id)?;
+            let file =
+                listing.files.get(download.member_of?.index).filter(|file| file.hash == hash)?;
+            let directory = file.path.rsplit_once('/').map_or("", |(directory, _)| directory);
+            Some(ListEntry { list, size: file.size, directory: Some(directory.into()) })
+        })
     }
 
     fn copy_status(&mut self, context: &Context, hash: ContentHash) {

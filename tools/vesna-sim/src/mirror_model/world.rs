@@ -182,6 +182,8 @@ impl World {
     fn run_policy(&mut self, mirror: &mut Mirror, load: Load, verified: &[ContentHash]) {
         let mut actions = Vec::new();
         let environment = &mut Environment {
+            has_route: &|_| false,
+            is_queued: &|_| false,
             now: Time::ZERO + self.now,
             storage: &mut mirror.storage,
             is_online: true,
@@ -193,7 +195,7 @@ impl World {
         mirror.policy.handle_timeout(environment);
         for action in actions {
             match action {
-                Action::StartCopy(hash, _) => {
+                Action::StartCopy(hash, ..) => {
                     let sources = self.flood_locator(mirror.node, &hash);
                     let source = sources.into_iter().max_by_key(|&node| {
                         let host = &self.hosts[node as usize];

@@ -6,6 +6,7 @@
 
 #![expect(clippy::unwrap_used, reason = "the helpers are test code too")]
 
+mod batches;
 mod breaks;
 mod completeness;
 mod deposits;

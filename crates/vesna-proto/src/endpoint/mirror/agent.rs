@@ -3,7 +3,7 @@
 use super::{Action, Environment, Load, Policy, Publication};
 use crate::endpoint::Context;
 use crate::endpoint::transfer::{DownloadTable, Owner};
-use crate::{ContentHash, Time};
+use crate::{ContentHash, StallReason, Time};
 
 #[derive(Default)]
 pub(crate) struct Agent {
@@ -34,6 +34,7 @@ impl Agent {
     ) -> Vec<ContentHash> {
         let (now, storage) = (context.now, context.storage.mirror());
         let verified_hashes = downloads.take_verified_copies();
+        let searched_hashes = downloads.take_searched_copies();
         if storage.get_space().is_none() {
             if self.policy.take().is_some() {
                 downloads.stop_all(context, Owner::Mirror);
@@ -45,6 +46,7 @@ impl Agent {
             policy.set_publication(self.publication.clone());
             policy
         });
+        searched_hashes.iter().for_each(|hash| policy.handle_locator(hash, context.rng));
         if verified_hashes.is_empty() && now < policy.poll_timeout() {
             return Vec::new();
         }
@@ -58,6 +60,11 @@ impl Agent {
                 locator_share: context.network.locator_rate / context.tuning.max_locators_per_s,
                 is_user_downloading: downloads.count_circuits(Owner::User) > 0,
             },
+            has_route: &|entry| downloads.has_proven_route(now, entry),
+            is_queued: &|hash| {
+                let status = downloads.get_status((Owner::Mirror, hash));
+                status.is_some_and(|status| status.stall == Some(StallReason::Queued))
+            },
             rng: context.rng,
             actions: &mut actions,
         };
@@ -67,8 +74,11 @@ impl Agent {
         let mut probes = Vec::new();
         for action in actions {
             match action {
-                Action::StartCopy(hash, resume) => {
+                Action::StartCopy(hash, resume, entry) => {
                     downloads.start(context, (Owner::Mirror, hash), Some(resume));
+                    if let Some(entry) = entry {
+                        downloads.join_list(now, (Owner::Mirror, hash), &entry);
+                    }
                 }
                 Action::StopCopy(hash) => downloads.stop(context, (Owner::Mirror, hash)),
                 Action::Probe(hash) => probes.push(hash),

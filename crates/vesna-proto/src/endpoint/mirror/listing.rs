@@ -72,6 +72,12 @@ impl Listing {
             || (copy.file.name.is_empty() && self.metadata.contains_key(&hash))
     }
 
+    /// Returns the newest version of the first shard that lists the file `hash`.
+    pub(super) fn find_shard(&self, hash: &ContentHash) -> Option<ContentHash> {
+        let listed = self.files.get(hash).filter(|listed| listed.kind > CopyClass::Shard)?;
+        Some(self.placement.shards.get(listed.rank)?.1.hash)
+    }
+
     /// Returns whether the file `hash` may be unlisted only because its maintainer lost the shard.
     pub(super) fn is_dropped(&self, hash: &ContentHash) -> bool {
         self.has_unreadable_dropped_shard || self.dropped_files.contains(hash)

@@ -1,12 +1,14 @@
 //! How many copies a mirror starts and runs.
 //!
-//! The lowest weight in queues is not enough: many copies still fill lines, and each costs a
-//! flood. Every mirror hears the same rates of queries from its entry, and slows down as they rise.
+//! The lowest weight in queues is not enough: many copies still fill lines, and each shard costs
+//! floods. Every mirror hears the same rates of queries from its entry, and slows down as they rise.
 //! A stranger's floods can slow it to [`MAX_START_INTERVAL`], and no further.
 
 use std::time::Duration;
 
 use rand::{Rng, RngExt};
+
+use crate::tree::count_chunks;
 
 /// The searches per second in the whole network from which it counts as being at its peak.
 const PEAK_SEARCH_RATE: f64 = 300.0;
@@ -17,6 +19,15 @@ const MAX_START_INTERVAL: Duration = Duration::from_mins(10);
 
 /// The copies that run at once in an idle network. At the peak, one does.
 const MAX_RUNNING_COUNT: usize = 16;
+
+/// What a copy counts toward that, in chunks. A shorter one counts less, since it mostly waits.
+pub(super) const LONG_COPY_WEIGHT: usize = 32;
+
+/// The share of the peak below which a copy that needs no flood starts without waiting.
+const MAX_UNPACED_SHARE: f64 = 2.0 / 3.0;
+
+/// The starts for which a mirror may be in debt, since routes have refused its copies, and still try more.
+const MAX_DEBT: f64 = 4.0;
 
 /// What copying competes with.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,7 +45,11 @@ impl Load {
         self.search_rate >= PEAK_SEARCH_RATE
     }
 
-    /// Returns the number of running copies from which no other starts.
+    pub(super) fn allows_unpaced_starts(self) -> bool {
+        self.search_rate < MAX_UNPACED_SHARE * PEAK_SEARCH_RATE
+    }
+
+    /// Returns the number of running long copies from which no other starts.
     pub(super) fn get_running_limit(self) -> usize {
         let headroom = (1.0 - self.search_rate / PEAK_SEARCH_RATE).max(0.0);
         let limit = (MAX_RUNNING_COUNT as f64).powf(headroom).round() as usize;
@@ -71,8 +86,18 @@ impl Pace {
         self.credit >= 0.0
     }
 
+    /// Returns whether a copy may start on a route that the mirror has.
+    pub(super) fn can_borrow(&self) -> bool {
+        self.credit >= -MAX_DEBT
+    }
+
     /// The cost is random, so that no period links a mirror's floods.
     pub(super) fn record_start(&mut self, rng: &mut impl Rng) {
         self.credit -= rng.random_range(0.25..1.75);
     }
+}
+
+/// Returns what a copy of `size` bytes counts toward the limit on running copies.
+pub(super) fn compute_weight(size: u64) -> usize {
+    (count_chunks(size) as usize).clamp(1, LONG_COPY_WEIGHT)
 }

@@ -15,7 +15,7 @@ use super::queue::CopyQueue;
 use super::removal::{RemovalState, select_evicted};
 use super::repair::Repair;
 use super::{CopyState, Load, MirrorStorage, Space, StoredCopy};
-use crate::{ContentHash, FileInfo, Resume, Time};
+use crate::{ContentHash, FileInfo, ListEntry, Resume, Time};
 
 /// The interval between two checks while there are copies to make, and otherwise.
 const ACTIVE_INTERVAL: Duration = Duration::from_millis(250);
@@ -139,6 +139,10 @@ pub struct Environment<'a> {
     pub is_online: bool,
     /// What copying competes with.
     pub load: Load,
+    /// Returns whether the node has a route that has delivered other files like this one.
+    pub has_route: &'a dyn Fn(&ListEntry) -> bool,
+    /// Returns whether a started copy waits for its turn on such a route.
+    pub is_queued: &'a dyn Fn(ContentHash) -> bool,
     /// The node's generator.
     pub rng: &'a mut StdRng,
     /// Receives what the caller is to do, in order.
@@ -149,7 +153,8 @@ pub struct Environment<'a> {
 #[derive(Debug)]
 pub enum Action {
     /// Download the missing chunks into the storage, and then call [`Policy::handle_verified`].
-    StartCopy(ContentHash, Resume),
+    /// With an entry, the download shares its routes with the other files of that shard.
+    StartCopy(ContentHash, Resume, Option<ListEntry>),
     /// End that download, if it is running.
     StopCopy(ContentHash),
     /// Flood a locator, and pass each of its hits to [`Policy::handle_hit`].
@@ -229,6 +234,11 @@ impl Policy {
         if !self.state.is_purged(hash) {
             self.queue.handle_verified(environment, hash);
         }
+    }
+
+    /// Records that a locator was flooded for the running copy of `hash`.
+    pub fn handle_locator(&mut self, hash: &ContentHash, rng: &mut StdRng) {
+        self.queue.handle_locator(hash, rng);
     }
 
     /// Counts a hit for `hash`, if it answers a probe.
@@ -425,7 +435,10 @@ impl Policy {
                 && !state.is_purged(&file.hash)
                 && !deferred.contains(&file.hash)
         });
-        queue.set_missing(environment, missing.map(|(file, kind)| (file.clone(), kind)));
+        queue.set_missing(
+            environment,
+            missing.map(|(file, kind)| (file.clone(), kind, listing.find_shard(&file.hash))),
+        );
         Poll::Ready(())
     }
 

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 
-use super::pace::Pace;
+use super::pace::{LONG_COPY_WEIGHT, Pace, compute_weight};
 use super::{Action, CopyState, Environment};
 use crate::FileKind;
-use crate::{ContentHash, FileInfo, Time};
+use crate::{ContentHash, FileInfo, ListEntry, Time};
 
 /// An attempt ends after this time without its first chunk, and without a further one.
 const START_TIMEOUT: Duration = Duration::from_secs(20);
@@ -32,6 +32,12 @@ const UNAVAILABLE_FAILURE_COUNT: u32 = 2;
 /// Files leave one part in this many of the capacity, so that a full mirror can fetch new shards.
 pub(super) const RESERVE_DIVISOR: u64 = 128;
 
+/// A shard with fewer missing files is not searched for, since each file needs one locator anyway.
+const MIN_BATCH_LEN: usize = 3;
+
+/// The last bits of a position in the queue, which order the files of one shard.
+const FILE_ORDER_BITS: u32 = 10;
+
 /// What is copied, the most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum CopyClass {
@@ -46,11 +52,26 @@ pub(super) enum CopyClass {
 struct Job {
     file: FileInfo,
     kind: CopyClass,
+    /// The shard whose routes may open the file.
+    shard: Option<ContentHash>,
+    /// The position among the jobs of its kind.
+    order: u32,
     /// The attempts since the last that brought a chunk.
     failure_count: u32,
 }
 
+impl Job {
+    fn to_list_entry(&self) -> Option<ListEntry> {
+        let directory = Some(self.file.directory.clone()).filter(|name| !name.is_empty());
+        Some(ListEntry { list: self.shard?, size: self.file.size, directory })
+    }
+}
+
 struct Attempt {
+    /// Its share of the limit on running copies.
+    weight: usize,
+    /// Whether the pace has been charged for its locator.
+    is_charged: bool,
     started_at: Time,
     has_started_at_peak: bool,
     /// The stored chunks, and when this attempt last added one.
@@ -64,7 +85,8 @@ struct Attempt {
 pub(super) struct CopyQueue {
     /// Each is in exactly one of `ready`, `delayed` and `running`.
     jobs: BTreeMap<ContentHash, Job>,
-    /// In random order within a kind, so that mirrors soon copy from each other.
+    /// In random order within a kind, so that mirrors soon copy from each other. The files of one
+    /// shard follow each other, so that they share their routes.
     ready: BTreeSet<(CopyClass, u64, ContentHash)>,
     delayed: BTreeSet<(Time, ContentHash)>,
     running: BTreeMap<ContentHash, Attempt>,
@@ -79,18 +101,30 @@ impl CopyQueue {
     pub(super) fn set_missing(
         &mut self,
         environment: &mut Environment<'_>,
-        missing: impl Iterator<Item = (FileInfo, CopyClass)>,
+        missing: impl Iterator<Item = (FileInfo, CopyClass, Option<ContentHash>)>,
     ) {
         let previous = std::mem::take(&mut self.jobs);
-        for (file, kind) in missing {
-            let hash = file.hash;
-            let failure_count = previous.get(&hash).map(|job| job.failure_count);
+        // The first bits of each shard's positions, and the number of its missing files.
+        let mut shards = BTreeMap::<ContentHash, (u32, usize)>::new();
+        for (file, kind, shard) in missing {
+            let (hash, old) = (file.hash, previous.get(&file.hash));
             self.jobs.entry(hash).or_insert_with(|| {
-                if failure_count.is_none() {
-                    self.ready.insert((kind, environment.rng.random::<u32>().into(), hash));
+                let mut order = environment.rng.random::<u32>();
+                if let Some(shard) = shard {
+                    let (prefix, count) = shards.entry(shard).or_insert((order, 0));
+                    *count += 1;
+                    order = *prefix ^ (order >> (u32::BITS - FILE_ORDER_BITS));
                 }
-                Job { file, kind, failure_count: failure_count.unwrap_or(0) }
+                if old.is_none() {
+                    self.ready.insert((kind, order.into(), hash));
+                }
+                let (order, failure_count) =
+                    old.map_or((order, 0), |it| (it.order, it.failure_count));
+                Job { file, kind, shard, order, failure_count }
             });
+        }
+        for job in self.jobs.values_mut() {
+            job.shard.take_if(|shard| shards[shard].1 < MIN_BATCH_LEN);
         }
         self.ready.retain(|(.., hash)| self.jobs.contains_key(hash));
         self.delayed.retain(|(_, hash)| self.jobs.contains_key(hash));
@@ -127,20 +161,38 @@ impl CopyQueue {
                 job if job.failure_count < UNAVAILABLE_FAILURE_COUNT
                     || job.kind <= CopyClass::Shard =>
                 {
-                    (job.kind, environment.rng.random::<u32>().into(), hash)
+                    (job.kind, job.order.into(), hash)
                 }
                 _ => (CopyClass::File, u64::from(u32::MAX) + retry_at.as_micros(), hash),
             });
         }
-        let limit = environment.load.get_running_limit();
+        let limit = environment.load.get_running_limit() * LONG_COPY_WEIGHT;
         self.yield_attempts(environment);
         self.pace.add_credit(elapsed, environment.load);
         while environment.is_online
-            && self.running.len() < limit
-            && self.pace.can_start()
-            && let Some((.., hash)) = self.ready.pop_first()
+            && let Some(&(.., hash)) = self.ready.first()
         {
-            self.start_attempt(environment, hash);
+            let job = &self.jobs[&hash];
+            let has_route = environment.load.allows_unpaced_starts()
+                && job.to_list_entry().is_some_and(|entry| (environment.has_route)(&entry));
+            // A copy that searches takes a whole share, however short it is.
+            let weight = if has_route { compute_weight(job.file.size) } else { LONG_COPY_WEIGHT };
+            let is_allowed = if has_route { self.pace.can_borrow() } else { self.pace.can_start() };
+            let running_weight: usize = self.running.values().map(|it| it.weight).sum();
+            if !is_allowed || running_weight + weight > limit {
+                break;
+            }
+            self.ready.pop_first();
+            self.start_attempt(environment, hash, weight, !has_route);
+        }
+    }
+
+    /// Charges the pace for a locator of the copy of `hash`, unless its start has paid for one.
+    pub(super) fn handle_locator(&mut self, hash: &ContentHash, rng: &mut impl Rng) {
+        if let Some(attempt) = self.running.get_mut(hash)
+            && !std::mem::replace(&mut attempt.is_charged, true)
+        {
+            self.pace.record_start(rng);
         }
     }
 
@@ -179,13 +231,14 @@ impl CopyQueue {
     /// Interrupts the attempts that the load no longer allows. They are the first to start again.
     fn yield_attempts(&mut self, environment: &mut Environment<'_>) {
         // The margin keeps a load that varies from stopping and starting the same copy.
-        let mut free_count = (2 * environment.load.get_running_limit()).saturating_sub(1);
+        let mut free_weight =
+            (2 * environment.load.get_running_limit()).saturating_sub(1) * LONG_COPY_WEIGHT;
         self.running.retain(|&hash, attempt| {
             // One copy left in every mirror would still outnumber the users' downloads.
             if environment.load.is_peak() && !attempt.has_started_at_peak {
                 self.pace.postpone_start(environment.rng);
-            } else if free_count > 0 {
-                free_count -= 1;
+            } else if free_weight >= attempt.weight {
+                free_weight -= attempt.weight;
                 return true;
             }
             environment.actions.push(Action::StopCopy(hash));
@@ -194,14 +247,25 @@ impl CopyQueue {
         });
     }
 
-    fn start_attempt(&mut self, environment: &mut Environment<'_>, hash: ContentHash) {
+    fn start_attempt(
+        &mut self,
+        environment: &mut Environment<'_>,
+        hash: ContentHash,
+        weight: usize,
+        is_charged: bool,
+    ) {
         let job = &self.jobs[&hash];
         if !has_space(environment, job) {
             return self.delay_job(environment, hash, false);
         }
-        self.pace.record_start(environment.rng);
+        if is_charged {
+            self.pace.record_start(environment.rng);
+        }
+        let entry = job.to_list_entry();
         let resume = environment.storage.start_copy(hash, job.file.size);
         let attempt = Attempt {
+            weight,
+            is_charged,
             started_at: environment.now,
             has_started_at_peak: environment.load.is_peak(),
             chunk_count: resume.as_ref().map_or(0, |resume| resume.verified.len()),
@@ -210,7 +274,7 @@ impl CopyQueue {
         };
         self.running.insert(hash, attempt);
         match resume {
-            Some(resume) => environment.actions.push(Action::StartCopy(hash, resume)),
+            Some(resume) => environment.actions.push(Action::StartCopy(hash, resume, entry)),
             None => self.handle_verified(environment, &hash),
         }
     }
@@ -231,6 +295,9 @@ impl CopyQueue {
         let chunk_count = environment.storage.count_partial_chunks(&hash);
         if chunk_count > attempt.chunk_count {
             (attempt.chunk_count, attempt.advanced_at) = (chunk_count, Some(now));
+        }
+        if attempt.advanced_at.is_none() && (environment.is_queued)(hash) {
+            attempt.started_at = now;
         }
         let ends_at = match attempt.advanced_at {
             Some(time) => (time + STALL_TIMEOUT).min(attempt.started_at + MAX_ATTEMPT_DURATION),

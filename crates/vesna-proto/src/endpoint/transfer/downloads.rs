@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::DropReason;
 use super::download::{
-    CircuitTable, Download, DownloadKey, LocatorLoad, Owner, Resume, Source, TURN_INTERVAL,
-    rotate_circuits,
+    CircuitTable, Download, DownloadKey, ListEntry, LocatorLoad, Owner, Resume, Source,
+    TURN_INTERVAL, rotate_circuits,
 };
 use super::hit_cache::HitCache;
 use super::locator_budget::{LocatorBudget, Priority};
 use crate::endpoint::Context;
 use crate::route::Origin;
 use crate::wire::{Cell, Label, RouteError};
-use crate::{ContentHash, DownloadStatus, Event, FileInfo, LinkId, Time};
+use crate::{ContentHash, DownloadStatus, Event, FileInfo, FileKind, LinkId, Time};
 
 pub(crate) struct DownloadTable {
     downloads: BTreeMap<DownloadKey, Box<Download>>,
@@ -20,6 +20,7 @@ pub(crate) struct DownloadTable {
     started_count: u64,
     /// The mirror's downloads that are complete, until it takes them.
     verified_copies: Vec<ContentHash>,
+    searched_copies: Vec<ContentHash>,
     table: CircuitTable,
     locator_budget: LocatorBudget,
     hit_cache: HitCache,
@@ -34,6 +35,7 @@ impl DownloadTable {
             downloads: BTreeMap::new(),
             started_count: 0,
             verified_copies: Vec::new(),
+            searched_copies: Vec::new(),
             table: CircuitTable::new(),
             locator_budget: LocatorBudget::new(),
             hit_cache: HitCache::default(),
@@ -61,25 +63,39 @@ impl DownloadTable {
         // The cached hits answer the user's searches.
         if owner != Owner::Mirror {
             for source in self.hit_cache.take_sources(hash) {
-                download.collection_id = download.collection_id.or(source.compute_series_id());
-                download.add_source(source);
+                download.add_found_source(context.now, &mut self.table.batches, source);
             }
         }
         self.downloads.insert(key, Box::new(download));
         self.poll_at = Some(context.now);
     }
 
-    pub(crate) fn set_collection(&mut self, key: DownloadKey, collection_id: u64) {
-        self.downloads
-            .entry(key)
-            .and_modify(|download| download.collection_id = Some(collection_id));
+    /// Lets a download share its routes with the other files of its collection or shard.
+    pub(crate) fn join_list(&mut self, now: Time, key: DownloadKey, entry: &ListEntry) {
+        let Some(download) = self.downloads.get_mut(&key) else { return };
+        download.join_list(&mut self.table.batches, entry);
+        if key.0 != Owner::Mirror {
+            for source in self.hit_cache.take_sources(entry.list) {
+                self.table.batches.add_list_source(now, &source);
+            }
+        }
+    }
+
+    /// Returns whether a copy of `entry` will probably need no locator.
+    pub(crate) fn has_proven_route(&self, now: Time, entry: &ListEntry) -> bool {
+        self.table.batches.has_proven_route(now, entry)
+    }
+
+    /// Returns the mirror's copies for which a locator was flooded since the last call.
+    pub(crate) fn take_searched_copies(&mut self) -> Vec<ContentHash> {
+        std::mem::take(&mut self.searched_copies)
     }
 
     /// Ends a download. The user's sources are remembered, so that resuming needs no search.
     pub(crate) fn stop(&mut self, context: &mut Context<'_>, key @ (owner, _): DownloadKey) {
         let sources = self.remove(context, key);
         if owner == Owner::User {
-            sources.into_iter().rev().for_each(|source| self.hit_cache.insert(source));
+            self.cache_sources(sources);
         }
     }
 
@@ -87,14 +103,18 @@ impl DownloadTable {
         for key in Vec::from_iter(self.downloads.keys().copied().filter(|key| key.0 == owner)) {
             self.stop(context, key);
         }
+        self.table.batches.remove_idle();
     }
 
     /// Gives `source` to the first of [`Owner::ALL`] that is downloading its file, or caches it.
     pub(crate) fn add_source(&mut self, source: Source) {
+        let now = source.get_issue_time();
+        self.table.batches.add_list_source(now, &source);
         let mut keys = Owner::ALL.into_iter().map(|owner| (owner, source.file.hash));
         let key = keys.find(|key| self.downloads.contains_key(key));
         match key.and_then(|key| self.downloads.get_mut(&key)) {
             Some(download) => {
+                download.announce_hit(now, &mut self.table.batches, &source);
                 download.add_source(source);
                 self.poll_at = self.poll_at.into_iter().chain([download.poll_at]).min();
             }
@@ -158,12 +178,13 @@ impl DownloadTable {
         let mut due: Vec<_> =
             self.downloads.values_mut().filter(|download| download.poll_at <= now).collect();
         due.iter_mut().for_each(|download| download.poll_writes(context, &mut self.table));
-        let mut found_collection_ids = BTreeSet::new();
+        let mut found_batch_ids = BTreeSet::new();
         for download in &mut due {
             let Some(answer) = download.take_answer() else { continue };
             self.locator_budget.record_answer(now, answer);
             if answer.priority == Priority::Repeat {
-                found_collection_ids.extend(download.collection_id);
+                found_batch_ids.extend(download.get_batch_id());
+                download.report_holder_return(now, &mut self.table.batches);
             }
         }
         let loss_start = self.locator_budget.find_suspected_loss_start(now);
@@ -195,9 +216,16 @@ impl DownloadTable {
             // The mirror decides for itself when a copy that found no source is tried again.
             let is_allowed =
                 download.owner != Owner::Mirror || locator.priority != Priority::Repeat;
-            if is_allowed && self.locator_budget.try_charge(now, locator.priority) {
-                download.record_locator(now, locator);
-                locators.push(download.hash);
+            let try_charge = || is_allowed && self.locator_budget.try_charge(now, locator.priority);
+            if let Some(hash) =
+                download.admit_locator(now, &mut self.table.batches, locator, try_charge)
+            {
+                if hash == download.hash {
+                    download.record_locator(now, locator);
+                }
+                locators.push(hash);
+                self.searched_copies
+                    .extend((download.owner == Owner::Mirror).then_some(download.hash));
             } else if is_allowed
                 && loss_start.is_some_and(|start| download.has_searched_since(start))
             {
@@ -208,7 +236,13 @@ impl DownloadTable {
         for key @ (owner, hash) in verified_keys {
             let content =
                 self.downloads.get_mut(&key).map(|done| std::mem::take(&mut done.content).into());
-            self.remove(context, key);
+            let mut sources = self.remove(context, key);
+            // The tickets for a collection open its files.
+            sources.retain(|source| {
+                owner != Owner::Mirror
+                    && FileKind::from_name(&source.file.name) == FileKind::Collection
+            });
+            self.cache_sources(sources);
             match owner {
                 Owner::Memory => context
                     .events
@@ -217,9 +251,9 @@ impl DownloadTable {
                 Owner::Mirror => self.verified_copies.push(hash),
             }
         }
-        if !found_collection_ids.is_empty() {
+        if !found_batch_ids.is_empty() {
             for download in self.downloads.values_mut() {
-                if download.collection_id.is_some_and(|id| found_collection_ids.contains(&id)) {
+                if download.get_batch_id().is_some_and(|id| found_batch_ids.contains(&id)) {
                     download.handle_member_found();
                 }
             }
@@ -258,8 +292,16 @@ impl DownloadTable {
 
     /// Ends a download, and returns its sources.
     fn remove(&mut self, context: &mut Context<'_>, key: DownloadKey) -> Vec<Source> {
-        let download = self.downloads.remove(&key);
-        download.map_or_else(Vec::new, |mut download| download.close(context, &mut self.table))
+        let Some(mut download) = self.downloads.remove(&key) else { return Vec::new() };
+        let sources = download.close(context, &mut self.table);
+        download.leave_batches(&mut self.table.batches);
+        sources
+    }
+
+    /// Keeps the `sources` that hits for their own file have given, which are best first.
+    fn cache_sources(&mut self, sources: Vec<Source>) {
+        let own_sources = sources.into_iter().rev().filter(|source| !source.is_borrowed());
+        own_sources.for_each(|source| self.hit_cache.insert(source));
     }
 }
 

@@ -19,7 +19,7 @@ mod tests;
 mod upload;
 
 pub(crate) use access_token::{AccessToken, Grant};
-pub use download::Resume;
+pub use download::{ListEntry, Resume};
 pub(crate) use download::{Owner, Source};
 pub(crate) use downloads::DownloadTable;
 pub use drops::DropCounts;

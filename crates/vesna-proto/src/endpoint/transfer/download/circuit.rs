@@ -53,7 +53,7 @@ pub(super) struct Circuit {
     /// Whether a chunk from this circuit has been stored. Until then, its hit is only a claim.
     pub(super) is_proven: bool,
     /// When the newest chunk arrived.
-    delivered_at: Option<Time>,
+    pub(super) delivered_at: Option<Time>,
     /// In the order of the requests, in which the source sends the responses.
     pending: VecDeque<Pending>,
 }

@@ -99,7 +99,7 @@ pub(crate) struct DueLocator {
     /// The time since the last locator, relative to that since the start or the last chunk. So the
     /// newest download is first, and each gets a share of the budget that shrinks as it waits.
     urgency: f64,
-    state: SourceState,
+    pub(super) state: SourceState,
 }
 
 impl DueLocator {

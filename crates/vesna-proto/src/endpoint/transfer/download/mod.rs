@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::batch::{Borrowing, Membership};
 use self::circuit::{Circuit, Reply};
 use self::discovery::{Discovery, DueLocator, SourceState};
 use self::progress::ChunkProgress;
@@ -17,6 +18,7 @@ use crate::{
     StallReason, Time, WriteError,
 };
 
+mod batch;
 mod channel;
 mod chunks;
 mod circuit;
@@ -30,6 +32,7 @@ mod source;
 mod table;
 mod turns;
 
+pub use batch::ListEntry;
 pub(super) use discovery::{HIT_TIMEOUT, LocatorLoad};
 pub use progress::Resume;
 pub(crate) use source::Source;
@@ -90,8 +93,8 @@ pub(super) struct Download {
     pub(super) serial: u64,
     pub(super) poll_at: Time,
     pub(super) owner: Owner,
-    /// The number of the collection that lists the file, or of the series that a search found it in.
-    pub(super) collection_id: Option<u64>,
+    /// Its position in a collection, a shard or a series.
+    membership: Option<Box<Membership>>,
     /// The verified chunks of [`Owner::Memory`].
     pub(super) content: Box<[u8]>,
     /// For each size that a circuit's hit claims. Only the true one remains once it is proved.
@@ -135,7 +138,7 @@ impl Download {
             hash,
             serial,
             owner,
-            collection_id: None,
+            membership: None,
             content: Box::default(),
             poll_at: context.now,
             discovery,
@@ -233,9 +236,10 @@ impl Download {
         self.stall_reason = table
             .find_stall_reason(context, self.has_turn(now))
             .filter(|_| self.circuits.is_empty());
-        if self.stall_reason.is_none() && now >= self.paused_until {
-            self.update_circuits(context, table);
-            let state = self.assess_sources(context, load.network_share);
+        let state = (self.stall_reason.is_none() && now >= self.paused_until)
+            .then(|| self.update_routes(context, table, load))
+            .flatten();
+        if let Some(state) = state {
             if let Some(error) = self.discovery.poll_error(now, state) {
                 self.owner
                     .report_event(context, Event::DownloadUnavailable { hash: self.hash, error });
@@ -379,6 +383,30 @@ impl Download {
         }
     }
 
+    /// Opens and closes circuits, and returns the state of the routes, unless the download waits for
+    /// a route of its batch.
+    fn update_routes(
+        &mut self,
+        context: &mut Context<'_>,
+        table: &mut CircuitTable,
+        load: LocatorLoad,
+    ) -> Option<SourceState> {
+        self.report_progress(context.now, &mut table.batches);
+        self.update_circuits(context, table);
+        let state = self.assess_sources(context, load.network_share);
+        match self.borrow_route(context, table, state) {
+            Borrowing::Nothing => Some(state),
+            Borrowing::Lent => {
+                self.update_circuits(context, table);
+                Some(self.assess_sources(context, load.network_share))
+            }
+            Borrowing::Queued => {
+                self.stall_reason = self.circuits.is_empty().then_some(StallReason::Queued);
+                None
+            }
+        }
+    }
+
     fn assess_sources(&self, context: &Context<'_>, network_load: f64) -> SourceState {
         if let Some(progress) = self.find_proved_progress()
             && self.count_proven_circuits() > 0
@@ -418,8 +446,11 @@ impl Download {
         reason: BreakReason,
     ) {
         let is_proven = self.circuits[index].is_proven;
+        // A borrowed ticket was never said to open this file.
+        let is_expected =
+            !is_proven && self.circuits[index].source.is_borrowed() && reason.concerns_file();
         // Anyone can claim to hold a bad copy. That must not discredit a download that has chunks.
-        let is_credible = is_proven || self.find_proved_progress().is_none();
+        let is_credible = is_proven || (self.find_proved_progress().is_none() && !is_expected);
         if reason == BreakReason::CorruptData && is_credible {
             self.discovery.record_corruption();
         }
@@ -437,7 +468,11 @@ impl Download {
             self.discovery.hold_locators(context.now, delay);
         }
         self.schedule_retry(context, source, reason, is_proven);
-        (self.last_break, self.poll_at) = (Some(reason), context.now);
+        self.poll_at = context.now;
+        if is_expected {
+            return;
+        }
+        self.last_break = Some(reason);
         self.report_break(context, reason);
     }
 
@@ -478,6 +513,7 @@ impl Download {
         if !progress.is_size_proved && !is_claimed(progress.size) {
             self.progress_by_size.remove(&circuit.source.file.size);
         }
+        self.return_route(context, &mut table.batches, &mut circuit, reason);
         if let Some(rate) = circuit.controller.get_measured_rate() {
             circuit.source.rate = rate;
         }

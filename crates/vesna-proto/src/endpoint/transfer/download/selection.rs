@@ -118,6 +118,7 @@ impl Download {
         while let Some((index, rate)) = self.choose_source(context, table) {
             let mut circuit = Circuit::new(context, self.sources.remove(index), rate);
             circuit.inherited_starvation = self.unreported_starvation;
+            table.batches.record_open(&mut circuit.source);
             get_progress(&mut self.progress_by_size, &circuit);
             if self.is_new() {
                 let chunk_count = count_chunks(circuit.source.file.size);
@@ -189,7 +190,7 @@ impl Download {
     }
 
     /// Returns whether the download has had no circuit yet.
-    fn is_new(&self) -> bool {
+    pub(super) fn is_new(&self) -> bool {
         self.circuits.is_empty() && self.received_chunk_count == 0 && self.last_break.is_none()
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 
+use super::batch::Loan;
 use super::controller::MIN_RATE;
 use crate::endpoint::Path;
 use crate::endpoint::transfer::{AccessToken, CELL_LEN};
@@ -23,6 +24,7 @@ pub(crate) struct Source {
     pub(crate) file: FileInfo,
     /// The file of the hit. It differs from `file` on a route that a batch has lent.
     pub(super) anchor: ContentHash,
+    pub(super) loan: Option<Loan>,
     pub(super) token: AccessToken,
     pub(super) path: Path,
     /// The keyword search that the hit answered.
@@ -53,6 +55,7 @@ impl Source {
             token,
             path,
             search: None,
+            loan: None,
             issued_at: now,
             rate,
             retry_at: now,
@@ -65,15 +68,13 @@ impl Source {
         Self { search, ..self }
     }
 
-    /// Returns a number for the files that one search has found in one visible directory.
-    ///
-    /// Any holder that answered that search could link their downloads by its tickets. So treating
-    /// them as one batch shows a stranger nothing more.
-    pub(in super::super) fn compute_series_id(&self) -> Option<u64> {
-        let search = self.search.filter(|_| !self.file.directory.is_empty())?;
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(&search.0.to_be_bytes()).update(self.file.directory.as_bytes());
-        hasher.finalize().as_bytes().first_chunk().copied().map(u64::from_be_bytes)
+    /// Returns whether the ticket was issued for another file, and may not open this one.
+    pub(in super::super) fn is_borrowed(&self) -> bool {
+        self.anchor != self.file.hash
+    }
+
+    pub(in super::super) fn get_issue_time(&self) -> Time {
+        self.issued_at
     }
 
     pub(crate) fn get_expiry_time(&self) -> Time {
@@ -82,6 +83,13 @@ impl Source {
 
     pub(super) fn renew(&mut self, now: Time, token: AccessToken, path: Path) {
         (self.token, self.path, self.issued_at) = (token, path, now);
+    }
+
+    /// Takes the ticket and the route of `other`, if they are newer.
+    pub(super) fn adopt_renewal(&mut self, other: &Self) {
+        if other.issued_at > self.issued_at {
+            self.renew(other.issued_at, other.token.clone(), other.path.clone());
+        }
     }
 
     /// Schedules the next attempt after a break, or returns `None` if there should be none.
@@ -117,5 +125,12 @@ impl Source {
         self.retry_at = now + Duration::from_secs_f64(rng.random_range(delay_s));
         self.failure_count += 1;
         Some(self)
+    }
+}
+
+impl BreakReason {
+    /// Returns whether the route works, and its source does not send this file under this size.
+    pub(super) fn concerns_file(self) -> bool {
+        matches!(self, Self::SourceUnavailable | Self::CorruptData)
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use super::batch::Batches;
 use super::channel::Channel;
 use super::{DownloadKey, Owner};
 use crate::endpoint::Context;
@@ -36,6 +37,7 @@ const MAX_CLOSED_COUNT: usize = 1024;
 const OPEN_SHARE: f64 = 0.12;
 
 pub(crate) struct CircuitTable {
+    pub(crate) batches: Batches,
     open: BTreeMap<Label, DownloadKey>,
     /// The first circuits of new downloads, oldest first: when each opened, and its chunks.
     starts: VecDeque<(Time, Label, u32)>,
@@ -52,6 +54,7 @@ pub(crate) struct CircuitTable {
 impl CircuitTable {
     pub(crate) fn new() -> Self {
         Self {
+            batches: Batches::default(),
             open: BTreeMap::new(),
             starts: VecDeque::new(),
             starting_chunk_count: 0,

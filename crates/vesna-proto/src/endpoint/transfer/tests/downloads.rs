@@ -8,8 +8,8 @@ use crate::endpoint::transfer::Source;
 use crate::tree::count_chunks;
 use crate::wire::{Kind, Marks, RouteError};
 use crate::{
-    BreakReason, CHUNK_LEN, ChunkSet, ContentHash, DownloadError, Event, FileInfo, MAX_FILE_SIZE,
-    Resume, StallReason,
+    BreakReason, CHUNK_LEN, ChunkSet, ContentHash, DownloadError, Event, FileInfo, ListEntry,
+    MAX_FILE_SIZE, Resume, StallReason,
 };
 
 fn create_hash(index: u16) -> ContentHash {
@@ -223,7 +223,9 @@ fn returned_holder_of_one_member_makes_only_the_rest_of_its_collection_search() 
     let (members, others) = files.split_at(100);
     for (index, file) in files.iter().enumerate() {
         testbed.start_download(file.hash);
-        testbed.downloads.set_collection((Owner::User, file.hash), index as u64 / 100);
+        let entry =
+            ListEntry { list: create_hash(index as u16 / 100), size: 1000, directory: None };
+        testbed.downloads.join_list(testbed.now(), (Owner::User, file.hash), &entry);
     }
     testbed.run_for(7200.0);
     testbed.locators.clear();

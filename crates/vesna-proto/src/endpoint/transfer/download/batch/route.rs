@@ -1,0 +1,130 @@
+//! One route of a batch, and how many circuits it takes at once.
+
+use std::time::Duration;
+
+use super::BatchId;
+use crate::endpoint::transfer::download::Source;
+use crate::endpoint::transfer::download::source::MIN_INITIAL_RATE;
+use crate::tree::count_chunks;
+use crate::{BreakReason, FileInfo, Time};
+
+/// A circuit's *load* is its file's chunks, up to this many.
+const MAX_CIRCUIT_LOAD: u32 = 8;
+
+/// The load that a route takes at first, and at most: 16 long files, or 128 of one chunk.
+const INITIAL_CAPACITY: u32 = 4 * MAX_CIRCUIT_LOAD;
+const MAX_CAPACITY: u32 = 16 * MAX_CIRCUIT_LOAD;
+
+/// The time for which a congested route takes no further circuit.
+const CONGESTION_PAUSE: Duration = Duration::from_secs(5);
+
+/// The refusals after which a route is dropped, and that each delivered file adds to those.
+const REFUSAL_ALLOWANCE: u32 = 6;
+
+pub(super) type RouteId = u64;
+
+/// Ties a download's source to the route of a batch.
+#[derive(Clone, Copy)]
+pub(in super::super) struct Loan {
+    pub(super) batch: BatchId,
+    pub(super) route: RouteId,
+    /// What its circuit adds to the route's load, or 0 without a circuit.
+    pub(super) load: u32,
+    /// Whether the route has counted that circuit's first chunk.
+    pub(super) is_counted: bool,
+}
+
+pub(super) struct SharedRoute {
+    pub(super) id: RouteId,
+    /// Has the newest ticket.
+    pub(super) source: Source,
+    pub(super) load: u32,
+    capacity: u32,
+    paused_until: Time,
+    /// When its newest chunk arrived, and when a circuit has failed since.
+    delivered_at: Option<Time>,
+    broken_at: Option<Time>,
+    /// The further refusals that it may give.
+    refusal_allowance: u32,
+}
+
+impl SharedRoute {
+    pub(super) fn new(id: RouteId, source: Source) -> Self {
+        Self {
+            id,
+            source,
+            load: 0,
+            capacity: INITIAL_CAPACITY,
+            paused_until: Time::ZERO,
+            delivered_at: None,
+            broken_at: None,
+            refusal_allowance: REFUSAL_ALLOWANCE,
+        }
+    }
+
+    pub(super) fn is_working(&self, now: Time) -> bool {
+        self.broken_at.is_none()
+            && self.refusal_allowance > 0
+            && now < self.source.get_expiry_time()
+    }
+
+    pub(super) fn is_replaceable(&self, now: Time) -> bool {
+        !self.is_working(now) || self.load == 0
+    }
+
+    pub(super) fn get_delivery_time(&self) -> Option<Time> {
+        self.delivered_at.filter(|_| self.broken_at.is_none())
+    }
+
+    pub(super) fn has_room(&self, now: Time, size: u64) -> bool {
+        now >= self.paused_until && self.load + compute_load(size) <= self.capacity
+    }
+
+    /// Returns the rate at which one more circuit starts, in chunks per second.
+    pub(super) fn get_share(&self) -> f64 {
+        self.source.rate / f64::from(1 + self.load / MAX_CIRCUIT_LOAD)
+    }
+
+    pub(super) fn lend(&self, now: Time, batch: BatchId, file: FileInfo) -> Source {
+        let mut source = self.source.clone();
+        (source.file, source.rate) = (file, self.get_share().max(MIN_INITIAL_RATE));
+        (source.retry_at, source.failure_count, source.is_congested) = (now, 0, false);
+        source.loan = Some(Loan { batch, route: self.id, load: 0, is_counted: false });
+        source
+    }
+
+    /// Records the newest chunk and the newest ticket of a circuit with `source`.
+    pub(super) fn record_chunk(&mut self, delivered_at: Time, source: &mut Source) {
+        self.delivered_at = self.delivered_at.max(Some(delivered_at));
+        self.broken_at.take_if(|broken_at| *broken_at < delivered_at);
+        self.source.adopt_renewal(source);
+        if let Some(loan) = source.loan.as_mut().filter(|loan| !loan.is_counted) {
+            loan.is_counted = true;
+            self.capacity = MAX_CAPACITY.min(self.capacity + loan.load);
+            self.refusal_allowance = self.refusal_allowance.saturating_add(REFUSAL_ALLOWANCE);
+        }
+    }
+
+    /// Records why the circuit with `source` has broken.
+    pub(super) fn record_break(&mut self, now: Time, reason: BreakReason, source: &Source) {
+        match reason {
+            _ if reason.concerns_file() => {
+                self.refusal_allowance = self.refusal_allowance.saturating_sub(1);
+            }
+            // That concerns one contended file.
+            BreakReason::SourceBusy => {}
+            BreakReason::Congested if now < self.paused_until => {}
+            BreakReason::Congested => {
+                self.capacity = MAX_CIRCUIT_LOAD.max(self.capacity / 2);
+                self.paused_until = now + CONGESTION_PAUSE;
+            }
+            // The route has been renewed since.
+            _ if source.get_expiry_time() < self.source.get_expiry_time() => {}
+            _ => self.broken_at = Some(now),
+        }
+    }
+}
+
+pub(super) fn compute_load(size: u64) -> u32 {
+    count_chunks(size).clamp(1, MAX_CIRCUIT_LOAD)
+}

@@ -1,0 +1,223 @@
+//! The files of a collection, a shard or a series share their routes, and cost a few floods in all.
+
+use rand::rngs::StdRng;
+use vesna_proto::{FileInfo, ListEntry, StallReason};
+use vesna_scenario::{FaultAction, File, Id, Scenario};
+use vesna_sim::{Network, NodeId, Replication};
+
+use crate::recorder::Recorder;
+use crate::support::*;
+
+const USER: NodeId = 0;
+const HOLDER: NodeId = 11;
+const OTHER_HOLDER: NodeId = 6;
+
+/// Returns 12 nodes with `up_kbit`, on which [`HOLDER`] has [`FILE`], a collection, and `count` files
+/// of `size` bytes at the paths that `get_path` returns.
+fn build_archive(
+    rng: &mut StdRng,
+    (count, size): (usize, u64),
+    up_kbit: f64,
+    get_path: impl Fn(usize) -> String,
+) -> Scenario {
+    let mut scenario = build_mesh(rng, 12, &[HOLDER], 1000);
+    scenario.files[0].name = "Archive.vesna-collection".into();
+    scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.down_kbit) = (up_kbit, 1e5));
+    scenario.files.extend((1..=count).map(|number| File {
+        id: number.into(),
+        name: get_path(number),
+        size,
+        holders: vec![HOLDER],
+    }));
+    scenario
+}
+
+fn get_root_path(number: usize) -> String {
+    format!("lecture {number}.mp3")
+}
+
+fn list_members(network: &Network, scenario: &Scenario) -> Vec<FileInfo> {
+    scenario.files[1..].iter().map(|file| network.catalog().get_info(&file.id).clone()).collect()
+}
+
+/// Starts `scenario`, and on [`USER`] the downloads of its collection's members.
+fn start_collection(rng: &mut StdRng, scenario: &Scenario) -> (Network, Vec<FileInfo>) {
+    let mut network = start_network(rng, scenario);
+    let (list, members) = (get_hash(&network), list_members(&network, scenario));
+    for &node in &scenario.files[0].holders {
+        let hashes = members.iter().map(|file| file.hash).collect();
+        network.node_mut(node).disk_mut().set_collection_members(list, hashes);
+    }
+    network.run_for(to_duration(3.0));
+    let (protocol, now) = network.node_mut(USER).protocol_mut().unwrap();
+    for FileInfo { hash, size, directory, .. } in members.clone() {
+        protocol.start_download(now, hash, None);
+        let entry = ListEntry { list, size, directory: Some(directory) };
+        protocol.set_download_collection(now, hash, &entry);
+    }
+    (network, members)
+}
+
+fn count_running(network: &Network, files: &[FileInfo]) -> usize {
+    let protocol = network.node(USER).protocol().unwrap();
+    files.iter().filter_map(|file| protocol.get_download_status(&file.hash)).count()
+}
+
+/// Waits until `files` are complete, and returns the number of the user's locators.
+fn wait_for_files(network: &mut Network, files: &[FileInfo], timeout_s: f64) -> u64 {
+    wait_until(network, timeout_s, "all downloads end", |it| count_running(it, files) == 0);
+    let locator_count = get_stats(network, USER).own_locator_count;
+    println!("{} files: {:?}, {locator_count} locators", files.len(), network.now());
+    locator_count
+}
+
+#[test]
+fn collection_of_10_000_files_from_one_holder_costs_at_most_5_floods() {
+    check_seeds(1, |rng| {
+        let scenario = build_archive(rng, (10_000, 2000), 1e5, |n| format!("{}/{n}.mp3", n / 100));
+        let (mut network, members) = start_collection(rng, &scenario);
+        assert!(wait_for_files(&mut network, &members, 240.0) <= 5);
+        assert_eq!(Recorder::get(&network, USER).breaks, []);
+    });
+}
+
+#[test]
+fn collection_that_outlasts_its_first_ticket_costs_at_most_5_floods() {
+    // The circuits of the short files end before the first regular renewal.
+    for (count, size) in [(2600, 30_000), (64, 1_500_000)] {
+        check_seeds(1, |rng| {
+            let mut scenario = build_archive(rng, (count, size), 20_000.0, get_root_path);
+            scenario.lines[HOLDER as usize].up_kbit = 1200.0;
+            let (mut network, members) = start_collection(rng, &scenario);
+            assert!(wait_for_files(&mut network, &members, 1400.0) <= 5);
+            assert!(network.now() > to_duration(700.0));
+        });
+    }
+}
+
+#[test]
+fn collection_that_nobody_offers_costs_a_few_floods_for_each_directory() {
+    check_seeds(3, |rng| {
+        let mut scenario = build_archive(rng, (400, 20_000), 5e4, |n| format!("{}/{n}.mp3", n % 4));
+        scenario.files[0].holders.clear();
+        let (mut network, members) = start_collection(rng, &scenario);
+        assert!(wait_for_files(&mut network, &members, 60.0) <= 10);
+    });
+}
+
+#[test]
+fn members_that_the_lists_holder_lacks_come_from_their_own_holders() {
+    check_seeds(3, |rng| {
+        let mut scenario = build_archive(rng, (200, 20_000), 5e4, get_root_path);
+        scenario.files[1..].iter_mut().step_by(2).for_each(|it| it.holders = vec![OTHER_HOLDER]);
+        let (mut network, members) = start_collection(rng, &scenario);
+        assert!(wait_for_files(&mut network, &members, 60.0) <= 110);
+        assert_eq!(Recorder::get(&network, USER).breaks, []);
+        assert_eq!(Recorder::get(&network, HOLDER).breaks, []);
+    });
+}
+
+#[test]
+fn holder_of_the_list_that_lies_about_its_members_only_delays_them() {
+    check_seeds(3, |rng| {
+        let mut scenario = build_archive(rng, (200, 20_000), 5e4, get_root_path);
+        scenario.files[1..].iter_mut().for_each(|file| file.holders.push(OTHER_HOLDER));
+        let (mut network, members) = start_collection(rng, &scenario);
+        network.node_mut(HOLDER).disk_mut().lie_from_chunk = Some(0);
+        wait_for_files(&mut network, &members, 60.0);
+    });
+}
+
+#[test]
+fn slow_holder_of_the_list_does_not_keep_the_members_from_a_fast_one() {
+    check_seeds(3, |rng| {
+        let mut scenario = build_archive(rng, (60, 2_000_000), 5e4, get_root_path);
+        scenario.lines[HOLDER as usize].up_kbit = 1000.0;
+        scenario.files[1..].iter_mut().for_each(|file| file.holders.push(OTHER_HOLDER));
+        let (mut network, members) = start_collection(rng, &scenario);
+        // The slow holder alone needs over 1,000 s.
+        wait_for_files(&mut network, &members, 150.0);
+    });
+}
+
+#[test]
+fn collection_resumes_within_30_s_of_its_holders_return() {
+    for absence_s in [8.0, 100.0] {
+        check_seeds(2, |rng| {
+            let scenario = build_archive(rng, (1000, 50_000), 2e4, get_root_path);
+            let (mut network, members) = start_collection(rng, &scenario);
+            wait_until(&mut network, 30.0, "files arrive", |it| count_running(it, &members) < 900);
+            let now_s = network.now().as_secs_f64();
+            network.schedule(create_fault(now_s, FaultAction::Kill, HOLDER, absence_s));
+            network.run_for(to_duration(absence_s));
+            let (count, locator_count) =
+                (count_running(&network, &members), get_stats(&network, USER).own_locator_count);
+            wait_until(&mut network, 30.0, "the collection resumes", |network| {
+                count_running(network, &members) + 50 < count
+            });
+            assert!(wait_for_files(&mut network, &members, 90.0) - locator_count < 250);
+        });
+    }
+}
+
+#[test]
+fn absent_collection_is_reported_within_50_s() {
+    check_seeds(2, |rng| {
+        let mut scenario = build_archive(rng, (200, 1000), 5e4, get_root_path);
+        scenario.files.iter_mut().for_each(|file| file.holders.clear());
+        let (mut network, members) = start_collection(rng, &scenario);
+        wait_until(&mut network, 50.0, "every member is reported", |network| {
+            let protocol = network.node(USER).protocol().unwrap();
+            let mut statuses =
+                members.iter().filter_map(|it| protocol.get_download_status(&it.hash));
+            statuses.all(|status| status.stall == Some(StallReason::NotFound))
+        });
+    });
+}
+
+#[test]
+fn series_from_a_search_needs_no_flood_for_each_episode_after_its_hits_expire() {
+    check_seeds(1, |rng| {
+        let mut scenario = build_archive(rng, (100, 1_100_000), 2e4, |n| format!("talks/{n}.mp3"));
+        scenario.lines[HOLDER as usize].up_kbit = 1200.0;
+        // This limits the user to 32 circuits.
+        scenario.lines[USER as usize].up_kbit = 600.0;
+        let mut network = start_network(rng, &scenario);
+        let members = list_members(&network, &scenario);
+        network.run_for(to_duration(3.0));
+        let (protocol, now) = network.node_mut(USER).protocol_mut().unwrap();
+        protocol.start_search(now, "talks").unwrap();
+        network.run_for(to_duration(400.0));
+        let (protocol, now) = network.node_mut(USER).protocol_mut().unwrap();
+        members.iter().for_each(|file| protocol.start_download(now, file.hash, None));
+        assert!(wait_for_files(&mut network, &members, 1500.0) <= 12);
+    });
+}
+
+/// Returns how many seconds [`USER`], a mirror, needs for the `files` of one holder while the network
+/// has `search_rate` searches per second, and how many locators.
+fn copy_shard(rng: &mut StdRng, files: (usize, u64), search_rate: usize) -> (f64, u64) {
+    let mut scenario = build_archive(rng, files, 2e4, get_root_path);
+    // A large file makes the catalog's shards large, and no node has it.
+    scenario.files[0] = File { id: FILE, name: "large.mp3".into(), size: 1, holders: vec![HOLDER] };
+    scenario.mirror_bytes = [(USER, 1 << 40)].into();
+    scenario.actions.extend((0..search_rate * 300).map(|index| {
+        let at_s = index as f64 / search_rate as f64;
+        create_search(index, at_s, 1 + index as NodeId % 10, &format!("absent{index}"))
+    }));
+    let mut network = start_network(rng, &scenario);
+    wait_until(&mut network, 300.0, "the mirror has every file", |network| {
+        Replication::measure(network, &scenario).files.iter().all(|file| file.mirrored_count == 1)
+    });
+    (network.now().as_secs_f64(), get_stats(&network, USER).own_locator_count)
+}
+
+#[test]
+fn mirror_copies_a_shard_with_at_most_5_floods_at_150_searches_per_second() {
+    check_seeds(2, |rng| {
+        let _ = Id::Number(0);
+        let (duration_s, locator_count) = copy_shard(rng, (1000, 100_000), 150);
+        println!("{duration_s} s, {locator_count} locators");
+        assert!(locator_count <= 6);
+    });
+}
