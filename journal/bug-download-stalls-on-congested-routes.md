@@ -17,7 +17,7 @@ But the next circuit had its own 14 s until the status said `congested`, and its
 
 The inherited time counts only once the successor has received a cell, so a dead route is still reported as `timeout`.
 
-**What stays.** An intact circuit without capacity is shown in the status after 14 s, and its event follows at 25 s. It is not broken before that.
+**Since replaced** by [a break after 12 s](bug-starved-download-shows-no-reason.md), which needs no inherited time.
 
 **What a liar gains.** A source or a relay could always end a circuit as `congested`. A successor that is starved too now closes up to
 14 s earlier, which tells a relay that it has replaced another circuit.

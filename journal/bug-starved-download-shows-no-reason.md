@@ -1,4 +1,4 @@
-# A download without capacity showed no reason for 25 s (partly fixed)
+# A download without capacity showed no reason for 25 s
 
 **Found by** [an independent check of fault histories](history-checker.md#an-independent-check-of-0dac84f).
 
@@ -13,14 +13,22 @@ of each later one. That probably starves them at relays; the hop was not identif
 that has lost its chunks asks for one every few seconds, and a queue remembers no loss, so it can lose several times in a row. A link
 sheds circuits only when over 40% of its cells starve. Below that, only the downloader's timeout of 25 s said anything.
 
-**Fix.** After 14 s with keepalives and no chunk, the download's `stall` is `congested`, until the next chunk.
+**Fix.** A circuit that passes keepalives and no chunk for 12 s breaks as `congested`, and sends its `Close` at once. From 5 s on, it
+requests one chunk a second beyond its window: the last one while the size is unproved.
 
-**Failed attempt.** Breaking the circuit at 14 s. One of the 2,000 circuits of `rotation_breaks_no_circuit_and_restart_fails_no_download`
-then broke by chance, and a break adds a pause of 4 to 12 s.
+The second half keeps a healthy circuit from breaking by chance. In `busy-relay`, 15% of the cells are dropped, and a circuit's timeouts
+allow only three attempts in 12 s.
 
-**What stays.** The gaps themselves, and the break's event still comes at 25 s, within the checker's 30. A history has no `stall`, so it
-looks as before. Serving circuits in turn would need a relay to remember them.
+| Option | Breaks among 2,000 circuits in 100 s of `busy-relay`, simulated |
+| --- | --- |
+| The status says `congested` after 14 s, and the break follows at 25 s | None, but the event was 10 s later than promised. It also needed a rule to [carry the time over](bug-download-stalls-on-congested-routes.md) to the next circuit, which is deleted. |
+| A break after 12 s | 8, on one seed |
+| The same, with a request for a further chunk each second | 1 and 0, on two seeds. That circuit had lost only the last chunk, without which no other counts. |
+| **The same, asking for the last chunk while the size is unproved** | None on three seeds |
 
-**Cost.** None.
+**Cost.** A download that gets less than one chunk in 12 s, which is 11 kbit/s, now pauses for its retry. A starved circuit sends up to
+seven more chunks into a full queue.
 
-**Test.** `circuit_that_passes_only_keepalives_shows_as_congested_within_15_s_and_stays_open`.
+**What a liar gains.** Nothing: a source or a relay could always end a circuit as `congested`, and a downloader could always request more.
+
+**Test.** `circuit_that_passes_only_keepalives_breaks_at_both_ends_within_15_s`.

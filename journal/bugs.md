@@ -127,7 +127,7 @@ A test named `known_issue_…`, which the file gives, shows what remains.
 | [A source with a full uplink exceeded the bound on memory](bug-source-seals-too-far-ahead.md) | `source_with_a_full_uplink_seals_at_most_3_mib_ahead` |
 | [A stable link's request moved to an older edition](bug-stable-link-moves-to-an-older-edition.md) | `known_issue_request_without_a_rank_moves_to_an_older_edition` |
 | [A stable link waited for a replaced edition beside a hash link](bug-stable-link-waits-beside-a-hash-link.md) | `stable_link_takes_the_edition_that_a_hash_link_requests_and_both_keep_their_files` |
-| [A download without capacity showed no reason for 25 s](bug-starved-download-shows-no-reason.md) | `circuit_that_passes_only_keepalives_shows_as_congested_within_15_s_and_stays_open` |
+| [A download without capacity showed no reason for 25 s](bug-starved-download-shows-no-reason.md) | `circuit_that_passes_only_keepalives_breaks_at_both_ends_within_15_s` |
 | [`deposit status` showed nothing pending while an original was still due](bug-status-hides-pending-withholding.md) | `known_issue_deleted_file_stays_waiting_during_long_hashing` |
 | [Long tags split a series into several directories](bug-tags-split-a-series.md) | `hit_cuts_tags_first_and_then_the_longer_of_name_and_directory` |
 | [Unsaved serial numbers locked a node out](bug-unsaved-dial-serials-lock-a-node-out.md) | `a_node_whose_dials_got_no_reply_connects_after_its_clock_went_back` |

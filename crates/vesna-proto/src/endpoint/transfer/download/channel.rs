@@ -102,6 +102,12 @@ impl Channel {
         Ok((ack, frame))
     }
 
+    /// Returns whether cells have passed in both directions as recently as on a working route.
+    pub(super) fn is_alive(&self, now: Time) -> bool {
+        self.heard_at.is_some_and(|heard_at| now - heard_at < SUSPECT_SILENCE)
+            && self.liveness.has_recent_ack(now)
+    }
+
     pub(super) fn is_keepalive_due(&self, now: Time) -> bool {
         let is_suspect = self.heard_at.is_some_and(|heard_at| now - heard_at >= SUSPECT_SILENCE);
         now - self.sent_at >= if is_suspect { PROBE_INTERVAL } else { KEEPALIVE_INTERVAL }

@@ -116,7 +116,6 @@ impl Download {
     fn record_progress(&mut self, context: &mut Context<'_>, index: usize) {
         self.discovery.record_chunk(context.now);
         (self.last_break, self.advanced_at) = (None, context.now);
-        self.unreported_starvation = Duration::ZERO;
         let circuit = &mut self.circuits[index];
         (circuit.is_proven, circuit.source.failure_count) = (true, 0);
         self.received_chunk_count += 1;

@@ -16,6 +16,16 @@ use crate::{BreakReason, LinkId, MAX_QUEUE_DELAY, Time};
 /// A generous guess at the round trip beyond this node's own virtual hops.
 const INITIAL_REMOTE_ROUND_TRIP: Duration = Duration::from_millis(1600);
 
+/// The longest time for which a circuit may pass keepalives and no usable chunk. That is a route
+/// without capacity, or a source that withholds the proof of a false size. The `Close` then has the
+/// rest of the promised 15 s to reach the source.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(12);
+
+/// From this part of that time on, a circuit requests one chunk in each interval whatever its window.
+/// Its timeouts alone allow three attempts, all of which a busy relay can drop by chance.
+const PROBE_DELAY: Duration = Duration::from_secs(5);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
 /// The lateness at which a silent circuit's chunks are worth requesting elsewhere too.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(700);
 
@@ -48,8 +58,6 @@ pub(super) struct Circuit {
     pub(super) source: Source,
     pub(super) controller: Controller,
     pub(super) opened_at: Time,
-    /// How long the circuit that this one replaces had passed only keepalives.
-    pub(super) inherited_starvation: Duration,
     /// Whether a chunk from this circuit has been stored. Until then, its hit is only a claim.
     pub(super) is_proven: bool,
     /// When the newest chunk arrived.
@@ -67,7 +75,6 @@ impl Circuit {
             source,
             controller: Controller::new(rate, round_trip),
             opened_at: context.now,
-            inherited_starvation: Duration::ZERO,
             is_proven: false,
             delivered_at: None,
             pending: VecDeque::new(),
@@ -80,14 +87,16 @@ impl Circuit {
         !self.is_proven && now - self.opened_at >= round_trip + OVERDUE_MARGIN
     }
 
-    /// Returns how long the download, which last advanced at `advanced_at`, has waited on this circuit
-    /// and the one before it. The latter counts only once a cell has shown that this route works.
-    pub(super) fn measure_starvation(&self, now: Time, advanced_at: Time) -> Duration {
-        let own_duration = now - advanced_at.max(self.opened_at);
-        match self.channel.heard_at.is_some() && advanced_at <= self.opened_at {
-            true => own_duration + self.inherited_starvation,
-            false => own_duration,
-        }
+    /// Returns whether this circuit passes keepalives, and has brought its download, which last
+    /// advanced at `advanced_at`, no chunk for [`CHUNK_TIMEOUT`]. A silent circuit times out instead.
+    pub(super) fn is_starved(&self, now: Time, advanced_at: Time) -> bool {
+        self.is_waiting(now, advanced_at, CHUNK_TIMEOUT)
+    }
+
+    /// Returns whether one chunk is to be requested beyond the window. See [`PROBE_DELAY`].
+    pub(super) fn is_probe_due(&self, now: Time, advanced_at: Time) -> bool {
+        self.is_waiting(now, advanced_at, PROBE_DELAY)
+            && self.pending.back().is_none_or(|last| now - last.requested_at >= PROBE_INTERVAL)
     }
 
     /// Handles a status or data cell.
@@ -210,6 +219,10 @@ impl Circuit {
 
     pub(super) fn release_pending(&mut self, progress: &mut ChunkProgress) {
         self.pending.drain(..).for_each(|pending| progress.release(pending.index));
+    }
+
+    fn is_waiting(&self, now: Time, advanced_at: Time, duration: Duration) -> bool {
+        now - advanced_at.max(self.opened_at) >= duration && self.channel.is_alive(now)
     }
 
     /// Releases the chunks that have been overtaken for longer than [`MAX_REORDERING`].

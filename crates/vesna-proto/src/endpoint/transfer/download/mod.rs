@@ -7,10 +7,10 @@ use self::circuit::{Circuit, Reply};
 use self::discovery::{Discovery, DueLocator, SourceState};
 use self::progress::ChunkProgress;
 use super::DropReason;
-use super::liveness::KEEPALIVE_INTERVAL;
 use super::locator_budget::Answer;
 use crate::endpoint::Context;
 use crate::rate::MBIT;
+use crate::wire::frame::Frame;
 use crate::wire::{Cell, Label, RouteError};
 use crate::{
     BreakReason, CHUNK_LEN, ContentHash, DownloadStatus, Event, FileInfo, LinkId, Role,
@@ -35,14 +35,6 @@ pub use progress::Resume;
 pub(crate) use source::Source;
 pub(super) use table::CircuitTable;
 pub(super) use turns::{TURN_INTERVAL, rotate_circuits};
-
-/// The longest time for which circuits may pass keepalives and no usable chunk. That is a route
-/// without capacity, or a source that withholds the proof of a false size.
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(25);
-
-/// The part of that time after which the status says `Congested`. The circuits stay open, since a
-/// busy relay can drop several chunks of one by chance.
-const STARVATION_TIMEOUT: Duration = Duration::from_secs(14);
 
 /// The longest interval between two checks of the timers.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -104,9 +96,6 @@ pub(super) struct Download {
     received_chunk_count: u32,
     /// When a chunk was last stored.
     advanced_at: Time,
-    /// How long circuits that have broken for other reasons had passed only keepalives, since the last
-    /// chunk or report of congestion. Below [`STARVATION_TIMEOUT`].
-    unreported_starvation: Duration,
     last_break: Option<BreakReason>,
     write_error: Option<WriteError>,
     /// The description for [`Event::DownloadStarted`], while the first chunk is being written.
@@ -117,7 +106,7 @@ pub(super) struct Download {
     paused_until: Time,
     /// The end of the last turn that the download was granted while it was queued.
     turn_end: Time,
-    /// The reason if the node lacks the means for a circuit, no holder answers, or no chunk passes.
+    /// The reason if the node lacks the means for a circuit, or no holder answers.
     stall_reason: Option<StallReason>,
 }
 
@@ -144,7 +133,6 @@ impl Download {
             sources: Vec::new(),
             received_chunk_count: 0,
             advanced_at: context.now,
-            unreported_starvation: Duration::ZERO,
             last_break: None,
             write_error: None,
             unreported_file: None,
@@ -261,9 +249,6 @@ impl Download {
         } else {
             self.discovery.reset_answer_timeout(now);
         }
-        if self.is_starved(now) {
-            self.stall_reason = Some(StallReason::Broken(BreakReason::Congested));
-        }
         for index in 0..self.circuits.len() {
             self.send_requests(context, table, index);
         }
@@ -318,7 +303,6 @@ impl Download {
         let stall = match (self.write_error, self.stall_reason, self.last_break) {
             (Some(WriteError::DiskFull), ..) => Some(StallReason::DiskFull),
             (Some(_), ..) => Some(StallReason::WriteFailed),
-            (_, Some(reason @ StallReason::Broken(_)), _) => Some(reason),
             _ if circuit_count > 0 => None,
             (_, Some(StallReason::Offline), Some(reason)) => Some(StallReason::Broken(reason)),
             (_, Some(reason), _) => Some(reason),
@@ -349,15 +333,6 @@ impl Download {
         self.find_proved_progress().is_some_and(ChunkProgress::is_complete)
     }
 
-    /// Returns whether a circuit has passed only keepalives for [`STARVATION_TIMEOUT`].
-    fn is_starved(&self, now: Time) -> bool {
-        !self.is_disk_congested
-            && self.circuits.iter().any(|circuit| {
-                circuit.measure_starvation(now, self.advanced_at) >= STARVATION_TIMEOUT
-                    && circuit.channel.liveness.has_recent_ack(now)
-            })
-    }
-
     fn check_timers(&mut self, context: &mut Context<'_>, table: &mut CircuitTable) {
         let now = context.now;
         for index in (0..self.circuits.len()).rev() {
@@ -368,7 +343,13 @@ impl Download {
                 self.close_circuit(context, table, index, None);
             } else if let Err(reason) = circuit.check_timers(context, progress) {
                 self.break_circuit(context, table, index, reason);
-            } else if circuit.measure_starvation(now, self.advanced_at) >= CHUNK_TIMEOUT {
+            } else if circuit.is_starved(now, self.advanced_at) {
+                // No relay has refused a cell, so the source does not know of this break.
+                circuit.channel.send_frame(
+                    context,
+                    &Frame::Close(Some(BreakReason::Congested)),
+                    1.0,
+                );
                 self.break_circuit(context, table, index, BreakReason::Congested);
             }
         }
@@ -425,10 +406,8 @@ impl Download {
         }
         if matches!(reason, BreakReason::SourceBusy | BreakReason::Congested) {
             self.discovery.end_silence(context.now);
-            self.unreported_starvation = Duration::ZERO;
         } else {
             self.grant_recovery_turn(context.now, index);
-            self.carry_starvation(context, index);
         }
         let source = self.close_circuit(context, table, index, Some(reason));
         // Whoever caused the break must not learn the true round trip from the next locator.
@@ -438,27 +417,6 @@ impl Download {
         }
         self.schedule_retry(context, source, reason, is_proven);
         (self.last_break, self.poll_at) = (Some(reason), context.now);
-        self.report_break(context, reason);
-    }
-
-    /// Passes the time for which the circuit at `index` was starved on to its successor, so that a
-    /// break for another reason does not postpone the report of congestion.
-    ///
-    /// A long time is reported at once instead, since it would leave the successor too little.
-    fn carry_starvation(&mut self, context: &mut Context<'_>, index: usize) {
-        let circuit = &self.circuits[index];
-        let Some(heard_at) = circuit.channel.heard_at else { return };
-        let alive_until = context.now.min(heard_at + KEEPALIVE_INTERVAL);
-        let starvation = circuit.measure_starvation(alive_until, self.advanced_at);
-        if starvation < STARVATION_TIMEOUT {
-            self.unreported_starvation = starvation;
-        } else {
-            self.unreported_starvation = Duration::ZERO;
-            self.report_break(context, BreakReason::Congested);
-        }
-    }
-
-    fn report_break(&self, context: &mut Context<'_>, reason: BreakReason) {
         let (hash, role) = (self.hash, Role::Downloader);
         self.owner.report_event(context, Event::CircuitBroken { hash, role, reason });
     }

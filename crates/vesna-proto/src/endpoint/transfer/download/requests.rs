@@ -29,7 +29,8 @@ impl Download {
         index: usize,
     ) {
         loop {
-            let allowance = self.circuits[index].get_allowance(context);
+            let is_probe = self.circuits[index].is_probe_due(context.now, self.advanced_at);
+            let allowance = self.circuits[index].get_allowance(context).max(is_probe.into());
             let channel = &self.circuits[index].channel;
             let is_opening = channel.heard_at.is_none();
             let is_throttled =
@@ -62,7 +63,10 @@ impl Download {
             return (Vec::new(), false);
         };
         let last_index = progress.get_last_index();
-        if !progress.is_size_proved && !self.circuits[index].is_pending(last_index) {
+        let circuit = &self.circuits[index];
+        if !progress.is_size_proved
+            && (!circuit.is_pending(last_index) || circuit.is_probe_due(now, self.advanced_at))
+        {
             progress.claim(last_index);
             runs.push(last_index..last_index + 1);
             allowance -= 1;

@@ -116,8 +116,7 @@ impl Download {
         self.close_excess_circuits(context, table);
         self.close_negligible_circuit(context, table);
         while let Some((index, rate)) = self.choose_source(context, table) {
-            let mut circuit = Circuit::new(context, self.sources.remove(index), rate);
-            circuit.inherited_starvation = self.unreported_starvation;
+            let circuit = Circuit::new(context, self.sources.remove(index), rate);
             get_progress(&mut self.progress_by_size, &circuit);
             if self.is_new() {
                 let chunk_count = count_chunks(circuit.source.file.size);

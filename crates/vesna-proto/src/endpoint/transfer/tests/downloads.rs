@@ -128,16 +128,21 @@ fn congested_route_is_reported_as_missing_only_after_three_locators() {
 }
 
 #[test]
-fn circuit_that_passes_only_keepalives_shows_as_congested_within_15_s_and_stays_open() {
-    let mut testbed = Testbed::new(1);
-    let key = (Owner::User, start_slow_download(&mut testbed).hash);
-    let get_stall = |testbed: &Testbed| testbed.downloads.get_status(key).unwrap().stall;
-    testbed.is_delivered = |cell| cell.kind != Kind::Data;
-    testbed.run_for(15.0);
-    assert_eq!(get_stall(&testbed), Some(StallReason::Broken(BreakReason::Congested)));
-    testbed.is_delivered = |_| true;
-    testbed.wait_until(8.0, |testbed| get_stall(testbed).is_none());
-    assert_eq!(list_breaks(&testbed.downloader.resources.events), []);
+fn circuit_that_passes_only_keepalives_breaks_at_both_ends_within_15_s() {
+    for seed in 1..=8 {
+        let mut testbed = Testbed::new(seed);
+        let key = (Owner::User, start_slow_download(&mut testbed).hash);
+        let get_stall = |testbed: &Testbed| testbed.downloads.get_status(key).unwrap().stall;
+        testbed.run_for(0.4 * seed as f64);
+        testbed.is_delivered = |cell| cell.kind != Kind::Data;
+        testbed.run_for(15.0);
+        assert_eq!(get_stall(&testbed), Some(StallReason::Broken(BreakReason::Congested)));
+        for node in [&testbed.downloader, &testbed.holder] {
+            assert_eq!(list_breaks(&node.resources.events), [BreakReason::Congested]);
+        }
+        testbed.is_delivered = |_| true;
+        testbed.wait_until(15.0, |testbed| get_stall(testbed).is_none());
+    }
 }
 
 #[test]
@@ -163,7 +168,7 @@ fn break_of_a_starved_circuit_does_not_postpone_the_report_of_congestion() {
 
 #[test]
 fn route_that_follows_a_starved_circuit_has_time_for_its_first_chunk() {
-    for starved_s in [13.0, 22.0] {
+    for starved_s in [4.0, 9.0] {
         let mut testbed = Testbed::new(1);
         let key = (Owner::User, start_slow_download(&mut testbed).hash);
         let count_breaks =

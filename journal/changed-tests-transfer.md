@@ -1,0 +1,6 @@
+# Tests that changes of the transfer have changed
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| `circuit_that_passes_only_keepalives_shows_as_congested_within_15_s_and_stays_open` | Now `…_breaks_at_both_ends_within_15_s`. It expects the event at both ends, and then a recovery. | It asserted that no break is reported, against the promise. |
+| `route_that_follows_a_starved_circuit_has_time_for_its_first_chunk` | The first circuit starves for 4 and 9 s, not 13 and 22. | No circuit starves for over 12 s. `break_of_a_starved_circuit_does_not_postpone_…` keeps the longer times. |
