@@ -1,9 +1,12 @@
 //! The files of a collection, a shard or a series share their routes, and cost a few floods in all.
 
+use std::sync::Arc;
+
 use rand::rngs::StdRng;
+use vesna_proto::mirror::{CatalogEditor, MemoryCatalog};
 use vesna_proto::{FileInfo, ListEntry, StallReason};
-use vesna_scenario::{FaultAction, File, Id, Scenario};
-use vesna_sim::{Network, NodeId, Replication};
+use vesna_scenario::{FaultAction, File, Scenario};
+use vesna_sim::{Network, NodeId};
 
 use crate::recorder::Recorder;
 use crate::support::*;
@@ -194,30 +197,53 @@ fn series_from_a_search_needs_no_flood_for_each_episode_after_its_hits_expire() 
     });
 }
 
-/// Returns how many seconds [`USER`], a mirror, needs for the `files` of one holder while the network
-/// has `search_rate` searches per second, and how many locators.
-fn copy_shard(rng: &mut StdRng, files: (usize, u64), search_rate: usize) -> (f64, u64) {
-    let mut scenario = build_archive(rng, files, 2e4, get_root_path);
-    // A large file makes the catalog's shards large, and no node has it.
-    scenario.files[0] = File { id: FILE, name: "large.mp3".into(), size: 1, holders: vec![HOLDER] };
-    scenario.mirror_bytes = [(USER, 1 << 40)].into();
-    scenario.actions.extend((0..search_rate * 300).map(|index| {
-        let at_s = index as f64 / search_rate as f64;
+/// Makes [`USER`] a mirror of one shard with the files of `scenario`, while the network has 150
+/// searches per second. Returns the seconds until it has all, and the number of its locators.
+fn copy_shard(rng: &mut StdRng, mut scenario: Scenario, maintainer: NodeId) -> (f64, u64) {
+    const PLANNED_BYTES: u64 = 1 << 40;
+    scenario.actions.extend((0..150 * 150).map(|index| {
+        let at_s = index as f64 / 150.0;
         create_search(index, at_s, 1 + index as NodeId % 10, &format!("absent{index}"))
     }));
     let mut network = start_network(rng, &scenario);
-    wait_until(&mut network, 300.0, "the mirror has every file", |network| {
-        Replication::measure(network, &scenario).files.iter().all(|file| file.mirrored_count == 1)
+    network.run_for(to_duration(15.0));
+    let members = list_members(&network, &scenario);
+    let (mut catalog, mut editor) = (MemoryCatalog::default(), CatalogEditor::new(PLANNED_BYTES));
+    editor.add_files(&catalog, members.clone()).unwrap();
+    catalog.publish_edition(&mut editor);
+    let catalog = Arc::new(catalog);
+    for node in [USER, maintainer] {
+        network.node_mut(node).disk_mut().mirror.catalog = catalog.clone();
+    }
+    network.node_mut(maintainer).disk_mut().maintain_catalog();
+    network.node_mut(USER).disk_mut().mirror.quota_bytes = 2 * PLANNED_BYTES;
+    let (protocol, _) = network.node_mut(USER).protocol_mut().unwrap();
+    protocol.set_mirror_publication(catalog.publication.clone());
+    wait_until(&mut network, 135.0, "the mirror has every file", |network| {
+        let mirror = &network.node(USER).disk().mirror;
+        members.iter().all(|file| mirror.find_offered(&file.hash).is_some())
     });
-    (network.now().as_secs_f64(), get_stats(&network, USER).own_locator_count)
+    let result = (network.now().as_secs_f64() - 15.0, get_stats(&network, USER).own_locator_count);
+    println!("{} copies: {result:?}", members.len());
+    result
+}
+
+/// One locator finds the catalog, and the others the shard.
+#[test]
+fn mirror_copies_a_shard_at_its_lines_rate_with_at_most_5_floods_below_the_peak() {
+    for files in [(1000, 10_000), (300, 200_000), (20, 3_000_000)] {
+        check_seeds(1, |rng| {
+            let scenario = build_archive(rng, files, 1e4, get_root_path);
+            let (duration_s, locator_count) = copy_shard(rng, scenario, HOLDER);
+            assert!(locator_count <= 6 && duration_s < 110.0);
+        });
+    }
 }
 
 #[test]
-fn mirror_copies_a_shard_with_at_most_5_floods_at_150_searches_per_second() {
+fn mirror_shares_the_route_to_a_directory_whose_holder_lacks_the_shard() {
     check_seeds(2, |rng| {
-        let _ = Id::Number(0);
-        let (duration_s, locator_count) = copy_shard(rng, (1000, 100_000), 150);
-        println!("{duration_s} s, {locator_count} locators");
-        assert!(locator_count <= 6);
+        let scenario = build_archive(rng, (200, 50_000), 1e4, |n| format!("talks/{n}.mp3"));
+        assert!(copy_shard(rng, scenario, OTHER_HOLDER).1 <= 12);
     });
 }

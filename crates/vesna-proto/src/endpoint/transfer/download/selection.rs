@@ -117,7 +117,6 @@ impl Download {
         self.close_negligible_circuit(context, table);
         while let Some((index, rate)) = self.choose_source(context, table) {
             let mut circuit = Circuit::new(context, self.sources.remove(index), rate);
-            circuit.inherited_starvation = self.unreported_starvation;
             table.batches.record_open(&mut circuit.source);
             get_progress(&mut self.progress_by_size, &circuit);
             if self.is_new() {
