@@ -21,7 +21,7 @@ const MAX_START_INTERVAL: Duration = Duration::from_mins(10);
 const MAX_RUNNING_COUNT: usize = 16;
 
 /// What a copy counts toward that, in chunks. A shorter one counts less, since it mostly waits.
-pub(super) const LONG_COPY_WEIGHT: usize = 32;
+pub(super) const LONG_COPY_WEIGHT: usize = 128;
 
 /// The share of the peak below which a copy that needs no flood starts without waiting.
 const MAX_UNPACED_SHARE: f64 = 2.0 / 3.0;
