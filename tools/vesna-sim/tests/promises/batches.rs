@@ -93,7 +93,10 @@ fn collection_that_outlasts_its_first_ticket_costs_at_most_5_floods() {
             scenario.lines[HOLDER as usize].up_kbit = 1200.0;
             let (mut network, members) = start_collection(rng, &scenario);
             assert!(wait_for_files(&mut network, &members, 1400.0) <= 5);
-            assert!(network.now() > to_duration(700.0));
+            assert!(network.now() > to_duration(650.0));
+            let break_count = Recorder::get(&network, USER).breaks.len();
+            println!("{break_count} breaks");
+            assert!(break_count < count / 5, "{break_count} breaks");
         });
     }
 }
@@ -198,7 +201,7 @@ fn series_from_a_search_needs_no_flood_for_each_episode_after_its_hits_expire() 
 }
 
 /// Makes [`USER`] a mirror of one shard with the files of `scenario`, while the network has 150
-/// searches per second. Returns the seconds until it has all, and the number of its locators.
+/// searches per second. Returns the seconds from its first copy to its last, and the number of its locators.
 fn copy_shard(rng: &mut StdRng, mut scenario: Scenario, maintainer: NodeId) -> (f64, u64) {
     const PLANNED_BYTES: u64 = 1 << 40;
     scenario.actions.extend((0..150 * 150).map(|index| {
@@ -219,23 +222,30 @@ fn copy_shard(rng: &mut StdRng, mut scenario: Scenario, maintainer: NodeId) -> (
     network.node_mut(USER).disk_mut().mirror.quota_bytes = 2 * PLANNED_BYTES;
     let (protocol, _) = network.node_mut(USER).protocol_mut().unwrap();
     protocol.set_mirror_publication(catalog.publication.clone());
-    wait_until(&mut network, 135.0, "the mirror has every file", |network| {
+    let count_copies = |network: &Network| {
         let mirror = &network.node(USER).disk().mirror;
-        members.iter().all(|file| mirror.find_offered(&file.hash).is_some())
-    });
-    let result = (network.now().as_secs_f64() - 15.0, get_stats(&network, USER).own_locator_count);
+        members.iter().filter(|file| mirror.find_offered(&file.hash).is_some()).count()
+    };
+    wait_until(&mut network, 70.0, "the mirror has a file", |it| count_copies(it) > 0);
+    let first_copy_at = network.now();
+    wait_until(&mut network, 100.0, "it has all", |it| count_copies(it) == members.len());
+    let result = (
+        (network.now() - first_copy_at).as_secs_f64(),
+        get_stats(&network, USER).own_locator_count,
+    );
     println!("{} copies: {result:?}", members.len());
     result
 }
 
-/// One locator finds the catalog, and the others the shard.
+/// One locator finds the catalog. `line_s` is the time that the cells take on 10 Mbit/s.
 #[test]
 fn mirror_copies_a_shard_at_its_lines_rate_with_at_most_5_floods_below_the_peak() {
-    for files in [(1000, 10_000), (300, 200_000), (20, 3_000_000)] {
+    for (files, line_s) in [((1000, 10_000), 15.0), ((300, 200_000), 57.0), ((20, 3_000_000), 52.0)]
+    {
         check_seeds(1, |rng| {
             let scenario = build_archive(rng, files, 1e4, get_root_path);
             let (duration_s, locator_count) = copy_shard(rng, scenario, HOLDER);
-            assert!(locator_count <= 6 && duration_s < 110.0);
+            assert!(locator_count <= 6 && duration_s < 1.5 * line_s);
         });
     }
 }

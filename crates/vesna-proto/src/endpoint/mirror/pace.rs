@@ -24,7 +24,7 @@ const MAX_RUNNING_COUNT: usize = 16;
 pub(super) const LONG_COPY_WEIGHT: usize = 128;
 
 /// The share of the peak below which a copy that needs no flood starts without waiting.
-const MAX_UNPACED_SHARE: f64 = 2.0 / 3.0;
+const MAX_UNPACED_SHARE: f64 = 0.8;
 
 /// The starts for which a mirror may be in debt, since routes have refused its copies, and still try more.
 const MAX_DEBT: f64 = 4.0;

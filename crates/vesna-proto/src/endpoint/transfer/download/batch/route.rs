@@ -12,8 +12,8 @@ use crate::{BreakReason, FileInfo, Time};
 const MAX_CIRCUIT_LOAD: u32 = 8;
 
 /// The load that a route takes at first, and at most: 16 long files, or 128 of one chunk.
-const INITIAL_CAPACITY: u32 = 4 * MAX_CIRCUIT_LOAD;
-const MAX_CAPACITY: u32 = 16 * MAX_CIRCUIT_LOAD;
+const INITIAL_CAPACITY: f64 = 32.0;
+const MAX_CAPACITY: f64 = 128.0;
 
 /// The time for which a congested route takes no further circuit.
 const CONGESTION_PAUSE: Duration = Duration::from_secs(5);
@@ -39,7 +39,8 @@ pub(super) struct SharedRoute {
     /// Has the newest ticket.
     pub(super) source: Source,
     pub(super) load: u32,
-    capacity: u32,
+    /// It doubles in each round trip until the first congestion, and then grows by one.
+    capacity: f64,
     paused_until: Time,
     /// When its newest chunk arrived, and when a circuit has failed since.
     delivered_at: Option<Time>,
@@ -77,7 +78,7 @@ impl SharedRoute {
     }
 
     pub(super) fn has_room(&self, now: Time, size: u64) -> bool {
-        now >= self.paused_until && self.load + compute_load(size) <= self.capacity
+        now >= self.paused_until && f64::from(self.load + compute_load(size)) <= self.capacity
     }
 
     /// Returns the rate at which one more circuit starts, in chunks per second.
@@ -100,7 +101,8 @@ impl SharedRoute {
         self.source.adopt_renewal(source);
         if let Some(loan) = source.loan.as_mut().filter(|loan| !loan.is_counted) {
             loan.is_counted = true;
-            self.capacity = MAX_CAPACITY.min(self.capacity + loan.load);
+            let divisor = if self.paused_until == Time::ZERO { 1.0 } else { self.capacity };
+            self.capacity = MAX_CAPACITY.min(self.capacity + f64::from(loan.load) / divisor);
             self.refusal_allowance = self.refusal_allowance.saturating_add(REFUSAL_ALLOWANCE);
         }
     }
@@ -115,7 +117,7 @@ impl SharedRoute {
             BreakReason::SourceBusy => {}
             BreakReason::Congested if now < self.paused_until => {}
             BreakReason::Congested => {
-                self.capacity = MAX_CIRCUIT_LOAD.max(self.capacity / 2);
+                self.capacity = (self.capacity / 2.0).max(MAX_CIRCUIT_LOAD.into());
                 self.paused_until = now + CONGESTION_PAUSE;
             }
             // The route has been renewed since.
