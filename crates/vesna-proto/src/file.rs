@@ -88,14 +88,14 @@ impl Locator {
 pub struct FileInfo {
     /// The hash of the content.
     pub hash: ContentHash,
-    /// The file name, without a directory. A hit carries its first 255 bytes.
+    /// The file name, without a directory.
     pub name: String,
     /// The directories between the share and the file, joined by `/`. Empty if there are none.
     #[serde(default)]
     pub directory: String,
     /// The length of the content, in bytes.
     pub size: u64,
-    /// The audio tags. A hit carries as much of them as fits beside the name.
+    /// The audio tags.
     #[serde(flatten)]
     pub tags: Tags,
 }

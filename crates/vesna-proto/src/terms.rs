@@ -11,7 +11,6 @@
 //! again. The ranking can change freely.
 
 mod date;
-mod excerpt;
 mod fields;
 mod file_text;
 mod inflection;
@@ -29,9 +28,8 @@ mod word;
 use std::num::NonZeroU32;
 
 pub use self::date::YEARS;
-pub(crate) use self::excerpt::prepend_matched_words;
 pub use self::fields::cut_text;
-pub(crate) use self::fields::{is_cut, list_fields};
+pub(crate) use self::fields::{cut_name, is_cut, list_fields};
 use self::file_text::FileText;
 pub use self::query::{Mismatch, Query, Rank};
 pub use self::title::{Ordinal, Title};

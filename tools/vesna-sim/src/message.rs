@@ -35,6 +35,8 @@ pub enum MessageKind {
     Request,
     Status,
     Data,
+    /// A request for a page of a list, or that page.
+    List,
     Error,
     /// A message of the Search lane between two relays.
     Batch,
@@ -46,12 +48,13 @@ pub enum MessageKind {
 
 impl MessageKind {
     /// Every kind.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Hit,
         Self::Open,
         Self::Request,
         Self::Status,
         Self::Data,
+        Self::List,
         Self::Error,
         Self::Batch,
         Self::Client,
@@ -76,6 +79,9 @@ impl Message {
             (_, Some(Kind::Request)) => MessageKind::Request,
             (_, Some(Kind::Status)) => MessageKind::Status,
             (_, Some(Kind::Data)) => MessageKind::Data,
+            (_, Some(Kind::ListRequest | Kind::ShortListPage | Kind::ListPage)) => {
+                MessageKind::List
+            }
             (_, Some(Kind::Unknown(_)) | None) => MessageKind::Error,
         }
     }

@@ -108,8 +108,8 @@ impl Query {
 
     /// Returns how well `file` matches.
     ///
-    /// A field that ends in `…` may have been cut to fit into a hit. If so, a missing word gives
-    /// one of the last two ranks.
+    /// A long field with `…` may have been cut by its holder's library or by a catalog. If so, a
+    /// missing word gives one of the last two ranks.
     pub fn rank_file(&self, file: &FileInfo) -> Result<Rank, Mismatch<'_>> {
         let is_cut = is_cut(file);
         let text = match is_cut {

@@ -522,44 +522,14 @@ fn cut_text_may_have_held_a_missing_word() {
 }
 
 #[test]
-fn cut_tag_keeps_the_matched_words() {
-    let artist =
-        format!("Орлов, {}Андрей Сахаров, {}Чалидзе", "слово ".repeat(30), "слово ".repeat(9));
-    for query in ["Орлов", "Сахаров", "стол Андрей Сахаров", "Чалидзе Орлов Сахаров"]
-    {
-        let mut file = describe_file("Круглый стол.mp3");
-        file.tags.artist.clone_from(&artist);
-        prepend_matched_words(&mut file, &extract_terms(query), [255; 6]);
-        assert_eq!(file.tags.artist == artist, query == "Орлов");
-        file.tags.artist = cut_text(&file.tags.artist, 255).into_owned();
-        assert_eq!(find_rank(query, &file), Some(Rank::Exact), "{query}");
-    }
-}
-
-/// Returns the limits of a hit's texts for a file with a long artist and album.
-fn compute_limits(directory_len: usize, name_len: usize) -> [usize; 6] {
-    let mut file = describe_file(&"n".repeat(name_len));
-    file.directory = "d".repeat(directory_len);
-    let tags = &mut file.tags;
-    [tags.title, tags.artist, tags.album, tags.date] =
-        [name_len, 83, 82, 4].map(|len| "t".repeat(len));
-    crate::wire::hit::compute_max_text_lens(&file)
-}
-
-#[test]
-fn hit_cuts_tags_first_and_then_the_name() {
-    assert!(compute_limits(113, 120)[0] >= 120);
-    assert!((1..=255).all(|name_len| compute_limits(116, name_len)[1] >= 116));
-    assert!((1..=255).all(|directory_len| compute_limits(directory_len, 116)[0] >= 116));
-}
-
-#[test]
-fn cut_of_a_directory_does_not_depend_on_the_other_texts() {
-    for (directory_len, name_len) in (100..=400).flat_map(|len| [(len, 60), (len, 120), (len, 255)])
-    {
-        let limits = compute_limits(directory_len, name_len);
-        assert_eq!(limits[1].min(directory_len), directory_len.min(255), "a name of {name_len}");
-    }
+fn cut_name_keeps_its_last_number() {
+    let name = format!("{}часть 12 из 30, запись.mp3", "слово ".repeat(30));
+    let cut = cut_name(&name, 255);
+    assert!(cut.len() <= 255 && cut.ends_with(" часть 12 из 30.mp3"), "{cut}");
+    assert_eq!(Query::parse("часть 12").rank_file(&describe_file(&cut)), Ok(Rank::Exact));
+    assert_eq!(Query::parse("слово запись").rank_file(&describe_file(&cut)), Ok(Rank::Partial));
+    assert_eq!(cut_name(&cut, 255), cut);
+    assert!(cut_name(&format!("{}12.mp3", "я".repeat(200)), 255).ends_with("я12.mp3"));
 }
 
 #[test]

@@ -40,13 +40,28 @@ pub enum Kind {
     Status,
     /// From a source, with a chunk.
     Data,
+    /// From a searcher, for a page of the list that a hit has named.
+    ListRequest,
+    /// From a source, with the whole of a short list.
+    ShortListPage,
+    /// From a source, with a part of a long list.
+    ListPage,
     /// A code that a later version defines.
     Unknown(u8),
 }
 
 impl Kind {
-    const KNOWN: [Self; 6] =
-        [Self::Hit, Self::PackedHit, Self::Open, Self::Request, Self::Status, Self::Data];
+    const KNOWN: [Self; 9] = [
+        Self::Hit,
+        Self::PackedHit,
+        Self::Open,
+        Self::Request,
+        Self::Status,
+        Self::Data,
+        Self::ListRequest,
+        Self::ShortListPage,
+        Self::ListPage,
+    ];
     const CLASS_LEN: u8 = 8;
     const ERROR_CODE: u8 = 4 * Self::CLASS_LEN;
 
@@ -66,6 +81,9 @@ impl Kind {
             Self::Request => Self::CLASS_LEN + 1,
             Self::Status => 2 * Self::CLASS_LEN,
             Self::Data => 3 * Self::CLASS_LEN,
+            Self::ListRequest => Self::CLASS_LEN + 2,
+            Self::ShortListPage => 2 * Self::CLASS_LEN + 1,
+            Self::ListPage => 3 * Self::CLASS_LEN + 1,
             Self::Unknown(code) => code,
         }
     }

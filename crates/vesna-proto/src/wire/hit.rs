@@ -1,13 +1,13 @@
 //! Hits: one file's description and ticket, sealed with HPKE to the query's key.
 //!
 //! ```text
-//! body:      encapsulated key (32) | sealed length (18) | sealed plaintext | random padding
-//! plaintext: token (80) | flags (1) | hash (32) | size (8) | duration (4) | texts (up to 480)
+//! body:      encapsulated key (32) | masked length (2) | sealed plaintext | random padding
+//! plaintext: token | flags (1) | list of one description
+//!            token | flags (1) | hash (32) | ID of that list
 //! ```
 //!
-//! The texts are name, directory, title, artist, album and date, each after a length byte. If they
-//! do not fit, long ones are cut and end in an ellipsis, or in one and their extension. The flags
-//! are *more* in bit 0, *common* in bit 3, *end* in bit 4 and *throttled* in bit 5.
+//! No text is cut: a hit that has no room for its [list](super::list) names it. The flags are *more*
+//! in bit 0, *list ID* in bit 1, *common* in bit 3, *end* in bit 4 and *throttled* in bit 5.
 //!
 //! A weak holder's uplink limits what it can answer. So its entry adds the padding, and the holder
 //! *packs* the last 108 bytes of the body into the slots of the reverse route that no relay has
@@ -21,24 +21,26 @@ use rand::Rng;
 use rand::rngs::StdRng;
 
 use crate::endpoint::transfer::AccessToken;
-use crate::terms::{cut_text, is_cut, list_fields};
+use crate::wire::list::{List, ListId};
 use crate::wire::{Body, Cell, DecodeError, Kind, Marks, Reader, Route};
-use crate::{ContentHash, FileInfo, LinkId, MAX_FILE_SIZE, Tags};
+use crate::{ContentHash, FileInfo, LinkId};
 
-const TEXTS_LEN: usize = 480;
-const MAX_PLAINTEXT_LEN: usize = 125 + TEXTS_LEN;
 const KEY_LEN: usize = 32;
 const TAG_LEN: usize = 16;
-const PADDED_BODY_LEN: usize = KEY_LEN + size_of::<u16>() + MAX_PLAINTEXT_LEN + 2 * TAG_LEN;
+const PADDED_BODY_LEN: usize = 671;
+const MAX_PLAINTEXT_LEN: usize = PADDED_BODY_LEN - KEY_LEN - size_of::<u16>() - TAG_LEN;
+
+/// The most bytes that the list in a hit has before compression. It bounds a forged hit's memory.
+const MAX_INLINE_LEN: usize = 512;
+
+const LIST_ID_FLAG: u8 = 1 << 1;
 
 /// The last slots of a route, in which the endpoint that started it has no layer.
 const UNUSED_SLOT_COUNT: u8 = 18;
 const PACKED_LEN: usize = UNUSED_SLOT_COUNT as usize * LinkId::LEN;
 
-/// The length up to which no text is cut. With the longest directory, that leaves a name 107 bytes.
-const RESERVED_TEXT_LEN: usize = 28;
-
-const INFO: &[u8] = b"vesna 2 hit";
+const INFO: &[u8] = b"vesna 3 hit";
+const LENGTH_MASK_INFO: &[u8] = b"length";
 
 /// The number of values of a file's tag.
 pub(crate) const FILE_TAG_COUNT: u32 = 1 << 12;
@@ -96,9 +98,26 @@ impl QueryKey {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Hit {
-    pub(crate) file: FileInfo,
+    pub(crate) description: Description,
     pub(crate) token: AccessToken,
     pub(crate) flags: HitFlags,
+}
+
+/// What a hit says about its file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Description {
+    Inline(FileInfo),
+    /// The searcher requests the description from the holder.
+    Listed(ContentHash, ListId),
+}
+
+impl Description {
+    pub(crate) fn get_hash(&self) -> ContentHash {
+        match self {
+            Self::Inline(file) => file.hash,
+            Self::Listed(hash, _) => *hash,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -145,7 +164,9 @@ impl Hit {
         let plaintext = self.encode();
         let mut body = Body::with_capacity(PADDED_BODY_LEN);
         body.as_output().extend(encapsulated_key.to_bytes());
-        body.as_output().extend(sender.seal(&(plaintext.len() as u16).to_be_bytes(), &[]).ok()?);
+        let mut mask = [0; size_of::<u16>()];
+        sender.export(LENGTH_MASK_INFO, &mut mask).ok()?;
+        body.as_output().extend((plaintext.len() as u16 ^ u16::from_be_bytes(mask)).to_be_bytes());
         body.as_output().extend(sender.seal(&plaintext, &[]).ok()?);
         Some(body)
     }
@@ -160,9 +181,10 @@ impl Hit {
             INFO,
         )
         .ok()?;
-        let mut open = |len: usize| receiver.open(reader.read_slice(len + TAG_LEN).ok()?, &[]).ok();
-        let len = u16::from_be_bytes(open(size_of::<u16>())?.try_into().ok()?);
-        Self::decode(&open(len.into())?).ok()
+        let mut mask = [0; size_of::<u16>()];
+        receiver.export(LENGTH_MASK_INFO, &mut mask).ok()?;
+        let len = usize::from(reader.read_u16().ok()? ^ u16::from_be_bytes(mask));
+        Self::decode(&receiver.open(reader.read_slice(len + TAG_LEN).ok()?, &[]).ok()?).ok()
     }
 
     /// Returns whether `body` is at least as long as the longest.
@@ -196,48 +218,41 @@ impl Hit {
         cell.kind = Kind::Hit;
     }
 
+    /// Encodes an inline description as a listed one if it does not fit.
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let FileInfo { hash, size, tags, .. } = &self.file;
         let mut output = Vec::with_capacity(MAX_PLAINTEXT_LEN);
         self.token.encode(&mut output);
-        output.push(self.flags.encode());
-        output.extend(hash.0);
-        output.extend(size.to_be_bytes());
-        output.extend(tags.duration_s.to_be_bytes());
-
-        let texts = list_fields(&self.file);
-        for (text, max_len) in texts.into_iter().zip(compute_max_text_lens(&self.file)) {
-            let text = cut_text(text, max_len);
-            output.push(text.len() as u8);
-            output.extend(text.bytes());
-        }
+        let id = match &self.description {
+            Description::Inline(file) => {
+                let (list, decompressed_len) = List::encode(std::slice::from_ref(file));
+                if decompressed_len <= MAX_INLINE_LEN
+                    && output.len() + 1 + list.0.len() <= MAX_PLAINTEXT_LEN
+                {
+                    output.push(self.flags.encode());
+                    output.extend(list.0);
+                    return output;
+                }
+                list.compute_id()
+            }
+            Description::Listed(_, id) => *id,
+        };
+        output.push(self.flags.encode() | LIST_ID_FLAG);
+        output.extend(self.description.get_hash().0);
+        id.encode(&mut output);
         output
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(bytes);
         let token = AccessToken::decode(&mut reader)?;
-        let flags = HitFlags::decode(reader.read_u8()?);
-        let hash = ContentHash(reader.read_array()?);
-        let size = reader.read_u64()?;
-        if size > MAX_FILE_SIZE {
-            return Err(DecodeError::InvalidField("size"));
-        }
-        let duration_s = reader.read_u32()?;
-        let (name, directory) = (reader.read_text()?, reader.read_text()?);
-        let tags = Tags {
-            title: reader.read_text()?,
-            artist: reader.read_text()?,
-            album: reader.read_text()?,
-            date: reader.read_text()?,
-            duration_s,
+        let flag_bits = reader.read_u8()?;
+        let description = if flag_bits & LIST_ID_FLAG != 0 {
+            Description::Listed(ContentHash(reader.read_array()?), ListId::decode(&mut reader)?)
+        } else {
+            let file = List::decode(reader.into_rest(), MAX_INLINE_LEN)?.pop();
+            Description::Inline(file.ok_or(DecodeError::Truncated)?)
         };
-        Ok(Self { file: FileInfo { hash, name, directory, size, tags }, token, flags })
-    }
-
-    /// Returns whether a text was cut, so that the hit may lack a word that its file has.
-    pub(crate) fn is_cut(&self) -> bool {
-        is_cut(&self.file)
+        Ok(Self { description, token, flags: HitFlags::decode(flag_bits) })
     }
 }
 
@@ -247,26 +262,6 @@ impl Hit {
 pub(crate) fn compute_file_tag(public_key: &[u8; 32], hash: &ContentHash) -> u32 {
     let digest = blake3::derive_key("vesna 2 file tag", &[*public_key, hash.0].concat());
     u32::from(u16::from_le_bytes([digest[0], digest[1]])) % FILE_TAG_COUNT
-}
-
-/// Returns the lengths to which a hit cuts the texts of `file`, in the order of [`list_fields`].
-///
-/// The directory has one limit, so that all its files are saved together. Each other text gets
-/// [`RESERVED_TEXT_LEN`], and the remaining bytes go first to the name.
-pub(crate) fn compute_max_text_lens(file: &FileInfo) -> [usize; 6] {
-    let lens = list_fields(file).map(str::len);
-    let mut max_lens = [RESERVED_TEXT_LEN; 6];
-    max_lens[1] = u8::MAX.into();
-    for indexes in [0..1, 2..6] {
-        for max_len in (RESERVED_TEXT_LEN..=u8::MAX.into()).rev() {
-            max_lens[indexes.clone()].fill(max_len);
-            if (0..6).map(|index| 1 + lens[index].min(max_lens[index])).sum::<usize>() <= TEXTS_LEN
-            {
-                break;
-            }
-        }
-    }
-    max_lens
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@ mod cell;
 mod channel;
 pub(crate) mod frame;
 pub(crate) mod hit;
+pub(crate) mod list;
 mod marks;
 pub(crate) mod page;
 pub(crate) mod query;
@@ -17,6 +18,7 @@ mod reader;
 mod search;
 #[cfg(test)]
 mod tests;
+mod text;
 #[cfg(test)]
 mod vectors;
 

@@ -3,7 +3,7 @@
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use super::hit::{Hit, HitFlags, compute_file_tag};
+use super::hit::{Description, Hit, HitFlags, compute_file_tag};
 use super::page::PageRequest;
 use super::*;
 use crate::endpoint::transfer::AccessToken;
@@ -82,6 +82,7 @@ fn search_messages() {
 fn cells_and_errors() {
     let kinds = [Kind::Hit, Kind::PackedHit, Kind::Open, Kind::Request, Kind::Status, Kind::Data];
     check(&kinds.map(Kind::to_code), "00 01 08 09 10 18");
+    check(&[Kind::ListRequest, Kind::ShortListPage, Kind::ListPage].map(Kind::to_code), "0a 11 19");
     let (forward, reverse) = (Route([0x11; Route::LEN]), Route([0x22; Route::LEN]));
     let (marks, body) = (Marks::new(0.5), Body::with_capacity(0));
     let cell = Cell { kind: Kind::Open, label: 1, counter: 2, forward, reverse, marks, body };
@@ -98,11 +99,16 @@ fn hit_plaintext() {
     let tags = Tags { title: "t".into(), date: "1968".into(), duration_s: 3, ..Tags::default() };
     let file = FileInfo { hash: HASH, name: "n".into(), directory: "d".into(), size: 2, tags };
     let token = AccessToken::decode(&mut Reader::new(&[0x11; 80])).unwrap();
-    let hit = Hit { file, token, flags: HitFlags { has_more: true, ..HitFlags::default() } };
+    let flags = HitFlags { has_more: true, ..HitFlags::default() };
+    let (list, _) = list::List::encode(std::slice::from_ref(&file));
+    let hit = Hit { description: Description::Inline(file), token, flags };
+    assert_eq!(hit.encode(), [&[0x11; 80][..], &[1], &list.0].concat());
     check(
-        &hit.encode(),
-        "11*80 01 aa*32 0000000000000002 00000003 016e 0164 0174 00 00 0431393638",
+        &lz4_flex::block::decompress(&list.0, 100).unwrap(),
+        "aa*32 0000000002 00000003 6eff 64ff 74ff ff ff 31393638ff",
     );
+    let description = Description::Listed(HASH, list::List(vec![7; 300]).compute_id());
+    check(&Hit { description, ..hit }.encode(), "11*80 03 aa*32 DIGEST 00012c");
 }
 
 #[test]

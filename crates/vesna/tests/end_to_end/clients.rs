@@ -48,16 +48,17 @@ fn waiting_clients_lock_nobody_out() {
 }
 
 #[test]
-fn get_fails_if_it_leaves_out_a_result_whose_text_was_cut() {
+fn get_includes_a_result_whose_description_exceeds_a_hit() {
     let [searcher, holder] = start_line();
     holder.share_file("Сахаров.mp3", b"interview");
-    // A text is cut at its end, and a name that has been cut can hide any word.
     let directory = ["длинное название передачи"; 4].join(" ");
-    let name = format!("{0}/{0}/{0}/{0}/{0} Сахаров/{0}/стол.mp3", directory);
-    let hash = holder.share_file(&name, b"round table");
-    let output = searcher.build_command(&["get", "--search", "Сахаров"]).output().unwrap();
-    let file_count = String::from_utf8(output.stdout).unwrap().lines().count();
-    let stderr = String::from_utf8(output.stderr).unwrap();
-    assert_eq!(output.status.success(), file_count == 2, "{stderr}");
-    assert!(file_count == 2 || stderr.contains(&hash), "{stderr}");
+    let name = format!("{0}/{0}/{0}/{0}/{0} Сахаров/{0}/стол 12.mp3", directory);
+    holder.share_file(&name, b"round table");
+    let results = searcher.query_json(&["search", "Сахаров"]);
+    let has_whole_path = |result: &serde_json::Value| {
+        result["rank"] == "exact" && result["directory"] == name.rsplit_once('/').unwrap().0
+    };
+    assert!(results.iter().any(has_whole_path), "{results:?}");
+    let stdout = searcher.expect_success(&["get", "--search", "Сахаров"]);
+    assert!(stdout.lines().count() == 2 && stdout.contains("/стол 12.mp3\n"), "{stdout}");
 }

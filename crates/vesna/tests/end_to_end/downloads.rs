@@ -268,10 +268,9 @@ fn long_name_from_a_source_keeps_its_extension() {
 
 #[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "known issue: the number is cut")]
-fn known_issue_long_name_from_a_source_loses_its_number() {
+fn long_name_from_a_source_keeps_its_number() {
     let path = download_long_name();
-    assert!(path.ends_with(" 1.mp3\n"), "known issue: the number is cut from {path}");
+    assert!(path.ends_with(" 1.mp3\n"), "the number is cut from {path}");
 }
 
 #[test]

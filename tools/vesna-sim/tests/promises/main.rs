@@ -14,6 +14,7 @@ mod entries;
 mod flood;
 mod fuzz;
 mod integrity;
+mod lists;
 mod mirrors;
 mod omissions;
 mod overload;

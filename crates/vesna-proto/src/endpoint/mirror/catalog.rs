@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::CopyState;
 use crate::FileKind;
-use crate::terms::{cut_text, list_fields};
+use crate::terms::{cut_name, cut_text, list_fields};
 use crate::wire::{DecodeError, Reader};
 use crate::{ContentHash, FileInfo, MAX_FILE_SIZE, Tags};
 
@@ -189,8 +189,8 @@ impl Shard {
         reader.finish().map(|()| Self { files, withdrawals })
     }
 
-    /// Returns the content of this shard. Texts lose their control characters, and are cut as in
-    /// a hit.
+    /// Returns the content of this shard. Texts lose their control characters, and are cut to
+    /// 255 bytes.
     pub fn encode(&self) -> Vec<u8> {
         let mut output = vec![VERSION];
         output.extend((self.files.len() as u16).to_be_bytes());
@@ -198,9 +198,10 @@ impl Shard {
             output.extend(file.hash.0);
             output.extend(file.size.to_be_bytes());
             output.extend(file.tags.duration_s.to_be_bytes());
-            for text in list_fields(file) {
+            for (index, text) in list_fields(file).into_iter().enumerate() {
                 let printable = text.replace(char::is_control, " ");
-                let text = cut_text(&printable, u8::MAX.into());
+                let cut = if index == 0 { cut_name } else { cut_text };
+                let text = cut(&printable, u8::MAX.into());
                 output.push(text.len() as u8);
                 output.extend(text.bytes());
             }

@@ -1,6 +1,8 @@
 //! The two ends of a search. Nothing here is stored on disk.
 
 mod holder_count;
+mod list_client;
+mod list_server;
 mod pages;
 mod paging;
 mod probes;
@@ -8,6 +10,7 @@ mod recent;
 mod responder;
 mod searcher;
 
+pub(crate) use list_server::ListServer;
 pub(crate) use responder::Responder;
 pub(crate) use searcher::Searcher;
 pub use searcher::{MAX_SEARCH_LEN, SearchError};

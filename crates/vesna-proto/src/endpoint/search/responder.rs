@@ -14,8 +14,7 @@ use crate::endpoint::transfer::AccessToken;
 use crate::endpoint::{Context, Path, Payload};
 use crate::rate::TokenBucket;
 use crate::scheduler::Scheduler;
-use crate::terms::prepend_matched_words;
-use crate::wire::hit::{Hit, HitClass, HitFlags, compute_file_tag, compute_max_text_lens};
+use crate::wire::hit::{Description, Hit, HitClass, HitFlags, compute_file_tag};
 use crate::wire::page::PageRequest;
 use crate::wire::{Kind, Query, Scope, Summary, Target};
 use crate::{FileInfo, LinkId, Locator, Matches, Role, Time};
@@ -214,16 +213,13 @@ fn is_common_word(target: Target, repeat_count: u32) -> bool {
 pub(super) fn send_hit(
     context: &mut Context<'_>,
     (link, query): (LinkId, &Query),
-    mut file: FileInfo,
+    file: FileInfo,
     flags: HitFlags,
     delivery: &Delivery,
 ) -> Option<()> {
-    if query.body.scope != Scope::LOCATOR {
-        let max_lens = compute_max_text_lens(&file);
-        prepend_matched_words(&mut file, &query.body.target.to_terms(), max_lens);
-    }
     let (hash, public_key) = (file.hash, &query.body.public_key);
-    let hit = Hit { token: AccessToken::issue(context, &hash), file, flags };
+    let token = AccessToken::issue(context, &hash);
+    let hit = Hit { description: Description::Inline(file), token, flags };
     let payload = Payload {
         kind: Kind::Hit,
         label: query.body.compute_id(),

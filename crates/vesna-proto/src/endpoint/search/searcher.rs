@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use rand::RngExt;
 
+use super::list_client::{Delivery, Holder, ListClient, ListOwner, ListStatus};
 use super::paging::{MIN_CHECKED_COUNT, Paging};
-use crate::endpoint::transfer::Source;
+use crate::endpoint::transfer::{DropReason, Source};
 use crate::endpoint::{Context, Path};
 use crate::rate::TokenBucket;
-use crate::route::VirtualHops;
-use crate::terms::{extract_file_terms, extract_terms};
-use crate::wire::hit::{Hit, QueryKey};
+use crate::route::{Origin, VirtualHops};
+use crate::terms::{extract_file_terms, extract_terms, is_cut};
+use crate::wire::hit::{Description, Hit, QueryKey};
 use crate::wire::query::MAX_RETRY_COUNT;
 use crate::wire::{Cell, QueryBody, QueryId, Scope, Target};
 use crate::{ContentHash, Event, LinkId, SearchId, SearchState, Term, Time};
@@ -21,7 +22,7 @@ use crate::{ContentHash, Event, LinkId, SearchId, SearchState, Term, Time};
 pub const MAX_SEARCH_LEN: usize = 1024;
 
 /// How long the key of a query is kept for its hits.
-const HIT_TIMEOUT: Duration = Duration::from_secs(55);
+const HIT_TIMEOUT: Duration = Duration::from_secs(40);
 
 /// How long a search waits for an entry, or for the user to ask for more.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10 * 60);
@@ -104,8 +105,10 @@ struct Search {
     terms: Vec<Term>,
     paging: Paging,
     phase: Phase,
-    /// The state after the last round, without regard to the node's own files.
+    /// The state after the last round, without regard to the lists and the node's own files.
     state: Option<SearchState>,
+    list_status: ListStatus,
+    reported_state: Option<SearchState>,
     /// Whether this node has more matches than were reported, so that the list is never complete.
     has_more_own_files: bool,
     /// Since when the round's query has waited for an entry.
@@ -131,6 +134,7 @@ pub(crate) struct Searcher {
     /// When each query was sent, oldest first.
     send_times: VecDeque<(Time, QueryId)>,
     searches: BTreeMap<SearchId, Search>,
+    lists: ListClient,
     /// The locators that wait for an entry.
     due_locators: Vec<ContentHash>,
     /// No search needs attention before this time.
@@ -147,6 +151,7 @@ impl Searcher {
             queries: BTreeMap::new(),
             send_times: VecDeque::new(),
             searches: BTreeMap::new(),
+            lists: ListClient::new(),
             due_locators: Vec::new(),
             poll_at: None,
             own_result_budget: TokenBucket::new(OWN_RESULT_RATE, OWN_RESULT_BURST),
@@ -182,6 +187,8 @@ impl Searcher {
             terms,
             phase: Phase::Due,
             state: None,
+            list_status: ListStatus::Complete,
+            reported_state: None,
             has_more_own_files: own_matches.is_truncated,
             waiting_since: None,
             retry_at: None,
@@ -201,6 +208,10 @@ impl Searcher {
             search.set_state(context, id, SearchState::Paging);
         }
         let is_running = search.phase != Phase::Idle || search.state == Some(SearchState::Paging);
+        self.lists.retry_failed(ListOwner::Search(id));
+        self.update_list_status(context, ListOwner::Search(id));
+        let is_running =
+            is_running || self.lists.get_status(ListOwner::Search(id)) == ListStatus::Pending;
         self.advance_search(context, id);
         is_running
     }
@@ -211,6 +222,7 @@ impl Searcher {
 
     pub(crate) fn stop_search(&mut self, search: SearchId) {
         self.searches.remove(&search);
+        self.lists.remove_owner(ListOwner::Search(search));
     }
 
     pub(crate) fn send_locator(&mut self, context: &mut Context<'_>, hash: ContentHash) {
@@ -251,71 +263,110 @@ impl Searcher {
         }
     }
 
-    /// Opens a hit that arrived on `link`, reports it, and returns the way to its source.
+    /// Opens a hit that arrived on `link`. If its description is known, reports that, and adds the
+    /// way to its holder to `sources`.
     pub(crate) fn handle_hit(
         &mut self,
         context: &mut Context<'_>,
         link: LinkId,
         mut cell: Cell,
-    ) -> Option<Source> {
+        sources: &mut Vec<Source>,
+    ) -> Option<()> {
         let query =
             self.queries.get_mut(&cell.label).filter(|query| query.hits.len() < MAX_HIT_COUNT)?;
-        let hit = Hit::open(cell.body.as_mut_slice(), &query.key)?;
-        let file_key = *hit.file.hash.0.first_chunk()?;
+        let Hit { description, token, flags } = Hit::open(cell.body.as_mut_slice(), &query.key)?;
+        let hash = description.get_hash();
+        let file_key = *hash.0.first_chunk()?;
         // Any relay can repeat a hit.
-        if !query.hits.insert((file_key, *hit.token.ticket.first_chunk()?)) {
+        if !query.hits.insert((file_key, *token.ticket.first_chunk()?)) {
             return None;
         }
-        match &query.purpose {
-            QueryPurpose::File(hash) if *hash != hit.file.hash => return None,
-            QueryPurpose::File(_) => {}
-            QueryPurpose::Terms { search: id, terms, .. } => {
-                // The query carried only the first terms, and the source may lie.
-                let file_terms = extract_file_terms(&hit.file);
-                let is_match = hit.is_cut() || terms.iter().all(|term| file_terms.contains(term));
-                if let Some(search) = self.searches.get_mut(id) {
-                    // The next round's query must not show the true round trip to the hit's sender.
-                    let arrived_at = context.now + query.hops.draw_hit_delay(context.rng);
-                    search.paging.record_hit(
-                        arrived_at,
-                        (cell.label, cell.counter),
-                        hit.file.hash,
-                        hit.flags,
-                    );
-                    // Among many copies, relays drop a rare file whose tag equals a popular one's.
-                    let may_lack_hits = cell.marks.get_spare_rate() == 0.0
-                        || query.hits.len() >= MIN_CHECKED_COUNT
-                        || hit.flags.is_throttled
-                        || search.paging.has_reached_narrow_limit();
-                    if may_lack_hits && has_spare_capacity(context) {
-                        search.paging.mark_unreliable();
-                    }
-                    search.reopen_list(context, *id);
-                    self.poll_at = self.poll_at.into_iter().chain([search.get_timeout()]).min();
-                    let file_hits = query.hits.range((file_key, [0; 8])..=(file_key, [u8::MAX; 8]));
-                    let source_count = file_hits.take(MAX_COUNTED_SOURCES).count() as u32;
-                    let event =
-                        Event::SearchResult { search: *id, file: hit.file.clone(), source_count };
-                    context.events.extend(is_match.then_some(event));
+        let (owner, terms) = match &query.purpose {
+            QueryPurpose::File(expected) if *expected != hash => return None,
+            QueryPurpose::File(_) => (ListOwner::Locator(hash), &[][..]),
+            QueryPurpose::Terms { search, terms, .. } => (ListOwner::Search(*search), &terms[..]),
+        };
+        let mut is_expected = true;
+        if let ListOwner::Search(id) = owner {
+            is_expected = self.searches.contains_key(&id);
+            if let Some(search) = self.searches.get_mut(&id) {
+                // The next round's query must not show the true round trip to the hit's sender.
+                let arrived_at = context.now + query.hops.draw_hit_delay(context.rng);
+                search.paging.record_hit(arrived_at, (cell.label, cell.counter), hash, flags);
+                // Among many copies, relays drop a rare file whose tag equals a popular one's.
+                let may_lack_hits = cell.marks.get_spare_rate() == 0.0
+                    || query.hits.len() >= MIN_CHECKED_COUNT
+                    || flags.is_throttled
+                    || search.paging.has_reached_narrow_limit();
+                if may_lack_hits && has_spare_capacity(context) {
+                    search.paging.mark_unreliable();
                 }
-                if !is_match {
-                    return None;
-                }
+                search.reopen_list(context, id);
+                self.poll_at = self.poll_at.into_iter().chain([search.get_timeout()]).min();
             }
         }
-        let path = Path::from_reverse(link, cell.reverse, query.hops, context.rng);
-        Some(Source::new(context.now, hit.file, hit.token, path, cell.marks))
+        let file_hits = query.hits.range((file_key, [0; 8])..=(file_key, [u8::MAX; 8]));
+        let holder = Holder {
+            hash,
+            token,
+            path: Path::from_reverse(link, cell.reverse, query.hops, context.rng),
+            marks: cell.marks,
+            arrived_at: context.now,
+            source_count: file_hits.take(MAX_COUNTED_SOURCES).count() as u32,
+        };
+        let delivery = match description {
+            Description::Inline(file) => {
+                Some(Delivery { files: vec![file], holders: vec![holder] })
+            }
+            Description::Listed(..) if !is_expected => None,
+            Description::Listed(_, id) => {
+                self.lists.add_holder((owner, id), Target::from_terms(terms), holder)
+            }
+        };
+        if let Some(delivery) = delivery {
+            let search = owner.to_search().filter(|_| is_expected);
+            report_files(context, search, terms, delivery, sources);
+        }
+        self.update_list_status(context, owner);
+        Some(())
+    }
+
+    /// Handles a page. If it completes a list, reports that, and adds its holders to `sources`.
+    pub(crate) fn handle_list_page(
+        &mut self,
+        context: &mut Context<'_>,
+        origin: &Origin,
+        cell: Cell,
+        sources: &mut Vec<Source>,
+    ) -> Result<(), DropReason> {
+        let Some((owner, delivery)) = self.lists.handle_page(context, origin, cell)? else {
+            return Ok(());
+        };
+        if let Some(delivery) = delivery {
+            let search = owner.to_search().and_then(|id| self.searches.get(&id));
+            let terms = search.map_or(&[][..], |search| &search.terms);
+            report_files(context, owner.to_search(), terms, delivery, sources);
+        }
+        self.update_list_status(context, owner);
+        Ok(())
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context<'_>) {
         let now = context.now;
         while let Some((_, id)) = self.send_times.pop_front_if(|(at, _)| now - *at >= HIT_TIMEOUT) {
-            self.queries.remove(&id);
+            self.remove_query(id);
+        }
+        for owner in self.lists.handle_timeout(context) {
+            self.update_list_status(context, owner);
         }
         if self.poll_at.take_if(|poll_at| *poll_at <= now).is_some() {
             // A round ends by itself, also after a pause of the node.
-            self.searches
-                .retain(|_, search| search.phase == Phase::Collecting || now < search.expires_at);
+            let is_expired = |_: &SearchId, search: &mut Search| {
+                search.phase != Phase::Collecting && now >= search.expires_at
+            };
+            for (id, _) in self.searches.extract_if(.., is_expired) {
+                self.lists.remove_owner(ListOwner::Search(id));
+            }
             for id in Vec::from_iter(self.searches.keys().copied()) {
                 self.advance_search(context, id);
             }
@@ -328,11 +379,32 @@ impl Searcher {
             .map(|&(at, _)| at + HIT_TIMEOUT)
             .into_iter()
             .chain(self.poll_at)
+            .chain(self.lists.poll_timeout())
             .min()
     }
 
     pub(crate) fn count_records(&self) -> usize {
-        self.queries.len() + self.searches.len()
+        self.queries.len() + self.searches.len() + self.lists.count_records()
+    }
+
+    /// Forgets a query, and with the last locator for a file the lists that its hits have named.
+    fn remove_query(&mut self, id: QueryId) {
+        if let Some(OwnQuery { purpose: QueryPurpose::File(hash), target, .. }) =
+            self.queries.remove(&id)
+            && self.lists.has_owner(ListOwner::Locator(hash))
+            && !self.queries.values().any(|query| query.target == target)
+        {
+            self.lists.remove_owner(ListOwner::Locator(hash));
+        }
+    }
+
+    fn update_list_status(&mut self, context: &mut Context<'_>, owner: ListOwner) {
+        if let ListOwner::Search(id) = owner
+            && let Some(search) = self.searches.get_mut(&id)
+        {
+            search.list_status = self.lists.get_status(owner);
+            search.report_change(context, id);
+        }
     }
 
     /// Ends a search's round if it is over, and starts the next if one is due.
@@ -424,7 +496,7 @@ impl Searcher {
         if self.send_times.len() == MAX_QUERY_COUNT
             && let Some((_, oldest)) = self.send_times.pop_front()
         {
-            self.queries.remove(&oldest);
+            self.remove_query(oldest);
         }
         self.queries.insert(
             id,
@@ -455,9 +527,23 @@ impl Search {
         if state != SearchState::Complete {
             self.expires_at = context.now + IDLE_TIMEOUT;
         }
-        if self.state.replace(state) != Some(state) {
-            let is_truncated = state == SearchState::Complete && self.has_more_own_files;
-            let state = if is_truncated { SearchState::Incomplete } else { state };
+        self.state = Some(state);
+        self.report_change(context, id);
+    }
+
+    /// Reports the state of the rounds, the lists and the own files together, if it has changed.
+    fn report_change(&mut self, context: &mut Context<'_>, id: SearchId) {
+        let Some(state) = self.state else { return };
+        let state = match self.list_status {
+            _ if state == SearchState::Paging => state,
+            ListStatus::Pending => SearchState::Paging,
+            ListStatus::Complete if !self.has_more_own_files => state,
+            ListStatus::Complete | ListStatus::Incomplete => SearchState::Incomplete,
+        };
+        if self.reported_state.replace(state) != Some(state) {
+            if state == SearchState::Incomplete {
+                self.expires_at = context.now + IDLE_TIMEOUT;
+            }
             context.events.push_back(Event::SearchProgress { search: id, state });
         }
     }
@@ -470,6 +556,31 @@ impl Search {
             }
             Phase::Idle => self.retry_at.unwrap_or(self.expires_at),
             Phase::Due => self.expires_at,
+        }
+    }
+}
+
+/// Reports to `search` the delivered files that have all of `terms`, and adds the ways to their
+/// holders to `sources`.
+fn report_files(
+    context: &mut Context<'_>,
+    search: Option<SearchId>,
+    terms: &[Term],
+    Delivery { files, holders }: Delivery,
+    sources: &mut Vec<Source>,
+) {
+    for file in files {
+        // The query carried only the first terms, and the source may lie.
+        let file_terms = if terms.is_empty() { Vec::new() } else { extract_file_terms(&file) };
+        if !is_cut(&file) && !terms.iter().all(|term| file_terms.contains(term)) {
+            continue;
+        }
+        for holder in holders.iter().filter(|holder| holder.hash == file.hash) {
+            let Holder { token, path, marks, arrived_at, source_count, .. } = holder.clone();
+            let to_event =
+                |search| Event::SearchResult { search, file: file.clone(), source_count };
+            context.events.extend(search.map(to_event));
+            sources.push(Source::new(arrived_at, file.clone(), token, path, marks));
         }
     }
 }

@@ -1,0 +1,114 @@
+//! Sending the lists that this node's hits have named.
+//!
+//! A request has all that is needed to build its list again, so nothing is kept about it.
+
+use rand::RngExt;
+
+use crate::endpoint::transfer::{AccessToken, DropReason};
+use crate::endpoint::{Context, Path, Payload};
+use crate::rate::TokenBucket;
+use crate::route::Origin;
+use crate::wire::frame::{CircuitId, CircuitNonce, FrameKey, Ticket};
+use crate::wire::list::{List, ListRequest};
+use crate::wire::page::MAX_LISTED_COUNT;
+use crate::wire::{Body, Cell, Marks, Reader};
+use crate::{ContentHash, FileInfo, LinkId, Role};
+
+/// The share of the uplink that pages take at most.
+const UPLINK_SHARE: f64 = 0.2;
+
+/// The least burst of pages, in bytes. Otherwise a burst is one second of their rate.
+const MIN_BURST: f64 = 64_000.0;
+
+/// The matches that are listed per second, about 5% of a core, and in a burst.
+const LISTED_FILE_RATE: f64 = 15_000.0;
+
+pub(crate) struct ListServer {
+    byte_budget: TokenBucket,
+    listing_budget: TokenBucket,
+}
+
+impl ListServer {
+    pub(crate) fn new() -> Self {
+        Self {
+            byte_budget: TokenBucket::new(MIN_BURST, MIN_BURST),
+            listing_budget: TokenBucket::new(LISTED_FILE_RATE, LISTED_FILE_RATE),
+        }
+    }
+
+    /// Answers a request with one page, unless the list has changed or the budget is spent.
+    pub(crate) fn handle_request(
+        &mut self,
+        context: &mut Context<'_>,
+        link: LinkId,
+        origin: &Origin,
+        mut cell: Cell,
+    ) -> Result<(), DropReason> {
+        let Cell { kind, label, counter, .. } = cell;
+        let body = cell.body.as_mut_slice();
+        let mut reader = Reader::new(body);
+        let (ticket, nonce): (Ticket, CircuitNonce) = (reader.read_array()?, reader.read_array()?);
+        let sealed_offset = body.len() - reader.into_rest().len();
+        if CircuitId::derive(&ticket, &nonce).label != label {
+            return Err(DropReason::UnknownCircuit);
+        }
+        let (token, hash) =
+            AccessToken::redeem(context, ticket).ok_or(DropReason::InvalidTicket)?;
+        if !context.router.is_issued_for(origin, token.ticket()) {
+            return Err(DropReason::WrongRoute);
+        }
+        let key = FrameKey::derive(&token.secret, &[nonce]);
+        let plaintext = key.open(kind, counter, &mut body[sealed_offset..]);
+        let request = ListRequest::decode(plaintext.ok_or(DropReason::Unauthenticated)?)?;
+        let range = request.id.get_page_range(request.page_index).ok_or(DropReason::Malformed)?;
+
+        let rate = context.scheduler.get_uplink_rate() * UPLINK_SHARE;
+        self.byte_budget.set_rate(rate, rate.max(MIN_BURST));
+        if self.byte_budget.refill(context.now) <= 0.0 {
+            return Err(DropReason::OverLimit);
+        }
+        let Some(list) = self.find_list(context, hash, &request) else { return Ok(()) };
+
+        // A replayed request gets a new nonce, and so never repeats a key.
+        let own_nonce: CircuitNonce = context.rng.random();
+        let (kind, page_len) = request.id.get_page_format();
+        let mut body = Body::with_capacity(page_len + 2 * own_nonce.len());
+        body.as_output().extend(own_nonce);
+        body.as_output().extend(&list.0[range.clone()]);
+        body.as_output().extend(std::iter::repeat_n(0, page_len - range.len()));
+        let key = FrameKey::derive(&token.secret, &[nonce, own_nonce]);
+        key.seal(kind, counter, &mut body, own_nonce.len());
+        self.byte_budget.take(body.as_output().len() as f64);
+
+        let hops = context.router.derive_hops(Role::Source, &hash.0, context.tuning);
+        let path = Path::from_reverse(link, cell.reverse, hops, context.rng);
+        let payload = Payload { kind, label, counter, marks: Marks::new(1.0), body };
+        let delay = hops.draw_round_trip(context.rng);
+        context.send(&path, token.ticket(), delay, payload);
+        Ok(())
+    }
+
+    /// Returns the requested description of the file with `hash`, which may have several.
+    fn find_list(
+        &mut self,
+        context: &mut Context<'_>,
+        hash: ContentHash,
+        request: &ListRequest,
+    ) -> Option<List> {
+        let to_requested_list = |file: FileInfo| {
+            Some(List::encode(&[file]).0).filter(|list| list.compute_id() == request.id)
+        };
+        if let Some(list) = to_requested_list(context.storage.find_by_locator(&hash.to_locator())?)
+        {
+            return Some(list);
+        }
+        let terms = request.terms.to_terms();
+        if terms.is_empty() || self.listing_budget.refill(context.now) <= 0.0 {
+            return None;
+        }
+        let files =
+            context.storage.find_by_terms(&terms, MAX_LISTED_COUNT, context.rng.random()).files;
+        self.listing_budget.take(files.len() as f64);
+        files.into_iter().filter(|file| file.hash == hash).find_map(to_requested_list)
+    }
+}

@@ -1,0 +1,153 @@
+//! Lists of descriptions, and the cells with which a searcher fetches one that no hit has room for.
+//!
+//! ```text
+//! list:         one LZ4 block of descriptions
+//! description:  hash (32) | size (5) | duration (4) | name | directory | title | artist | album | date
+//! list ID:      digest (16) | length (3)
+//! request body: ticket | searcher's nonce (16) | sealed request | tag (16)
+//! request:      list ID (19) | terms (24) | page index (1)
+//! page body:    source's nonce (16) | sealed part of the list and padding | tag (16)
+//! ```
+//!
+//! Keys and labels are derived as for a circuit. A page repeats the counter of its request. A short
+//! list is one short page, and the pages of any other have the length of data cells.
+
+use std::ops::Range;
+
+use super::frame::{CircuitNonce, DATA_OVERHEAD, SHORT_CHUNK_LEN};
+use super::text::{read_text, write_text};
+use super::{Cell, DecodeError, Kind, Reader, Target};
+use crate::terms::list_fields;
+use crate::{ContentHash, FileInfo, MAX_FILE_SIZE, Tags};
+
+/// The most bytes of a list's descriptions before compression.
+pub(crate) const MAX_DECOMPRESSED_LEN: usize = 256 << 10;
+
+/// The bytes of a page's body besides its part of the list: the nonce and the tag.
+const PAGE_OVERHEAD: usize = size_of::<CircuitNonce>() + 16;
+
+const SHORT_PAGE_LEN: usize = 1024 - Cell::HEADER_LEN - PAGE_OVERHEAD;
+const LONG_PAGE_LEN: usize = DATA_OVERHEAD + SHORT_CHUNK_LEN - PAGE_OVERHEAD;
+
+const SIZE_LEN: usize = 5;
+
+/// The encoded descriptions of some files.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct List(pub(crate) Vec<u8>);
+
+impl List {
+    /// Returns the list of `files`, and its length before compression.
+    pub(crate) fn encode(files: &[FileInfo]) -> (Self, usize) {
+        let mut output = Vec::new();
+        for file in files {
+            output.extend(file.hash.0);
+            output.extend(&file.size.to_be_bytes()[size_of::<u64>() - SIZE_LEN..]);
+            output.extend(file.tags.duration_s.to_be_bytes());
+            list_fields(file).into_iter().for_each(|text| write_text(text, &mut output));
+        }
+        (Self(lz4_flex::block::compress(&output)), output.len())
+    }
+
+    /// Fails if the descriptions take more than `max_len` bytes before compression.
+    pub(crate) fn decode(bytes: &[u8], max_len: usize) -> Result<Vec<FileInfo>, DecodeError> {
+        // LZ4 expands a byte to 255 at most.
+        let mut buffer = vec![0; max_len.min(255 * bytes.len())];
+        let len = lz4_flex::block::decompress_into(bytes, &mut buffer)
+            .map_err(|_| DecodeError::InvalidField("list"))?;
+        let (mut rest, mut files) = (&buffer[..len], Vec::new());
+        while !rest.is_empty() {
+            let mut reader = Reader::new(rest);
+            files.push(read_description(&mut reader)?);
+            rest = reader.into_rest();
+        }
+        Ok(files)
+    }
+
+    pub(crate) fn compute_id(&self) -> ListId {
+        let digest = blake3::derive_key("vesna 3 list", &self.0);
+        ListId { digest: std::array::from_fn(|index| digest[index]), len: self.0.len() }
+    }
+}
+
+fn read_description(reader: &mut Reader<'_>) -> Result<FileInfo, DecodeError> {
+    let hash = ContentHash(reader.read_array()?);
+    let size = u64::from(reader.read_u8()?) << u32::BITS | u64::from(reader.read_u32()?);
+    if size > MAX_FILE_SIZE {
+        return Err(DecodeError::InvalidField("size"));
+    }
+    let duration_s = reader.read_u32()?;
+    let (name, directory) = (read_text(reader)?, read_text(reader)?);
+    let tags = Tags {
+        title: read_text(reader)?,
+        artist: read_text(reader)?,
+        album: read_text(reader)?,
+        date: read_text(reader)?,
+        duration_s,
+    };
+    Ok(FileInfo { hash, name, directory, size, tags })
+}
+
+/// Names a list by its content, so that any holder of an equal list can send it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ListId {
+    digest: [u8; 16],
+    len: usize,
+}
+
+impl ListId {
+    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
+        output.extend(self.digest);
+        output.extend(&(self.len as u32).to_be_bytes()[1..]);
+    }
+
+    pub(crate) fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let digest = reader.read_array()?;
+        let len = usize::from(reader.read_u8()?) << u16::BITS | usize::from(reader.read_u16()?);
+        match (1..=2 * MAX_DECOMPRESSED_LEN).contains(&len) {
+            true => Ok(Self { digest, len }),
+            false => Err(DecodeError::InvalidField("list_len")),
+        }
+    }
+
+    /// Returns the kind of the list's pages, and the length to which each part is padded.
+    pub(crate) fn get_page_format(&self) -> (Kind, usize) {
+        match self.len <= SHORT_PAGE_LEN {
+            true => (Kind::ShortListPage, SHORT_PAGE_LEN),
+            false => (Kind::ListPage, LONG_PAGE_LEN),
+        }
+    }
+
+    pub(crate) fn count_pages(&self) -> u8 {
+        self.len.div_ceil(self.get_page_format().1) as u8
+    }
+
+    /// Returns the bytes of the list that are on the page `page_index`, if it has that page.
+    pub(crate) fn get_page_range(&self, page_index: u8) -> Option<Range<usize>> {
+        let page_len = self.get_page_format().1;
+        let start = usize::from(page_index) * page_len;
+        (start < self.len).then(|| start..self.len.min(start + page_len))
+    }
+}
+
+/// Asks the holder of a hit for one page of the list that the hit has named.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ListRequest {
+    pub(crate) id: ListId,
+    /// The terms of the hit's query. A locator has none.
+    pub(crate) terms: Target,
+    pub(crate) page_index: u8,
+}
+
+impl ListRequest {
+    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
+        self.id.encode(output);
+        output.extend(self.terms.0);
+        output.push(self.page_index);
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let reader = &mut Reader::new(bytes);
+        let id = ListId::decode(reader)?;
+        Ok(Self { id, terms: Target(reader.read_array()?), page_index: reader.read_u8()? })
+    }
+}

@@ -1,0 +1,144 @@
+//! A description that no hit has room for arrives whole, or its search is not `complete`.
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use vesna_proto::wire::Kind;
+use vesna_proto::{Event, SearchId, SearchState};
+use vesna_scenario::Scenario;
+use vesna_sim::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
+
+use crate::support::*;
+
+/// Records the names and the states that its node reports, and alters the pages that it receives.
+#[derive(Default)]
+struct ListObserver {
+    /// The next pages that are dropped, and after those, the next that are altered.
+    drop_count: usize,
+    alteration_count: usize,
+    request_count: usize,
+    names: Vec<String>,
+    states: Vec<SearchState>,
+    search: Option<SearchId>,
+}
+
+impl Interceptor for ListObserver {
+    fn on_receive(&mut self, _: &mut Context, _: NodeId, message: &mut Message) -> Verdict {
+        if message.get_kind() == MessageKind::List && self.drop_count > 0 {
+            self.drop_count -= 1;
+            return Verdict::Drop;
+        }
+        if message.get_kind() == MessageKind::List && self.alteration_count > 0 {
+            self.alteration_count -= 1;
+            message.bytes[400] ^= 1;
+        }
+        Verdict::Pass
+    }
+
+    fn on_send(&mut self, _: &mut Context, _: NodeId, message: &mut Message) -> Verdict {
+        let kind = message.parse_header().and_then(|header| header.kind);
+        self.request_count += usize::from(kind == Some(Kind::ListRequest));
+        Verdict::Pass
+    }
+
+    fn on_event(&mut self, _: &mut Context, event: &Event) {
+        match event {
+            Event::SearchResult { file, .. } | Event::DownloadStarted { file } => {
+                self.names.push(file.name.clone());
+            }
+            Event::SearchProgress { search, state } => {
+                self.search = Some(*search);
+                self.states.push(*state);
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Gives the file of `scenario` a name of `letter_count` random letters, followed by the query.
+fn rename_file(rng: &mut StdRng, scenario: &mut Scenario, letter_count: usize) -> String {
+    let letters = String::from_iter((0..letter_count).map(|_| rng.random_range('а'..='я')));
+    scenario.files[0].name = format!("{letters} {QUERY} 12.mp3");
+    scenario.files[0].name.clone()
+}
+
+fn run_search(rng: &mut StdRng, mut scenario: Scenario, observer: ListObserver) -> Network {
+    scenario.actions.push(create_search(0, 5.0, 0, QUERY));
+    let mut network = start_network(rng, &scenario);
+    network.node_mut(0).set_interceptor(observer);
+    network.run_until(to_duration(50.0));
+    network
+}
+
+fn get_observer(network: &Network) -> &ListObserver {
+    network.node(0).get_interceptor().unwrap()
+}
+
+#[test]
+fn long_description_arrives_whole_despite_lost_and_altered_pages() {
+    check_seeds(4, |rng| {
+        // One short page, one long page, and more long pages than a window.
+        for letter_count in [550, 3000, 70_000] {
+            let mut scenario = build_chain(rng, 4, 1000);
+            scenario.lines.iter_mut().for_each(|line| line.up_kbit = line.up_kbit.max(10_000.0));
+            let name = rename_file(rng, &mut scenario, letter_count);
+            let observer =
+                ListObserver { drop_count: 1, alteration_count: 1, ..ListObserver::default() };
+            let network = run_search(rng, scenario, observer);
+            let ListObserver { names, states, .. } = get_observer(&network);
+            assert!(
+                !names.is_empty() && names.iter().all(|other| *other == name),
+                "{letter_count}"
+            );
+            assert_eq!(states.last(), Some(&SearchState::Complete));
+        }
+    });
+}
+
+#[test]
+fn search_without_a_description_is_incomplete_until_it_is_continued() {
+    check_seeds(4, |rng| {
+        let mut scenario = build_chain(rng, 4, 1000);
+        let name = rename_file(rng, &mut scenario, 550);
+        let observer = ListObserver { drop_count: usize::MAX, ..ListObserver::default() };
+        let mut network = run_search(rng, scenario, observer);
+        let ListObserver { names, states, search, .. } = get_observer(&network);
+        assert!(names.is_empty() && !states.contains(&SearchState::Complete), "{states:?}");
+        assert_eq!(states.last(), Some(&SearchState::Incomplete));
+
+        let search = search.unwrap();
+        network.node_mut(0).set_interceptor(ListObserver::default());
+        let (protocol, now) = network.node_mut(0).protocol_mut().unwrap();
+        assert!(protocol.continue_search(now, search));
+        network.run_until(to_duration(70.0));
+        let ListObserver { names, states, .. } = get_observer(&network);
+        assert_eq!((names.first(), states.last()), (Some(&name), Some(&SearchState::Complete)));
+    });
+}
+
+#[test]
+fn equal_descriptions_of_many_holders_are_requested_once() {
+    check_seeds(4, |rng| {
+        let mut scenario = build_mesh(rng, 30, &Vec::from_iter(20..26), 1000);
+        rename_file(rng, &mut scenario, 550);
+        let network = run_search(rng, scenario, ListObserver::default());
+        let observer = get_observer(&network);
+        assert!(observer.names.len() >= 6, "{} results", observer.names.len());
+        assert_eq!(observer.request_count, 1);
+    });
+}
+
+#[test]
+fn download_by_hash_starts_under_the_whole_name() {
+    check_seeds(4, |rng| {
+        let mut scenario = build_chain(rng, 4, 1000);
+        let name = rename_file(rng, &mut scenario, 3000);
+        let mut network = start_network(rng, &scenario);
+        network.node_mut(0).set_interceptor(ListObserver::default());
+        network.run_until(to_duration(5.0));
+        let hash = get_hash(&network);
+        let (protocol, now) = network.node_mut(0).protocol_mut().unwrap();
+        protocol.start_download(now, hash, None);
+        network.run_until(to_duration(30.0));
+        assert!(get_observer(&network).names == [name]);
+    });
+}
