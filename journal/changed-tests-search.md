@@ -20,3 +20,15 @@
 | `assert_same_fields` of the upgrade tests | Compares stable links by key and title, since they are now printed with a checksum | |
 | `known_issue_search_does_not_look_for_a_revocation` | A search says *signed by*, which stays true after a revocation. The JSON field `publisher` is unchanged. | `search_names_the_signer_and_only_opening_the_edition_verifies_it` |
 | `hit_cuts_tags_first_and_then_the_longer_of_name_and_directory` | The name is cut before the directory. | `hit_cuts_tags_first_and_then_the_name` |
+
+## Whole descriptions
+
+No hit cuts a text any more: see [the decision](whole-descriptions.md).
+
+| Test | Change | What covers it now |
+| --- | --- | --- |
+| `known_issue_long_name_from_a_source_loses_its_number` | Fixed, and renamed | `long_name_from_a_source_keeps_its_number` |
+| `cut_tag_keeps_the_matched_words`, `hit_cuts_tags_first_and_then_the_name`, `cut_of_a_directory_does_not_depend_on_the_other_texts` | Deleted with the code that cut | `promises/lists.rs` |
+| `hit_has_a_fixed_length_and_keeps_a_prefix_of_each_text` | Expects the whole description or its ID | `hit_has_a_fixed_length_and_has_or_names_its_whole_description` |
+| `hit_with_short_texts_round_trips`, `hit_plaintext` | Shorter texts; the new layout | The same tests |
+| `get_fails_if_it_leaves_out_a_result_whose_text_was_cut` | It accepted a result that was left out, and now requires it | `get_includes_a_result_whose_description_exceeds_a_hit` |

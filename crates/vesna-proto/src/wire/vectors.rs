@@ -108,7 +108,7 @@ fn hit_plaintext() {
         "aa*32 0000000002 00000003 6eff 64ff 74ff ff ff 31393638ff",
     );
     let description = Description::Listed(HASH, list::List(vec![7; 300]).compute_id());
-    check(&Hit { description, ..hit }.encode(), "11*80 03 aa*32 DIGEST 00012c");
+    check(&Hit { description, ..hit }.encode(), "11*80 03 aa*32 4f8ddc66197f7d62171f627e5fb74f8e 00012c");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use vesna_proto::wire::Kind;
+use vesna_proto::wire::{Channel, Kind};
 use vesna_proto::{Event, SearchId, SearchState};
 use vesna_scenario::Scenario;
 use vesna_sim::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
@@ -36,7 +36,8 @@ impl Interceptor for ListObserver {
 
     fn on_send(&mut self, _: &mut Context, _: NodeId, message: &mut Message) -> Verdict {
         let kind = message.parse_header().and_then(|header| header.kind);
-        self.request_count += usize::from(kind == Some(Kind::ListRequest));
+        let is_own = message.get_channel() == Some(Channel::ToEntry);
+        self.request_count += usize::from(is_own && kind == Some(Kind::ListRequest));
         Verdict::Pass
     }
 

@@ -1,0 +1,30 @@
+# No hit cuts a text
+
+## Problem
+
+A hit had 480 bytes of UTF-8 for six texts, and 255 for each. A name of over 127 Cyrillic letters lost its end, and with it the episode's
+number (`long_name_from_a_source_keeps_its_number`). A match in the cut part was ranked `partial` or `unconfirmed`. A hit of 512 bytes leaves
+about 150 bytes of text, so most tagged files would have been cut.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Cut the middle of a name, and keep its last number | Fixes the one test. Words are still lost, and the shorter hit makes that the usual case. Kept only for catalogs, whose stored format has 255 bytes for a name. |
+| Show the cut text, and complete it when a download starts | Series are ordered and named from the results, so each would need a second, corrected state. A search could still misrank. |
+| **A hit has the whole description, or only its digest** | Chosen. The searcher requests the rest before it reports anything, so no later code sees a cut text. It costs a round trip and 1.5 kB for each distinct long description. |
+| A binary form for signed announcements | Its fields take 117 bytes, the search words 16 and the title up to 160, so it would not always fit either. An announcement is a description like any other, and is never cut. |
+
+A Cyrillic letter takes one byte, and LZ4 removes what the tags repeat of the name and the directory. Deflate was not tried: its encoder
+clears a table of several hundred kilobytes for each hit.
+
+## What a liar can do
+
+| Who | Effect |
+| --- | --- |
+| A forger names lists and never sends them | The search ends `incomplete`, which a forged *more* already achieved. Requests are paced but do not wait for each other, and first attempts go first. |
+| A forger copies a true list's digest | One attempt of 4 s is lost. A list that does not match its digest is discarded. |
+| A forger sends long texts | A search accepts 4 MiB of listed text, about what 8,192 hits could carry before. |
+| A forger times the request | It gets a round trip to the searcher without a download, behind the same virtual hops as a circuit's. |
+| A relay replays a request | The holder answers under a new nonce, within a fifth of its uplink. A replayed open already showed as much. |
+| A relay reads lengths | A page has 1,024 bytes or the length of a data cell, so it shows only that a description is long. |
