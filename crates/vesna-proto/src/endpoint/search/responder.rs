@@ -159,7 +159,12 @@ impl Responder {
         };
         let spread = if scope == Scope::PAGE { PAGE_SPREAD } else { Duration::ZERO };
         let flags = HitFlags { has_more: is_truncated, is_common, is_end: false, is_throttled };
-        for file in files {
+        for (index, file) in files.into_iter().enumerate() {
+            // A searcher that gets none of the redundant hits would take its empty list for complete.
+            let is_broad = class == HitClass::Redundant
+                && index == 0
+                && self.broad_budget.try_take(now, 1, repeat_count);
+            let class = if is_broad { HitClass::Broad } else { class };
             let delivery =
                 Delivery { class, is_prioritized, delay: spread.mul_f64(context.rng.random()) };
             send_hit(context, (link, query), file, flags, &delivery);

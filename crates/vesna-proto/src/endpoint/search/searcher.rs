@@ -324,8 +324,7 @@ impl Searcher {
             }
         };
         if let Some(delivery) = delivery {
-            let search = owner.to_search().filter(|_| is_expected);
-            report_files(context, search, terms, delivery, sources);
+            report_files(context, (owner, is_expected), terms, delivery, sources);
         }
         self.update_list_status(context, owner);
         Some(())
@@ -345,7 +344,7 @@ impl Searcher {
         if let Some(delivery) = delivery {
             let search = owner.to_search().and_then(|id| self.searches.get(&id));
             let terms = search.map_or(&[][..], |search| &search.terms);
-            report_files(context, owner.to_search(), terms, delivery, sources);
+            report_files(context, (owner, true), terms, delivery, sources);
         }
         self.update_list_status(context, owner);
         Ok(())
@@ -560,11 +559,11 @@ impl Search {
     }
 }
 
-/// Reports to `search` the delivered files that have all of `terms`, and adds the ways to their
+/// Reports to a running search the delivered files that have all of `terms`, and adds the ways to their
 /// holders to `sources`.
 fn report_files(
     context: &mut Context<'_>,
-    search: Option<SearchId>,
+    (owner, is_running): (ListOwner, bool),
     terms: &[Term],
     Delivery { files, holders }: Delivery,
     sources: &mut Vec<Source>,
@@ -579,8 +578,9 @@ fn report_files(
             let Holder { token, path, marks, arrived_at, source_count, .. } = holder.clone();
             let to_event =
                 |search| Event::SearchResult { search, file: file.clone(), source_count };
-            context.events.extend(search.map(to_event));
-            sources.push(Source::new(arrived_at, file.clone(), token, path, marks));
+            context.events.extend(owner.to_search().filter(|_| is_running).map(to_event));
+            let source = Source::new(arrived_at, file.clone(), token, path, marks);
+            sources.push(source.with_search(owner.to_search()));
         }
     }
 }
