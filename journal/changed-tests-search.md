@@ -32,3 +32,4 @@ No hit cuts a text any more: see [the decision](whole-descriptions.md).
 | `hit_has_a_fixed_length_and_keeps_a_prefix_of_each_text` | Expects the whole description or its ID | `hit_has_a_fixed_length_and_has_or_names_its_whole_description` |
 | `hit_with_short_texts_round_trips`, `hit_plaintext` | Shorter texts; the new layout | The same tests |
 | `get_fails_if_it_leaves_out_a_result_whose_text_was_cut` | It accepted a result that was left out, and now requires it | `get_includes_a_result_whose_description_exceeds_a_hit` |
+| `broad_query_keeps_its_first_hit_and_its_lowest_tags`, `paging/tests.rs`, `derived_values` | Tags have 16 bits, so those of the tests are 16 times as large | The same tests |

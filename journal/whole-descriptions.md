@@ -28,3 +28,17 @@ clears a table of several hundred kilobytes for each hit.
 | A forger times the request | It gets a round trip to the searcher without a download, behind the same virtual hops as a circuit's. |
 | A relay replays a request | The holder answers under a new nonce, within a fifth of its uplink. A replayed open already showed as much. |
 | A relay reads lengths | A page has 1,024 bytes or the length of a data cell, so it shows only that a description is long. |
+
+## Two losses that the new random draws exposed
+
+`list_of_a_common_word_is_whole_or_incomplete` then failed on 1 seed in 40, with 7 of 8 files and the state `complete`. Two of the files had
+the same 12-bit tag, so a relay took one for a duplicate, and its share for those was spent. That happens to 0.7% of the lists of 8 files.
+
+| Option | Result |
+| --- | --- |
+| The holder gives a colliding file the next free tag | Rejected: a searcher can choose a key under which two files collide, and so test whether they have one holder. |
+| The first duplicate keeps a higher class | Rejected: it doubles the hits of every popular file on slow lines. |
+| **Tags of 16 bits** | 0.04% of such lists. A tag still fits 46 of 3 million files. |
+
+The first guess was that all of a common word's redundant hits had been dropped, which leaves an empty list that looks complete. That was
+not the cause, but can happen. So the first of those hits is now *broad*, up to 30 a second.

@@ -124,10 +124,10 @@ fn query_with_more_than_255_files_passes_two_hits_of_each_burst() {
 fn broad_query_keeps_its_first_hit_and_its_lowest_tags() {
     // Each query has 1,024 hits with different tags, in a scrambled order.
     let sent = forward_hits(|index| {
-        vec![create_hit(HitClass::Broad, (index / 1024).into(), 4000 + 4 * 633 * index)]
+        vec![create_hit(HitClass::Broad, (index / 1024).into(), 64_000 + 64 * 633 * index)]
     });
     for label in 0..18 {
-        assert!([4000, 0, 4, 8, 12, 16, 20].iter().all(|&tag| sent.contains(&(label, tag))));
+        assert!([4000, 0, 4, 8, 12, 16, 20].iter().all(|&tag| sent.contains(&(label, 16 * tag))));
     }
     assert_share(&sent, 0.08);
 }

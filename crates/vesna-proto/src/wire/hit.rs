@@ -42,8 +42,8 @@ const PACKED_LEN: usize = UNUSED_SLOT_COUNT as usize * LinkId::LEN;
 const INFO: &[u8] = b"vesna 3 hit";
 const LENGTH_MASK_INFO: &[u8] = b"length";
 
-/// The number of values of a file's tag.
-pub(crate) const FILE_TAG_COUNT: u32 = 1 << 12;
+/// The number of values of a file's tag. A relay takes a file whose tag equals another's for a duplicate.
+pub(crate) const FILE_TAG_COUNT: u32 = 1 << 16;
 
 /// How much a hit is worth of a line, the most important first.
 ///
@@ -261,7 +261,7 @@ impl Hit {
 /// It differs for each query, and is too short to identify a file among all.
 pub(crate) fn compute_file_tag(public_key: &[u8; 32], hash: &ContentHash) -> u32 {
     let digest = blake3::derive_key("vesna 2 file tag", &[*public_key, hash.0].concat());
-    u32::from(u16::from_le_bytes([digest[0], digest[1]])) % FILE_TAG_COUNT
+    u32::from(u16::from_le_bytes([digest[0], digest[1]]))
 }
 
 #[cfg(test)]

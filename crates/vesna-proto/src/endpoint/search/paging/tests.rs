@@ -3,11 +3,11 @@ use std::ops::Range;
 use super::*;
 use crate::wire::hit::FILE_TAG_COUNT;
 
-/// Runs a round with one hit for each of `files`, whose tags are `tag_step` apart.
+/// Runs a round with one hit for each of `files`, whose tags are `tag_step` 4,096ths of all tags apart.
 fn run_round(paging: &mut Paging, files: Range<u8>, tag_step: u32, flags: HitFlags) -> SearchState {
     paging.start_round(Time::ZERO, 1);
     for (index, file) in (1..).zip(files) {
-        let tag = index * tag_step % FILE_TAG_COUNT;
+        let tag = index * tag_step % 4096 * (FILE_TAG_COUNT / 4096);
         paging.record_hit(Time::ZERO, (1, tag), ContentHash([file; 32]), flags);
     }
     paging.end_round()
