@@ -38,7 +38,9 @@ the same 12-bit tag, so a relay took one for a duplicate, and its share for thos
 | --- | --- |
 | The holder gives a colliding file the next free tag | Rejected: a searcher can choose a key under which two files collide, and so test whether they have one holder. |
 | The first duplicate keeps a higher class | Rejected: it doubles the hits of every popular file on slow lines. |
-| **Tags of 16 bits** | 0.04% of such lists. A tag still fits 46 of 3 million files. |
+| **Tags of 16 bits** | 0.04% of such lists. A tag still fits 46 of 3 million files. The failing seed collides in 16 bits too. |
+| Tags of 24 bits | Rejected: they name the file to a relay that has the catalog. |
+| **A common word's hits are *background*, not *redundant*** | They had filled the class of the duplicates, although their searcher knows that its list is incomplete. |
 
-The first guess was that all of a common word's redundant hits had been dropped, which leaves an empty list that looks complete. That was
+The first guess was that all of a common word's hits had been dropped, which leaves an empty list that looks complete. That was
 not the cause, but can happen. So the first of those hits is now *broad*, up to 30 a second.

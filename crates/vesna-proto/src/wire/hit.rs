@@ -58,7 +58,7 @@ pub(crate) enum HitClass {
     Page,
     /// A further holder of a file, or one of very many matches of a query.
     Redundant,
-    /// A further holder of many matches, or any such holder for a common query.
+    /// A further holder of many matches, or any holder for a common word.
     Background,
 }
 

@@ -149,7 +149,7 @@ impl Responder {
         }
         let class = match (is_truncated, is_common) {
             // A common word has few matches in a small library, and is broad all the same.
-            (false, _) if is_common_word(target, repeat_count) => HitClass::Redundant,
+            (false, _) if is_common_word(target, repeat_count) => HitClass::Background,
             (false, _) if scope == Scope::PAGE => HitClass::Page,
             (false, _) => HitClass::Narrow,
             // A page query has been charged above.
@@ -160,8 +160,9 @@ impl Responder {
         let spread = if scope == Scope::PAGE { PAGE_SPREAD } else { Duration::ZERO };
         let flags = HitFlags { has_more: is_truncated, is_common, is_end: false, is_throttled };
         for (index, file) in files.into_iter().enumerate() {
-            // A searcher that gets none of the redundant hits would take its empty list for complete.
-            let is_broad = class == HitClass::Redundant
+            // A searcher that gets none of the background hits would take its empty list for complete.
+            let is_broad = class == HitClass::Background
+                && !is_truncated
                 && index == 0
                 && self.broad_budget.try_take(now, 1, repeat_count);
             let class = if is_broad { HitClass::Broad } else { class };
