@@ -12,7 +12,7 @@ use crate::fixture::{Fixture, LARGE_SIZE, Recording, list_files};
 const QUOTA_BYTES: u64 = 100_000_000;
 
 impl Fixture {
-    fn start_mirror(mut self) -> Self {
+    pub(crate) fn start_mirror(mut self) -> Self {
         self.store.set_mirror_quota(QUOTA_BYTES);
         self.wait_for_mirror();
         self
@@ -26,7 +26,13 @@ impl Fixture {
     }
 
     fn add_copy(&mut self, name: &str, size: usize) -> Recording {
-        let (recording, mirror) = (Recording::new(name, size), self.store.mirror());
+        let recording = Recording::new(name, size);
+        self.store_copy(&recording);
+        recording
+    }
+
+    pub(crate) fn store_copy(&mut self, recording: &Recording) {
+        let mirror = self.store.mirror();
         let FileInfo { hash, size, .. } = recording.info;
         mirror.start_copy(hash, size).unwrap();
         for index in 0..recording.count_chunks() {
@@ -34,10 +40,9 @@ impl Fixture {
         }
         mirror.commit_copy(recording.info.clone(), true);
         self.wait_for_mirror();
-        recording
     }
 
-    fn add_to_catalog(&self, mut added: Vec<FileInfo>) -> u64 {
+    pub(crate) fn add_to_catalog(&self, mut added: Vec<FileInfo>) -> u64 {
         let announcements = added.iter().filter_map(Announcement::from_file).collect();
         added.retain(|file| Announcement::from_file(file).is_none());
         let change = CatalogChange { added, announcements, ..CatalogChange::default() };
