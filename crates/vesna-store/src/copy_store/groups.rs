@@ -54,3 +54,27 @@ impl CopyStore {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use vesna_proto::mirror::CopyState;
+
+    use super::*;
+
+    #[test]
+    fn deposits_and_their_directories_of_one_name_are_separate_groups() {
+        let compute_group = |path: &str, directory_tag| {
+            let mut store = CopyStore::new(path.into(), &[0; 32]);
+            store.needs_directory_tags = true;
+            let file = FileInfo::new_unnamed(ContentHash([1; 32]), 1);
+            let file = FileInfo { name: "1.mp3".into(), directory: "1991".into(), ..file };
+            let copy = CopyDescription::new(file, CopyState::Offered);
+            store.compute_group(&CopyDescription { directory_tag, ..copy })
+        };
+        let group = compute_group("first", 1).unwrap();
+        assert_eq!(compute_group("first", 1), Some(group));
+        assert_ne!(compute_group("first", 2), Some(group));
+        assert_ne!(compute_group("second", 1), Some(group));
+        assert_eq!(compute_group("first", 0), None);
+    }
+}

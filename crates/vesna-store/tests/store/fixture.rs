@@ -27,12 +27,16 @@ impl Recording {
     pub(crate) fn new(name: &str, size: usize) -> Self {
         let mut content = vec![0; size];
         blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut content);
+        Self::from_content(name, content)
+    }
+
+    pub(crate) fn from_content(name: &str, content: Vec<u8>) -> Self {
         let hash = ContentHash::from_content(&content);
         let info = FileInfo {
             hash,
             name: name.into(),
             directory: String::new(),
-            size: size as u64,
+            size: content.len() as u64,
             tags: Tags::default(),
         };
         Self { tree: Tree::build(&content), content, info }

@@ -3,7 +3,7 @@
 use std::task::Poll;
 
 use vesna_proto::mirror::Catalog;
-use vesna_proto::{ContentHash, FileInfo, GroupClaim, Storage, terms};
+use vesna_proto::{ContentHash, GroupClaim, Storage, terms};
 use vesna_store::{Edition, ShareOptions};
 
 use crate::fixture::{Fixture, Recording};
@@ -14,7 +14,11 @@ impl Fixture {
         let file = self.store.find_by_locator(&anchor.to_locator()).unwrap();
         let group = self.store.find_group(&file)?;
         let is_opened = |&index: &usize| {
-            self.wait_for_membership(GroupClaim { group, anchor, hash: recordings[index].info.hash })
+            self.wait_for_membership(GroupClaim {
+                group,
+                anchor,
+                hash: recordings[index].info.hash,
+            })
         };
         Some((0..recordings.len()).filter(is_opened).collect())
     }
@@ -59,7 +63,8 @@ fn directory_has_its_own_offered_files_and_no_root_or_hidden_directory_is_a_grou
     let file = fixture.store.find_by_locator(&hashes[0].to_locator()).unwrap();
     let group = fixture.store.find_group(&file).unwrap();
     let list_names = |fixture: &mut Fixture, anchor, limit| {
-        let matches = fixture.store.find_in_group(group, anchor, &terms::extract_terms("talk"), limit);
+        let matches =
+            fixture.store.find_in_group(group, anchor, &terms::extract_terms("talk"), limit);
         (Vec::from_iter(matches.files.into_iter().map(|file| file.name)), matches.is_truncated)
     };
     let names = ["talk 1.ogg", "talk 2.ogg"].map(String::from);
@@ -126,8 +131,7 @@ fn shard_opens_the_library_at_its_maintainer_and_only_the_copies_at_a_mirror() {
     mirror.index_share("share");
     let mut content = Vec::new();
     maintainer.read_chunk(&shard, 0, &mut content).unwrap();
-    let info = FileInfo::new_unnamed(shard, content.len() as u64);
-    for recording in [&Recording { content, info }, &recordings[0], &recordings[2]] {
+    for recording in [&Recording::from_content("", content), &recordings[0], &recordings[2]] {
         mirror.store_copy(recording);
     }
     assert!(mirror.store.find_by_locator(&recordings[1].info.hash.to_locator()).is_some());

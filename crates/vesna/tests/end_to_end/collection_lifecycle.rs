@@ -258,10 +258,13 @@ fn unsigned_update_is_saved_with_the_files_of_the_earlier_list() {
 #[test]
 fn collection_does_not_show_which_of_its_files_a_search_has_found() {
     let [listener, author] = &start_line();
-    for number in 1..=3 {
-        author.share_file(&format!("Сахаров {number}.mp3"), &[number]);
-    }
-    let link = author.expect_success(&["collection", "create", "radio", "--title", "List"]);
+    let members = [1, 2, 3].map(|number| {
+        let name = format!("Сахаров {number}.mp3");
+        author.share_file(&name, &[number]);
+        crate::series::create_member(&name, &[number])
+    });
+    // The ticket for a list that is shared as a plain file opens none of its members.
+    let link = crate::series::share_listing(author, "List", &members);
     listener.expect_success(&["search", "Сахаров"]);
     listener.expect_success(&["get", link.trim()]);
     let counters = &listener.query_json(&["status"])[0]["counters"];

@@ -43,6 +43,7 @@ mod entries;
 mod fetch;
 #[cfg(target_os = "linux")]
 mod friendships;
+mod groups;
 mod harness;
 #[cfg(target_os = "linux")]
 mod input;

@@ -10,7 +10,7 @@ use vesna_store::{Collection, CollectionMember};
 use crate::downloads::{connect_client, has_trace, list_downloads, share_downloads};
 use crate::harness::{TestNode, generate_content, start_line, wait_until};
 
-fn create_member(path: &str, content: &[u8]) -> CollectionMember {
+pub(crate) fn create_member(path: &str, content: &[u8]) -> CollectionMember {
     let hash = ContentHash(blake3::hash(content).into());
     CollectionMember {
         path: path.into(),
@@ -38,12 +38,16 @@ fn share_collection(source: &TestNode, bytes: &[u8]) -> String {
     format!("vesna:{hash}?name=a.vesna-collection")
 }
 
-fn share_listing(source: &TestNode, title: &str, members: &[CollectionMember]) -> String {
+pub(crate) fn share_listing(
+    source: &TestNode,
+    title: &str,
+    members: &[CollectionMember],
+) -> String {
     share_collection(source, &Collection::encode(title, members).unwrap())
 }
 
 #[track_caller]
-fn assert_episodes(node: &TestNode, directory: &str, members: &[CollectionMember]) {
+pub(crate) fn assert_episodes(node: &TestNode, directory: &str, members: &[CollectionMember]) {
     for CollectionMember { path, .. } in members {
         assert_eq!(node.read_file(&format!("{directory}/{path}")), path.as_bytes());
     }
@@ -179,6 +183,8 @@ fn strangers_collection_neither_reveals_nor_offers_the_files_that_the_node_holds
         downloader.expect_success(&["share", "remove", path.trim_end()]);
     }
     share_episodes(downloader, 4..6);
+    // Each file is then in no group, and needs a locator of its own.
+    source.expect_success(&["share", "add", "radio", "--no-directory-names"]);
     let link = share_listing(source, "Lullabies", &members);
     let count_locators =
         || downloader.query_json(&["status"])[0]["counters"]["own_locator_count"].as_u64().unwrap();

@@ -379,7 +379,8 @@ impl Attempt {
             let mut body = Body::with_capacity(0);
             body.as_output().extend([&token.ticket[..], &self.nonce].concat());
             let sealed_offset = body.as_mut_slice().len();
-            ListRequest { id, hash: self.holder.hash, terms: self.terms, page_index }.encode(body.as_output());
+            ListRequest { id, hash: self.holder.hash, terms: self.terms, page_index }
+                .encode(body.as_output());
             let counter = page_index.into();
             FrameKey::derive(&token.secret, &[self.nonce]).seal(
                 kind,
