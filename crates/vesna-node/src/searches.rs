@@ -249,7 +249,7 @@ impl Searches {
         let has_changed = subscriber.reported_state.replace(state) != Some(state);
         let order = subscriber.poll_order(now, &mut search.results, has_changed || is_final);
 
-        let mut is_connected = true;
+        let mut is_connected = !subscriber.sender.is_disconnected();
         while let Some(result) = search.results.poll_change() {
             if self.claims.back().is_none_or(|claim| claim.file != result.file) {
                 self.claims.drain(..(self.claims.len() + 1).saturating_sub(MAX_CLAIM_COUNT));

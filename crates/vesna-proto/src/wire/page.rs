@@ -1,8 +1,11 @@
 //! The extension of a page query: the share of the matches to send, and the files to leave out.
 //!
 //! ```text
-//! share in 65,536ths, less one (2) | Bloom filter of the files that the searcher has
+//! share in 65,535ths (2) | Bloom filter of the files that the searcher has
 //! ```
+//!
+//! A share of 0 marks a *check*, which asks only holders of few matches, for all of them. The others
+//! answer it like a sample.
 //!
 //! The filter is keyed by the query's public key, so a false positive hides a file from one page
 //! only.
@@ -10,7 +13,7 @@
 use super::query::MAX_EXTENSION_LEN;
 use crate::ContentHash;
 
-const SHARE_SCALE: f64 = 65_536.0;
+const SHARE_SCALE: f64 = 65_535.0;
 
 /// The filter gives a false positive for one file in 1,700, until it has its greatest length.
 const BITS_PER_FILE: usize = 16;
@@ -26,13 +29,15 @@ const FILTER_UNIT_LEN: usize = 32;
 pub(crate) struct PageRequest<'a> {
     /// The probability with which a holder sends each match.
     pub(crate) share: f64,
+    pub(crate) is_check: bool,
     public_key: &'a [u8; 32],
     filter: &'a [u8],
 }
 
 impl<'a> PageRequest<'a> {
+    /// Encodes a check if there is no `share`.
     pub(crate) fn encode<'h>(
-        share: f64,
+        share: Option<f64>,
         public_key: &[u8; 32],
         excluded: impl ExactSizeIterator<Item = &'h ContentHash>,
     ) -> Box<[u8]> {
@@ -42,14 +47,16 @@ impl<'a> PageRequest<'a> {
                 filter[index] |= mask;
             }
         }
-        let share = (share * SHARE_SCALE - 1.0) as u16;
+        let share = share.map_or(0, |share| (share * SHARE_SCALE).round().max(1.0) as u16);
         [&share.to_be_bytes()[..], &filter].concat().into()
     }
 
     pub(crate) fn decode(extension: &'a [u8], public_key: &'a [u8; 32]) -> Option<Self> {
         let (share, filter) = extension.split_first_chunk()?;
-        let share = (f64::from(u16::from_be_bytes(*share)) + 1.0) / SHARE_SCALE;
-        (!filter.is_empty()).then_some(Self { share, public_key, filter })
+        let is_check = *share == [0; 2];
+        let share =
+            if is_check { 1.0 } else { f64::from(u16::from_be_bytes(*share)) / SHARE_SCALE };
+        (!filter.is_empty()).then_some(Self { share, is_check, public_key, filter })
     }
 
     pub(crate) fn excludes(&self, hash: &ContentHash) -> bool {
@@ -86,10 +93,10 @@ mod tests {
         let create_hash = |index: usize| ContentHash(blake3::hash(&index.to_be_bytes()).into());
         for count in [0, 1, 300, 2700, MAX_LISTED_COUNT] {
             let known: Vec<_> = (0..count).map(create_hash).collect();
-            let extension = PageRequest::encode(0.25, &[1; 32], known.iter());
+            let extension = PageRequest::encode(Some(0.2), &[1; 32], known.iter());
             assert!(extension.len() <= MAX_EXTENSION_LEN);
             let request = PageRequest::decode(&extension, &[1; 32]).unwrap();
-            assert_eq!(request.share, 0.25);
+            assert_eq!(request.share, 0.2);
             assert!(known.iter().all(|hash| request.excludes(hash)));
             let others = (count..count + 20_000).map(create_hash);
             let false_count = others.filter(|hash| request.excludes(hash)).count();

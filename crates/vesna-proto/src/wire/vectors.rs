@@ -124,7 +124,7 @@ fn derived_values() {
     check(&HASH.to_locator().0, "717ee413193656334c104e3ce4c9fc301d38e7d5a03b2926");
     check(&compute_file_tag(&body.public_key, &HASH).to_be_bytes(), "0000402b");
     check(
-        &PageRequest::encode(601.0 / 65_536.0, &body.public_key, [HASH].iter()),
+        &PageRequest::encode(Some(600.0 / 65_535.0), &body.public_key, [HASH].iter()),
         "02580000008000000000000000000000000008008030000000100008008000000000",
     );
 

@@ -4,7 +4,7 @@
 //! holder. Pages with different matches share the line round-robin, so repeating a common word
 //! delays a series and does not hide it.
 //!
-//! The last hit of a page says whether the holder has more. It names any match, even one that the
+//! The last hit of a page says whether the holder has sent all that was asked. It names any match, even one that the
 //! query leaves out: a choice among the others would show which of them this holder lacks.
 
 use std::collections::VecDeque;
@@ -99,12 +99,9 @@ impl Pages {
 
         select_page_files(context, request, &mut files);
         let has_more = is_truncated || files.len() > MAX_PAGE_LEN;
-        let is_end = !has_more && request.share == 1.0;
+        let is_end = !has_more;
         let flags = HitFlags { has_more, is_common, is_end, is_throttled: false };
-        let last_hit = last_file.filter(|_| has_more || is_end).map(|file| (file, flags));
-        if files.is_empty() && last_hit.is_none() {
-            return true;
-        }
+        let last_hit = last_file.map(|file| (file, flags));
         if !self.try_reserve(match_digest, files.len()) {
             return false;
         }

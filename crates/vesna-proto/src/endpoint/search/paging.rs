@@ -6,6 +6,10 @@
 //! so a lost hit costs a round and not a result. Silence proves nothing: in each of them, the holders
 //! that had more must each say that they have no more, and in the second the
 //! [`Probes`] must return.
+//!
+//! Lost hits must not look like few matches, which would raise the share and so the load. So the
+//! share rises only as far as the holders' end hits arrive, and while no holder has said that it has
+//! more, a round is only a *check* of the holders of few matches.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -35,6 +39,12 @@ const COMMON_ROUND_ALLOWANCE: u32 = 4;
 
 /// Above this many holders with more, a query is broad, unless their hits repeat each other.
 const MAX_HOLDER_COUNT: usize = 64;
+
+/// In a busy network, a search pages by itself only through what may be a series: few holders with
+/// more, few other files beside theirs, and a short list.
+const MAX_SERIES_HOLDER_COUNT: usize = 16;
+const MAX_SERIES_SAMPLE_LEN: usize = 48;
+const MAX_SERIES_LEN: usize = 400;
 
 /// Above this many hits, a common query is broad. Only a part of its holders answer it.
 ///
@@ -85,7 +95,7 @@ struct Round {
     truncated_tags: Vec<u32>,
     /// The number of those hits that name a known file.
     repeated_count: usize,
-    /// The holders of many matches that have sent all of them.
+    /// The holders of many matches that have sent all that the round asked for.
     end_count: usize,
     /// The probes that have not returned.
     pending_probes: BTreeSet<ContentHash>,
@@ -93,6 +103,8 @@ struct Round {
     is_unreliable: bool,
     /// Whether a holder of few matches has sent only one, or has sent them as redundant hits.
     has_omission: bool,
+    /// Whether the query asks holders of many matches only to say so.
+    is_check: bool,
     /// The hits that call the query common.
     common_count: usize,
 }
@@ -120,12 +132,16 @@ pub(super) struct Paging {
     repetition: Repetition,
     /// The most holders of many matches that one round has heard from.
     holder_count: usize,
+    /// The estimate of all holders of many matches, with those whose hits were dropped.
+    estimated_holder_count: usize,
     /// The probability that the confirmed rounds since the last new file have missed a given one.
     miss_probability: f64,
     failed_round_count: u32,
     max_file_count: usize,
     max_round_count: u32,
     is_single_word: bool,
+    /// Whether the user has asked for more.
+    is_continued: bool,
 }
 
 impl Paging {
@@ -140,11 +156,13 @@ impl Paging {
             latency: None,
             repetition: Repetition::Pending,
             holder_count: 0,
+            estimated_holder_count: 0,
             miss_probability: 1.0,
             failed_round_count: 0,
             max_file_count: FILE_ALLOWANCE,
             max_round_count: ROUND_ALLOWANCE,
             is_single_word: term_count == 1,
+            is_continued: false,
         }
     }
 
@@ -163,6 +181,8 @@ impl Paging {
             let sample_hashes = std::mem::take(&mut self.sample_hashes);
             excluded.retain(|hash| !sample_hashes.contains(hash));
         }
+        self.round.is_check = self.holder_count == 0;
+        let share = (!self.round.is_check).then_some(share);
         let extension = PageRequest::encode(share, public_key, excluded.into_iter());
         let request = PageRequest::decode(&extension, public_key)?;
         probes.retain(|hash| !request.excludes(hash));
@@ -173,8 +193,15 @@ impl Paging {
     /// Records that the round's query has been sent, or sent again.
     pub(super) fn start_round(&mut self, now: Time, query_id: QueryId) {
         // Holders answer a query that is sent again, and must not count twice.
-        let Round { new_count, truncated_tags, end_count, pending_probes, has_omission, .. } =
-            std::mem::take(&mut self.round);
+        let Round {
+            new_count,
+            truncated_tags,
+            end_count,
+            pending_probes,
+            has_omission,
+            is_check,
+            ..
+        } = std::mem::take(&mut self.round);
         self.holder_count = self.holder_count.max(truncated_tags.len() + end_count);
         self.round = Round {
             query_id,
@@ -182,6 +209,7 @@ impl Paging {
             new_count,
             pending_probes,
             has_omission,
+            is_check,
             ..Round::default()
         };
     }
@@ -271,35 +299,19 @@ impl Paging {
     }
 
     /// Ends the round. If the result is [`SearchState::Paging`], the next one is due.
-    pub(super) fn end_round(&mut self) -> SearchState {
+    pub(super) fn end_round(&mut self, is_network_busy: bool) -> SearchState {
         if self.confirm_list() {
             return SearchState::Complete;
         }
         // The searcher marks an omission as unreliable if the network has capacity for a check.
         let is_unchecked = self.share.is_none() && !self.needs_next_round();
-        let mut round = std::mem::take(&mut self.round);
-        let is_common = 2 * round.common_count > round.hit_count;
-        let (share, is_broad) = match self.share {
-            None => {
-                let holder_count =
-                    estimate_holder_count(&mut round.truncated_tags).max(self.holder_count);
-                let share = PAGE_LEN as f64 / (holder_count * ASSUMED_MATCH_COUNT) as f64;
-                // Among n random draws from m files, a share of about n / 2m repeats an earlier one.
-                let has_many_files = holder_count * round.truncated_tags.len()
-                    > 2 * round.repeated_count * FILE_ALLOWANCE;
-                if is_common {
-                    self.max_round_count = COMMON_ROUND_ALLOWANCE;
-                    let hit_count = holder_count.max(round.hit_count);
-                    let is_short = holder_count == 0 && round.new_count < MIN_CHECKED_COUNT;
-                    (share, self.is_single_word || (hit_count > MAX_COMMON_HIT_COUNT && !is_short))
-                } else {
-                    (share, holder_count > MAX_HOLDER_COUNT && has_many_files)
-                }
-            }
-            // The more the hits repeat each other, the less is left to find.
+        let round = std::mem::take(&mut self.round);
+        let is_series_required = is_network_busy && !self.is_continued;
+        let (share, is_broad) = match self.share.filter(|_| !round.is_check) {
+            None => self.plan_first_page(round, is_series_required),
             Some(share) => {
-                let page_hit_count = (round.hit_count - round.end_count).max(1);
-                (share * (PAGE_LEN * page_hit_count) as f64 / round.new_count.pow(2) as f64, false)
+                let (share, file_count) = self.plan_next_page(&round, share);
+                (share, is_series_required && file_count > MAX_SERIES_LEN as f64)
             }
         };
         self.share = Some(share.min(1.0));
@@ -318,7 +330,7 @@ impl Paging {
     pub(super) fn renew_allowances(&mut self) -> bool {
         self.max_file_count = (self.found_hashes.len() + PAGE_LEN / 2).min(MAX_LISTED_COUNT + 1);
         self.max_round_count = self.round_count + ROUND_ALLOWANCE;
-        self.failed_round_count = 0;
+        (self.failed_round_count, self.is_continued) = (0, true);
         self.found_hashes.len() <= MAX_LISTED_COUNT
     }
 
@@ -330,6 +342,45 @@ impl Paging {
                 None => self.holder_count > 0 || *new_count >= MIN_CHECKED_COUNT || *is_unreliable,
                 Some(_) => *new_count > 0,
             }
+    }
+
+    /// Returns the share after a sample or a check, and whether the query is too broad for pages.
+    fn plan_first_page(&mut self, mut round: Round, is_series_required: bool) -> (f64, bool) {
+        let holder_count = estimate_holder_count(&mut round.truncated_tags).max(self.holder_count);
+        self.estimated_holder_count = holder_count;
+        let share = PAGE_LEN as f64 / (holder_count.max(1) * ASSUMED_MATCH_COUNT) as f64;
+        // Among n random draws from m files, a share of about n / 2m repeats an earlier one.
+        let has_more_files_than = |file_count: usize| {
+            holder_count * round.truncated_tags.len() > 2 * round.repeated_count * file_count
+        };
+        let is_common = 2 * round.common_count > round.hit_count;
+        let is_broad = if is_common && !round.is_check {
+            self.max_round_count = COMMON_ROUND_ALLOWANCE;
+            let is_short = holder_count == 0 && round.new_count < MIN_CHECKED_COUNT;
+            let hit_count = holder_count.max(round.hit_count);
+            self.is_single_word || (hit_count > MAX_COMMON_HIT_COUNT && !is_short)
+        } else {
+            holder_count > MAX_HOLDER_COUNT && has_more_files_than(FILE_ALLOWANCE)
+        };
+        let max_sample_len = if holder_count > 0 { MAX_SERIES_SAMPLE_LEN } else { MAX_SERIES_LEN };
+        let is_series = self.found_hashes.len() <= max_sample_len
+            && (holder_count <= MAX_SERIES_HOLDER_COUNT || !has_more_files_than(MAX_SERIES_LEN));
+        (share, is_broad || (is_series_required && !is_series))
+    }
+
+    /// Returns the share after a page with `share`, and an estimate of the files that match.
+    fn plan_next_page(&self, round: &Round, share: f64) -> (f64, f64) {
+        let holder_count = self.estimated_holder_count.max(self.holder_count).max(1);
+        let arrived_share = (round.end_count as f64 / holder_count as f64).min(1.0);
+        // The more the hits repeat each other, the less is left to find.
+        let page_hit_count = (round.hit_count - round.end_count).max(1) as f64;
+        let unknown_count = (round.new_count.max(1) as f64).powi(2) / (share * page_hit_count);
+        let lossless_share = PAGE_LEN as f64 / unknown_count;
+        let known_count = self.found_hashes.len() as f64;
+        (
+            lossless_share.min(share.max(lossless_share * arrived_share)),
+            known_count + (unknown_count - round.new_count as f64).max(0.0),
+        )
     }
 
     /// Adds the round to the evidence that the list is complete, and returns whether that suffices.

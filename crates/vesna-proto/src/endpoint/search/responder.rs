@@ -120,6 +120,7 @@ impl Responder {
         let repeat_count = self.recent_targets.count_repeats(target);
         let is_common = repeat_count >= COMMON_COUNT;
         let Matches { mut files, is_truncated } = find_matches(context, scope, target);
+        let mut is_refused_page = false;
         if scope == Scope::PAGE {
             let Some(request) = PageRequest::decode(&query.body.extension, &query.body.public_key)
             else {
@@ -129,10 +130,16 @@ impl Responder {
                 select_page_files(context, &request, &mut files);
                 // Queues drop a query's last hits first, and a probe must have the same risk as any file.
                 files.shuffle(context.rng);
+            } else if request.is_check {
+                if !self.truncated_sample_budget.try_take(now, 1, repeat_count) {
+                    return;
+                }
             } else if self.pages.start_page(context, (link, query), &request, is_common)
                 || !self.broad_budget.try_take(now, 1, repeat_count)
             {
                 return;
+            } else {
+                is_refused_page = true;
             }
         }
         let is_prioritized = !is_truncated
@@ -152,8 +159,8 @@ impl Responder {
             (false, _) if is_common_word(target, repeat_count) => HitClass::Background,
             (false, _) if scope == Scope::PAGE => HitClass::Page,
             (false, _) => HitClass::Narrow,
-            // A page query has been charged above.
-            (true, false) if scope == Scope::PAGE => HitClass::Broad,
+            // It has been charged above.
+            (true, false) if is_refused_page => HitClass::Broad,
             (true, false) if self.broad_budget.try_take(now, 1, repeat_count) => HitClass::Broad,
             (true, _) => HitClass::Background,
         };

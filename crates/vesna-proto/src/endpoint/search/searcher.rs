@@ -41,8 +41,8 @@ const MIN_ENTRY_WAIT: Duration = Duration::from_millis(500);
 /// of the entry cannot tell the query from those of distant nodes.
 const RETRY_DELAY_S: Range<f64> = 20.0..30.0;
 
-/// The queries per second in the network from which a sample is not checked on suspicion: half of the
-/// reference peak, so that the checks never exceed it.
+/// The queries per second in the network from which a sample is not checked on suspicion, and only a
+/// series is paged through: half of the reference peak, so that the checks never exceed it.
 const MAX_CHECKING_QUERY_RATE: f64 = 200.0;
 
 /// The most own queries that wait for hits. One more ends the oldest.
@@ -422,7 +422,7 @@ impl Searcher {
             if now >= search.expires_at.min(search.paging.get_round_end() + MAX_TIMER_DELAY) {
                 search.paging.mark_unreliable();
             }
-            let state = search.paging.end_round();
+            let state = search.paging.end_round(!has_spare_capacity(context));
             if state == SearchState::Complete
                 && search.retry_at.is_some()
                 && search.paging.is_empty()

@@ -6,11 +6,23 @@ use crate::wire::hit::FILE_TAG_COUNT;
 /// Runs a round with one hit for each of `files`, whose tags are `tag_step` 4,096ths of all tags apart.
 fn run_round(paging: &mut Paging, files: Range<u8>, tag_step: u32, flags: HitFlags) -> SearchState {
     paging.start_round(Time::ZERO, 1);
+    record_hits(paging, files, tag_step, flags);
+    paging.end_round(false)
+}
+
+fn record_hits(paging: &mut Paging, files: Range<u8>, tag_step: u32, flags: HitFlags) {
     for (index, file) in (1..).zip(files) {
         let tag = index * tag_step % 4096 * (FILE_TAG_COUNT / 4096);
         paging.record_hit(Time::ZERO, (1, tag), ContentHash([file; 32]), flags);
     }
-    paging.end_round()
+}
+
+/// Starts the next round, and returns its share, or `None` if it is a check.
+fn start_page(paging: &mut Paging) -> Option<f64> {
+    let extension = paging.encode_request(&[7; 32]).unwrap();
+    paging.start_round(Time::ZERO, 1);
+    let request = PageRequest::decode(&extension, &[7; 32]).unwrap();
+    (!request.is_check).then_some(request.share)
 }
 
 #[test]
@@ -82,5 +94,61 @@ fn hit_after_a_long_silence_starts_another_round() {
     let (mut paging, flags) = (Paging::new(2), HitFlags::default());
     assert_eq!(run_round(&mut paging, 0..1, 1, flags), SearchState::Complete);
     paging.record_hit(Time::ZERO + 2 * MAX_SILENCE, (1, 0), ContentHash([1; 32]), flags);
-    assert_eq!(paging.end_round(), SearchState::Paging);
+    assert_eq!(paging.end_round(false), SearchState::Paging);
+}
+
+const MORE: HitFlags =
+    HitFlags { has_more: true, is_common: false, is_end: false, is_throttled: false };
+const END: HitFlags = HitFlags { has_more: false, is_end: true, ..MORE };
+
+#[test]
+fn lost_hits_never_raise_the_share() {
+    // 40 holders send 200 hits and 40 end hits, of which one in `divisor` arrives.
+    let shares = [1, 2, 4, 20, 250].map(|divisor| {
+        let paging = &mut Paging::new(2);
+        run_round(paging, 0..40, 100, MORE);
+        assert!((start_page(paging).unwrap() - 0.05).abs() < 0.001);
+        record_hits(paging, 40..40 + 200 / divisor, 1, HitFlags::default());
+        record_hits(paging, 0..40 / divisor, 1, END);
+        assert_eq!(paging.end_round(false), SearchState::Paging);
+        start_page(paging).unwrap()
+    });
+    assert!(
+        shares[0] > 0.14 && shares.iter().all(|&share| share <= shares[0] + 0.001),
+        "{shares:?}"
+    );
+}
+
+#[test]
+fn sample_without_a_holder_of_many_matches_is_checked_without_their_pages() {
+    let paging = &mut Paging::new(2);
+    assert_eq!(run_round(paging, 0..30, 1, HitFlags::default()), SearchState::Paging);
+    assert_eq!(start_page(paging), None);
+    record_hits(paging, 30..40, 400, MORE);
+    assert_eq!(paging.end_round(false), SearchState::Paging);
+    assert_eq!(start_page(paging), Some(0.2));
+}
+
+#[test]
+fn busy_network_gets_pages_only_for_a_series_or_on_request() {
+    for (holder_count, other_count, page_count, expected_round_count) in
+        [(9, 0, 60, 2), (17, 0, 60, 0), (2, 50, 60, 0), (9, 0, 120, 1)]
+    {
+        let paging = &mut Paging::new(2);
+        paging.start_round(Time::ZERO, 1);
+        record_hits(paging, 0..holder_count, 230, MORE);
+        record_hits(paging, 20..20 + other_count, 1, HitFlags::default());
+        let mut round_count = 0;
+        while round_count < 2 && paging.end_round(true) == SearchState::Paging {
+            start_page(paging);
+            record_hits(paging, 100..100 + page_count, 1, HitFlags::default());
+            record_hits(paging, 0..holder_count, 1, END);
+            round_count += 1;
+        }
+        assert_eq!(round_count, expected_round_count, "{holder_count} holders");
+        assert!(paging.renew_allowances());
+        start_page(paging);
+        record_hits(paging, 100..250, 1, HitFlags::default());
+        assert_eq!(paging.end_round(true), SearchState::Paging);
+    }
 }
