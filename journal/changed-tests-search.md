@@ -33,3 +33,10 @@ No hit cuts a text any more: see [the decision](whole-descriptions.md).
 | `hit_with_short_texts_round_trips`, `hit_plaintext` | Shorter texts; the new layout | The same tests |
 | `get_fails_if_it_leaves_out_a_result_whose_text_was_cut` | It accepted a result that was left out, and now requires it | `get_includes_a_result_whose_description_exceeds_a_hit` |
 | `broad_query_keeps_its_first_hit_and_its_lowest_tags`, `paging/tests.rs`, `derived_values` | Tags have 16 bits, so those of the tests are 16 times as large | The same tests |
+
+## Pages
+
+| Test | Change | What covers it now |
+| --- | --- | --- |
+| `many_holders_of_the_same_files_need_not_all_confirm` | Its round without any hit raised the share to 1, which was the defect. That round now has the holders' end hits. | The same test, and `lost_hits_never_raise_the_share` |
+| `filter_excludes_the_known_files_and_few_others`, `derived_values` | A share is in 65,535ths | The same tests |

@@ -7,17 +7,19 @@ use crate::Time;
 use crate::rate::TokenBucket;
 use crate::wire::hit::HitClass;
 
-/// The share of the uplink for each class and all that follow it.
-const LIMITS: [(HitClass, f64); 3] =
-    [(HitClass::Narrow, 0.8), (HitClass::Broad, 0.34), (HitClass::Redundant, 0.08)];
-
-/// The first of those shares while data waits for the uplink.
-const BUSY_LINE_SHARE: f64 = 0.4;
+/// The share of the uplink for each class and all that follow it: on an idle line, and while data
+/// waits for it.
+const LIMITS: [(HitClass, f64, f64); 4] = [
+    (HitClass::Narrow, 0.8, 0.4),
+    (HitClass::Broad, 0.34, 0.3),
+    (HitClass::Page, 0.34, 0.1),
+    (HitClass::Redundant, 0.08, 0.04),
+];
 
 /// The least burst of each limit, in bytes. Otherwise a burst is one second of its rate.
 const MIN_BURST: f64 = 32_000.0;
 
-pub(super) struct HitBudget([TokenBucket; 3]);
+pub(super) struct HitBudget([TokenBucket; LIMITS.len()]);
 
 /// Limits the redundant and background hits on one link to their share of that link's rate.
 ///
@@ -31,7 +33,7 @@ pub(super) fn get_share(class: HitClass) -> f64 {
 }
 
 fn count_limits(class: HitClass) -> usize {
-    LIMITS.partition_point(|&(first_class, _)| first_class <= class)
+    LIMITS.partition_point(|&(first_class, ..)| first_class <= class)
 }
 
 fn set_limit(bucket: &mut TokenBucket, rate: f64) {
@@ -44,7 +46,7 @@ impl HitBudget {
     }
 
     pub(super) fn set_uplink_rate(&mut self, rate: f64) {
-        for (bucket, (_, share)) in self.0.iter_mut().zip(LIMITS) {
+        for (bucket, (_, share, _)) in self.0.iter_mut().zip(LIMITS) {
             set_limit(bucket, rate * share);
         }
     }
@@ -57,13 +59,15 @@ impl HitBudget {
 
     /// Charges a hit of `len` bytes. `is_line_idle` means that no data waits for the uplink.
     pub(super) fn charge_hit(&mut self, class: HitClass, len: f64, is_line_idle: bool) {
-        let [total, shared, ..] = &mut self.0;
-        total.take(if is_line_idle { len } else { len * LIMITS[0].1 / BUSY_LINE_SHARE });
-        if class == HitClass::Narrow {
-            // Narrow hits use up the second limit too. They alone may exceed it, and leave no debt.
-            shared.take(len.min(shared.get_balance() + len).max(0.0));
+        for (bucket, (first_class, idle_share, busy_share)) in self.0.iter_mut().zip(LIMITS) {
+            let cost = if is_line_idle { len } else { len * idle_share / busy_share };
+            if class >= first_class {
+                bucket.take(cost);
+            } else if class == HitClass::Narrow && first_class == HitClass::Broad {
+                // Narrow hits use up the second limit too. They alone may exceed it, and leave no debt.
+                bucket.take(cost.min(bucket.get_balance() + cost).max(0.0));
+            }
         }
-        self.0[1..count_limits(class)].iter_mut().for_each(|bucket| bucket.take(len));
     }
 
     /// Returns when each limit has a balance again.

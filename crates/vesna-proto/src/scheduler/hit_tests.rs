@@ -95,6 +95,19 @@ fn all_classes_together_leave_waiting_data_most_of_the_line() {
 }
 
 #[test]
+fn background_hits_yield_to_data_first_then_pages_and_then_broad_hits() {
+    for (class, expected) in
+        [(HitClass::Broad, 0.3), (HitClass::Page, 0.1), (HitClass::Background, 0.04)]
+    {
+        let sent = forward_hits(|index| {
+            let hit = create_hit(class, index.into(), 0);
+            vec![Cell { kind: Kind::Data, label: 0, ..hit.clone() }, hit]
+        });
+        assert_share(&sent, expected);
+    }
+}
+
+#[test]
 fn further_holders_of_a_file_are_redundant_after_the_first_hit_has_left() {
     // Each query has ten hits for one file, a millisecond apart.
     let sent = forward_hits(|index| vec![create_hit(HitClass::Narrow, (index / 10).into(), 0)]);

@@ -71,8 +71,8 @@ fn many_holders_of_the_same_files_need_not_all_confirm() {
         let (paging, flags) = (&mut Paging::new(2), HitFlags::default());
         run_round(paging, 0..40, 100, HitFlags { has_more: true, ..flags });
         run_round(paging, 0..file_count, 1, flags);
-        run_round(paging, 0..0, 1, flags);
         let end_flags = HitFlags { is_end: true, ..flags };
+        run_round(paging, 0..40, 1, end_flags);
         assert_eq!(run_round(paging, 0..end_count, 1, end_flags), SearchState::Paging);
         assert_eq!(run_round(paging, 0..end_count, 1, end_flags), expected);
     }
