@@ -33,10 +33,10 @@ counted as having none. It now takes them from its own list too.
 
 The library also verifies the edition's signature against its own key, so it signs only files that this key has listed under that title.
 
-## Left as it is
+## A backup during a withdrawal
 
-A backup that is made after a withdrawal, and before its replacement edition has reached the custodian, has the tombstone and not the replacement.
-The link is then offline until `collection create`. An unsigned collection that the disk lacks is deleted, since a replacement has another link anyway.
+A backup that is made before a withdrawal has reached the custodian has the old edition's tombstone, so nothing is left to read back.
+Such a backup now has that collection too. An unsigned collection that the disk lacks is deleted, since a replacement has another link anyway.
 
 ## Changed tests
 

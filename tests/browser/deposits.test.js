@@ -1,7 +1,7 @@
 // A publisher asks in English, and its custodian agrees in Russian.
 
 import assert from "node:assert/strict";
-import { readFile, rm } from "node:fs/promises";
+import { readFile, rename, rm } from "node:fs/promises";
 import { after, before, test } from "node:test";
 import { ENGLISH } from "../../crates/vesna/web/locales/en.js";
 import { RUSSIAN } from "../../crates/vesna/web/locales/ru.js";
@@ -143,6 +143,18 @@ test("a file that goes missing while the dialog is open is not withdrawn", async
   await clickButton(page, ENGLISH["deposit.withdraw"]);
   await confirmWithdrawal();
   assert.equal(await getMissingCount(), 0);
+});
+
+test("a missing share says that the custodian still serves it", async () => {
+  const [{ path }] = (await publisher.sendRequest("GET", "shares")).shares;
+  await rename(path, `${path} absent`);
+  const page = await openPage(publisher, { locale: "ru-RU", viewport: PHONE });
+  await openView(page, "library");
+  const warning = page.getByText(RUSSIAN["shares.missingStaysDeposited"]);
+  await warning.waitFor();
+  await checkLayout(page, "deposit-missing-share");
+  await rename(`${path} absent`, path);
+  await warning.waitFor({ state: "hidden" });
 });
 
 test("the list shows the previous page after the last page's only file is withdrawn", async () => {

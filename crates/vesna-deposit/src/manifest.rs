@@ -112,6 +112,9 @@ pub(crate) struct Entry {
     /// The position in the order of release.
     pub(crate) order: u64,
     pub(crate) visibility: Visibility,
+    /// Whether a command has withdrawn it, and the copy is kept since no other is known to be intact.
+    /// It is [`Visibility::Excluded`] until a command names it, whatever the library offers.
+    pub(crate) is_withdrawn: bool,
     pub(crate) timing: Timing,
     /// How often the file was pinned or unpinned. It is pinned while this is odd.
     pub(crate) pin_change_count: u32,
@@ -201,6 +204,11 @@ impl Row {
         self.body == Body::Tombstone(cause)
     }
 
+    /// Returns whether it is the tombstone or the kept entry of a withdrawal.
+    pub(crate) fn has_withdrawal(&self) -> bool {
+        self.has_cause(Cause::Withdrawn) || self.entry().is_some_and(|entry| entry.is_withdrawn)
+    }
+
     pub(crate) fn is_visible(&self) -> bool {
         self.entry().is_some_and(Entry::is_visible)
     }
@@ -215,6 +223,7 @@ impl Entry {
             kind,
             order,
             visibility: Visibility::Visible,
+            is_withdrawn: false,
             timing: Timing::Scheduled,
             pin_change_count: 0,
             members: Vec::new(),
@@ -241,6 +250,12 @@ impl Entry {
         if self.is_pinned() != is_pinned {
             self.pin_change_count += 1;
         }
+    }
+
+    pub(crate) fn mark_withdrawn(&mut self) {
+        self.is_withdrawn = true;
+        self.visibility = Visibility::Excluded;
+        self.set_pinned(false);
     }
 
     pub(crate) fn is_releasable(&self) -> bool {

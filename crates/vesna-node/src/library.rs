@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, mpsc};
 
 use serde::{Deserialize, Serialize};
-use vesna_store::{Acceptance, CommandClient, IndexProgress, JobQueue, ShareRemoval};
+use vesna_store::{Acceptance, CommandClient, IndexProgress, JobQueue, ShareRemoval, Suspension};
 
 use crate::Error;
 use crate::channel::{Responder, Subscription, SubscriptionSender, create_subscription};
@@ -77,8 +77,10 @@ impl Library {
             (context.protocol.storage().library().clone(), path.clone());
         self.suspensions.submit((), move || _ = sender.send(library.suspend_path(&suspended_path)));
         self.run_command(context, responder, move |library| {
-            let _suspension = receiver.recv();
-            Ok(library.remove_displayed_path(&path)?)
+            let suspension = receiver.recv();
+            let result = library.remove_displayed_path(&path);
+            suspension.into_iter().for_each(Suspension::finish);
+            Ok(result?)
         });
     }
 

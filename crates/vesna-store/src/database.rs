@@ -34,13 +34,14 @@ impl DataDirectory {
     }
 
     /// Like [`Self::commit`], for a transaction that is too large to encode at once. It is the
-    /// concatenation of the batches of `build_batches`, which must not use the database.
-    pub(crate) fn commit_batches<I: Iterator<Item = Changeset>>(
+    /// concatenation of the batches of `build_batches`, which must not use the database. An error in
+    /// place of a batch rolls it back.
+    pub(crate) fn commit_batches<I: Iterator<Item = Result<Changeset, Error>>>(
         &self,
         build_batches: impl Fn() -> I,
     ) -> Result<(), Error> {
         let path = self.get_file_path(STATE);
-        self.write_batches(|| build_batches().map(|batch| batch.seal(self.cipher(), &path)))
+        self.write_batches(|| build_batches().map(|batch| batch?.seal(self.cipher(), &path)))
     }
 
     fn write_batches<T: AsRef<[SealedTable]>, I: Iterator<Item = Result<T, Error>>>(

@@ -63,6 +63,7 @@ impl DepositStore {
         let commands = Arc::new(CommandLog::load(&directory, header.is_some(), events)?);
         let listener: Arc<dyn CommandListener> = commands.clone();
         sources.library.add_listener(Arc::downgrade(&listener));
+        sources.library.resume_withdrawals()?;
 
         let mut records = Vec::new();
         directory.visit_rows(tables::RECORDS, |(id, _), record| records.push((id, record)))?;

@@ -66,6 +66,8 @@ pub enum Error {
         "the share {path:?} hides its directory names and has lost files, so a new directory may have those names; share that directory with --no-directory-names or --directory-names, accept it after a preview, or `vesna share remove` the old path to withdraw its files"
     )]
     UnnamedShareMissing { path: PathBuf },
+    #[error("a withdrawal has interrupted the command; repeat it")]
+    Preempted,
     #[error("{path:?} is not shared")]
     NotShared { path: PathBuf },
     #[error("{path:?} is not a directory in a share; share it first")]
@@ -181,6 +183,7 @@ impl Error {
             | Self::Locked { .. }
             | Self::PreviewExpired
             | Self::UnnamedShareMissing { .. }
+            | Self::Preempted
             | Self::ShareIsIndexing { .. }
             | Self::CollectionTitleTaken { .. }
             | Self::CollectionTitleChanged { .. }

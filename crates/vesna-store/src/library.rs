@@ -76,8 +76,8 @@ use self::auto::VanishedContents;
 pub use self::backup::LibraryBackup;
 use self::cache::{Record, ScanCache, ScannedFile};
 use self::collections::Collections;
+pub(crate) use self::collections::{CollectionBackup, DepositList, ListState};
 pub use self::collections::{CollectionCause, CollectionState, Follow, OwnCollection};
-pub(crate) use self::collections::{DepositList, ListState};
 pub use self::content::ContentReader;
 pub use self::entries::LibraryEntry;
 pub use self::file_table::Totals;
@@ -125,6 +125,7 @@ pub struct Library {
     journal: Mutex<Journal>,
     /// Whether `journal` has unsaved changes, for readers that must not wait for it.
     has_unsaved_withdrawal: AtomicBool,
+    pending_withdrawals: Mutex<suspension::PendingWithdrawals>,
     cache: ScanCache,
     schedule: Arc<Schedule>,
     scan_history: Mutex<ScanHistory>,
@@ -179,6 +180,7 @@ impl Library {
             announced_revision: AtomicU64::new(table.revision()),
             table: RwLock::new(table),
             journal: Mutex::default(),
+            pending_withdrawals: Mutex::default(),
             has_unsaved_withdrawal: AtomicBool::new(false),
             cache,
             schedule: Arc::default(),

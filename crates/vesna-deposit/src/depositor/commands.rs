@@ -127,6 +127,16 @@ impl Depositor {
         self.modify_all(storage, |replica, storage| replica.withdraw_files(storage, hashes))
     }
 
+    /// Makes every custodian hide and keep `hashes`, until [`Self::readmit_files`]. After an error,
+    /// that applies, and is saved by a later retry.
+    pub fn withhold_files(
+        &mut self,
+        storage: &mut impl DepositorStorage,
+        hashes: &[ContentHash],
+    ) -> io::Result<()> {
+        self.modify_all(storage, |replica, storage| replica.withhold_files(storage, hashes))
+    }
+
     /// Makes every custodian delete those of `hashes` that it was never told and claims to have. Only
     /// for files that the user has chosen from the deposit's list, since it confirms the hashes.
     pub fn delete_claimed_copies(

@@ -70,6 +70,18 @@ impl Replica {
         self.update_collections_naming(storage, &keys, |_| true);
     }
 
+    /// Hides the entries of `hashes` until a command names them.
+    pub(super) fn withhold_files(
+        &mut self,
+        storage: &impl DepositorStorage,
+        hashes: &[ContentHash],
+    ) {
+        let keys = BTreeSet::from_iter(hashes.iter().map(|hash| self.keys.compute_row_key(hash)));
+        keys.iter().for_each(|&key| self.modify_entry(key, Entry::mark_withdrawn));
+        self.update_files(storage, hashes);
+        self.update_collections_naming(storage, &keys, |_| true);
+    }
+
     pub(super) fn readmit_files(
         &mut self,
         storage: &impl DepositorStorage,
@@ -78,11 +90,17 @@ impl Replica {
         let mut readmitted_hashes = Vec::new();
         for hash in hashes {
             let key = self.keys.compute_row_key(hash);
-            if self.is_withdrawn(&key) {
+            if self.has_withdrawal(&key) {
                 readmitted_hashes.push(*hash);
                 self.modify_record(key, |record| {
                     record.row.epoch.readmission_count += 1;
-                    record.row.body = Body::Tombstone(Cause::Removed);
+                    if let Some(entry) = record.row.entry_mut() {
+                        entry.is_withdrawn = false;
+                        entry.timing = Timing::Scheduled;
+                        record.was_released = false;
+                    } else {
+                        record.row.body = Body::Tombstone(Cause::Removed);
+                    }
                 });
             }
         }
@@ -99,7 +117,9 @@ impl Replica {
                     slot.presence == Presence::Offered && !slot.record.is_tombstone()
                 });
             if !self.is_withdrawn(&key) && !is_offered {
-                self.put_tombstone(key, Cause::Removed);
+                let cause =
+                    if self.has_withdrawal(&key) { Cause::Withdrawn } else { Cause::Removed };
+                self.put_tombstone(key, cause);
             }
         }
     }
@@ -142,7 +162,11 @@ impl Replica {
     /// Takes over the withdrawals of `old`, the previous custodian's.
     pub(super) fn inherit_withdrawals(&mut self, old: &Self) {
         for (&key, slot) in &old.slots {
-            if slot.record.row.has_cause(Cause::Withdrawn) && !self.is_withdrawn(&key) {
+            let row = &slot.record.row;
+            if row.entry().is_some_and(|entry| entry.is_withdrawn) && self.has_entry(&key) {
+                // A returning custodian may have the only intact copy.
+                self.modify_entry(key, Entry::mark_withdrawn);
+            } else if row.has_withdrawal() && !self.is_withdrawn(&key) {
                 self.put_tombstone(key, Cause::Withdrawn);
             }
         }
@@ -183,6 +207,10 @@ impl Replica {
         self.slots.get(key).is_some_and(|slot| slot.record.row.has_cause(Cause::Withdrawn))
     }
 
+    pub(super) fn has_withdrawal(&self, key: &RowKey) -> bool {
+        self.slots.get(key).is_some_and(|slot| slot.record.row.has_withdrawal())
+    }
+
     fn update_collections_naming(
         &mut self,
         storage: &impl DepositorStorage,
@@ -218,6 +246,12 @@ impl Replica {
         let is_unknown = state == LibraryState::Unknown;
         self.refused_files.remove(&key);
         let (presence, mut entry) = match (state, old_entry) {
+            (state, Some(old)) if old.is_withdrawn => {
+                if let LibraryState::Offered(offered) = state {
+                    self.refused_files.insert(key, offered.file);
+                }
+                (Presence::Absent, old)
+            }
             (LibraryState::Offered(file), old) => {
                 (Presence::Offered, self.describe_file(storage, file, old))
             }

@@ -215,6 +215,12 @@ fn merge_row(local: &Slot, remote: &Row) -> Row {
         if remote.revision >= local.revision {
             entry.visibility = entry.visibility.max(remote_entry.visibility);
         }
+        let readmission_order = local.epoch.readmission_count.cmp(&remote.epoch.readmission_count);
+        if (local_entry.is_withdrawn && (!is_confirmed || readmission_order.is_ge()))
+            || (remote_entry.is_withdrawn && readmission_order.is_le())
+        {
+            entry.mark_withdrawn();
+        }
         if local.epoch == remote.epoch {
             entry.pin_change_count =
                 local_entry.pin_change_count.max(remote_entry.pin_change_count);
@@ -232,6 +238,10 @@ fn merge_row(local: &Slot, remote: &Row) -> Row {
                 entry.timing = entry.timing.max(local_entry.timing);
             }
         }
+    }
+    if entry.is_withdrawn {
+        // The other version may have had a later pin.
+        entry.set_pinned(false);
     }
     row
 }

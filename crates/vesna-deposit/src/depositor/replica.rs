@@ -85,6 +85,12 @@ impl Record {
         self.row.entry().is_none()
     }
 
+    /// Returns the hash of the edition, if a withdrawal has signed it and the custodian lacks it.
+    pub fn get_unstored_replacement(&self) -> Option<ContentHash> {
+        let entry = self.row.entry().filter(|entry| entry.timing == Timing::Replacement)?;
+        (!self.was_stored).then_some(entry.file.hash)
+    }
+
     pub(crate) fn new(key: RowKey, body: Body) -> Self {
         let row = Row { key, epoch: Epoch::default(), revision: 1, body, was_disclosed: false };
         Self { row, remote: None, was_disclosed: false, was_stored: false, was_released: false }

@@ -280,7 +280,7 @@ impl Depositor {
     /// Returns the files that the library offers although the current manifest withdraws them.
     pub fn iter_withdrawn_offers(&self) -> impl Iterator<Item = ContentHash> {
         self.find_current().into_iter().flat_map(|Deposit { replica, .. }| {
-            let files = replica.refused_files.iter().filter(|(key, _)| replica.is_withdrawn(key));
+            let files = replica.refused_files.iter().filter(|(key, _)| replica.has_withdrawal(key));
             files.map(|(_, file)| file.hash)
         })
     }

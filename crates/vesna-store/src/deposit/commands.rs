@@ -3,7 +3,7 @@
 //! Each is stored in the command's own transaction, and erased once the manifest has it, so a kill
 //! between the two loses no withdrawal.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -25,6 +25,9 @@ pub(super) struct Command {
     /// The withdrawn files that the custodian is to delete if their local copies prove intact.
     #[serde(default)]
     pub(super) unverified_files: Vec<UnverifiedFile>,
+    /// The other withdrawn files, which the custodian is to hide and keep.
+    #[serde(default)]
+    pub(super) kept_hashes: Vec<ContentHash>,
     #[serde(with = "crate::path_format::list")]
     pub(super) withdrawn_paths: Vec<PathBuf>,
     /// The files that the user has named, whose tombstones end.
@@ -35,7 +38,11 @@ pub(super) struct Command {
 
 impl From<&CommandEffect> for Command {
     fn from(effect: &CommandEffect) -> Self {
+        let unchanged_hashes = effect.unchanged_files.iter().map(|(hash, _)| hash);
+        let read_hashes: HashSet<_> = unchanged_hashes.chain(&effect.intact).collect();
+        let kept_hashes = effect.withdrawn.iter().filter(|hash| !read_hashes.contains(hash));
         Self {
+            kept_hashes: kept_hashes.copied().collect(),
             deleted_hashes: effect.intact.clone(),
             unverified_files: (effect.unchanged_files.iter())
                 .map(|(hash, path)| UnverifiedFile { hash: *hash, path: PathBuf::from(&**path) })

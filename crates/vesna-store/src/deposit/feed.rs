@@ -208,6 +208,7 @@ impl DepositStore {
         let Command {
             deleted_hashes,
             unverified_files,
+            mut kept_hashes,
             withdrawn_paths,
             named_hashes,
             replaced_hashes,
@@ -216,9 +217,11 @@ impl DepositStore {
             let _ = depositor.readmit_files(self, &named_hashes);
         }
         self.delete_withdrawn_files(depositor, deleted_hashes);
+        kept_hashes.extend(unverified_files.iter().map(|file| file.hash));
         if !unverified_files.is_empty() {
             self.start_verification(depositor, number, unverified_files);
         }
+        self.withhold_files(depositor, kept_hashes);
         if !replaced_hashes.is_empty() {
             self.feed.replaced_hashes.extend(&replaced_hashes);
             depositor.update_files(self, &replaced_hashes);
@@ -247,6 +250,19 @@ impl DepositStore {
         }
         self.delete_excluded_files(depositor, unstored_hashes);
         self.delete_verified_files(depositor);
+    }
+
+    /// Records the withdrawal of the deposited files among `hashes`, so that no old disk undoes it.
+    fn withhold_files(&mut self, depositor: &mut Depositor, mut hashes: Vec<ContentHash>) {
+        let library = &self.sources.library;
+        hashes.retain(|hash| library.is_content_withdrawn(hash));
+        let (stored_hashes, unstored_hashes): (Vec<_>, Vec<_>) = (hashes.into_iter())
+            .filter(|hash| depositor.get_location(hash).is_some())
+            .partition(|hash| depositor.may_have_copy(hash));
+        self.delete_withdrawn_files(depositor, unstored_hashes);
+        if !stored_hashes.is_empty() {
+            let _ = depositor.withhold_files(self, &stored_hashes);
+        }
     }
 
     fn delete_verified_files(&mut self, depositor: &mut Depositor) {

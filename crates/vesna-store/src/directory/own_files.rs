@@ -33,6 +33,7 @@ const FILE_NAMES: &[&str] = &[
     "mirror-retractions",
     "mirror-state",
     "mirror-state-copy",
+    "pending-withdrawals",
     "reserve",
     "serial-marker",
     "uplink",

@@ -1,7 +1,8 @@
 //! The commands that accept files.
 //!
 //! A command first stores its share and all that offers less. It then hashes its files without a
-//! lock, and accepts them in one transaction. If it is interrupted, they are pending.
+//! lock, and accepts them in one transaction. If it is interrupted, they are pending. A large
+//! transaction is rolled back for a withdrawal, and repeated after it.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsStr;
@@ -15,6 +16,7 @@ use vesna_proto::ContentHash;
 use super::cache::ScannedFile;
 use super::hashing::Progress;
 use super::hidden_names::HiddenNameGuard;
+use super::plan::PreviewedFiles;
 use super::request::{Candidate, Request, RequestKind};
 use super::rules::Rules;
 use super::scan::{Absence, classify_absence};
@@ -163,8 +165,31 @@ impl Library {
             return Err(Error::ShareIsIndexing { path: root });
         }
 
+        let accepted = loop {
+            match self.commit_acceptance(&request, shown_files.as_deref()) {
+                Err(Error::Preempted) if !self.schedule.is_stopping() => {
+                    self.wait_for_withdrawals()
+                }
+                result => break result?,
+            }
+        };
+        self.describe_accepted_files(&root);
+        self.maintain_collections();
+        drop(command);
+        self.events.push(Event::LibraryChanged);
+        Ok(self.summarize_path(root, share.path, accepted, progress.get_sums()))
+    }
+
+    /// Accepts the hashed files of `request` in one transaction, and returns their totals.
+    fn commit_acceptance(
+        &self,
+        request: &Request,
+        shown_files: Option<&PreviewedFiles>,
+    ) -> Result<Totals, Error> {
+        let root = &request.root;
         let mut transaction = self.begin_transaction();
-        let files = self.iter_slots(Some(&root), |slot| {
+        transaction.is_preemptible = true;
+        let files = self.iter_slots(Some(root), |slot| {
             let is_current = slot.facts.observation == Observation::Current;
             let file = slot.facts.scanned.as_ref().filter(|_| is_current)?;
             let is_unchanged =
@@ -173,20 +198,19 @@ impl Library {
                 .then(|| HashedFile::from(file))
         });
         let is_shown = |file: &HashedFile| {
-            shown_files
-                .as_ref()
-                .is_none_or(|shown| shown.contains(Path::new(&file.path), file.stamp))
+            shown_files.is_none_or(|shown| shown.contains(Path::new(&file.path), file.stamp))
         };
         let (mut accepted, mut devices) = (Totals::default(), ShareDevices::default());
         // `--directory-names` asks for the names of its own path, whatever has moved there.
-        let outermost_share = transaction.rules.iter_enclosing_shares(&root).last();
+        let outermost_share = transaction.rules.iter_enclosing_shares(root).last();
         let guarded_root = match outermost_share {
             Some(share) if request.options.directory_names != Some(true) => &share.path,
-            _ => &root,
+            _ => root,
         };
         let mut guard = HiddenNameGuard::new(self, &transaction.rules, guarded_root);
         for file in files.filter(is_shown) {
-            if !transaction.accept_candidate(&request, &file, &mut devices) {
+            transaction.check_preemption()?;
+            if !transaction.accept_candidate(request, &file, &mut devices) {
                 continue;
             }
             if shown_files.is_none()
@@ -198,17 +222,13 @@ impl Library {
             accepted.add_file(file.stamp.size);
         }
         if request.options.auto == Some(true)
-            && let Some(share) = transaction.rules.get_share(&root).filter(|share| !share.is_file)
+            && let Some(share) = transaction.rules.get_share(root).filter(|share| !share.is_file)
         {
             let share = ShareRule { is_auto: true, ..share.clone() };
             transaction.rules.insert_share(share);
         }
         transaction.commit()?;
-        self.describe_accepted_files(&root);
-        self.maintain_collections();
-        drop(command);
-        self.events.push(Event::LibraryChanged);
-        Ok(self.summarize_path(root, share.path, accepted, progress.get_sums()))
+        Ok(accepted)
     }
 
     /// Scans `root`, and reads its unread files without a quiet period.

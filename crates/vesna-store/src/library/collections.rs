@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::tree;
 use vesna_proto::{ContentHash, FileInfo, Locator, ReadError, Term};
 
+pub(crate) use self::backup::CollectionBackup;
 pub(super) use self::backup::StatementBackup;
 pub(crate) use self::deposit::{DepositList, ListState};
 pub use self::following::Follow;

@@ -1,14 +1,28 @@
 //! Stops serving a path while its withdrawal waits for the transaction of another command.
 //!
 //! A suspension changes no status and no row. Serving checks it last, so the other command can
-//! neither see it nor end it.
+//! neither see it nor end it. The path is saved in a document, since that command may hold the
+//! database, so a start repeats a withdrawal that a crash has interrupted.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
 
 use super::Library;
 use super::cache::ScannedFile;
 use super::file_table::FileTable;
+use crate::Error;
+
+const DOCUMENT_NAME: &str = "pending-withdrawals";
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The canonical paths of the withdrawals that have not run yet, the oldest first.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct PendingWithdrawals(#[serde(with = "crate::path_format::list")] Vec<PathBuf>);
 
 pub(super) struct SuspendedPath {
     root: PathBuf,
@@ -23,6 +37,19 @@ pub struct Suspension {
     paths: Vec<Arc<SuspendedPath>>,
 }
 
+impl Suspension {
+    /// Reports that the withdrawal has run. Without this call, the next start repeats it.
+    pub fn finish(self) {
+        self.library.update_pending_withdrawals(|pending| {
+            for path in &self.paths {
+                if let Some(index) = pending.iter().position(|root| *root == path.root) {
+                    pending.remove(index);
+                }
+            }
+        });
+    }
+}
+
 impl Drop for Suspension {
     fn drop(&mut self) {
         let is_own = |path: &Arc<_>| self.paths.iter().any(|own| Arc::ptr_eq(own, path));
@@ -32,7 +59,7 @@ impl Drop for Suspension {
 
 impl Library {
     /// Stops serving the files that [`Self::remove_displayed_path`] would withdraw for `path`. It
-    /// waits for no transaction, but reads the disk.
+    /// waits for no transaction, but reads and writes the disk.
     pub fn suspend_path(self: &Arc<Self>, path: &Path) -> Suspension {
         let rules = self.get_rules();
         let mut paths = Vec::new();
@@ -42,7 +69,46 @@ impl Library {
             paths.push(Arc::new(SuspendedPath { root, covers_copies }));
         }
         self.table.write().suspended_paths.extend(paths.iter().cloned());
+        self.update_pending_withdrawals(|pending| {
+            pending.extend(paths.iter().map(|path| path.root.clone()));
+        });
         Suspension { library: self.clone(), paths }
+    }
+
+    /// Runs the withdrawals that the last run has only suspended. Call it once all listeners are
+    /// added, and before anything is served.
+    pub(crate) fn resume_withdrawals(&self) -> Result<(), Error> {
+        if let Some(PendingWithdrawals(roots)) = self.directory.load_replaceable(DOCUMENT_NAME)? {
+            // The user may have mistyped a path, or its withdrawal was stored.
+            roots.iter().for_each(|root| _ = self.remove_share(root));
+            self.update_pending_withdrawals(|_| {});
+        }
+        Ok(())
+    }
+
+    /// Returns whether a withdrawal waits for its transaction, or is running.
+    pub(super) fn has_suspension(&self) -> bool {
+        !self.table.read().suspended_paths.is_empty()
+    }
+
+    pub(super) fn wait_for_withdrawals(&self) {
+        while self.has_suspension() && !self.schedule.is_stopping() {
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    fn update_pending_withdrawals(&self, change: impl FnOnce(&mut Vec<PathBuf>)) {
+        let mut pending = self.pending_withdrawals.lock();
+        change(&mut pending.0);
+        let result = if pending.0.is_empty() {
+            self.directory.destroy_document(DOCUMENT_NAME)
+        } else {
+            self.directory.save(DOCUMENT_NAME, &*pending)
+        };
+        // The withdrawal itself reports whether it is stored.
+        if let Err(error) = result {
+            tracing::warn!(cause = ?error.kind(), "cannot save the pending withdrawals");
+        }
     }
 }
 

@@ -88,6 +88,8 @@ pub(super) struct Transaction<'a> {
     /// The shares whose directories have been compared with their entries, by their IDs.
     pub(super) checked_share_ids: HashSet<u32>,
     pub(super) effect: CommandEffect,
+    /// Whether a waiting withdrawal ends it with [`Error::Preempted`], once it is large.
+    pub(super) is_preemptible: bool,
 }
 
 impl Library {
@@ -110,6 +112,7 @@ impl Library {
             copied_hashes: HashSet::new(),
             checked_share_ids: HashSet::new(),
             effect: CommandEffect::default(),
+            is_preemptible: false,
         }
     }
 
@@ -148,6 +151,15 @@ impl Transaction<'_> {
         }
     }
 
+    /// Fails if a withdrawal should run before this transaction.
+    pub(super) fn check_preemption(&self) -> Result<(), Error> {
+        let is_large = self.count_file_changes() > MIN_ENCODED_ROW_COUNT;
+        if self.is_preemptible && is_large && self.library.has_suspension() {
+            return Err(Error::Preempted);
+        }
+        Ok(())
+    }
+
     /// Stores the changes, and then applies them.
     pub(super) fn commit(mut self) -> Result<(), Error> {
         self.store_changes(&self.encode_other_changes())?;
@@ -175,7 +187,8 @@ impl Transaction<'_> {
             self.library.directory.commit_batches(|| {
                 let batches =
                     std::iter::once(unsaved_changes.clone()).chain(self.encode_file_changes());
-                batches.chain([other_changes.clone()])
+                let batches = batches.chain([other_changes.clone()]);
+                batches.map(|batch| self.check_preemption().map(|()| batch))
             })?;
         }
         self.journal.unsaved_changes = Changeset::default();

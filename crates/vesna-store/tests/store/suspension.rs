@@ -5,6 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 use parking_lot::Mutex;
+use vesna_deposit::ManifestSecret;
 use vesna_proto::{ReadError, Storage};
 use vesna_store::{Changeset, CommandEffect, CommandListener, ShareOptions};
 
@@ -75,4 +76,52 @@ fn suspension_of_an_outermost_share_spares_copies_and_ends_when_dropped() {
     assert_eq!(fixture.serve(&unique), Err(ReadError::Unavailable));
     drop(suspension);
     fixture.serve(&unique).unwrap();
+}
+
+#[test]
+fn withdrawal_is_stored_before_the_large_acceptance_that_it_waits_for() {
+    let mut fixture = Fixture::new();
+    let old = fixture.write_recording("share/tape old.ogg", 100);
+    fixture.index_share("share");
+    fs::create_dir(fixture.get_path("share/new")).unwrap();
+    for index in 0..1100 {
+        fs::write(fixture.get_path(&format!("share/new/{index}.mp3")), index.to_string()).unwrap();
+    }
+    let ((blocked_sender, blocked), (resume_sender, resumed)) = (mpsc::channel(), mpsc::channel());
+    let listener = Arc::new(BlockingListener(Mutex::new(Some((blocked_sender, resumed)))));
+    let (library, weak_listener) = (fixture.library().clone(), Arc::downgrade(&listener));
+    library.add_listener(weak_listener);
+    let share = fixture.get_path("share");
+    let command = thread::spawn(move || library.add_share(&share, ShareOptions::default()));
+    blocked.recv().unwrap();
+
+    let suspension = fixture.library().suspend_path(&fixture.get_path("share/tape old.ogg"));
+    drop(resume_sender);
+    let removal = fixture.library().remove_share(&fixture.get_path("share/tape old.ogg")).unwrap();
+    assert!(removal.is_saved);
+    assert_eq!(fixture.library().list_shares()[0].file_count, 0);
+    suspension.finish();
+    assert_eq!(command.join().unwrap().unwrap().offered.file_count, 1100);
+    assert_eq!(fixture.serve(&old), Err(ReadError::Unavailable));
+}
+
+#[test]
+fn start_repeats_only_an_unfinished_withdrawal() {
+    let mut fixture = Fixture::new();
+    let [interrupted, finished] = ["share/interrupted.ogg", "share/finished.ogg"];
+    let recordings = [interrupted, finished].map(|path| fixture.write_recording(path, 100));
+    fixture.index_share("share");
+    drop(fixture.library().suspend_path(&fixture.get_path(interrupted)));
+    fixture.library().suspend_path(&fixture.get_path(finished)).finish();
+    let restart_store = |fixture: Fixture| {
+        let fixture = fixture.restart(|_| {});
+        drop(fixture.store.open_deposits(ManifestSecret([1; 32]), [2; 32]).unwrap());
+        fixture
+    };
+    let mut fixture = restart_store(fixture);
+    assert_eq!(fixture.serve(&recordings[0]), Err(ReadError::Unavailable));
+    fixture.serve(&recordings[1]).unwrap();
+
+    fixture.library().add_share(&fixture.get_path(interrupted), ShareOptions::default()).unwrap();
+    restart_store(fixture).serve(&recordings[0]).unwrap();
 }

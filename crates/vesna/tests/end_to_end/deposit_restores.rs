@@ -61,6 +61,18 @@ fn offline_withdrawal_after_a_restore_keeps_the_order_of_the_editions() {
 }
 
 #[test]
+fn backup_has_the_replacement_edition_of_a_pending_withdrawal() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    let link = deposit_series(&publisher, &custodian);
+    custodian.kill();
+    publisher.expect_success(&WITHDRAW);
+    restore_backup(&mut publisher);
+    custodian.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 1]);
+    wait_for_listing(&stranger, &link, &["Эфир 1.mp3"]);
+}
+
+#[test]
 fn withdrawals_of_former_paths_revise_a_collection_without_a_share() {
     let [mut publisher, custodian, stranger] = start_line();
     publisher.share_file("Эфир 2.mp3", b"second");
@@ -185,4 +197,28 @@ fn old_disk_image_does_not_outrank_an_edition_that_lacks_the_withdrawn_file() {
     custodian.run(&[]);
     wait_for_deposit(&publisher, "complete", [0, 6, 3, 0]);
     wait_for_listing(&stranger, &link, &["Эфир 1.mp3", "Эфир 2.mp3"]);
+}
+
+#[cfg(unix)]
+#[test]
+fn old_disk_image_does_not_undo_a_withdrawal_whose_copy_was_kept() {
+    let [mut publisher, custodian, stranger] = start_line();
+    let link = deposit_series(&publisher, &custodian);
+    undo_on_disk(&mut publisher, |publisher| {
+        std::fs::remove_file(publisher.resolve_path(WITHDRAW[2])).unwrap();
+        publisher.expect_success(&WITHDRAW);
+        wait_for_deposit(publisher, "complete", [0, 0, 2, 1]);
+    });
+    publisher.write_file(WITHDRAW[2], b"memo");
+    publisher.run(&[]);
+    publisher.share_file("marker.mp3", b"marker");
+    wait_until_complete(&publisher);
+    assert_eq!(search_names(&stranger), ["Эфир 1.mp3"]);
+    wait_for_listing(&stranger, &link, &["Эфир 1.mp3"]);
+
+    // Naming the file ends the withdrawal, and it waits for a release.
+    publisher.expect_success(&["share", "add", WITHDRAW[2]]);
+    wait_for_deposit(&publisher, "complete", [0, 2, 2, 0]);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 4, 0]);
 }

@@ -1,8 +1,10 @@
-//! The redirects and revocations that a backup holds.
+//! The redirects, revocations and collections that a backup holds.
 
+use std::collections::HashSet;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use vesna_proto::ContentHash;
 
 use super::following::{KNOWN_EDITIONS, KnownEditions};
 use super::record::Record;
@@ -47,5 +49,35 @@ impl StatementBackup {
             changes.put(RECORDS, &record.to_key(), &record);
         }
         directory.commit(changes)
+    }
+}
+
+/// The user's collections with an edition that no custodian can return.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct CollectionBackup(Vec<Record>);
+
+impl CollectionBackup {
+    /// Reads the collections that have an edition among `hashes`.
+    pub(crate) fn read(
+        path: &Path,
+        passphrase: Option<&str>,
+        hashes: &HashSet<ContentHash>,
+    ) -> Result<Self, Error> {
+        if hashes.is_empty() {
+            return Ok(Self::default());
+        }
+        let snapshot = SealedSnapshot::read(path, &[RECORDS.name()])?.open(passphrase)?;
+        let records = snapshot.load_rows(RECORDS)?.into_iter().map(|(_, record)| record);
+        let is_selected = |record: &Record| {
+            record.path.is_some() && record.iter_editions().any(|it| hashes.contains(&it.file.hash))
+        };
+        Ok(Self(records.filter(is_selected).collect()))
+    }
+
+    /// Adds the collections to `changes`, for a library that has no share yet.
+    pub(crate) fn restore(self, changes: &mut Changeset) {
+        for record in self.0 {
+            changes.put(RECORDS, &record.to_key(), &Record { is_detached: true, ..record });
+        }
     }
 }

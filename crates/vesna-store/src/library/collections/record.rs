@@ -14,7 +14,7 @@ pub(super) struct Record {
     pub(super) path: Option<PathBuf>,
     pub(super) title: String,
     pub(super) origin: Origin,
-    /// Whether it was read back from a custodian while no share had `path`, as after a restore.
+    /// Whether it came from a custodian or a backup while no share had `path`.
     /// Its files outside the shares are then missing, and not withdrawn.
     #[serde(default)]
     pub(super) is_detached: bool,

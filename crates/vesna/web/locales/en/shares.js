@@ -42,6 +42,8 @@ export const SHARES = {
   "shares.saved": "Saved. No file was added.",
   "shares.missing":
     "This folder is empty or cannot be found, or a link has replaced it. Is its disk connected?",
+  "shares.missingStaysDeposited":
+    "Your custodian goes on serving and releasing its files until you choose “Stop sharing”.",
   "shares.remove": "Stop sharing",
   "shares.removeTitle": "Stop sharing?",
   "shares.removeText":

@@ -49,6 +49,8 @@ export const SHARES = {
   },
   "shares.saved": "Сохранено. Новых файлов не добавлено.",
   "shares.missing": "Папка пуста, не найдена или заменена ссылкой. Подключён ли её диск?",
+  "shares.missingStaysDeposited":
+    "Хранитель продолжает раздавать и публиковать её файлы, пока вы не нажмёте «Закрыть доступ».",
   "shares.remove": "Закрыть доступ",
   "shares.removeTitle": "Закрыть доступ?",
   "shares.removeText":

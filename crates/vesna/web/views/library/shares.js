@@ -75,7 +75,12 @@ function createShareRow({ path }) {
         !directory_names && translate("shares.withoutDirectoryNames"),
         is_indexing && translate("shares.busy"),
       ];
-      setText(facts, is_missing ? translate("shares.missing") : parts.filter(Boolean).join(" · "));
+      const warnings = [
+        translate("shares.missing"),
+        status.value?.deposit_state && translate("shares.missingStaysDeposited"),
+      ];
+      const warning = warnings.filter(Boolean).join(" ");
+      setText(facts, is_missing ? warning : parts.filter(Boolean).join(" · "));
       facts.classList.toggle("warning", is_missing);
       const texts = FAULTS.filter((reason) => omitted[reason]).map(
         (reason) => `${translate(`omission.${reason}`)}: ${omitted[reason]}`,
