@@ -147,7 +147,8 @@ impl Depositor {
         self.modify_all(storage, |replica, _| replica.delete_claimed_copies(hashes))
     }
 
-    /// Ends the withdrawals of `hashes`, which a command has named. Each waits for a new release.
+    /// Ends the withdrawals of `hashes`, which a command has named. Each deleted one waits for a new
+    /// release.
     pub fn readmit_files(
         &mut self,
         storage: &mut impl DepositorStorage,

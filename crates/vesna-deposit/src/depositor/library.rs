@@ -96,8 +96,10 @@ impl Replica {
                     record.row.epoch.readmission_count += 1;
                     if let Some(entry) = record.row.entry_mut() {
                         entry.is_withdrawn = false;
-                        entry.timing = Timing::Scheduled;
-                        record.was_released = false;
+                        // A kept copy keeps its release, as when its share has only moved.
+                        if record.was_released {
+                            entry.timing = Timing::Released;
+                        }
                     } else {
                         record.row.body = Body::Tombstone(Cause::Removed);
                     }

@@ -195,6 +195,23 @@ impl Replica {
 
 /// Returns the row that replaces `local` and `remote`.
 fn merge_row(local: &Slot, remote: &Row) -> Row {
+    let mut row = merge_versions(local, remote);
+    let is_kept = |row: &Row| row.entry().is_some_and(|entry| entry.is_withdrawn);
+    let local_row = &local.record.row;
+    let readmission_order = local_row.epoch.readmission_count.cmp(&remote.epoch.readmission_count);
+    // Like a tombstone, the withdrawal of a kept copy yields only to a later readmission.
+    if (is_kept(local_row) && (!local.is_confirmed() || readmission_order.is_ge()))
+        || (is_kept(remote) && readmission_order.is_le())
+    {
+        match &mut row.body {
+            Body::Entry(entry) => entry.mark_withdrawn(),
+            Body::Tombstone(cause) => *cause = Cause::Withdrawn,
+        }
+    }
+    row
+}
+
+fn merge_versions(local: &Slot, remote: &Row) -> Row {
     let is_confirmed = local.is_confirmed();
     let was_sent = local.record.remote.is_some();
     let is_offered = local.presence == Presence::Offered;
@@ -215,12 +232,6 @@ fn merge_row(local: &Slot, remote: &Row) -> Row {
         if remote.revision >= local.revision {
             entry.visibility = entry.visibility.max(remote_entry.visibility);
         }
-        let readmission_order = local.epoch.readmission_count.cmp(&remote.epoch.readmission_count);
-        if (local_entry.is_withdrawn && (!is_confirmed || readmission_order.is_ge()))
-            || (remote_entry.is_withdrawn && readmission_order.is_le())
-        {
-            entry.mark_withdrawn();
-        }
         if local.epoch == remote.epoch {
             entry.pin_change_count =
                 local_entry.pin_change_count.max(remote_entry.pin_change_count);
@@ -238,10 +249,6 @@ fn merge_row(local: &Slot, remote: &Row) -> Row {
                 entry.timing = entry.timing.max(local_entry.timing);
             }
         }
-    }
-    if entry.is_withdrawn {
-        // The other version may have had a later pin.
-        entry.set_pinned(false);
     }
     row
 }

@@ -394,6 +394,32 @@ fn file_that_is_shared_again_after_a_restore_waits_behind_the_others() {
 }
 
 #[test]
+fn withdrawal_of_a_kept_copy_beats_an_old_library_until_a_command_names_the_file() {
+    let (mut network, [hash]) = Network::with_waiting_files();
+    network.pass_day();
+    let restore_state = |network: &mut Network, state| {
+        network.library_mut().depositor = state;
+        network.restart_node(DEPOSITOR);
+        network.set_connected(CUSTODIAN, true);
+        network.pass_day();
+    };
+    let old_state = network.library().depositor.clone();
+    network.run_command(|it, disk| it.withhold_files(disk, &[hash])).unwrap();
+    network.run_for(1.0);
+    let withdrawn_state = network.library().depositor.clone();
+    restore_state(&mut network, old_state);
+    network.assert_served(&[]);
+    assert!(network.has_copy(&hash));
+    assert_eq!(Vec::from_iter(network.depositor().iter_withdrawn_offers()), [hash]);
+
+    network.run_command(|it, disk| it.readmit_files(disk, &[hash])).unwrap();
+    network.run_for(5.0);
+    network.assert_served(&[hash]);
+    restore_state(&mut network, withdrawn_state);
+    network.assert_served(&[hash]);
+}
+
+#[test]
 fn tombstone_beats_an_old_library_until_a_command_names_the_file() {
     let (mut network, [hash]) = Network::with_waiting_files();
     network.pass_day();

@@ -85,7 +85,7 @@ fn withdrawal_is_stored_before_the_large_acceptance_that_it_waits_for() {
     fixture.index_share("share");
     fs::create_dir(fixture.get_path("share/new")).unwrap();
     for index in 0..1100 {
-        fs::write(fixture.get_path(&format!("share/new/{index}.mp3")), index.to_string()).unwrap();
+        fs::write(fixture.get_path(format!("share/new/{index}.mp3")), index.to_string()).unwrap();
     }
     let ((blocked_sender, blocked), (resume_sender, resumed)) = (mpsc::channel(), mpsc::channel());
     let listener = Arc::new(BlockingListener(Mutex::new(Some((blocked_sender, resumed)))));

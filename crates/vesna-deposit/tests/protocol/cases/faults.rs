@@ -317,3 +317,24 @@ fn recovery_refuses_other_content_and_names_each_failure() {
     network.set_connected(CUSTODIAN, false);
     assert_eq!(recover_chunk(&mut network, 0), Err(RecoveryError::Unavailable));
 }
+
+#[test]
+fn edition_is_read_back_whole_after_an_outage_and_only_with_its_own_content() {
+    let mut network = Network::with_backlog();
+    let [hash, other_hash] = ["a", "b"].map(|name| network.add_recording(name, 2 * CHUNK_LEN + 1));
+    network.run_for(60.0);
+    let file = network.library().get_file(&hash).described.file.clone();
+    let poll_edition = |network: &mut Network| {
+        assert_eq!(network.run_command(|it, _| it.poll_edition(Some(&file))), None);
+        network.run_for(5.0);
+        network.run_command(|it, _| it.poll_edition(Some(&file)))
+    };
+    network.set_connected(CUSTODIAN, false);
+    assert_eq!(poll_edition(&mut network), None);
+    network.set_connected(CUSTODIAN, true);
+    assert_eq!(ContentHash::from_content(&poll_edition(&mut network).unwrap().unwrap()), hash);
+    let mut other_copy = network.library().get_file(&other_hash).to_copy();
+    other_copy.file = file.clone();
+    network.nodes[CUSTODIAN].disk.copies.insert(hash, other_copy);
+    assert_eq!(poll_edition(&mut network), Some(Err(RecoveryError::Damaged)));
+}
