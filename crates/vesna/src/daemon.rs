@@ -35,7 +35,7 @@ pub fn run_node<E: Into<anyhow::Error>>(
     result
 }
 
-/// Like [`run_node`], but serves the page first if the node needs set-up or a passphrase, or fails
+/// Like [`run_node`], but serves the API first if the node needs set-up or a passphrase, or fails
 /// to start.
 pub(crate) fn run_node_from_page(data_directory: &Path) -> Result<()> {
     vesna_store::install_panic_hook();
@@ -50,7 +50,10 @@ pub(crate) fn run_node_from_page(data_directory: &Path) -> Result<()> {
             None => server.serve_startup().await.context("cannot serve the page")?,
         };
         match node {
-            Some(node) => serve_until_stopped(&server, node).await,
+            Some(node) => {
+                tracing::info!("the node is running");
+                serve_until_stopped(&server, node).await
+            }
             None => Ok(()),
         }
     });
