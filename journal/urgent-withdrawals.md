@@ -29,3 +29,4 @@ Until then the entry was only hidden.
 The entry now records the withdrawal, and keeps its copy. Like a tombstone, that outranks the library until a command names the file, passes to a
 new custodian, and is repeated in an old library. `old_disk_image_does_not_undo_a_withdrawal_whose_copy_was_kept` tests it.
 My first form made a readmitted file wait for a new release, as a deleted one does. A test showed that moving a share would then take the archive offline.
+Another found that a backlog went on waiting for an unreadable file that had got its tombstone, since only a change of an entry woke the uploader.

@@ -359,6 +359,9 @@ impl Replica {
         if let Some(entry) = slot.entry() {
             self.next_order = self.next_order.max(entry.order + 1);
             self.change_count += 1;
+        } else if old_upload_position.is_some() {
+            // A backlog may have waited for this file.
+            self.change_count += 1;
         }
         self.slots.insert(key, slot);
     }

@@ -216,7 +216,9 @@ fn old_disk_image_does_not_undo_a_withdrawal_whose_copy_was_kept() {
     assert_eq!(search_names(&stranger), ["Эфир 1.mp3"]);
     wait_for_listing(&stranger, &link, &["Эфир 1.mp3"]);
 
-    // Naming the file ends the withdrawal.
+    // The repeated withdrawal has found an intact file and deleted the copy, so it needs a release.
     publisher.expect_success(&["share", "add", WITHDRAW[2]]);
-    wait_for_deposit(&publisher, "complete", [0, 1, 3, 0]);
+    wait_for_deposit(&publisher, "complete", [0, 2, 2, 0]);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 4, 0]);
 }
