@@ -1,4 +1,4 @@
-"""Fetches between architectures on loopback: cases.py [--large] NATIVE X86_64 ARM64 ARMV7."""
+"""Fetches between architectures on loopback: cases.py [--large] NATIVE_PROGRAM STATIC_PROGRAM..."""
 
 import argparse
 import filecmp
@@ -11,6 +11,7 @@ import urllib.request
 from contextlib import ExitStack
 from pathlib import Path
 
+EMULATORS = {"x86_64": [], "arm64": ["qemu-aarch64"], "armv7": ["qemu-arm"]}
 TIMEOUT_S = 600
 LARGE_TIMEOUT_S = 3600
 SMALL_FILE_SIZE = 300_000
@@ -142,7 +143,7 @@ def run_cases(nodes, is_large):
     wait_until(has_large_result, "arm64 finds the large file")
     for offset, expected in marks.items():
         assert armv7.read_range(large_file["hash"], offset, MARK_SIZE) == expected, offset
-    print(f"ok armv7 offers and reads a file of {LARGE_FILE_SIZE} bytes", flush=True)
+    print(f"ok {armv7.name} offers and reads a file of {LARGE_FILE_SIZE} bytes", flush=True)
 
     if is_large:
         check_fetch(armv7, x86_64, large_path, large_file, LARGE_TIMEOUT_S)
@@ -156,17 +157,21 @@ def run_cases(nodes, is_large):
 def main():
     parser = argparse.ArgumentParser()
     parser.add_argument("--large", action="store_true")
-    emulators = {"x86_64": [], "arm64": ["qemu-aarch64"], "armv7": ["qemu-arm"]}
-    for name in "native", *emulators:
-        parser.add_argument(name, type=Path)
+    parser.add_argument("native_path")
+    parser.add_argument("static_paths", nargs="+")
     arguments = parser.parse_args()
+    native_program = [arguments.native_path]
+    programs = {}
+    for path in arguments.static_paths:
+        check_static(path)
+        architecture = path.rsplit("-", 1)[1]
+        programs[architecture] = [*EMULATORS[architecture], path]
     with ExitStack() as stack:
         root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         nodes = []
-        for name, emulator in emulators.items():
-            path = getattr(arguments, name)
-            check_static(path)
-            nodes.append(Node(name, [*emulator, path], [arguments.native], root))
+        for architecture in EMULATORS:
+            name = architecture if architecture in programs else f"native-for-{architecture}"
+            nodes.append(Node(name, programs.get(name, native_program), native_program, root))
             stack.callback(nodes[-1].kill)
         run_cases(nodes, arguments.large)
 
