@@ -38,6 +38,11 @@ The library also verifies the edition's signature against its own key, so it sig
 A backup that is made before a withdrawal has reached the custodian has the old edition's tombstone, so nothing is left to read back.
 Such a backup now has that collection too. An unsigned collection that the disk lacks is deleted, since a replacement has another link anyway.
 
+## A removal before the old disk has connected
+
+`collection remove` deleted only the editions that the disk knew. The command now stays in the log until the custodian has confirmed the manifest,
+and deletes the other editions of its directory. A lasting record of the removal was rejected: an old image would delete a collection that was made again since.
+
 ## Changed tests
 
 The two `known_issue_` tests are now `withdrawal_after_a_restore_keeps_the_link_online` and

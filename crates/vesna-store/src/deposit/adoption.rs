@@ -3,6 +3,7 @@
 //! The manifest authenticates each one's hash and directory, and the library verifies its signature.
 
 use std::collections::HashSet;
+use std::path::PathBuf;
 
 use vesna_deposit::{AbsentCollection, Depositor, RecoveryError};
 use vesna_proto::ContentHash;
@@ -13,6 +14,8 @@ use super::{DepositStore, Location};
 pub(super) struct Adoption {
     /// Whether the manifest or the library has changed since the last selection.
     pub(super) needs_selection: bool,
+    /// The number of each `collection remove` that the custodian has not confirmed, and its directory.
+    pub(super) removals: Vec<(u64, PathBuf)>,
     /// The edition that is being read.
     current: Option<AbsentCollection>,
     /// The editions that could not be read or stored. The next start tries again.
@@ -24,6 +27,7 @@ impl DepositStore {
     pub(super) fn adopt_editions(&mut self, depositor: &mut Depositor) -> bool {
         loop {
             if std::mem::take(&mut self.adoption.needs_selection) {
+                self.delete_removed_editions(depositor);
                 self.adoption.current = self.select_edition(depositor);
             }
             let file = self.adoption.current.as_ref().map(|edition| &edition.file);
@@ -40,6 +44,25 @@ impl DepositStore {
     /// Returns whether an edition is being read back.
     pub(super) fn is_adopting(&self) -> bool {
         self.adoption.current.is_some()
+    }
+
+    /// Deletes the editions of the removed collections that an old disk did not know.
+    pub(super) fn delete_removed_editions(&mut self, depositor: &mut Depositor) {
+        if self.adoption.removals.is_empty() {
+            return;
+        }
+        let is_removed = |edition: &AbsentCollection| {
+            let location = Location::decode(&edition.location);
+            location
+                .is_some_and(|it| self.adoption.removals.iter().any(|(_, path)| *path == it.path))
+                && !self.lists.contains(&edition.file.hash)
+        };
+        let editions = depositor.list_absent_collections().into_iter().filter(is_removed);
+        let hashes = Vec::from_iter(editions.map(|edition| edition.file.hash));
+        if !hashes.is_empty() {
+            // A failed save is repeated.
+            let _ = self.delete_deposited_files(depositor, &hashes, true);
+        }
     }
 
     /// Returns the first edition whose collection the library has, or that names a withdrawn file.

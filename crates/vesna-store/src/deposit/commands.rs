@@ -30,6 +30,9 @@ pub(super) struct Command {
     pub(super) kept_hashes: Vec<ContentHash>,
     #[serde(with = "crate::path_format::list")]
     pub(super) withdrawn_paths: Vec<PathBuf>,
+    /// The directories of the removed collections, of which the custodian may have later editions.
+    #[serde(default, with = "crate::path_format::list")]
+    pub(super) removed_collections: Vec<PathBuf>,
     /// The files that the user has named, whose tombstones end.
     pub(super) named_hashes: Vec<ContentHash>,
     /// The old versions of accepted edits, which have no entries any more.
@@ -48,6 +51,7 @@ impl From<&CommandEffect> for Command {
                 .map(|(hash, path)| UnverifiedFile { hash: *hash, path: PathBuf::from(&**path) })
                 .collect(),
             withdrawn_paths: effect.withdrawn_paths.clone(),
+            removed_collections: effect.removed_collections.clone(),
             named_hashes: effect.named.clone(),
             replaced_hashes: effect.replaced.clone(),
         }

@@ -77,6 +77,14 @@ impl DepositStore {
         while self.adopt_editions(depositor) {
             self.apply_library_changes(depositor);
         }
+        let is_current =
+            depositor.custodian().is_none() || depositor.get_state() == SessionState::Complete;
+        if is_current && !self.adoption.removals.is_empty() {
+            // The last report may have come after the last selection.
+            self.delete_removed_editions(depositor);
+            self.adoption.removals.clear();
+            self.erase_applied_commands(depositor);
+        }
     }
 
     fn apply_library_changes(&mut self, depositor: &mut Depositor) {
@@ -210,9 +218,11 @@ impl DepositStore {
             unverified_files,
             mut kept_hashes,
             withdrawn_paths,
+            removed_collections,
             named_hashes,
             replaced_hashes,
         } = command;
+        self.adoption.removals.extend(removed_collections.into_iter().map(|path| (number, path)));
         if !named_hashes.is_empty() {
             let _ = depositor.readmit_files(self, &named_hashes);
         }
@@ -303,8 +313,10 @@ impl DepositStore {
     /// After a failure, the next command tries again. A start repeats what is left, in order.
     fn erase_applied_commands(&mut self, depositor: &mut Depositor) {
         let (unfinished_numbers, finished_numbers): (Vec<u64>, Vec<u64>) =
-            (self.feed.applied_numbers.iter())
-                .partition(|&&number| self.feed.verifier.has_command(number));
+            (self.feed.applied_numbers.iter()).partition(|&&number| {
+                self.feed.verifier.has_command(number)
+                    || self.adoption.removals.iter().any(|removal| removal.0 == number)
+            });
         if finished_numbers.is_empty() {
             return;
         }

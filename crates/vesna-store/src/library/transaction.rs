@@ -46,6 +46,8 @@ pub struct CommandEffect {
     pub unchanged_files: Vec<(ContentHash, Arc<OsStr>)>,
     /// The canonical paths that the user has removed, with all below them.
     pub withdrawn_paths: Vec<PathBuf>,
+    /// The directories of the user's own collections that it removes.
+    pub removed_collections: Vec<PathBuf>,
 }
 
 /// Takes part in the library's transactions. It may read the library, but not run a command.

@@ -222,3 +222,22 @@ fn old_disk_image_does_not_undo_a_withdrawal_whose_copy_was_kept() {
     publisher.expect_success(&["deposit", "release"]);
     wait_for_deposit(&publisher, "complete", [0, 0, 4, 0]);
 }
+
+#[cfg(unix)]
+#[test]
+fn offline_removal_of_a_collection_on_an_old_disk_image_deletes_its_later_edition() {
+    let [mut publisher, mut custodian] = start_line();
+    deposit_series(&publisher, &custodian);
+    undo_on_disk(&mut publisher, release_second_episode);
+    custodian.kill();
+    publisher.run(&[]);
+    publisher.expect_success(&["collection", "remove", "radio"]);
+    publisher.kill();
+    publisher.run(&[]);
+    custodian.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 1]);
+    assert_eq!(count_stored_files(&custodian), 3);
+
+    publisher.expect_success(&CREATE_EDITION);
+    wait_for_deposit(&publisher, "complete", [0, 1, 3, 0]);
+}

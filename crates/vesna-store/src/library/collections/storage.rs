@@ -1,7 +1,7 @@
 //! Keeps the offerings in the state database, one row each.
 
 use std::collections::{BTreeSet, HashMap};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -152,6 +152,10 @@ fn describe_effect(
         Ending::Withdrawn => {
             effect.withdrawn.extend(dropped);
             effect.intact.clone_from(&effect.withdrawn);
+            let old_paths =
+                old_offerings.iter().filter(|old| old.is_own()).flat_map(|old| old.path());
+            let is_removed = |path: &&Path| offerings.iter().all(|kept| kept.path() != Some(path));
+            effect.removed_collections.extend(old_paths.filter(is_removed).map(Path::to_owned));
         }
     }
     effect
