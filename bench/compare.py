@@ -164,6 +164,10 @@ def summarize_report(report: Record) -> str:
         f"CPU {nodes['cpu_percent']['mean']:.1f}%",
         f"upload {nodes['upload_mbit']['mean']:.2f}",
     ]
+    if listening := report.get("listening"):
+        delay = listening["first_audio_s"]
+        parts.append(f"first audio {delay['median']:.2f}/{delay['p95']:.2f} s")
+        parts.append(f"stalled time {100 * listening['stalled_share']:.2f}%")
     parts += [f"machine {machine['cpu_percent']:.0f}%" for machine in report.get("machines", [])]
     parts += [f"warning: {warning}" for warning in report.get("warnings", [])[:1]]
     return ", ".join(parts)

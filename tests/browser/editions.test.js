@@ -63,8 +63,9 @@ test("a stable link lists the episodes, and one of them is fetched and followed"
   assert.deepEqual(await listEpisodes(page), ["Гость В.wav", "Гость Б.wav"]);
   assert.equal(await listener.runCommand("download", "list"), "");
 
-  await clickButton(findRow(page, "Гость Б.wav"), "Download");
   await clickButton(findRow(page, "Гость Б.wav"), "Play");
+  await page.waitForFunction(() => document.querySelector("video").currentTime > 0);
+  await findRow(page, "Гость Б.wav").getByText("downloaded").waitFor();
   const { downloads } = await listener.sendRequest("GET", "downloads");
   assert.deepEqual(await readdir(downloads.find(({ collection }) => collection).path), [
     "Гость Б.wav",
@@ -105,7 +106,7 @@ test("a follower is told of a new episode, and sees the retracted one", async ()
   ]) {
     await findRow(page, name).getByRole("button", { name: "Download", exact: true }).waitFor();
     await clickButton(page, label);
-    await findRow(page, name).getByRole("button", { name: "Play" }).waitFor();
+    await findRow(page, name).getByText("downloaded").waitFor();
   }
 });
 

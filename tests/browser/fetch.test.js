@@ -57,10 +57,9 @@ test("a recording is found, grouped by hash, and downloaded", async () => {
   await findRow(page, "читает стихи").waitFor();
   assert.equal(await page.locator(".row").count(), 2);
   assert.match(await row.innerText(), /1\.4 MB · 3:00/);
-  assert.equal(await row.getByRole("button", { name: "Play" }).count(), 0);
 
   await clickButton(row, "Download");
-  await row.getByRole("button", { name: "Play" }).waitFor();
+  await row.getByText("downloaded").waitFor();
   assert.ok(INTERVIEW.equals(await readDownload(INTERVIEW_NAME)));
 });
 
@@ -133,7 +132,6 @@ test("a download pauses, explains a break, and completes", async () => {
 
   await nodes[1].stop();
   await row.getByText("No entry friend is online").waitFor();
-  assert.equal(await row.getByRole("button", { name: "Play" }).count(), 0);
   await nodes[0].sendRequest("PATCH", "settings", { download_limit_kbit: null });
   await nodes[1].start();
   await row.getByText("intact").waitFor();

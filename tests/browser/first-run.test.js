@@ -111,7 +111,7 @@ test("a directory is shared, but never the whole home directory", async () => {
 
   await submitSearch(inviteePage, "новости");
   await clickButton(findRow(inviteePage, "Утренние новости.wav"), "Скачать");
-  await inviteePage.getByRole("button", { name: "Слушать" }).waitFor();
+  await findRow(inviteePage, "Утренние новости.wav").getByText("скачано").waitFor();
 
   await openView(page, "library");
   await clickButton(page, "Stop sharing");

@@ -31,7 +31,7 @@ test("a link in a message is downloaded under the link's name", async () => {
   const page = await openPage(anna);
   await submitSearch(page, createMessage(createLink(await boris.getHash("false name.wav"))));
   await clickButton(findRow(page, LINK_NAME), "Download");
-  await findRow(page, LINK_NAME).getByRole("button", { name: "Play" }).waitFor();
+  await findRow(page, LINK_NAME).getByText("downloaded").waitFor();
   assert.ok(RECORDING.equals(await readFile(join(anna.dataDirectory, "downloads", LINK_NAME))));
 });
 

@@ -28,7 +28,7 @@ test("an episode of a list that was replaced while it was shown is fetched", asy
   await findRow(page, "1.wav").waitFor();
   await publishEpisode(2);
   await clickButton(findRow(page, "1.wav"), "Download");
-  await findRow(page, "1.wav").getByRole("button", { name: "Play" }).waitFor();
+  await findRow(page, "1.wav").getByText("downloaded").waitFor();
   await findRow(page, "2.wav").waitFor();
   const { downloads } = await listener.sendRequest("GET", "downloads");
   assert.deepEqual(downloads.map(({ name }) => name).sort(), ["1.wav", "News"]);
@@ -60,7 +60,7 @@ test("the clicked episode is fetched although the next edition reuses its name",
   await publisher.writeFiles({ "4.wav": createWave(1, 500) });
   await publishEpisode(6);
   await clickButton(findRow(page, "4.wav"), "Download");
-  await findRow(page, "5.wav").getByRole("button", { name: "Play" }).waitFor();
+  await findRow(page, "5.wav").getByText("downloaded").waitFor();
   const { downloads } = await listener.sendRequest("GET", "downloads");
   assert.ok(downloads.every(({ name }) => name !== "4.wav"));
   await page.close();
@@ -77,7 +77,7 @@ test("two episodes of a replaced list are fetched after the tab is closed", asyn
   await page.close();
   const otherPage = await openPage(listener, { link });
   for (const name of ["7.wav", "8.wav"]) {
-    await findRow(otherPage, name).getByRole("button", { name: "Play" }).waitFor();
+    await findRow(otherPage, name).getByText("downloaded").waitFor();
   }
   await otherPage.close();
 });

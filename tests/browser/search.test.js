@@ -228,7 +228,11 @@ test("a series in two holders' directories is listed and played in order, with i
 
   await clickButton(page, "Download all");
   const playButtons = page.locator(".row").getByRole("button", { name: "Play" });
-  await playButtons.nth(expected.length - 1).waitFor();
+  await page
+    .locator(".row")
+    .getByText("downloaded")
+    .nth(expected.length - 1)
+    .waitFor();
   await page.evaluate(() => {
     window.playedTexts = [];
     document.querySelector("video").addEventListener("playing", () => {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, StallReason};
 
-use crate::Presence;
+use crate::{Playback, Presence};
 
 /// A request for a file or a collection. Requests for one hash to several paths share one transfer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,6 +48,8 @@ pub struct Download {
     /// Whether the file has been taken off the list. It can still be found and deleted.
     #[serde(default)]
     pub is_cleared: bool,
+    /// How far the user has listened to the content, if at all.
+    pub playback: Option<Playback>,
     /// Until when, in seconds since the Unix epoch, others can fetch the completed file by its hash.
     ///
     /// The state machine leaves this field and those below it to its caller.

@@ -8,6 +8,7 @@ use vesna_proto::ContentHash;
 use crate::DownloadState;
 use crate::entry::{Entry, Role};
 use crate::members::Members;
+use crate::playback::Playbacks;
 
 #[derive(Default)]
 pub(crate) struct EntryList {
@@ -31,6 +32,7 @@ pub(crate) struct EntryList {
     pub(crate) running_count: usize,
     /// The collections of which a member has changed since they were last refreshed.
     pub(crate) stale_collections: BTreeSet<u64>,
+    pub(crate) playbacks: Playbacks,
 }
 
 impl EntryList {
@@ -65,6 +67,7 @@ impl EntryList {
     pub(crate) fn remove(&mut self, id: u64) -> Option<Box<Entry>> {
         let entry = self.entries.remove(&id)?;
         self.by_hash.remove(&(entry.hash, id));
+        self.playbacks.mark_stale(entry.hash);
         if let Some(path) = entry.get_saved_path() {
             self.by_saved_path.remove(&(path.to_owned(), id));
         }

@@ -19,6 +19,7 @@ mod machine;
 mod members;
 pub mod path_format;
 mod plan;
+mod playback;
 mod progress;
 mod queries;
 mod records;
@@ -36,6 +37,7 @@ pub use download::{
 };
 pub use machine::{Downloads, MAX_UNFINISHED_COUNT, RequestError};
 pub use plan::{Choices, ListedFile, Listing, Pending};
+pub use playback::Playback;
 pub use records::{FileRecord, Presence};
 pub use removal::{DeletedFile, Removal};
 pub use renames::{RETRACTED_SUFFIX, SignedDirectory, get_retracted_directory};

@@ -76,6 +76,7 @@ impl Downloads {
     pub fn poll_action(&mut self) -> Option<Action> {
         if self.actions.is_empty() {
             self.actions.shrink_to(RETAINED_ACTION_CAPACITY);
+            self.erase_orphaned_playbacks();
         }
         self.actions.pop_front()
     }

@@ -137,13 +137,17 @@ impl Downloads {
             // The members that are left so far must not make the collection look completed.
             if first_stage != Some(MemberStage::Removing) {
                 self.finish_collection_removal(now, id);
-                if !self.unstored_edition_ids.contains(&id) && !self.has_unsettled_names(id) {
+                if self.can_start_members(id) {
                     self.start_next_members(now, id);
                 }
                 self.sum_members(id);
             }
             self.entries.stale_collections.remove(&id);
         }
+    }
+
+    pub(crate) fn can_start_members(&self, id: u64) -> bool {
+        !self.unstored_edition_ids.contains(&id) && !self.has_unsettled_names(id)
     }
 
     fn start_next_members(&mut self, now: Time, id: u64) {

@@ -238,6 +238,7 @@ impl Downloads {
             member_of: entry.get_membership().filter(|_| !is_cleared),
             is_retracted: matches!(entry.role, Role::Retracted(_)),
             is_cleared,
+            playback: self.entries.playbacks.get(entry.hash),
             offered_until_unix_s: None,
             saved_at_unix_s: None,
             is_in_library: false,

@@ -11,9 +11,10 @@ use vesna_proto::{ContentHash, Time};
 
 use crate::collection::Collection;
 use crate::entry::{Entry, Role};
+use crate::playback::Playbacks;
 use crate::{
-    Action, Choices, CollectionOrigin, Downloads, FileRecord, Label, Listing, Pending, Presence,
-    Request,
+    Action, Choices, CollectionOrigin, Downloads, FileRecord, Label, Listing, Pending, Playback,
+    Presence, Request,
 };
 
 /// All that [`Downloads::restore`] needs beside the records of the saved files.
@@ -29,6 +30,8 @@ pub struct StoredRequests {
     /// adds it in the transaction of the file's record, so no kill repeats a completed download.
     /// It is `None` if that record has been erased since.
     pub completions: BTreeMap<u64, Option<PathBuf>>,
+    /// The position and the mark of each download that has one, by its content.
+    pub playbacks: BTreeMap<ContentHash, Playback>,
 }
 
 /// What has changed since the last [`Downloads::take_changes`]. It is stored as one transaction.
@@ -42,6 +45,8 @@ pub struct RequestChanges {
     pub listings: Vec<(u64, Arc<Listing>)>,
     /// The keys of [`StoredRequests::completions`] to erase, since `rows` include them.
     pub completion_ids: Vec<u64>,
+    /// The new [`StoredRequests::playbacks`]. `None` erases one.
+    pub playbacks: Vec<(ContentHash, Option<Playback>)>,
 }
 
 /// One stored request.
@@ -114,6 +119,10 @@ impl StoredRequests {
         self.last_id = changes.last_id;
         self.listings.extend(changes.listings);
         changes.completion_ids.iter().for_each(|id| _ = self.completions.remove(id));
+        for (hash, playback) in changes.playbacks {
+            self.playbacks.remove(&hash);
+            self.playbacks.extend(playback.map(|playback| (hash, playback)));
+        }
         for (id, row) in changes.rows {
             if let Some(row) = row {
                 self.rows.insert(id, row);
@@ -146,6 +155,7 @@ impl Downloads {
     /// Computes the list from the requests and the `records`, and starts its work.
     pub fn restore(now: Time, mut stored: StoredRequests, records: Vec<FileRecord>) -> Self {
         let mut downloads = Self { last_id: stored.last_id, ..Self::default() };
+        downloads.entries.playbacks = Playbacks::restore(stored.playbacks);
         records.into_iter().for_each(|record| downloads.apply_record(now, record));
         downloads.unstored_completion_ids.extend(stored.completions.keys());
         let mut collections = Vec::new();
@@ -226,7 +236,9 @@ impl Downloads {
         let listings = listings.collect();
         let completion_ids = Vec::from_iter(std::mem::take(&mut self.unstored_completion_ids));
         self.taken_completion_ids = completion_ids.clone();
-        RequestChanges { last_id: self.last_id, rows, listings, completion_ids }
+        self.erase_orphaned_playbacks();
+        let playbacks = self.entries.playbacks.take_changes();
+        RequestChanges { last_id: self.last_id, rows, listings, completion_ids, playbacks }
     }
 
     /// Makes the next [`Self::take_changes`] return the rows and the listings of `ids`, whose
@@ -234,6 +246,7 @@ impl Downloads {
     pub fn handle_store_failure(&mut self, ids: &[u64]) {
         self.unstored_ids.extend(ids);
         self.unstored_listing_ids.extend(ids);
+        self.entries.playbacks.handle_store_failure();
         self.unstored_completion_ids.extend(std::mem::take(&mut self.taken_completion_ids));
     }
 

@@ -11,6 +11,7 @@ mod queries;
 mod removal;
 mod renamed_directory;
 mod storage;
+mod streams;
 
 use std::collections::HashSet;
 use std::task::Waker;
@@ -27,6 +28,8 @@ use self::queries::Queries;
 use self::removal::PendingRemoval;
 pub use self::removal::{CopyKind, DeleteOptions, DeletionPlan, OtherCopy, PlannedFile};
 use self::storage::RequestStorage;
+use self::streams::Streams;
+pub(crate) use self::streams::{StreamRead, StreamToken};
 use crate::channel::Responder;
 use crate::context::Context;
 use crate::editions::FetchedCollections;
@@ -46,6 +49,7 @@ pub(crate) struct DownloadDriver {
     link_lookups: LinkLookups,
     queries: Queries,
     jobs: Jobs,
+    streams: Streams,
     removals: Vec<PendingRemoval>,
     /// When to look for the stalled downloads in the library, which has changed.
     library_check_time: Option<Instant>,
@@ -84,6 +88,7 @@ impl DownloadDriver {
             lookups: Lookups::new(),
             queries: Queries::new(context.now),
             jobs: Jobs::new(waker),
+            streams: Streams::default(),
             removals: Vec::new(),
             library_check_time: None,
             copy_check_time: context.now,
@@ -240,8 +245,12 @@ impl DownloadDriver {
     /// Returns the next timeouts on the monotonic clock and on the protocol's.
     pub(crate) fn poll_timeouts(&self) -> (Option<Instant>, Option<Time>) {
         let times = self.machine.poll_timeout().into_iter().chain(self.poll_lookup_timeout());
-        let instants =
-            [self.queries.poll_timeout(), self.storage.poll_timeout(), self.library_check_time];
+        let instants = [
+            self.queries.poll_timeout(),
+            self.storage.poll_timeout(),
+            self.streams.poll_timeout(),
+            self.library_check_time,
+        ];
         (instants.into_iter().flatten().min(), times.min())
     }
 }

@@ -132,6 +132,7 @@ impl EventLoop {
         self.handle_link_events();
         self.handle_protocol_events();
 
+        self.downloads.advance_streams(&mut self.context);
         self.route_keys.advance_rotations(&mut self.context);
         self.searches.handle_timeout(&mut self.context);
         self.recent_breaks.remove_hashes(&self.downloads.take_removed_hashes());

@@ -8,9 +8,11 @@ mod editions;
 mod friends;
 mod library;
 mod mirror;
+mod playback;
 mod searches;
 
 pub use self::editions::FetchedCollection;
+pub use self::playback::ContentStream;
 use std::sync::Arc;
 
 use vesna_store::PassphraseVerifier;

@@ -49,7 +49,7 @@ pub use event::{CircuitBreak, Event};
 pub use friends::{
     ConnectionProblem, EntryList, Friend, FriendName, FriendSummary, Invite, find_named_friend,
 };
-pub use handle::{FetchedCollection, Handle};
+pub use handle::{ContentStream, FetchedCollection, Handle};
 pub use library::ShareProgress;
 pub use mirror::{FollowedCatalog, MirrorStatus};
 pub use node::{Node, add_passphrase, check_listen_address, create_identity, init, wipe};
@@ -66,7 +66,7 @@ pub use vesna_deposit::{
 };
 pub use vesna_downloads::{
     CollectionSummary, Deletion, Download, DownloadFailure, DownloadState, FailureCause, Label,
-    Membership, NewRequest, Presence, Removal, Selection,
+    Membership, NewRequest, Playback, Presence, Removal, Selection,
 };
 pub use vesna_link::Transport;
 pub use vesna_proto::mirror::CopyState;
@@ -79,5 +79,5 @@ pub use vesna_store::{
     CollectionCause, CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind,
     KnownPublisher, LocalFile as LibraryFile, Offer, Omission, OmissionPage, OmissionReason,
     OwnCollection, Page as LibraryPage, Preview, PreviewFile, PreviewItem, PublisherKey, Share,
-    ShareOptions, ShareRemoval,
+    ShareOptions, ShareRemoval, StreamBlock,
 };

@@ -12,6 +12,7 @@ mod publish;
 mod records;
 mod renames;
 mod space;
+mod stream;
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
@@ -35,6 +36,7 @@ pub use self::records::{
     DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat, InventoryFile,
     SavedDownload, StoredPath, Tombstone, TombstoneLocation,
 };
+pub use self::stream::StreamBlock;
 use crate::chunk_io::ChunkWriter;
 use crate::directory::{PARTIAL_DIRECTORY, list_content_files};
 use crate::event::EventQueue;
@@ -54,6 +56,8 @@ pub(crate) struct DownloadStore {
     writer: ChunkWriter<OpenPartials>,
     /// The jobs that hash nothing, so that a new download waits for no other to be verified.
     probes: JobQueue,
+    /// The reads of streams.
+    reads: JobQueue<ContentHash>,
     /// The checks of the completed files.
     checks: JobQueue,
     /// The renames of the files of signed collections.
@@ -139,6 +143,7 @@ impl DownloadStore {
             download_directory: PathBuf::new(),
             writer,
             probes: JobQueue::new("probe", 1),
+            reads: JobQueue::new("stream", MAX_THREAD_COUNT),
             checks: JobQueue::new("check", 1),
             renames: JobQueue::new("rename", MAX_THREAD_COUNT),
             searched_at: None,

@@ -51,8 +51,9 @@ pub use directory::{
 pub use download::{
     CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange,
     DownloadEvent, DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat,
-    InventoryFile, Output, OutputKind, SavedDownload, StoredPath, Tombstone, TombstoneLocation,
-    check_download_directory, expects_collection, find_mount_point, sanitize_path,
+    InventoryFile, Output, OutputKind, SavedDownload, StoredPath, StreamBlock, Tombstone,
+    TombstoneLocation, check_download_directory, expects_collection, find_mount_point,
+    sanitize_path,
 };
 pub use error::{Error, ErrorKind};
 pub use event::{Event, EventQueue, IndexProgress};

@@ -4,7 +4,8 @@ use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 
-use vesna_downloads::{ListedFile, Listing, RequestChanges, RequestRow, StoredRequests};
+use vesna_downloads::{ListedFile, Listing, Playback, RequestChanges, RequestRow, StoredRequests};
+use vesna_proto::ContentHash;
 
 use crate::download::{DOWNLOADS, REQUEST_COMPLETIONS};
 use crate::{Changeset, Collection, CollectionMember, DataDirectory, Error, Table, sanitize_path};
@@ -12,6 +13,7 @@ use crate::{Changeset, Collection, CollectionMember, DataDirectory, Error, Table
 const LAST_ID: Table<(), u64> = Table::new("last_request_id");
 const REQUESTS: Table<u64, RequestRow> = Table::new("requests");
 const LISTINGS: Table<u64, Arc<Listing>> = Table::new("request_listings");
+const PLAYBACKS: Table<ContentHash, Playback> = Table::new("playbacks");
 
 /// Has a row while the partial downloads of a lost database remain.
 const LOST_REQUESTS: Table<(), ()> = Table::new("lost_requests");
@@ -20,6 +22,7 @@ const LOST_REQUESTS: Table<(), ()> = Table::new("lost_requests");
 pub(crate) fn clear_tables(changes: &mut Changeset) {
     changes.clear(REQUESTS);
     changes.clear(LISTINGS);
+    changes.clear(PLAYBACKS);
 }
 
 impl DataDirectory {
@@ -46,6 +49,7 @@ impl DataDirectory {
         let mut stored = StoredRequests {
             last_id: self.get_row(LAST_ID, &())?.unwrap_or(0),
             listings: self.load_rows(LISTINGS)?.into_iter().collect(),
+            playbacks: self.load_rows(PLAYBACKS)?.into_iter().collect(),
             ..StoredRequests::default()
         };
         self.visit_rows(REQUESTS, |id, mut row| {
@@ -73,6 +77,12 @@ impl DataDirectory {
         changeset.put(LAST_ID, &(), &changes.last_id);
         for (id, listing) in &changes.listings {
             changeset.put(LISTINGS, id, listing);
+        }
+        for (hash, playback) in &changes.playbacks {
+            match playback {
+                Some(playback) => changeset.put(PLAYBACKS, hash, playback),
+                None => changeset.delete(PLAYBACKS, hash),
+            }
         }
         for id in &changes.completion_ids {
             changeset.delete(REQUEST_COMPLETIONS, id);

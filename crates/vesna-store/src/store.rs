@@ -323,6 +323,18 @@ impl Store {
         self.downloads.count_unflushed_bytes(hash)
     }
 
+    /// Reads up to `max_len` bytes at `offset` of a complete file or a partial download, and calls
+    /// `send_block` on another thread. It gets `None` if the byte at `offset` is not stored.
+    pub fn read_stream_block(
+        &mut self,
+        hash: ContentHash,
+        offset: u64,
+        max_len: u64,
+        send_block: impl FnOnce(Option<crate::StreamBlock>) + Send + 'static,
+    ) {
+        self.downloads.read_stream_block(hash, offset, max_len, send_block);
+    }
+
     /// Deletes the partial download of `hash`, if there is one.
     pub fn discard_download(&mut self, hash: ContentHash) {
         self.downloads.discard(hash);

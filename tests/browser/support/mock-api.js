@@ -107,5 +107,6 @@ export async function mockApi(page, hits) {
     .map((update) => `${JSON.stringify(update)}\n`)
     .join("");
   await page.route("**/api/search", (route) => route.fulfill({ body: lines }));
-  await page.route("**/api/content/*", (route) => route.fulfill({ body: createWave(600) }));
+  await page.route("**/api/playback", (route) => route.fulfill({ json: { downloads: [] } }));
+  await page.route("**/api/content/**", (route) => route.fulfill({ body: createWave(600) }));
 }

@@ -84,6 +84,12 @@ export class TestNode {
     return (await promisify(execFile)(process.env.VESNA, args, options)).stdout.trim();
   }
 
+  /** Runs `script` with bash, in which `$0` is the binary and `$1` on are `args`. */
+  runScript(script, ...args) {
+    const options = { env: { ...this.#environment, PATH: process.env.PATH } };
+    return promisify(execFile)("bash", ["-c", script, process.env.VESNA, ...args], options);
+  }
+
   async sendRequest(method, path, body) {
     const response = await fetch(`http://${this.#endpoint.address}/api/${path}`, {
       method,

@@ -273,6 +273,8 @@ fn add_event<'a>(
             operation.results.push((t_s, file.as_ref()));
             return Ok(());
         }
+        // The harness records the stream for the benchmark only.
+        HistoryEvent::Streamed { .. } => return Ok(()),
         _ if operation.ending.is_some() => return Err("has an event after its end"),
         HistoryEvent::Failed { reason, .. } => operation.ending = Some(Ending::Failed { reason }),
         _ if operation.fetch.is_none() => return Err("is a search, but has a download's event"),

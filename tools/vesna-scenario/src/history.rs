@@ -17,6 +17,8 @@ pub enum HistoryEvent {
     Result { op: Id, t_s: f64, file: Option<Id> },
     /// Recorded at the first verified chunk, then about once a second.
     Progress { op: Id, t_s: f64, verified_bytes: u64 },
+    /// The fetch's stream has given the first `streamed_bytes` of the file. See [`StreamCounter`].
+    Streamed { op: Id, t_s: f64, streamed_bytes: u64 },
     /// `node` reported a broken circuit. `op` is `None` at a source.
     CircuitBroken { op: Option<Id>, node: NodeId, t_s: f64, reason: String },
     /// The file was delivered. `blake3` is the hexadecimal hash of what is on disk.
@@ -42,6 +44,7 @@ impl HistoryEvent {
             Self::Issued { op, .. }
             | Self::Result { op, .. }
             | Self::Progress { op, .. }
+            | Self::Streamed { op, .. }
             | Self::Completed { op, .. }
             | Self::Failed { op, .. }
             | Self::Unfinished { op, .. } => Some(op),
@@ -59,6 +62,7 @@ impl HistoryEvent {
             Self::Issued { t_s, .. }
             | Self::Result { t_s, .. }
             | Self::Progress { t_s, .. }
+            | Self::Streamed { t_s, .. }
             | Self::CircuitBroken { t_s, .. }
             | Self::Completed { t_s, .. }
             | Self::Failed { t_s, .. }
@@ -76,6 +80,7 @@ impl HistoryEvent {
             Self::Issued { t_s, .. }
             | Self::Result { t_s, .. }
             | Self::Progress { t_s, .. }
+            | Self::Streamed { t_s, .. }
             | Self::CircuitBroken { t_s, .. }
             | Self::Completed { t_s, .. }
             | Self::Failed { t_s, .. }
@@ -85,6 +90,25 @@ impl HistoryEvent {
             | Self::StrayFile { t_s, .. }
             | Self::NodeStats(NodeStats { t_s, .. }) => t_s,
         }
+    }
+}
+
+/// Selects the figures of a stream that become [`HistoryEvent::Streamed`].
+///
+/// Each exceeds the last by 1/64. So the first megabyte has every chunk, and a large file few events.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StreamCounter {
+    recorded_bytes: u64,
+}
+
+impl StreamCounter {
+    /// Returns whether `streamed_bytes` is to be recorded.
+    pub fn advance_to(&mut self, streamed_bytes: u64) -> bool {
+        let is_recorded = streamed_bytes > self.recorded_bytes + self.recorded_bytes / 64;
+        if is_recorded {
+            self.recorded_bytes = streamed_bytes;
+        }
+        is_recorded
     }
 }
 

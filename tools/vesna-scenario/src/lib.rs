@@ -18,7 +18,9 @@ mod scenario;
 
 pub use content::{Content, EXTENT_LEN};
 pub use graph::Graph;
-pub use history::{FaultPhase, HistoryEvent, NodeStats, read_history, write_history};
+pub use history::{
+    FaultPhase, HistoryEvent, NodeStats, StreamCounter, read_history, write_history,
+};
 pub use jsonl::{FormatError, read_records, write_records};
 pub use queue::{DropTailQueue, IP_OVERHEAD};
 pub use reachability::Reachability;

@@ -107,6 +107,7 @@ impl Parser {
         let until_s = header.measure_fetches_until_s.unwrap_or(header.duration_s);
         check_range("measure_fetches_until_s", until_s, header.measure_from_s, header.duration_s)?;
         check_range("settle_s", header.settle_s.unwrap_or(0.0), 0.0, MAX_TIME_S)?;
+        check_range("listen_kbit", header.listen_kbit.unwrap_or(1.0), 1.0, 1e6)?;
         let stride = header.sparse_stride.unwrap_or(EXTENT_LEN);
         if stride == 0 || !stride.is_multiple_of(EXTENT_LEN) {
             return Err(format!(

@@ -114,6 +114,9 @@ pub struct Header {
     /// Makes the files sparse: of each run of this many bytes, all but the first 4,096 are zero.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sparse_stride: Option<u64>,
+    /// Makes each fetch a playback too: its file is read as a stream, and heard at this bit rate.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub listen_kbit: Option<f64>,
 }
 
 impl Header {

@@ -11,6 +11,8 @@ pub(crate) type FileIndex = u32;
 
 /// The hashes, trees and search terms of a scenario's files.
 pub struct Catalog {
+    /// Whether each fetched file is played while it arrives.
+    pub(crate) has_playbacks: bool,
     entries: Vec<CatalogEntry>,
     index_by_id: HashMap<Id, FileIndex>,
     index_by_hash: HashMap<ContentHash, FileIndex>,
@@ -33,7 +35,8 @@ impl Catalog {
             .collect();
         let index_by_id = entries.iter().map(|entry| entry.content.id.clone()).zip(0..).collect();
         let index_by_hash = entries.iter().map(|entry| entry.info.hash).zip(0..).collect();
-        Self { entries, index_by_id, index_by_hash }
+        let has_playbacks = scenario.header.listen_kbit.is_some();
+        Self { has_playbacks, entries, index_by_id, index_by_hash }
     }
 
     /// Returns the description of the file with this `id`. Panics if there is none.

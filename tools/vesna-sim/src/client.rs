@@ -9,7 +9,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use vesna_downloads::{Change, Download, Downloads, StoredRequests};
 use vesna_proto::{ContentHash, Event, FileInfo, Protocol, Role, SearchId, Time};
-use vesna_scenario::{HistoryEvent, Id, MAX_FETCH_SEARCHES, SEARCH_TIMEOUT_S};
+use vesna_scenario::{HistoryEvent, Id, MAX_FETCH_SEARCHES, SEARCH_TIMEOUT_S, StreamCounter};
 
 use crate::catalog::{Catalog, FileIndex};
 use crate::{Disk, NodeId};
@@ -42,6 +42,8 @@ struct FetchState {
     verified_bytes: u64,
     /// When to search again. Absent once the download is requested.
     search_time: Option<Duration>,
+    /// The bytes that the stream has read, if the file is played while it arrives.
+    stream: Option<(u64, StreamCounter)>,
 }
 
 impl Client {
@@ -83,6 +85,7 @@ impl Client {
                     search_count: 0,
                     verified_bytes: 0,
                     search_time: Some(now),
+                    stream: self.catalog.has_playbacks.then(Default::default),
                 };
                 self.fetches.insert(op, state);
                 self.next_timeout = now;
@@ -141,6 +144,19 @@ impl Client {
         let get_status = |hash: &_| session.protocol.get_download_status(hash);
         self.downloads.handle_timeout(session.uptime, get_status);
         self.run_actions(session);
+    }
+
+    /// Reads what has arrived for each stream, as a player with an unlimited buffer would.
+    pub(crate) fn read_streams(&mut self, session: &mut Session) {
+        for (op, FetchState { hash, stream, .. }) in &mut self.fetches {
+            let Some((offset, counter)) = stream else { continue };
+            *offset += session.protocol.count_readable_bytes(*hash, *offset, u64::MAX).unwrap_or(0);
+            session.protocol.set_read_offsets(session.uptime, *hash, &[*offset]);
+            if counter.advance_to(*offset) {
+                let (op, t_s) = (op.clone(), session.now.as_secs_f64());
+                self.history.push(HistoryEvent::Streamed { op, t_s, streamed_bytes: *offset });
+            }
+        }
     }
 
     /// Executes the state machine's actions, and sets the next timeout.

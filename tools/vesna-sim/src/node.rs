@@ -355,6 +355,7 @@ impl Node {
         if let Some(mut session) = self.process.open_session(self.now) {
             self.client.handle_timeout(&mut session);
             session.protocol.handle_timeout(session.uptime);
+            self.client.read_streams(&mut session);
         }
         self.dispatch_events();
         self.intercept(|interceptor, context| interceptor.on_iteration(context));

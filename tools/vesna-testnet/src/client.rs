@@ -96,6 +96,12 @@ impl Response {
         Ok(serde_json::from_slice(&self.body.collect().await.map_err(to_unreachable)?.to_bytes())?)
     }
 
+    /// Discards the next part of the body, and returns its length, or `None` at the end.
+    pub(crate) async fn skip_part(&mut self) -> Result<Option<usize>, ApiError> {
+        let frame = self.body.frame().await.transpose().map_err(to_unreachable)?;
+        Ok(frame.map(|frame| frame.data_ref().map_or(0, Bytes::len)))
+    }
+
     /// Reads the next object of a stream, or `None` at its end.
     pub(crate) async fn read_line<T: DeserializeOwned>(&mut self) -> Result<Option<T>, ApiError> {
         loop {

@@ -235,7 +235,8 @@ impl<'a> Driver<'a> {
                     operations.spawn(perform_search(session, search.clone()));
                 }
                 Step::Begin(Action::Fetch(fetch)) => {
-                    operations.spawn(self.create_fetcher(fetch).perform());
+                    let is_played = self.scenario.header.listen_kbit.is_some();
+                    operations.spawn(self.create_fetcher(fetch).perform(is_played));
                 }
                 Step::Begin(Action::Fault(fault)) => {
                     self.instruct(

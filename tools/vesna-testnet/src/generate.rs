@@ -181,6 +181,9 @@ pub(crate) struct GenerateArgs {
     /// Makes the files sparse: of each run of this many 4 KiB blocks, all but the first are zero
     #[arg(long, value_name = "BLOCKS", value_parser = value_parser!(u64).range(2..=65_536))]
     sparse: Option<u64>,
+    /// Plays each fetched file at this bit rate while it arrives, and reports the first audio
+    #[arg(long, value_parser = value_parser!(u32).range(1..=1_000_000))]
+    listen_kbit: Option<u32>,
     /// The number of circuits in slow-hop and busy-relay
     #[arg(long, default_value_t = 2000, value_parser = value_parser!(u32).range(..=100_000))]
     circuits: u32,
@@ -208,6 +211,7 @@ impl GenerateArgs {
         );
         let mut scenario = self.build_scenario();
         scenario.header.sparse_stride = self.sparse.map(|block_count| block_count * EXTENT_LEN);
+        scenario.header.listen_kbit = self.listen_kbit.map(f64::from);
         match &self.output {
             Some(path) => scenario.write(create_output(path)?)?,
             None => scenario.write(std::io::BufWriter::new(std::io::stdout().lock()))?,

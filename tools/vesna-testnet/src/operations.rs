@@ -3,6 +3,7 @@
 //! An operation on a node that is not running waits for it, within each search's 10 s.
 
 use std::collections::HashSet;
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +12,9 @@ use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use vesna_node::ContentHash;
-use vesna_scenario::{Fetch, HistoryEvent, Id, MAX_FETCH_SEARCHES, SEARCH_TIMEOUT_S, Search};
+use vesna_scenario::{
+    Fetch, HistoryEvent, Id, MAX_FETCH_SEARCHES, SEARCH_TIMEOUT_S, Search, StreamCounter,
+};
 
 use crate::api::{CircuitBreak, Download, DownloadList, DownloadState, Event, SearchResult};
 use crate::audit::hash_file;
@@ -24,6 +27,9 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_millis(1200);
 
 /// How long the node gets to report an unfinished download's final figure.
 const FINAL_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The wait before a stream that the node has refused or ended is requested again.
+const STREAM_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) async fn perform_search(session: Arc<Session>, search: Search) {
     let recorder = &session.recorder;
@@ -91,7 +97,7 @@ impl Fetcher {
     }
 
     /// Performs the fetch until it ends or the scenario does.
-    pub(crate) async fn perform(mut self) {
+    pub(crate) async fn perform(mut self, is_played: bool) {
         let recorder = self.session.recorder.clone();
         recorder.record_issue(&self.fetch.id, self.fetch.at_s);
         let delivery = async {
@@ -99,7 +105,12 @@ impl Fetcher {
             if let Some(delay_s) = self.fetch.download_after_s {
                 sleep_until(recorder.to_instant(self.fetch.at_s + delay_s)).await;
             }
-            self.follow_download(true).await
+            let stream = read_stream(self.session.clone(), self.fetch.id.clone(), self.hash);
+            tokio::select! {
+                biased;
+                outcome = self.follow_download(true) => outcome,
+                never = stream, if is_played => match never {},
+            }
         };
         let outcome = timeout_at(recorder.to_instant(recorder.duration_s), delivery).await;
         self.record_outcome(outcome.ok()).await;
@@ -243,6 +254,27 @@ impl Fetcher {
             self.session.recorder.warn(format!("fetch {} delivered WRONG CONTENT", self.fetch.id));
         }
         Ok(hash.to_string())
+    }
+}
+
+/// Reads the stream of `hash` as a player with an unlimited buffer would, and records its progress.
+///
+/// A node of a version without streams refuses it, so that its playback starts with the completion.
+async fn read_stream(session: Arc<Session>, op: Id, hash: ContentHash) -> Infallible {
+    let (path, mut counter) = (format!("/api/content/stream/{hash}"), StreamCounter::default());
+    loop {
+        if let Ok(mut response) = session.wait_for_client().await.get(&path).await {
+            let mut streamed_bytes = 0;
+            while let Ok(Some(len)) = response.skip_part().await {
+                streamed_bytes += len as u64;
+                if counter.advance_to(streamed_bytes) {
+                    let op = op.clone();
+                    let build_event = |t_s| HistoryEvent::Streamed { op, t_s, streamed_bytes };
+                    session.recorder.record_event(build_event);
+                }
+            }
+        }
+        sleep(STREAM_RETRY_INTERVAL).await;
     }
 }
 

@@ -93,7 +93,9 @@ impl RequestStorage {
         self.jobs.submit((), move || {
             let mut result = Ok(());
             let ids = Vec::from_iter(changes.rows.iter().map(|&(id, _)| id));
-            if !(ids.is_empty() && changes.completion_ids.is_empty())
+            if !(ids.is_empty()
+                && changes.completion_ids.is_empty()
+                && changes.playbacks.is_empty())
                 && let Err(cause) = directory.commit(directory.encode_request_changes(changes))
             {
                 tracing::warn!(cause = ?cause.kind(), "cannot store the download requests");

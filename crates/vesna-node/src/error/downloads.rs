@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use serde::Serialize;
 use vesna_downloads::RequestError;
+use vesna_proto::StallReason;
 
 use super::{Cause, ErrorKind};
 
@@ -19,6 +20,12 @@ pub(crate) enum DownloadCommandError {
     FileNotHeld,
     #[error("a file has changed since the deletion was shown, so nothing was deleted")]
     DeletionChanged,
+    #[error("this node has no intact file and no download with that hash")]
+    StreamAbsent,
+    #[error("download {id} is paused or has failed, and lacks this part of the file")]
+    StreamStopped { id: u64 },
+    #[error("this part of the file has not arrived within {timeout_s} s: {stall}")]
+    StreamStalled { timeout_s: u64, stall: StallReason },
 }
 
 impl Cause for DownloadCommandError {
@@ -26,8 +33,11 @@ impl Cause for DownloadCommandError {
         match self {
             Self::OutputPathRequested { .. }
             | Self::OutputPathExists { .. }
+            | Self::StreamStopped { .. }
             | Self::DeletionChanged => ErrorKind::Conflict,
-            Self::FileNotHeld => ErrorKind::NotFound,
+            Self::FileNotHeld | Self::StreamAbsent | Self::StreamStalled { .. } => {
+                ErrorKind::NotFound
+            }
         }
     }
 }

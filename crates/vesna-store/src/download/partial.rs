@@ -6,7 +6,8 @@
 //!
 //! The last chunk arrives first, to prove the size. Written at its offset, it would make a file
 //! system without sparse files (exFAT, HFS+, NTFS) write zeros up to there before any other. So
-//! it waits in the tree's file until the download is saved. The other chunks arrive nearly in order.
+//! it waits in the tree's file until the download is saved. The other chunks arrive nearly in order,
+//! unless a stream seeks.
 
 use std::fs::{self, File};
 use std::io;
@@ -15,7 +16,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use positioned_io::ReadAt;
-use vesna_proto::{ChunkSet, ContentHash, tree};
+use vesna_proto::{ChunkSet, ContentHash, ReadError, tree};
 
 use super::content_file::{self, ContentFile};
 use super::space::SpaceAllocator;
@@ -184,26 +185,50 @@ pub(super) fn recover_chunks(
     hash: &ContentHash,
     is_cancelled: &AtomicBool,
 ) -> Option<(u64, ChunkSet)> {
-    let paths = PartialPaths::new(directory, hash);
-    let mut tree = TreeFile::open(&paths.tree, directory.cipher()).ok()?;
-    let content = ContentFile::open_for_reading(&paths.content, directory.cipher()).ok()?;
-    let chunk_count = tree::count_chunks(tree.content_size());
+    let mut partial = PartialReader::open(directory, hash).ok()?;
+    let chunk_count = tree::count_chunks(partial.get_size());
     let mut chunks = ChunkSet::new(chunk_count);
     let mut buffer = Vec::new();
     for index in (0..chunk_count).take_while(|_| !is_cancelled.load(Ordering::Relaxed)) {
-        buffer.clear();
-        if tree.read_chunk(&content, hash, index, &mut buffer).is_ok() {
+        if partial.read_chunk(index, &mut buffer).is_ok() {
             chunks.insert(index);
         }
     }
-    if let Some(data) = tree.read_last_chunk()
-        && tree.read_chunk(&LastChunk(data), hash, chunk_count - 1, &mut buffer).is_ok()
-    {
-        chunks.insert(chunk_count - 1);
-    }
     // After a kill, the chunks may be in the system's cache only. A read-only disk has none there.
-    let _ = paths.flush_files();
-    (!chunks.is_empty()).then_some((tree.content_size(), chunks))
+    let _ = PartialPaths::new(directory, hash).flush_files();
+    (!chunks.is_empty()).then_some((partial.get_size(), chunks))
+}
+
+/// An unfinished download that is open for reading. It may miss chunks that are written later.
+pub(super) struct PartialReader {
+    hash: ContentHash,
+    content: ContentFile,
+    tree: TreeFile,
+}
+
+impl PartialReader {
+    pub(super) fn open(directory: &DataDirectory, hash: &ContentHash) -> io::Result<Self> {
+        let paths = PartialPaths::new(directory, hash);
+        let tree = TreeFile::open(&paths.tree, directory.cipher())?;
+        let content = ContentFile::open_for_reading(&paths.content, directory.cipher())?;
+        Ok(Self { hash: *hash, content, tree })
+    }
+
+    pub(super) fn get_size(&self) -> u64 {
+        self.tree.content_size()
+    }
+
+    /// Replaces `output` with the encoded chunk `index`, if that is stored and verifies.
+    pub(super) fn read_chunk(&mut self, index: u32, output: &mut Vec<u8>) -> Result<(), ReadError> {
+        output.clear();
+        if index + 1 == tree::count_chunks(self.get_size())
+            && let Some(data) = self.tree.read_last_chunk()
+            && self.tree.read_chunk(&LastChunk(data), &self.hash, index, output).is_ok()
+        {
+            return Ok(());
+        }
+        self.tree.read_chunk(&self.content, &self.hash, index, output)
+    }
 }
 
 /// Moves the last chunk of the download of `hash` from its tree's file into its content.

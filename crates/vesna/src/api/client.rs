@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use ureq::http::request::Builder;
 use ureq::http::{Method, Request, header};
-use ureq::{Agent, BodyReader};
+use ureq::{Agent, Body, BodyReader};
 
 use super::Endpoint;
-use super::types::{ErrorBody, LoginCode, LoginCodeRequest};
+use super::types::{ErrorBody, Login, LoginCode, LoginCodeRequest};
 
 /// How long a `vesna run` that a script started just before gets to publish its endpoint.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -130,6 +131,31 @@ impl Client {
         Ok(Lines { lines, item: PhantomData })
     }
 
+    /// Requests `path` from the byte `offset` on, and returns the body and its length.
+    pub fn open_bytes(
+        &self,
+        path: &str,
+        offset: u64,
+    ) -> Result<(impl io::Read + use<>, u64), ClientError> {
+        let mut request = self.build_request(Method::GET, path);
+        if offset > 0 {
+            request = request.header(header::RANGE, format!("bytes={offset}-"));
+        }
+        let body = self.run_request(request, Vec::new())?;
+        let len = body.content_length().ok_or(ureq::Error::BodyStalled)?;
+        Ok((body.into_reader(), len))
+    }
+
+    /// Returns a URL for `path` whose token opens content only, until the page is locked.
+    pub fn create_content_url(&self, path: &str) -> Result<String, ClientError> {
+        let code: LoginCode = self.post("login-codes", &LoginCodeRequest { link: None })?;
+        let address = self.endpoint.address;
+        let request = Request::post(format!("http://{address}/login"));
+        let body = self.run_request(request, serde_json::to_vec(&code)?)?;
+        let login: Login = serde_json::from_reader(body.into_reader())?;
+        Ok(format!("http://{address}/api/{path}?token={}", login.content_token))
+    }
+
     /// Returns a URL that logs one browser in to the web page, and shows it `link`.
     pub fn create_page_url(&self, link: Option<String>) -> Result<String, ClientError> {
         let login: LoginCode = self.post("login-codes", &LoginCodeRequest { link })?;
@@ -143,20 +169,24 @@ impl Client {
         body: &impl Serialize,
     ) -> Result<BufReader<BodyReader<'static>>, ClientError> {
         let body = Some(serde_json::to_vec(body)?).filter(|body| body != b"null");
-        let request = Request::builder()
+        let body = self.run_request(self.build_request(method, path), body.unwrap_or_default())?;
+        Ok(BufReader::new(body.into_reader()))
+    }
+
+    fn build_request(&self, method: Method, path: &str) -> Builder {
+        Request::builder()
             .method(method)
             .uri(format!("http://{}/api/{path}", self.endpoint.address))
             .header(header::AUTHORIZATION, format!("Bearer {}", self.endpoint.token))
-            .body(body.unwrap_or_default())
-            .map_err(ureq::Error::from)?;
-        let response = self.agent.run(request)?;
-        let is_success = response.status().is_success();
-        let reader = BufReader::new(response.into_body().into_reader());
-        if is_success {
-            Ok(reader)
-        } else {
-            Err(ClientError::Rejected(serde_json::from_reader(reader)?))
+    }
+
+    fn run_request(&self, request: Builder, body: Vec<u8>) -> Result<Body, ClientError> {
+        let response = self.agent.run(request.body(body).map_err(ureq::Error::from)?)?;
+        if response.status().is_success() {
+            return Ok(response.into_body());
         }
+        let reader = BufReader::new(response.into_body().into_reader());
+        Err(ClientError::Rejected(serde_json::from_reader(reader)?))
     }
 }
 

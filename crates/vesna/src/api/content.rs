@@ -1,4 +1,4 @@
-//! The route that serves complete files to the player.
+//! The routes that serve complete files, and the form of every response that has content.
 //!
 //! A file's name and bytes come from a stranger. It is served as a media type from a fixed list or
 //! as opaque bytes, as an attachment, and under the guard's sandbox policy. Each of the three
@@ -24,7 +24,7 @@ use super::routes::{App, AppRouter, resolve_path};
 /// the file at each seek, and must not wait for gigabytes. Damage beyond this aborts the response.
 const MAX_PRECHECK_LEN: u64 = 64 << 20;
 
-const BLOCK_LEN: u64 = 256 << 10;
+pub(super) const BLOCK_LEN: u64 = 256 << 10;
 
 pub(super) fn build_router() -> AppRouter {
     Router::new()
@@ -68,25 +68,13 @@ async fn send_content(
     method: &Method,
     headers: &HeaderMap,
 ) -> Result<Response, ApiError> {
-    let media_type = media_type.unwrap_or("application/octet-stream");
-    // RFC 9110, section 14.2: a server ignores a range in a unit that it does not know.
-    let range = match headers
-        .get(header::RANGE)
-        .and_then(strip_byte_unit)
-        .map(|ranges| parse_range(ranges, size))
-    {
-        Some(None) => {
-            let headers = [(header::CONTENT_RANGE, format!("bytes */{size}"))];
-            return Ok((StatusCode::RANGE_NOT_SATISFIABLE, headers).into_response());
-        }
-        range => range.flatten(),
-    };
-    let Range { start, end } = range.clone().unwrap_or(0..size);
-    let precheck_len = match range {
+    let Some(part) = Part::select(headers, size) else { return Ok(refuse_range(size)) };
+    let Range { start, end } = part.range;
+    let precheck_len = match part.is_requested {
         // The response has no byte that could be wrong.
         _ if method == Method::HEAD => 0,
-        Some(_) => MAX_PRECHECK_LEN.min(end - start),
-        None => size,
+        true => MAX_PRECHECK_LEN.min(end - start),
+        false => size,
     };
     let verify = move || {
         reader.seek(SeekFrom::Start(start))?;
@@ -95,17 +83,44 @@ async fn send_content(
     };
     let reader = (spawn_blocking(verify).await.map_err(ApiError::io)?)
         .map_err(|_| vesna_store::Error::ContentMismatch)?;
+    Ok(part.build_response(media_type, stream_blocks(reader.take(end - start))))
+}
 
-    let headers = [
-        (header::CONTENT_TYPE, media_type),
-        (header::CONTENT_DISPOSITION, "attachment"),
-        (header::ACCEPT_RANGES, "bytes"),
-        (header::CONTENT_LENGTH, &(end - start).to_string()),
-    ];
-    let status = if range.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
-    let range =
-        range.map(|_| [(header::CONTENT_RANGE, format!("bytes {start}-{}/{size}", end - 1))]);
-    Ok((status, headers, range, stream_blocks(reader.take(end - start))).into_response())
+/// The bytes of a file that a response has.
+pub(super) struct Part {
+    pub(super) range: Range<u64>,
+    size: u64,
+    /// Whether a `Range` header has selected it.
+    is_requested: bool,
+}
+
+impl Part {
+    /// Returns `None` if `headers` have a range that a file of `size` bytes cannot satisfy.
+    pub(super) fn select(headers: &HeaderMap, size: u64) -> Option<Self> {
+        // RFC 9110, section 14.2: a server ignores a range in a unit that it does not know.
+        let ranges = headers.get(header::RANGE).and_then(strip_byte_unit);
+        let range = ranges.map_or(Some(0..size), |ranges| parse_range(ranges, size))?;
+        Some(Self { range, size, is_requested: ranges.is_some() })
+    }
+
+    pub(super) fn build_response(self, media_type: Option<&str>, body: Body) -> Response {
+        let Self { range: Range { start, end }, size, is_requested } = self;
+        let headers = [
+            (header::CONTENT_TYPE, media_type.unwrap_or("application/octet-stream")),
+            (header::CONTENT_DISPOSITION, "attachment"),
+            (header::ACCEPT_RANGES, "bytes"),
+            (header::CONTENT_LENGTH, &(end - start).to_string()),
+        ];
+        let status = if is_requested { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
+        let range = is_requested
+            .then(|| [(header::CONTENT_RANGE, format!("bytes {start}-{}/{size}", end - 1))]);
+        (status, headers, range, body).into_response()
+    }
+}
+
+pub(super) fn refuse_range(size: u64) -> Response {
+    let headers = [(header::CONTENT_RANGE, format!("bytes */{size}"))];
+    (StatusCode::RANGE_NOT_SATISFIABLE, headers).into_response()
 }
 
 /// Returns the ranges of the `Range` header `value`, if its unit is `bytes`.

@@ -19,6 +19,7 @@ mod friends;
 mod guard;
 mod login;
 mod mirror;
+mod playback;
 mod routes;
 mod search;
 mod secrets;

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use clap::{Parser, Subcommand, ValueHint};
 
 use super::{
-    backup, catalog, collection, deposit, download, entry, follow, friend, get, lifecycle, mirror,
-    passphrase, publisher, search, share, start, web, wipe,
+    backup, catalog, collection, deposit, download, entry, follow, friend, get, lifecycle, listen,
+    mirror, passphrase, publisher, search, share, start, web, wipe,
 };
 
 /// Search and share recordings anonymously, connected only to friends
@@ -61,6 +61,8 @@ pub(super) enum Command {
     Search(search::SearchArguments),
     /// Download files or collections, or resume their downloads, and print their paths
     Get(get::GetArguments),
+    /// Download a recording, and write it to stdout while it arrives, as for `| mpv -`
+    Listen(listen::ListenArguments),
     /// List, pause, resume, cancel and delete downloads
     #[command(subcommand)]
     Download(download::DownloadCommand),

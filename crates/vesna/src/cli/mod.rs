@@ -15,6 +15,7 @@ mod follow;
 pub(crate) mod friend;
 pub(crate) mod get;
 mod lifecycle;
+mod listen;
 mod mirror;
 pub(crate) mod output;
 pub(crate) mod passphrase;
@@ -111,6 +112,9 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         }
         Command::Search(arguments) => search::run_search(&connect_to_network()?, arguments, format),
         Command::Get(arguments) => get::run_get(&connect_to_network()?, arguments, format),
+        Command::Listen(arguments) => {
+            listen::run_listen(&connect_to_network()?.without_timeout(), arguments, format)
+        }
         Command::Download(command) => download::run_command(&connect()?, command, format),
         Command::Deposit(command) => {
             deposit::run_command(&connect()?, &find_existing_directory()?, command, format)

@@ -66,6 +66,7 @@ mod settings;
 mod shared_editions;
 mod sharing;
 mod signed_directory;
+mod streams;
 #[cfg(target_os = "linux")]
 mod terminal;
 mod upgrade;

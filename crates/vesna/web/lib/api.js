@@ -38,7 +38,10 @@
  * @property {"present" | "altered" | "disk_absent" | "gone" | null} presence
  * @property {number | null} saved_at_unix_s
  * @property {string | null} publisher_name
+ * @property {Playback | null} playback
  */
+
+/** @typedef {{ position_s: number, duration_s: number, is_played: boolean }} Playback */
 
 /**
  * @typedef {object} CollectionSummary
@@ -231,6 +234,14 @@ export function getContentUrl(hash) {
 }
 
 /**
+ * Like `getContentUrl`, for a file that may still be arriving.
+ * @param {string} hash
+ */
+export function getStreamUrl(hash) {
+  return getContentUrl(`stream/${hash}`);
+}
+
+/**
  * Resolves to whether the node answers that it has no file with `hash`.
  * @param {string} hash
  */
@@ -255,6 +266,8 @@ async function fetchResponse(method, path, body, signal) {
     body: JSON.stringify(body),
     signal,
     cache: "no-store",
+    // The player saves its position while the page is closing.
+    keepalive: path.startsWith("/api/playback/"),
   }).catch(throwStopped);
   if (response.ok) return response;
   if (response.status === 401 && session) logOut();

@@ -8,6 +8,7 @@ import { ENTRIES } from "./en/entries.js";
 import { FRIENDS } from "./en/friends.js";
 import { GUIDE } from "./en/guide.js";
 import { MIRROR } from "./en/mirror.js";
+import { PLAYER } from "./en/player.js";
 import { SEARCH } from "./en/search.js";
 import { SESSION } from "./en/session.js";
 import { SETTINGS } from "./en/settings.js";
@@ -23,6 +24,7 @@ export const ENGLISH = {
   ...FRIENDS,
   ...GUIDE,
   ...MIRROR,
+  ...PLAYER,
   ...SEARCH,
   ...SESSION,
   ...SETTINGS,

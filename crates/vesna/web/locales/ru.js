@@ -7,6 +7,7 @@ import { ENTRIES } from "./ru/entries.js";
 import { FRIENDS } from "./ru/friends.js";
 import { GUIDE } from "./ru/guide.js";
 import { MIRROR } from "./ru/mirror.js";
+import { PLAYER } from "./ru/player.js";
 import { SEARCH } from "./ru/search.js";
 import { SESSION } from "./ru/session.js";
 import { SETTINGS } from "./ru/settings.js";
@@ -23,6 +24,7 @@ export const RUSSIAN = {
   ...FRIENDS,
   ...GUIDE,
   ...MIRROR,
+  ...PLAYER,
   ...SEARCH,
   ...SESSION,
   ...SETTINGS,

@@ -1,6 +1,6 @@
 // One collection's files, the newest first, before any of them is downloaded.
 
-import { sendRequest } from "../lib/api.js";
+import { ApiError, sendRequest } from "../lib/api.js";
 import { KeyedList, createBox, createElement, setChildren } from "../lib/dom.js";
 import { formatPercent, formatSize, sanitizeClaim } from "../lib/format.js";
 import { translate } from "../lib/i18n.js";
@@ -19,6 +19,7 @@ import { showDownload } from "./downloads/show.js";
 import { COLLECTION_SUFFIX, copyLink } from "./file.js";
 import { follows } from "./follows.js";
 import { createNote, createPublisherMark } from "./notes.js";
+import { describePlayback } from "./playback.js";
 import { isPlayable, playFile } from "./player.js";
 
 /** @import { Download } from "../lib/api.js" */
@@ -49,6 +50,8 @@ import { isPlayable, playFile } from "./player.js";
  * @property {ListedFile[]} files
  */
 /** @typedef {{ file: ListedFile, download?: Download }} Episode */
+
+const MEMBER_POLL_INTERVAL_MS = 500;
 
 class EditionPanel {
   /** @type {Listing | undefined} */
@@ -234,6 +237,7 @@ class EditionPanel {
     });
     if (shown === this.#listing) this.#requestId = id;
     downloads.refresh();
+    return id;
   }
 
   /**
@@ -254,9 +258,6 @@ class EditionPanel {
    * @returns {{ label: MessageKey, icon: IconName, run: () => unknown }}
    */
   #selectAction({ file, download }) {
-    if (download?.state === "completed" && isPlayable(file)) {
-      return { label: "player.play", icon: "play", run: () => playFile(download) };
-    }
     if (download) {
       return { label: "search.show", icon: "next", run: () => showDownload(download) };
     }
@@ -265,6 +266,18 @@ class EditionPanel {
       icon: "download",
       run: () => this.#downloadFiles([file]),
     };
+  }
+
+  /**
+   * A file without a download is requested from its collection, so that it is saved with the others.
+   * @param {Episode} episode
+   */
+  #playEpisode({ file, download }) {
+    if (download) return playFile(download);
+    playFile(file, async (signal) => {
+      const id = await this.#downloadFiles([file]);
+      await waitForMember(id, file.hash, signal);
+    });
   }
 
   /**
@@ -277,14 +290,22 @@ class EditionPanel {
     const button = createButton("search.download", () => this.#selectAction(current).run(), {
       icon: "download",
     });
+    const playButton = createButton("player.play", () => this.#playEpisode(current), {
+      icon: "play",
+    });
     const copyButton = createIconButton("file.copyLink", "link", () => copyLink(current.file.link));
     return {
-      element: createRowElement(null, [lines], [button, copyButton]),
+      element: createRowElement(null, [lines], [playButton, button, copyButton]),
       update: (episode) => {
         current = episode;
         const { file, download } = episode;
         const percent = formatPercent((download?.verified_bytes ?? 0) / (file.size || 1));
-        const facts = [formatSize(file.size), download?.state === "running" && percent];
+        const facts = [
+          formatSize(file.size),
+          download?.state === "running" && percent,
+          download?.state === "completed" && translate("search.state.completed"),
+          describePlayback(download),
+        ];
         setChildren(
           lines,
           createElement(
@@ -299,8 +320,27 @@ class EditionPanel {
         const { label, icon } = this.#selectAction(episode);
         setButtonLabel(button, label, icon);
         button.hidden = file.is_retracted && !download;
+        playButton.hidden = button.hidden || !isPlayable(file);
       },
     };
+  }
+}
+
+/**
+ * Resolves when the collection `id` has a download of `hash`, or `signal` is aborted. Rejects if the
+ * collection has ended or is opened without it, as a successor of the shown edition may be.
+ * @param {number | undefined} id
+ * @param {string} hash
+ * @param {AbortSignal} signal
+ */
+async function waitForMember(id, hash, signal) {
+  while (!signal.aborted) {
+    /** @type {{ downloads: Download[] }} */
+    const { downloads: list } = await sendRequest("GET", "/api/downloads");
+    if (list.some((download) => download.hash === hash && download.member_of)) return;
+    const request = list.find((download) => download.id === id);
+    if (request?.state !== "running" || request.collection) throw new ApiError("stream_absent");
+    await new Promise((resolve) => setTimeout(resolve, MEMBER_POLL_INTERVAL_MS));
   }
 }
 

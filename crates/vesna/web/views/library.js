@@ -21,7 +21,7 @@ import { openShareDialog } from "./library/preview.js";
 import { openPublishersDialog } from "./library/publishers.js";
 import { confirmWithdrawal, createShareList } from "./library/shares.js";
 import { library } from "./library/state.js";
-import { isPlayable, playFile } from "./player.js";
+import { isPlayable, playHeldFile } from "./player.js";
 
 /** @import { FileInfo } from "../lib/api.js" */
 /** @import { Row } from "../lib/dom.js" */
@@ -137,7 +137,7 @@ function createFileRow(file) {
       createElement("bdi", {}, sanitizeText(file.directory)),
     );
   const actions = [
-    isPlayable(file) && createButton("player.play", () => playFile(file), { icon: "play" }),
+    isPlayable(file) && createButton("player.play", () => playHeldFile(file), { icon: "play" }),
     createCopyLinkButton(() => file),
     createIconButton("library.withdraw", "close", () =>
       confirmWithdrawal(listPathsInShare(file.path)),

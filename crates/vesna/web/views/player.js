@@ -1,16 +1,41 @@
-// The player bar. The node serves verified, complete files only, so nothing partial can be played.
+// The player bar. It plays the stream of a file, which has only verified bytes.
 
-import { getContentUrl, sendRequest } from "../lib/api.js";
-import { createBox, createElement, setText } from "../lib/dom.js";
+import { ApiError, getStreamUrl, isContentAbsent, sendRequest } from "../lib/api.js";
+import { createBox, createElement, setChildren, setText } from "../lib/dom.js";
 import { formatClock } from "../lib/format.js";
-import { LANGUAGE, translate } from "../lib/i18n.js";
-import { createButton, createIconButton, createInput, setButtonLabel } from "../lib/widgets.js";
+import { LANGUAGE, translate, translateCode } from "../lib/i18n.js";
+import { downloads } from "../lib/resources.js";
+import {
+  createButton,
+  createIconButton,
+  createInput,
+  describeError,
+  setButtonLabel,
+} from "../lib/widgets.js";
 import { formatName } from "./file.js";
+import { createPlayback, refreshPlaybacks, savePlayback, waitForSaves } from "./playback.js";
 
 /** @import { Download } from "../lib/api.js" */
 /** @import { FileReference, Gap } from "./file.js" */
 
+/**
+ * One attempt to play a file.
+ * @typedef {object} Track
+ * @property {FileReference & { size?: number | null }} file
+ * @property {AbortController} controller Aborted when the player leaves the track.
+ * @property {Prepare} [prepare]
+ * @property {number} [downloadId] Absent for a file that is only in the library.
+ * @property {number} [positionSeconds] Absent until the browser has opened the file.
+ * @property {boolean} [isPlayed]
+ * @property {boolean} [isPaused] Whether the user has paused it before it had a stream.
+ * @property {boolean} [hasFailed]
+ * @property {string} [savedPlayback] As JSON.
+ */
+/** @typedef {(signal: AbortSignal) => Promise<unknown>} Prepare */
+
 const SKIP_SECONDS = 15;
+const SAVE_INTERVAL_MS = 10_000;
+const STALL_POLL_INTERVAL_MS = 1000;
 const PLAYBACK_RATES = [0.75, 1, 1.25, 1.5, 2];
 /** The extensions that the node serves with a media type. */
 const PLAYABLE_NAME = /\.(aac|flac|m4a|m4b|m4v|mp3|mp4|oga|ogg|opus|wav|weba|webm)$/i;
@@ -18,7 +43,8 @@ const PLAYABLE_NAME = /\.(aac|flac|m4a|m4b|m4v|mp3|mp4|oga|ogg|opus|wav|weba|web
 /** A `video` element plays audio too. It is displayed only if the file has a picture. */
 const media = createElement("video", { hidden: true, disableRemotePlayback: true, controls: true });
 const title = createElement("p", { className: "row-title" });
-const alert = createElement("p", { className: "error", role: "alert" });
+const alert = createElement("div", { className: "error", role: "alert" });
+const stall = createElement("p", { className: "muted", role: "status" });
 const elapsed = createElement("span", { className: "muted" });
 const duration = createElement("span", { className: "muted" });
 const position = createInput({ type: "range", ariaLabel: translate("player.position") });
@@ -39,12 +65,12 @@ export const playerElement = createElement(
   "section",
   { className: "player", hidden: true, ariaLabel: translate("player.title") },
   media,
-  createBox("player-title", title, alert),
+  createBox("player-title", title, stall, alert),
   createBox(
     "player-buttons",
-    createIconButton("player.rewind", "rewind", () => (media.currentTime -= SKIP_SECONDS)),
+    createIconButton("player.rewind", "rewind", skipBackward),
     toggle,
-    createIconButton("player.forward", "forward", () => (media.currentTime += SKIP_SECONDS)),
+    createIconButton("player.forward", "forward", skipForward),
     next,
   ),
   createBox("player-position", elapsed, position, duration),
@@ -52,29 +78,75 @@ export const playerElement = createElement(
   createIconButton("player.close", "close", closePlayer),
 );
 
-/** @type {FileReference | undefined} */
-let currentFile;
+/** @type {Track | undefined} */
+let track;
+let savedAt = 0;
+let stallTimer = 0;
 
-media.onended = playNextEpisode;
-media.ontimeupdate = media.ondurationchange = media.onseeking = renderPosition;
-media.onplay = () => setButtonLabel(toggle, "player.pause", "pause");
-media.onpause = () => setButtonLabel(toggle, "player.play", "play");
-media.onloadedmetadata = () => (media.hidden = media.videoWidth === 0);
-media.onerror = () => {
-  setText(alert, translate("player.error"));
-  setButtonLabel(toggle, "player.play", "play");
+media.ontimeupdate = media.onseeking = () => {
+  renderPosition();
+  if (track && media.readyState > 0 && !media.error) track.positionSeconds = media.currentTime;
+  if (performance.now() - savedAt >= SAVE_INTERVAL_MS) void savePosition();
 };
+media.ondurationchange = renderPosition;
+media.onloadedmetadata = () => (media.hidden = media.videoWidth === 0);
+media.onplay = () => renderToggle(false);
+media.onpause = () => {
+  renderToggle(true);
+  void savePosition().then(refreshPlaybacks);
+};
+media.onwaiting = () => {
+  clearTimeout(stallTimer);
+  stallTimer = setTimeout(showStall, STALL_POLL_INTERVAL_MS);
+};
+media.onplaying = media.oncanplay = clearStall;
+media.onended = playNextEpisode;
+media.onerror = explainFailure;
 position.oninput = () => (media.currentTime = position.valueAsNumber);
+position.onchange = () => void savePosition();
+addEventListener("pagehide", () => void savePosition());
+
+/**
+ * The session gets no title, since the system would show it on its lock screen and to other programs.
+ * @type {[MediaSessionAction, MediaSessionActionHandler][]}
+ */
+const MEDIA_KEY_HANDLERS = [
+  ["play", () => media.paused && togglePlayback()],
+  ["pause", pausePlayer],
+  ["stop", closePlayer],
+  ["seekbackward", skipBackward],
+  ["seekforward", skipForward],
+  ["seekto", ({ seekTime }) => (media.currentTime = seekTime ?? media.currentTime)],
+  ["previoustrack", skipBackward],
+  ["nexttrack", () => (next.hidden ? skipForward() : playNextEpisode())],
+];
+for (const [action, handler] of MEDIA_KEY_HANDLERS) {
+  navigator.mediaSession?.setActionHandler(action, handler);
+}
 
 /** @param {Pick<FileReference, "name">} file */
 export function isPlayable({ name }) {
   return PLAYABLE_NAME.test(name ?? "");
 }
 
-/** @param {FileReference} file */
-export function playFile(file) {
-  loadFile(file);
+/**
+ * Plays `file` from its remembered position, and starts or resumes its download if it needs one.
+ * @param {Track["file"]} file
+ * @param {Prepare} [prepare] Runs first. It may request the download in another way, or refuse.
+ */
+export function playFile(file, prepare) {
+  void loadTrack(file, prepare);
   toggle.focus({ preventScroll: true });
+}
+
+/**
+ * Plays a file of the library. If that has vanished, the network is not asked for it.
+ * @param {FileReference} file
+ */
+export function playHeldFile(file) {
+  playFile(file, async () => {
+    if (await isContentAbsent(file.hash)) throw new ApiError("file_not_held");
+  });
 }
 
 /**
@@ -82,31 +154,156 @@ export function playFile(file) {
  * @param {FileReference[]} files
  */
 export function closePlayerOf(files) {
-  if (files.some(({ hash }) => hash === currentFile?.hash)) closePlayer();
+  if (files.some(({ hash }) => hash === track?.file.hash)) closePlayer();
 }
 
-/** @param {FileReference} file */
-function loadFile(file) {
-  currentFile = file;
+/**
+ * Sets or clears the mark of `file`, and erases its position.
+ * @param {FileReference} file
+ * @param {boolean} isPlayed
+ */
+export async function markPlayed(file, isPlayed) {
+  closePlayerOf([file]);
+  await savePlayback(file.hash, { is_played: isPlayed });
+  refreshPlaybacks();
+}
+
+export function pausePlayer() {
+  media.pause();
+}
+
+/**
+ * @param {Track["file"]} file
+ * @param {Prepare} [prepare]
+ * @param {number} [startSeconds] Replaces the remembered position.
+ */
+async function loadTrack(file, prepare, startSeconds) {
+  unloadTrack();
+  const controller = new AbortController();
+  /** @type {Track} */
+  const own = (track = { file, controller, prepare, positionSeconds: startSeconds });
   next.hidden = true;
-  void findNextEpisode().then((episode) => episode && (next.hidden = false));
   setText(title, formatName(file));
-  setText(alert, "");
-  media.src = getContentUrl(file.hash);
-  media.playbackRate = Number(rate.value);
+  setText(stall, translate("player.waiting"));
+  renderToggle(false);
   playerElement.hidden = false;
   renderPosition();
-  togglePlayback();
+  try {
+    await Promise.all([prepare?.(controller.signal), waitForSaves()]);
+    if (own !== track) return;
+    const { hash, name, directory, size } = file;
+    /** @type {{ download: Download | null }} */
+    const { download } = await sendRequest("POST", "/api/playback", {
+      hash,
+      name,
+      directory,
+      size,
+    });
+    downloads.refresh();
+    if (own !== track) return;
+    own.downloadId = download?.id;
+    own.isPlayed = download?.playback?.is_played;
+    media.src = getStreamUrl(hash);
+    media.currentTime = startSeconds ?? download?.playback?.position_s ?? 0;
+  } catch (error) {
+    if (own === track) showFailure(own, ...describeError(error));
+    return;
+  }
+  media.playbackRate = Number(rate.value);
+  if (!own.isPaused) togglePlayback();
+  if (await findNextEpisode()) next.hidden = false;
+}
+
+function unloadTrack() {
+  if (track) void savePosition().then(refreshPlaybacks);
+  track?.controller.abort();
+  track = undefined;
+  clearStall();
+  setChildren(alert);
+  media.removeAttribute("src");
+  media.load();
+}
+
+function closePlayer() {
+  document.querySelector("main")?.focus({ preventScroll: true });
+  unloadTrack();
+  media.hidden = playerElement.hidden = true;
+  setText(title, "");
+}
+
+/** A failure costs only the position, and the next call tries again. */
+async function savePosition() {
+  const own = track;
+  savedAt = performance.now();
+  if (own?.downloadId === undefined || media.readyState === 0) return;
+  const positionSeconds = media.error ? own.positionSeconds : media.currentTime;
+  const playback = createPlayback(positionSeconds ?? 0, media.duration, own.isPlayed ?? false);
+  if (JSON.stringify(playback) === own.savedPlayback) return;
+  own.savedPlayback = JSON.stringify(playback);
+  own.isPlayed = playback.is_played;
+  await savePlayback(own.file.hash, playback).catch(() => (own.savedPlayback = undefined));
+}
+
+/** @returns {Promise<any>} The answer for `path` below the current download, or `null`. */
+async function queryDownload(path = "") {
+  const own = track;
+  if (own?.downloadId === undefined) return null;
+  const url = `/api/downloads/${own.downloadId}${path}`;
+  const answer = await sendRequest("GET", url).catch(() => null);
+  return own === track ? answer : null;
+}
+
+async function showStall() {
+  const timer = stallTimer;
+  /** @type {Download | null} */
+  const download = document.hidden ? null : await queryDownload();
+  if (timer !== stallTimer) return;
+  setText(stall, translateCode("stall", download?.stall ?? null) || translate("player.waiting"));
+  stallTimer = setTimeout(showStall, STALL_POLL_INTERVAL_MS);
+}
+
+function clearStall() {
+  clearTimeout(stallTimer);
+  stallTimer = 0;
+  setText(stall, "");
+}
+
+/** The browser reports a stream that has ended with an error like a file that it cannot decode. */
+async function explainFailure() {
+  const own = track;
+  const isNetworkError = media.error?.code === MediaError.MEDIA_ERR_NETWORK;
+  /** @type {Download | null} */
+  const download = await queryDownload();
+  if (!own || own !== track) return;
+  if (download?.state === "paused" || download?.state === "failed") {
+    showFailure(own, translate("player.stopped"));
+  } else if (download?.state === "running" && (download.stall || isNetworkError)) {
+    showFailure(own, translate("player.stalled"));
+  } else {
+    showFailure(own, translate("player.error"));
+  }
+}
+
+/**
+ * @param {Track} own
+ * @param {...import("../lib/dom.js").Child} message
+ */
+function showFailure(own, ...message) {
+  own.hasFailed = true;
+  media.pause();
+  clearStall();
+  setChildren(alert, ...message);
+  renderToggle(true);
 }
 
 async function playNextEpisode() {
   const episode = await findNextEpisode();
   if (!episode) return;
-  if (episode.download.state !== "completed") {
+  if (!["completed", "running"].includes(episode.download.state)) {
     setText(alert, translate("player.nextUnfinished"));
     return;
   }
-  loadFile(episode.download);
+  void loadTrack(episode.download);
   if (!episode.gap) return;
   const { first, last } = episode.gap;
   setText(alert, translate(first === last ? "player.gap" : "player.gapRange", { first, last }));
@@ -116,34 +313,37 @@ async function playNextEpisode() {
  * Asks the node each time, because downloads are added and completed during playback.
  * @returns {Promise<{ download: Download, gap: Gap | null } | null>}
  */
-async function findNextEpisode() {
-  const file = currentFile;
-  /** @param {string} path */
-  const read = (path) => sendRequest("GET", `/api/downloads${path}`).catch(() => null);
-  /** @param {Download} download */
-  const isCopy = ({ hash }) => hash === file?.hash;
-  const id = file?.id ?? (await read(""))?.downloads.find(isCopy)?.id;
-  const episode = id === undefined ? null : await read(`/${id}/next`);
-  return file === currentFile ? episode : null;
-}
-
-export function pausePlayer() {
-  media.pause();
-}
-
-function closePlayer() {
-  document.querySelector("main")?.focus({ preventScroll: true });
-  currentFile = undefined;
-  media.removeAttribute("src");
-  media.load();
-  media.hidden = playerElement.hidden = true;
-  setText(title, "");
+function findNextEpisode() {
+  return queryDownload("/next");
 }
 
 function togglePlayback() {
-  // `play` rejects when another file replaces this one, or with a failure that `onerror` reports.
-  if (media.paused) media.play().catch(() => {});
-  else media.pause();
+  if (!track) return;
+  if (track.hasFailed) {
+    void loadTrack(track.file, track.prepare, track.positionSeconds);
+  } else if (!media.src) {
+    track.isPaused = !track.isPaused;
+    renderToggle(track.isPaused);
+  } else if (media.paused) {
+    // `play` rejects when another file replaces this one, or with a failure that `onerror` reports.
+    media.play().catch(() => {});
+  } else {
+    media.pause();
+  }
+}
+
+/** @param {boolean} isPaused */
+function renderToggle(isPaused) {
+  if (isPaused) setButtonLabel(toggle, "player.play", "play");
+  else setButtonLabel(toggle, "player.pause", "pause");
+}
+
+function skipBackward() {
+  media.currentTime -= SKIP_SECONDS;
+}
+
+function skipForward() {
+  media.currentTime += SKIP_SECONDS;
 }
 
 function renderPosition() {

@@ -20,7 +20,8 @@ import {
   startDownloads,
 } from "./file.js";
 import { createNote, createSignerMark } from "./notes.js";
-import { isPlayable, playFile } from "./player.js";
+import { describePlayback } from "./playback.js";
+import { isPlayable, playFile, playHeldFile } from "./player.js";
 
 /** @import { Download, FileInfo } from "../lib/api.js" */
 /** @import { Child, Row } from "../lib/dom.js" */
@@ -103,7 +104,7 @@ function comparePaths(left, right) {
 }
 
 /**
- * One button leads from download through progress to playback, so it keeps the keyboard focus.
+ * One button leads from the download to its progress, so it keeps the keyboard focus.
  * @param {Result} initial
  * @param {(hash: string, isSelected: boolean, isRange: boolean) => void} onSelect
  * @returns {Row<Result>}
@@ -121,7 +122,9 @@ export function createResultRow(initial, onSelect) {
   const openButton = createIconButton("edition.open", "collection", () =>
     editionPanel.open(current.file.collection?.stable_link ?? current.file.hash),
   );
-  const actions = [button, openButton, createCopyLinkButton(() => current.file)];
+  const play = () => (isOwnFile(current) ? playHeldFile : playFile)(current.file);
+  const playButton = createButton("player.play", play, { icon: "play" });
+  const actions = [playButton, button, openButton, createCopyLinkButton(() => current.file)];
   return {
     element: createRowElement(
       createElement("label", { className: "row-select" }, checkbox),
@@ -136,7 +139,8 @@ export function createResultRow(initial, onSelect) {
       setChildren(lines, ...createLines(result));
       const { label, icon } = selectAction(result);
       setButtonLabel(button, label, icon);
-      button.classList.toggle("primary", icon === "play");
+      playButton.hidden = !isPlayable(result.file);
+      button.hidden = !playButton.hidden && isOwnFile(result);
     },
   };
 }
@@ -157,6 +161,7 @@ function createLines(result) {
     rank === "link" && translate("search.link"),
     source_count > 0 && translate("search.sources", { count: source_count }),
     describeProgress(result),
+    describePlayback(result.download),
   ];
   /** @param {string} text */
   const isolate = (text) => createElement("bdi", {}, sanitizeClaim(text));
@@ -186,13 +191,15 @@ function createLines(result) {
  * @returns {{ label: MessageKey, icon: IconName, run: () => unknown }}
  */
 function selectAction({ file, download }) {
-  if ((file.is_held || download?.state === "completed") && isPlayable(file)) {
-    return { label: "player.play", icon: "play", run: () => playFile(file) };
-  }
   if (download && isRequested(download)) {
     return { label: "search.show", icon: "next", run: () => showDownload(download) };
   }
   return { label: "search.download", icon: "download", run: () => startDownloads([file]) };
+}
+
+/** @param {Result} result */
+function isOwnFile({ file, download }) {
+  return file.is_held && !download;
 }
 
 /** @param {Result} result */

@@ -15,9 +15,11 @@ import {
   createViewHeader,
   describeError,
 } from "../lib/widgets.js";
+import { createContinueSection } from "./continue.js";
 import { editionPanel } from "./edition.js";
 import { createFollowSection } from "./follows.js";
 import { createGuide } from "./guide.js";
+import { begunDownloads } from "./playback.js";
 import { SearchList } from "./search-list.js";
 import { convertLink } from "./search-result.js";
 
@@ -59,6 +61,7 @@ export class SearchView {
   #claims = createElement("p", { className: "muted" }, translate("search.claims"));
   #suggestions = createBox("cluster suggestions");
   #noResults = createEmptyState("search", "search.none", "search.noneHint");
+  #begun = createContinueSection();
   #follows = createFollowSection((link) => this.submitText(link));
   #guide = createGuide();
   element = createBox(
@@ -87,6 +90,7 @@ export class SearchView {
     this.#finished,
     this.#claims,
     this.#noResults,
+    this.#begun,
     this.#follows,
     this.#guide,
   );
@@ -100,6 +104,7 @@ export class SearchView {
   /** @param {AbortSignal} signal */
   activate(signal) {
     downloads.subscribe(() => this.#render(), signal);
+    begunDownloads.refresh();
     this.#render();
   }
 
@@ -223,7 +228,7 @@ export class SearchView {
     this.#finished.hidden = state !== "complete" || count === 0 || isFull;
     this.#claims.hidden = count === 0 || state === "link";
     this.#noResults.hidden = state !== "complete" || count > 0;
-    this.#follows.hidden = this.#guide.hidden = state !== "idle";
+    this.#begun.hidden = this.#follows.hidden = this.#guide.hidden = state !== "idle";
   }
 }
 

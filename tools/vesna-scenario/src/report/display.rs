@@ -4,8 +4,8 @@ use std::collections::HashSet;
 use std::fmt::{self, Display, Formatter};
 
 use super::{
-    AttemptReport, Distribution, FaultReport, FetchReport, FetchSample, NodeUsage, Ratio, Report,
-    RunningReport,
+    AttemptReport, Distribution, FaultReport, FetchReport, FetchSample, ListeningReport, NodeUsage,
+    Ratio, Report, RunningReport,
 };
 
 /// The number of rows that the tables of slowest fetches and of faults print.
@@ -35,6 +35,16 @@ impl Display for Report {
             self.fetch.fmt(f)?;
             writeln!(f, "breaks at downloaders {:?}", self.downloader_breaks)?;
             writeln!(f, "breaks at sources    {:?}", self.source_breaks)?;
+        }
+        if let Some(ListeningReport { first_audio_s, started, stalled, stalled_share }) =
+            &self.listening
+        {
+            writeln!(f, "first audio, s       {first_audio_s}")?;
+            let percent = 100.0 * stalled_share;
+            writeln!(
+                f,
+                "playbacks started {started}, stalled {stalled}; stalled time {percent:.2}%"
+            )?;
         }
         if self.entry_failover_s.count > 0 {
             let gap = self.entry_failover_s;

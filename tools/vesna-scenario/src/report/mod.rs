@@ -11,6 +11,7 @@ mod display;
 mod distribution;
 mod faults;
 mod fetch;
+mod listening;
 mod nodes;
 mod run;
 mod running;
@@ -24,6 +25,7 @@ pub use attempts::AttemptReport;
 pub use distribution::{Distribution, Ratio};
 pub use faults::FaultReport;
 pub use fetch::{FetchOutcome, FetchReport, FetchSample};
+pub use listening::ListeningReport;
 pub use nodes::{NodeReport, NodeUsage};
 pub use running::{RunningReport, Trend};
 pub use search::SearchReport;
@@ -47,6 +49,8 @@ pub struct Report {
     pub online_entry: Ratio,
     /// The main job.
     pub fetch: FetchReport,
+    /// The playbacks, if the scenarios have any.
+    pub listening: Option<ListeningReport>,
     /// The outcomes of all attempted fetches.
     pub attempts: AttemptReport,
     /// Whether the number of running fetches is level.
@@ -124,6 +128,7 @@ impl Report {
                 })
                 .collect(),
             fetch: FetchReport::build(&runs),
+            listening: ListeningReport::build(&runs),
             attempts: AttemptReport::build(&runs),
             running: RunningReport::build(&runs),
             search: SearchReport::build(&runs, &pairs),

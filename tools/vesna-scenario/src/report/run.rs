@@ -30,6 +30,8 @@ pub(super) struct Operation<'a> {
     pub(super) results: Vec<(Option<&'a Id>, f64)>,
     /// Times and verified bytes, including the final figure.
     pub(super) progress: Vec<(f64, u64)>,
+    /// Times and the bytes that could be played by then, from the start of the file.
+    pub(super) streamed: Vec<(f64, u64)>,
     pub(super) break_count: usize,
 }
 
@@ -146,6 +148,7 @@ impl<'a> Operation<'a> {
             failure: None,
             results: Vec::new(),
             progress: Vec::new(),
+            streamed: Vec::new(),
             break_count: 0,
         }
     }
@@ -156,10 +159,14 @@ impl<'a> Operation<'a> {
             HistoryEvent::Progress { t_s, verified_bytes, .. } => {
                 self.progress.push((*t_s, *verified_bytes));
             }
+            HistoryEvent::Streamed { t_s, streamed_bytes, .. } => {
+                self.streamed.push((*t_s, *streamed_bytes));
+            }
             HistoryEvent::CircuitBroken { .. } => self.break_count += 1,
             HistoryEvent::Completed { t_s, .. } => {
                 (self.outcome, self.ended_s) = (FetchOutcome::Completed, *t_s);
                 self.progress.push((*t_s, size));
+                self.streamed.push((*t_s, size));
             }
             HistoryEvent::Failed { t_s, reason, .. } => {
                 (self.outcome, self.ended_s) = (FetchOutcome::Failed, *t_s);

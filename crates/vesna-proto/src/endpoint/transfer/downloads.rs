@@ -74,6 +74,22 @@ impl DownloadTable {
             .and_modify(|download| download.collection_id = Some(collection_id));
     }
 
+    pub(crate) fn set_read_offsets(&mut self, now: Time, key: DownloadKey, offsets: &[u64]) {
+        if let Some(download) = self.downloads.get_mut(&key) {
+            download.set_read_offsets(now, offsets);
+            self.poll_at = self.poll_at.into_iter().chain([download.poll_at]).min();
+        }
+    }
+
+    pub(crate) fn count_readable_bytes(
+        &self,
+        key: DownloadKey,
+        offset: u64,
+        max_len: u64,
+    ) -> Option<u64> {
+        self.downloads.get(&key)?.count_readable_bytes(offset, max_len)
+    }
+
     /// Ends a download. The user's sources are remembered, so that resuming needs no search.
     pub(crate) fn stop(&mut self, context: &mut Context<'_>, key @ (owner, _): DownloadKey) {
         let sources = self.remove(context, key);

@@ -123,21 +123,6 @@ export const DOWNLOADS = {
     "The collection is refused: it lists one file more than {max_count} times.",
   "failure.false_size": "The collection gives a false size for this file. It may be a forgery.",
 
-  "player.title": "Player",
-  "player.play": "Play",
-  "player.pause": "Pause",
-  "player.rewind": "Back 15 seconds",
-  "player.forward": "Forward 15 seconds",
-  "player.next": "Next episode",
-  "player.gap": "Episode {first} is missing, or in a format that the player lacks.",
-  "player.gapRange":
-    "Episodes {first} to {last} are missing, or in a format that the player lacks.",
-  "player.nextUnfinished": "The next episode is not downloaded yet.",
-  "player.position": "Position",
-  "player.speed": "Speed",
-  "player.close": "Close the player",
-  "player.error": "The browser cannot play this file, or it has been moved.",
-
   "error.too_many_downloads":
     "Too many downloads are unfinished (the limit is {max_count}). Remove some.",
   "error.output_path_requested": "Another download is being saved as “{path}”.",

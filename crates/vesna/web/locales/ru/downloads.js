@@ -131,20 +131,6 @@ export const DOWNLOADS = {
   "failure.repeated_file": "Подборка отклонена: один файл указан в ней более {max_count} раз.",
   "failure.false_size": "В подборке указан ложный размер этого файла. Возможно, это подделка.",
 
-  "player.title": "Проигрыватель",
-  "player.play": "Слушать",
-  "player.pause": "Пауза",
-  "player.rewind": "Назад на 15 секунд",
-  "player.forward": "Вперёд на 15 секунд",
-  "player.next": "Следующий выпуск",
-  "player.gap": "Выпуска {first} нет, или плеер не знает его формата.",
-  "player.gapRange": "Выпусков с {first} по {last} нет, или плеер не знает их формата.",
-  "player.nextUnfinished": "Следующий выпуск ещё не скачан.",
-  "player.position": "Позиция",
-  "player.speed": "Скорость",
-  "player.close": "Закрыть проигрыватель",
-  "player.error": "Браузер не может воспроизвести этот файл, или файл перемещён.",
-
   "error.too_many_downloads":
     "Слишком много незавершённых загрузок (предел — {max_count}). Отмените часть из них.",
   "error.output_path_requested": "В «{path}» уже сохраняется другая загрузка.",

@@ -19,10 +19,11 @@ import {
 } from "../../lib/widgets.js";
 import { COLLECTION_SUFFIX, createCopyLinkButton, formatName } from "../file.js";
 import { openPreviewDialog } from "../library/preview.js";
-import { isPlayable, playFile } from "../player.js";
+import { describePlayback } from "../playback.js";
+import { isPlayable, markPlayed, playFile } from "../player.js";
 import { confirmCancel, sendCommand } from "./commands.js";
 import { confirmDelete } from "./delete.js";
-import { groupDownloads, hasEnded, isFinished } from "./list.js";
+import { hasEnded, isFinished } from "./list.js";
 import { openLocateDialog } from "./locate.js";
 
 /** @import { Download } from "../../lib/api.js" */
@@ -61,11 +62,15 @@ export function createDownloadRow(initial, toggleMembers) {
   const locate = createButton("downloads.locate", () => openLocateDialog(current), {
     variant: "inline",
   });
+  const toggleMark = () => markPlayed(current, !current.playback?.is_played);
+  const mark = createButton("playback.mark", toggleMark, { variant: "inline" });
+  const play = createButton("player.play", () => playFirstFile(current), { icon: "play" });
   const footer = createElement(
     "p",
     { className: "muted row-footer" },
     offer,
     keep,
+    mark,
     fetchRest,
     locate,
     expand,
@@ -74,11 +79,10 @@ export function createDownloadRow(initial, toggleMembers) {
     sendCommand(current.state === "running" ? "pause" : "resume", [current]),
   );
   const lines = [title, progress, facts, detail, publisher, footer];
-  const element = createRowElement(
-    undefined,
-    lines,
-    createActions(initial, () => current, toggle),
-  );
+  const element = createRowElement(undefined, lines, [
+    play,
+    ...createActions(initial, () => current, toggle),
+  ]);
   return {
     element,
     update(download) {
@@ -103,6 +107,9 @@ export function createDownloadRow(initial, toggleMembers) {
       publisher.hidden = !publisherText.textContent;
       setText(offer, describeOffer(download));
       keep.hidden = state !== "completed" || download.is_in_library || Boolean(download.member_of);
+      play.hidden = !findFirstPlayable(download);
+      mark.hidden = play.hidden || Boolean(collection);
+      setButtonLabel(mark, download.playback?.is_played ? "playback.unmark" : "playback.mark");
       fetchRest.hidden =
         state !== "completed" || collection?.requested_file_count === collection?.file_count;
       locate.hidden = state !== "missing" || collection?.completed_file_count !== 0;
@@ -150,14 +157,7 @@ function createActions(initial, getCurrent, toggle) {
   const isCompleted = initial.state === "completed";
   const hasFile = initial.state === "cancelled" ? initial.collection : initial.presence !== "gone";
   if (!hasFile) return [hasRequest && toggle, copyLink, remove];
-  const play = () => {
-    const file = findFirstPlayable(getCurrent());
-    if (file) playFile(file);
-  };
   return [
-    initial.state !== "missing" &&
-      findFirstPlayable(initial) &&
-      createButton("player.play", play, { icon: "play" }),
     !isCompleted && hasRequest && toggle,
     copyLink,
     createIconButton("downloads.delete", "trash", () => confirmDelete([getCurrent()])),
@@ -165,15 +165,25 @@ function createActions(initial, getCurrent, toggle) {
   ];
 }
 
+/** @param {Download} download */
+function playFirstFile(download) {
+  const file = findFirstPlayable(download);
+  if (file) playFile(file);
+}
+
 /**
- * Returns `download` if it is playable, or else the first such file of its collection.
+ * Returns `download` if it is playable, or else such a file of its collection: the first that has
+ * not been played, if there is one.
  * @param {Download} download
  */
 function findFirstPlayable(download) {
-  if (!download.collection) return isPlayable(download) ? download : undefined;
-  const groups = groupDownloads(downloads.value ?? [], "", "time");
-  const members = groups.find((group) => group.download.id === download.id)?.members;
-  return members?.find((member) => member.state === "completed" && isPlayable(member));
+  /** @param {Download} file */
+  const canPlay = (file) => isPlayable(file) && !["missing", "cancelled"].includes(file.state);
+  if (!download.collection) return canPlay(download) ? download : undefined;
+  const members = (downloads.value ?? [])
+    .filter((file) => file.member_of?.id === download.id && !file.is_retracted && canPlay(file))
+    .sort((left, right) => (left.member_of?.index ?? 0) - (right.member_of?.index ?? 0));
+  return members.find(({ playback }) => !playback?.is_played) ?? members[0];
 }
 
 /** @param {Download} download */
@@ -198,6 +208,7 @@ function describeAmounts(download) {
     parts.push(translate("common.progress", { done, total }));
   }
   if (download.saved_at_unix_s) parts.push(DATE_FORMAT.format(download.saved_at_unix_s * 1000));
+  parts.push(describePlayback(download));
   if (state === "running" && stall === null && bytes_per_s > 0) {
     parts.push(formatRate(bytes_per_s));
     if (remaining_s !== null) {

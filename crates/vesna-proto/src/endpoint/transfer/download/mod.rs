@@ -27,6 +27,7 @@ mod proofs;
 mod requests;
 mod selection;
 mod source;
+mod streaming;
 mod table;
 mod turns;
 
@@ -96,6 +97,8 @@ pub(super) struct Download {
     pub(super) content: Box<[u8]>,
     /// For each size that a circuit's hit claims. Only the true one remains once it is proved.
     progress_by_size: BTreeMap<u64, ChunkProgress>,
+    /// The chunks at which streams have last waited.
+    read_indexes: Box<[u32]>,
     circuits: Vec<Circuit>,
     /// The sources that have no circuit, best first.
     sources: Vec<Source>,
@@ -140,6 +143,7 @@ impl Download {
             poll_at: context.now,
             discovery,
             progress_by_size: progress.into_iter().collect(),
+            read_indexes: Box::default(),
             circuits: Vec::new(),
             sources: Vec::new(),
             received_chunk_count: 0,

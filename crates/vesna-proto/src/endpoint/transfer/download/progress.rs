@@ -34,8 +34,6 @@ pub(super) struct ChunkProgress {
     claimed: ChunkSet,
     /// No earlier chunk is unclaimed.
     cursor: u32,
-    /// The first chunk of the next group whose shared proof is requested early.
-    lookahead_cursor: u32,
     /// The indexes and bytes of the chunks that overtook the last one.
     early_chunks: Vec<(u32, Vec<u8>)>,
 }
@@ -55,7 +53,6 @@ impl ChunkProgress {
             stored_count: verified.len(),
             verified,
             cursor: 0,
-            lookahead_cursor: 0,
             proofs: SharedProofs::new(size),
             early_chunks: Vec::new(),
         }
@@ -77,20 +74,25 @@ impl ChunkProgress {
         std::mem::take(&mut self.early_chunks)
     }
 
-    /// Claims the first chunk of a later group, or else the first unclaimed run of at most `max_len`.
-    pub(super) fn claim_run(&mut self, max_len: u32) -> Option<Range<u32>> {
-        let run = self.claimed.find_absent_run(self.cursor, max_len)?;
-        let end = self.get_last_index().min(run.start + LOOKAHEAD_CHUNK_COUNT.min(8 * run.start));
-        self.lookahead_cursor = self.lookahead_cursor.max(run.end.next_multiple_of(GROUP_LEN));
-        while self.lookahead_cursor < end {
-            let index = self.lookahead_cursor;
-            self.lookahead_cursor += GROUP_LEN;
-            if self.claimed.insert(index) {
-                return Some(index..index + 1);
-            }
+    /// Claims the first chunk of a later group, or else an unclaimed run of at most `max_len`: the
+    /// one that follows any of `read_indexes` most closely, or else the first.
+    pub(super) fn claim_run(&mut self, max_len: u32, read_indexes: &[u32]) -> Option<Range<u32>> {
+        let first_run = self.claimed.find_absent_run(self.cursor, max_len)?;
+        self.cursor = first_run.start;
+        let (lead, run) = (read_indexes.iter())
+            .filter_map(|&index| {
+                let run = self.claimed.find_absent_run(index.max(self.cursor), max_len)?;
+                Some((run.start - index, run))
+            })
+            .min_by_key(|(lead, _)| *lead)
+            .unwrap_or((first_run.start, first_run));
+        let end = self.get_last_index().min(run.start + LOOKAHEAD_CHUNK_COUNT.min(8 * lead));
+        let mut group_starts =
+            (run.end.next_multiple_of(GROUP_LEN)..end).step_by(GROUP_LEN as usize);
+        if let Some(index) = group_starts.find(|&index| self.claimed.insert(index)) {
+            return Some(index..index + 1);
         }
         run.clone().for_each(|index| self.claim(index));
-        self.cursor = run.end;
         Some(run)
     }
 

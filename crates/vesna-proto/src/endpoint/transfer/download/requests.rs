@@ -68,7 +68,7 @@ impl Download {
             allowance -= 1;
         }
         while allowance > 0
-            && let Some(run) = progress.claim_run(allowance)
+            && let Some(run) = progress.claim_run(allowance, &self.read_indexes)
         {
             allowance -= run.len() as u32;
             runs.push(run);

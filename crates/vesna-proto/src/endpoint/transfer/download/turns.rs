@@ -51,6 +51,7 @@ pub(in super::super) fn rotate_circuits<'a>(
         running.get(running.len() / 2).map_or(0.0, |median| median.get_delivered_rate());
     running.retain(|download| {
         download.get_delivered_rate() <= FAST_RATE_FACTOR * median_rate
+            && !download.is_streamed()
             && download.can_give_way(now)
     });
     running.sort_by_key(|download| download.serial);
@@ -74,7 +75,7 @@ pub(in super::super) fn rotate_circuits<'a>(
 
 impl Download {
     pub(super) fn has_turn(&self, now: Time) -> bool {
-        now < self.turn_end
+        now < self.turn_end || self.is_streamed()
     }
 
     /// Grants a turn if the circuit at `index`, which has failed, delivered a chunk. A queued download

@@ -3,5 +3,6 @@
 mod disks;
 mod downloads;
 mod locators;
+mod streams;
 pub(super) mod testbed;
 mod uploads;

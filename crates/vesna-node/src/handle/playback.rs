@@ -1,0 +1,75 @@
+//! The commands of a player: streams, and the positions that downloads remember.
+
+use std::sync::Arc;
+
+use vesna_proto::ContentHash;
+
+use crate::command::Command;
+use crate::downloads::{StreamRead, StreamToken};
+use crate::{Download, Error, Handle, NewRequest, Playback, Reply, StreamBlock};
+
+/// Reads a file that is held or being downloaded. It starts no download.
+///
+/// While it exists, the download fetches first what follows the offset at which it has last waited.
+pub struct ContentStream {
+    handle: Handle,
+    token: Arc<StreamToken>,
+}
+
+impl ContentStream {
+    /// Returns from 1 to `max_len` verified bytes at `offset`, or with a `max_len` of 0 only the size.
+    ///
+    /// It waits for up to a minute while a download of the file is running, and otherwise fails.
+    pub fn read_block(&self, offset: u64, max_len: u64) -> Reply<StreamBlock> {
+        let token = Arc::downgrade(&self.token);
+        self.handle.request(|responder| {
+            let read = StreamRead { token, offset, max_len, responder };
+            Command::Downloads(Box::new(|downloads, context| downloads.read_stream(context, read)))
+        })
+    }
+}
+
+impl Handle {
+    /// Opens a stream of the file with `hash`.
+    pub fn open_stream(&self, hash: ContentHash) -> ContentStream {
+        ContentStream { handle: self.clone(), token: StreamToken::new(hash) }
+    }
+
+    /// Makes the file of `request` available to a stream, and returns its download if it has one.
+    ///
+    /// A held file needs nothing. Otherwise an unfinished download of it is resumed, wherever that
+    /// saves it, or else `request` is made.
+    pub async fn start_playback(&self, request: NewRequest) -> Result<Option<Download>, Error> {
+        let hash = request.hash;
+        if self.open_content(hash).await.is_ok() {
+            let reply = self.call(Command::Downloads, move |downloads, context| {
+                Ok(downloads.find_playable_download(context, hash))
+            });
+            return reply.await;
+        }
+        let reply = self.call(Command::Downloads, move |downloads, context| {
+            downloads.resume_for_playback(context, hash)
+        });
+        match reply.await? {
+            Some(download) => Ok(Some(download)),
+            None => Ok(self.start_downloads(vec![request]).await?.pop()),
+        }
+    }
+
+    /// Stores the position and the mark of the downloads of `hash`.
+    pub fn set_playback(&self, hash: ContentHash, playback: Playback) -> Reply<()> {
+        self.request(|responder| {
+            Command::Downloads(Box::new(move |downloads, context| {
+                let result = downloads.set_playback(context, hash, playback);
+                downloads.reply_after_commit(context, responder, result);
+            }))
+        })
+    }
+
+    /// Returns up to `max_count` downloads that have a position, the most recently played first.
+    pub fn list_begun_downloads(&self, max_count: usize) -> Reply<Vec<Download>> {
+        self.call(Command::Downloads, move |downloads, context| {
+            Ok(downloads.list_begun_downloads(context, max_count))
+        })
+    }
+}
