@@ -142,7 +142,8 @@ impl Client {
             request = request.header(header::RANGE, format!("bytes={offset}-"));
         }
         let body = self.run_request(request, Vec::new())?;
-        let len = body.content_length().ok_or(ureq::Error::BodyStalled)?;
+        // The node states the length of all content, and ureq reports none for an empty body.
+        let len = body.content_length().unwrap_or(0);
         Ok((body.into_reader(), len))
     }
 

@@ -87,6 +87,8 @@ async fn get_stream(
     } else {
         let first_block = reader.read_block().await?;
         let later_blocks = stream::try_unfold(reader, async |mut reader| {
+            // An error discards what hyper has not flushed, and it flushes when the body is pending.
+            tokio::task::yield_now().await;
             Ok::<_, Error>(reader.read_block().await?.map(|block| (block, reader)))
         });
         Body::from_stream(stream::iter(first_block.map(Ok)).chain(later_blocks))
