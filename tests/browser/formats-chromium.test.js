@@ -1,5 +1,6 @@
 // The formats of recordings, as streams in Chromium.
 
+import { useBrowser } from "./support/browser.js";
 import { testFormats } from "./support/streams.js";
 
-testFormats();
+testFormats(useBrowser());

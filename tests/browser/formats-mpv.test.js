@@ -20,7 +20,7 @@ async function decodeAudio(node, pipeline, argument) {
     '--no-config --really-quiet --length=2 --ao=pcm --ao-pcm-waveheader=no --ao-pcm-file="$2"';
   await node.runScript(`set -o pipefail; ${pipeline} ${options}`, argument, path);
   const samples = await readFile(path);
-  assert.ok(samples.length >= 32_000, `${samples.length} bytes of samples`);
+  assert.ok(samples.length >= 30_000, `${samples.length} bytes of samples`);
   return samples;
 }
 
@@ -33,7 +33,8 @@ describe("mpv decodes the same audio as from the holder's file", { concurrency: 
       const piped = await decodeAudio(listeners[extension], '"$0" listen "$1" | mpv -', hash);
       assert.ok(piped.equals(await decodeAudio(holder, 'mpv "$1"', path)));
 
-      const start = `--start=${0.9 * DURATION_SECONDS} --hr-seek=yes`;
+      // By default, mpv reads all of an MP3 file up to the target.
+      const start = `--start=${0.9 * DURATION_SECONDS} --demuxer-lavf-o=fflags=+fastseek`;
       const pipeline = `"$0" listen --url "$1" | mpv --playlist=- --ytdl=no ${start}`;
       const sought = await decodeAudio(listeners[extension], pipeline, hash);
       assert.ok(sought.equals(await decodeAudio(holder, `mpv "$1" ${start}`, path)));

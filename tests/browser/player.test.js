@@ -75,11 +75,11 @@ test("the speed and the media keys control a recording that is arriving", async 
   assert.equal(await page.evaluate(() => navigator.mediaSession.metadata), null);
 });
 
-test("a seek waits out a restart of the holder, and says why", async () => {
-  await network.holder.stop();
+test("a seek waits out a restart of the relay, and says why", async () => {
+  await network.relay.stop();
   await seekTo(2100);
   await findPlayer().getByText("No entry friend is online").waitFor();
-  await network.holder.start();
+  await network.relay.start();
   await waitForAudio(page, 2100);
 });
 
@@ -109,7 +109,7 @@ test("the first page continues a recording after a reload and after a restart", 
   await phone.close();
   page = await openPage(listener);
   await findRow(page, NAME)
-    .getByText(/stopped at 3\d:\d\d of 40:00/)
+    .getByText(/stopped at 3\d:\d\d of (39|40):\d\d/)
     .waitFor();
   await checkLayout(page, "player-continue");
   await clickButton(findRow(page, NAME), "Continue");

@@ -1,19 +1,13 @@
-// The browsers, and the checks that apply to every page.
+// Chromium, and the checks that apply to every page.
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, afterEach, before } from "node:test";
 import axe from "axe-core";
-import { chromium, firefox } from "playwright-core";
+import { chromium } from "playwright-core";
 import { TIMEOUT_MS } from "./network.js";
 
 export const LAUNCH_OPTIONS = { executablePath: process.env.CHROMIUM, args: ["--disable-quic"] };
-/** The system's Firefox, through WebDriver BiDi. It resolves no name, and so contacts no other host. */
-const FIREFOX_OPTIONS = {
-  channel: "moz-firefox",
-  executablePath: process.env.FIREFOX,
-  firefoxUserPrefs: { "network.dns.disabled": true },
-};
 export const DESKTOP = { width: 1180, height: 740 };
 export const PHONE = { width: 360, height: 720 };
 
@@ -21,13 +15,11 @@ export const PHONE = { width: 360, height: 720 };
  * Registers the hooks that start and stop a browser, and returns `openPage`. A test fails if a page
  * throws, violates its content security policy, or requests anything from another origin.
  */
-export function useBrowser({ isFirefox = false } = {}) {
+export function useBrowser() {
   let browser;
   const problems = [];
   // Other `before` hooks may open a page while the browser is starting.
-  before(
-    () => (browser = isFirefox ? firefox.launch(FIREFOX_OPTIONS) : chromium.launch(LAUNCH_OPTIONS)),
-  );
+  before(() => (browser = chromium.launch(LAUNCH_OPTIONS)));
   afterEach(() => assert.deepEqual(problems.splice(0), []));
   after(async () => (await browser).close());
 
@@ -39,7 +31,7 @@ export function useBrowser({ isFirefox = false } = {}) {
     ).newPage({
       viewport: DESKTOP,
       locale: "en-US",
-      permissions: isFirefox ? [] : ["clipboard-read", "clipboard-write"],
+      permissions: ["clipboard-read", "clipboard-write"],
       ...contextOptions,
     });
     page.setDefaultTimeout(TIMEOUT_MS);

@@ -6,8 +6,7 @@ import { rm } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { promisify } from "node:util";
-import { clickButton, findRow, submitSearch, useBrowser } from "./browser.js";
-import { TestNode, waitUntil } from "./network.js";
+import { TestNode, createLine, waitUntil } from "./network.js";
 
 export const DURATION_SECONDS = 2400;
 const DOWNLOAD_LIMIT_KBIT = 1500;
@@ -30,28 +29,29 @@ async function createRecording(path, encoder) {
 }
 
 /**
- * Registers the hooks for a holder of `Concert.EXTENSION` for each of `extensions`, and for one of its
- * friends on a slow line for each.
+ * Registers the hooks for a holder of `Concert.EXTENSION` for each of `extensions`, a listener on a
+ * slow line for each, and the relay that is the only friend of them all.
  */
 export function useSlowNetwork(extensions) {
-  const network = { holder: undefined, listeners: {} };
+  const network = { holder: undefined, relay: undefined, listeners: {} };
   before(async () => {
-    const holder = (network.holder = await TestNode.create());
+    [network.holder, network.relay] = await createLine(2);
+    const { holder, relay } = network;
     const directory = await holder.writeFiles({});
     for (const extension of extensions) {
       await createRecording(join(directory, `Concert.${extension}`), ENCODERS[extension]);
       const listener = (network.listeners[extension] = await TestNode.create());
       await listener.sendRequest("PATCH", "settings", { download_limit_kbit: DOWNLOAD_LIMIT_KBIT });
-      const code = await holder.runCommand("friend", "invite", extension);
-      await listener.runCommand("friend", "accept", "Anna", code);
+      const code = await relay.runCommand("friend", "invite", extension);
+      await listener.runCommand("friend", "accept", "Boris", code);
     }
     await holder.shareFiles({});
     await waitUntil("every friend is online", async () =>
-      (await holder.sendRequest("GET", "friends")).friends.every(({ online }) => online),
+      (await relay.sendRequest("GET", "friends")).friends.every(({ online }) => online),
     );
   });
   after(() => {
-    const nodes = [network.holder, ...Object.values(network.listeners)];
+    const nodes = [network.holder, network.relay, ...Object.values(network.listeners)];
     return Promise.all(nodes.map((node) => node.destroy()));
   });
   return network;
@@ -77,24 +77,39 @@ export async function assertArrivedShareBelow(listener, share) {
   assert.ok(verified_bytes < share * size, `${verified_bytes} of ${size} bytes`);
 }
 
-/** Registers a test of each format in one browser. */
-export function testFormats(browserOptions) {
-  const openPage = useBrowser(browserOptions);
+/** Registers a test of each format. `openPage` gives a page of Playwright or of Puppeteer. */
+export function testFormats(openPage) {
   const { listeners } = useSlowNetwork(Object.keys(ENCODERS));
-  describe("a result plays and seeks while it arrives", { concurrency: true }, () => {
+  describe("a result plays and seeks while it arrives", () => {
     for (const extension of Object.keys(ENCODERS)) {
       test(extension, async (testContext) => {
         const page = await openPage(listeners[extension]);
-        await submitSearch(page, "concert");
-        await clickButton(findRow(page, `Concert.${extension}`), "Play");
+        await page.type("input[type=search]", "concert");
+        await page.keyboard.press("Enter");
+        await waitUntil("the result's Play button has the focus", () =>
+          page.evaluate((name) => {
+            const rows = [...document.querySelectorAll(".row")];
+            rows
+              .find((row) => row.textContent.includes(name))
+              ?.querySelector("button")
+              .focus();
+            return document.activeElement.ariaLabel === "Play";
+          }, `Concert.${extension}`),
+        );
+        await page.keyboard.press("Enter");
         const playedAt = Date.now();
         await waitForAudio(page, 0);
         const seekedAt = Date.now();
         const targetSeconds = 0.9 * DURATION_SECONDS;
-        await page.getByRole("slider", { name: "Position" }).fill(String(targetSeconds));
+        await page.evaluate((value) => {
+          const slider = document.querySelector(".player input[type=range]");
+          Object.assign(slider, { value }).dispatchEvent(new Event("input"));
+        }, targetSeconds);
         await waitForAudio(page, targetSeconds);
         testContext.diagnostic(`start ${seekedAt - playedAt} ms, seek ${Date.now() - seekedAt} ms`);
         await assertArrivedShareBelow(listeners[extension], 0.8);
+        await page.close();
+        await listeners[extension].stop();
       });
     }
   });
