@@ -23,5 +23,7 @@ testFormats(async (node) => {
   page.setDefaultTimeout(TIMEOUT_MS);
   await page.goto(await node.runCommand("web", "--no-open"));
   await page.waitForSelector("input[type=search]");
+  // Without an audio device, Firefox plays only what is muted.
+  await page.evaluate(() => (document.querySelector("video").muted = true));
   return page;
 });

@@ -20,6 +20,7 @@ mod deposit_editions;
 mod deposit_faults;
 mod deposit_origins;
 mod deposit_reports;
+mod deposit_restores;
 mod deposit_upgrade;
 mod deposit_withdrawals;
 mod deposits;
@@ -61,6 +62,8 @@ mod search;
 #[cfg(unix)]
 mod secrets;
 mod series;
+#[cfg(target_os = "linux")]
+mod service;
 mod settings;
 #[cfg(unix)]
 mod shared_editions;
