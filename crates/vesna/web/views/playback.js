@@ -13,7 +13,7 @@ const MIN_POSITION_SECONDS = 5;
 const MAX_REST_SECONDS = 30;
 const MAX_REST_SHARE = 0.02;
 /** The page refreshes the list itself. This catches the changes of other tabs. */
-const POLL_INTERVAL_MS = 60_000;
+const POLL_INTERVAL_MS = 300_000;
 
 export const begunDownloads = new Resource(
   /** @returns {Promise<Download[]>} */

@@ -140,6 +140,8 @@ export function createResultRow(initial, onSelect) {
       const { label, icon } = selectAction(result);
       setButtonLabel(button, label, icon);
       playButton.hidden = !isPlayable(result.file);
+      const isComplete = result.file.is_held || result.download?.state === "completed";
+      playButton.classList.toggle("primary", isComplete);
       button.hidden = !playButton.hidden && isOwnFile(result);
     },
   };
