@@ -77,6 +77,14 @@ impl DepositStore {
         while self.adopt_editions(depositor) {
             self.apply_library_changes(depositor);
         }
+        let is_current =
+            depositor.custodian().is_none() || depositor.get_state() == SessionState::Complete;
+        if is_current && !self.adoption.removals.is_empty() {
+            // The last report may have come after the last selection.
+            self.delete_removed_editions(depositor);
+            self.adoption.removals.clear();
+            self.erase_applied_commands(depositor);
+        }
     }
 
     fn apply_library_changes(&mut self, depositor: &mut Depositor) {
@@ -208,17 +216,22 @@ impl DepositStore {
         let Command {
             deleted_hashes,
             unverified_files,
+            mut kept_hashes,
             withdrawn_paths,
+            removed_collections,
             named_hashes,
             replaced_hashes,
         } = command;
+        self.adoption.removals.extend(removed_collections.into_iter().map(|path| (number, path)));
         if !named_hashes.is_empty() {
             let _ = depositor.readmit_files(self, &named_hashes);
         }
         self.delete_withdrawn_files(depositor, deleted_hashes);
+        kept_hashes.extend(unverified_files.iter().map(|file| file.hash));
         if !unverified_files.is_empty() {
             self.start_verification(depositor, number, unverified_files);
         }
+        self.withhold_files(depositor, kept_hashes);
         if !replaced_hashes.is_empty() {
             self.feed.replaced_hashes.extend(&replaced_hashes);
             depositor.update_files(self, &replaced_hashes);
@@ -247,6 +260,19 @@ impl DepositStore {
         }
         self.delete_excluded_files(depositor, unstored_hashes);
         self.delete_verified_files(depositor);
+    }
+
+    /// Records the withdrawal of the deposited files among `hashes`, so that no old disk undoes it.
+    fn withhold_files(&mut self, depositor: &mut Depositor, mut hashes: Vec<ContentHash>) {
+        let library = &self.sources.library;
+        hashes.retain(|hash| library.is_content_withdrawn(hash));
+        let (stored_hashes, unstored_hashes): (Vec<_>, Vec<_>) = (hashes.into_iter())
+            .filter(|hash| depositor.get_location(hash).is_some())
+            .partition(|hash| depositor.may_have_copy(hash));
+        self.delete_withdrawn_files(depositor, unstored_hashes);
+        if !stored_hashes.is_empty() {
+            let _ = depositor.withhold_files(self, &stored_hashes);
+        }
     }
 
     fn delete_verified_files(&mut self, depositor: &mut Depositor) {
@@ -287,8 +313,10 @@ impl DepositStore {
     /// After a failure, the next command tries again. A start repeats what is left, in order.
     fn erase_applied_commands(&mut self, depositor: &mut Depositor) {
         let (unfinished_numbers, finished_numbers): (Vec<u64>, Vec<u64>) =
-            (self.feed.applied_numbers.iter())
-                .partition(|&&number| self.feed.verifier.has_command(number));
+            (self.feed.applied_numbers.iter()).partition(|&&number| {
+                self.feed.verifier.has_command(number)
+                    || self.adoption.removals.iter().any(|removal| removal.0 == number)
+            });
         if finished_numbers.is_empty() {
             return;
         }
