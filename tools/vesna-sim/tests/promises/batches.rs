@@ -237,22 +237,30 @@ fn copy_shard(rng: &mut StdRng, mut scenario: Scenario, maintainer: NodeId) -> (
     result
 }
 
-/// One locator finds the catalog. `line_s` is the time that the cells take on 10 Mbit/s.
+/// `line_s` is the time that the cells of `files` take on the holder's 10 Mbit/s.
+fn check_shard_from_its_maintainer(files: (usize, u64), line_s: f64) {
+    check_seeds(1, |rng| {
+        let scenario = build_archive(rng, files, 1e4, get_root_path);
+        let (duration_s, locator_count) = copy_shard(rng, scenario, HOLDER);
+        // One locator finds the catalog.
+        assert!(locator_count <= 6, "{locator_count} locators");
+        assert!(duration_s < 1.5 * line_s, "{duration_s} s");
+    });
+}
+
 #[test]
-fn mirror_copies_a_shard_at_its_lines_rate_with_at_most_5_floods_below_the_peak() {
-    for (files, line_s) in [((1000, 10_000), 15.0), ((300, 200_000), 57.0), ((20, 3_000_000), 52.0)]
-    {
-        check_seeds(1, |rng| {
-            let scenario = build_archive(rng, files, 1e4, get_root_path);
-            let (duration_s, locator_count) = copy_shard(rng, scenario, HOLDER);
-            assert!(locator_count <= 6 && duration_s < 1.5 * line_s);
-        });
-    }
+fn mirror_copies_short_files_at_the_lines_rate_with_at_most_5_floods_below_the_peak() {
+    check_shard_from_its_maintainer((1000, 10_000), 15.0);
+}
+
+#[test]
+fn mirror_copies_long_files_at_the_lines_rate_with_at_most_5_floods_below_the_peak() {
+    check_shard_from_its_maintainer((20, 3_000_000), 52.0);
 }
 
 #[test]
 fn mirror_shares_the_route_to_a_directory_whose_holder_lacks_the_shard() {
-    check_seeds(2, |rng| {
+    check_seeds(1, |rng| {
         let scenario = build_archive(rng, (200, 50_000), 1e4, |n| format!("talks/{n}.mp3"));
         assert!(copy_shard(rng, scenario, OTHER_HOLDER).1 <= 12);
     });

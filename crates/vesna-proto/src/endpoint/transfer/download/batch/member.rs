@@ -103,7 +103,9 @@ impl Download {
         locator: &DueLocator,
         mut try_charge: impl FnMut() -> bool,
     ) -> Option<ContentHash> {
-        match self.membership.as_mut() {
+        // A listener waits for a streamed file.
+        let is_streamed = self.is_streamed();
+        match self.membership.as_mut().filter(|_| !is_streamed) {
             Some(membership) => batches.admit_locator(now, membership, locator, try_charge),
             None => try_charge().then_some(self.hash),
         }
@@ -145,7 +147,7 @@ impl Download {
         for (id, route) in routes {
             has_untried = true;
             if can_start
-                && route.has_room(now, size)
+                && (route.has_room(now, size) || self.is_streamed())
                 && best.is_none_or(|(_, best)| route.get_share() > best.get_share())
             {
                 best = Some((id, route));
