@@ -44,4 +44,7 @@ Debian's `rustc-web` builds the standard library, as for Windows, and Zig suppli
 its `time_t` has 32 bits.
 
 CI builds unoptimized programs. Under qemu they would hash 4 GiB for too long, so the native program indexes a sparse file of that size, and armv7 then offers it
-and reads it across 2^31 and 2^32. `tests/static/run --large release` moves all of it, both ways.
+and reads it across 2^31 and 2^32. `tests/static/run --large release` moves all of it, both ways. Under qemu on a loaded machine that ran at about
+3 MB/s, and was stopped after armv7 had hashed the file and sent 1.9 GB, so it has not yet been run to its end.
+
+The three unoptimized builds take 34 minutes of CPU on a loaded machine, against 11 for the one for Windows. The test takes under one.
