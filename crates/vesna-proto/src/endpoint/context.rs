@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 
 use super::entries::{Entries, NetworkLoad};
 use crate::delay_queue::DelayQueue;
-use crate::route::{Purpose, Route, Router, VirtualHops};
+use crate::route::{ForwardRoute, Router, VirtualHops};
 use crate::scheduler::Scheduler;
 use crate::wire::{Body, Cell, Kind, Label, Marks, Query, QueryBody, QueryId};
 use crate::work::WorkBudget;
@@ -79,7 +79,7 @@ pub(crate) struct Context<'a> {
 #[derive(Clone)]
 pub(crate) struct Path {
     pub(crate) link: LinkId,
-    pub(crate) route: Route,
+    pub(crate) route: ForwardRoute,
     /// This node's virtual hops on it.
     pub(crate) hops: VirtualHops,
 }
@@ -88,10 +88,11 @@ impl Path {
     /// Creates the path back along the reverse route of a message that arrived on `link`.
     pub(crate) fn from_reverse(
         link: LinkId,
-        mut route: Route,
+        route: impl Into<ForwardRoute>,
         hops: VirtualHops,
         rng: &mut StdRng,
     ) -> Self {
+        let mut route = route.into();
         route.erase_slots(hops.count, rng);
         Self { link, route, hops }
     }
@@ -129,9 +130,7 @@ impl Context<'_> {
         let (link, target) = (self.entries.get_active()?, self.entries.get_work_target(self.now)?);
         let id = self.work.add_work(self.now, &mut body, target, self.rng);
         let hops = self.router.derive_hops(Role::Downloader, &body.target.0, self.tuning);
-        let (mut route, arrival) =
-            self.router.start_route(self.now, &id.to_be_bytes(), &hops, Purpose::Hit, self.rng);
-        self.router.push(&mut route, arrival, link, Purpose::Hit);
+        let route = self.router.start_query_route(id, link, &hops);
         self.entries.push_query(self.now, link, Query { body, route });
         Some((id, link, hops))
     }
@@ -150,8 +149,7 @@ impl Context<'_> {
         payload: Payload,
     ) -> Transit {
         let Payload { kind, label, counter, marks, body } = payload;
-        let (reverse, arrival) =
-            self.router.start_route(self.now, subject, &path.hops, Purpose::Circuit, self.rng);
+        let (reverse, arrival) = self.router.start_route(self.now, subject, &path.hops, self.rng);
         let cell = Cell { kind, label, counter, forward: path.route.clone(), reverse, marks, body };
         Transit { arrival, next: path.link, cell, is_prioritized: false }
     }

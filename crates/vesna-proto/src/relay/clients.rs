@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use super::flood::{Allowance, Pool, Serial};
 use crate::rate::TokenBucket;
-use crate::route::{Router, SealedHead};
+use crate::route::{QueryRouter, SealedHead};
 use crate::wire::{MAX_LIST_LEN, ScopeSet, SearchMessage, Summary};
 use crate::{LinkId, MAX_QUEUE_DELAY, Time, Tuning};
 
@@ -78,7 +78,7 @@ impl Client {
                 && let Some(pooled) =
                     self.queue_request(short_serial).and_then(|serial| pool.get(serial))
             {
-                self.request_budget.take(pooled.query.get_encoded_len() as f64);
+                self.request_budget.take(pooled.query.get_charged_len() as f64);
             }
         }
     }
@@ -110,7 +110,11 @@ impl Client {
         self.next_serial < self.end_serial || !self.requested.is_empty()
     }
 
-    pub(super) fn poll_message(&mut self, pool: &Pool, router: &Router) -> Option<SearchMessage> {
+    pub(super) fn poll_message(
+        &mut self,
+        pool: &Pool,
+        router: &QueryRouter,
+    ) -> Option<SearchMessage> {
         // A hit for a query that no other relay gets would show that a client of this one sent it.
         let is_flooded = |serial| pool.get(serial).is_some_and(|pooled| pooled.is_flooded);
         while let Some(index) = self.requested.iter().position(|&(serial, _)| is_flooded(serial)) {

@@ -6,7 +6,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::Relay;
-use crate::route::{Domain, Purpose, Route, Router};
+use crate::route::{Domain, Route, Router};
 use crate::wire::{Body, Cell, Channel, Kind, Label, Marks, Routed};
 use crate::{BreakReason, KeyRing, Lane, LinkId, Time, Tuning};
 
@@ -19,10 +19,10 @@ const OFFLINE: LinkId = LinkId::from_bytes([8; LinkId::LEN]);
 fn create_cell(relay: &Relay, arrival: LinkId, next: Option<LinkId>, label: Label) -> Cell {
     let (mut forward, reverse) = (Route([0; Route::LEN]), Route([0; Route::LEN]));
     if let Some(next) = next {
-        relay.router.push(&mut forward, next, arrival, Purpose::Circuit);
+        relay.router.push(&mut forward, next, arrival);
     }
     let (marks, body) = (Marks::new(1.0), Body::with_capacity(0));
-    Cell { kind: Kind::Request, label, counter: 1, forward, reverse, marks, body }
+    Cell { kind: Kind::Request, label, counter: 1, forward: forward.into(), reverse, marks, body }
 }
 
 /// Checks that each of 20 messages of [`HONEST`] brings its error, beside a flood of the same kind.
@@ -71,6 +71,7 @@ fn flood_of_invalid_routes_suppresses_no_error_of_another_friend() {
 fn flood_of_errors_suppresses_no_error_of_another_friend() {
     check_errors_beside_flood(|relay, link, label| {
         let cell = create_cell(relay, link, Some(NEXT), label);
-        Cell { reverse: cell.forward.clone(), ..cell }.into_error(BreakReason::LinkDown).encode()
+        let reverse = Route(cell.forward.as_bytes().try_into().unwrap());
+        Cell { reverse, ..cell }.into_error(BreakReason::LinkDown).encode()
     });
 }

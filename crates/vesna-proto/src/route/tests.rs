@@ -45,22 +45,21 @@ impl Line {
     }
 
     /// Returns a route to the first node, as the last one hands it on.
-    fn build_route(&mut self, now: Time, virtual_count: u8, purpose: Purpose) -> Route {
+    fn build_route(&mut self, now: Time, virtual_count: u8) -> Route {
         let hops = VirtualHops { count: virtual_count, ..VirtualHops::default() };
         let first = &self.nodes[0];
-        let (mut route, from) =
-            first.router.start_route(now, SUBJECT, &hops, purpose, &mut self.rng);
-        first.router.push(&mut route, from, first.ahead, purpose);
+        let (mut route, from) = first.router.start_route(now, SUBJECT, &hops, &mut self.rng);
+        first.router.push(&mut route, from, first.ahead);
         for node in &self.nodes[1..] {
-            node.router.push(&mut route, node.back, node.ahead, purpose);
+            node.router.push(&mut route, node.back, node.ahead);
         }
         route
     }
 
     /// Returns whether `route` reaches the first node. Panics if it leads anywhere else.
-    fn follow_route(&mut self, now: Time, mut route: Route, purpose: Purpose) -> bool {
+    fn follow_route(&mut self, now: Time, mut route: Route) -> bool {
         for (index, node) in self.nodes.iter().enumerate().rev() {
-            match node.router.pop(now, &mut route, node.ahead, purpose, &mut self.rng) {
+            match node.router.pop(now, &mut route, node.ahead, &mut self.rng) {
                 NextHop::Friend(link) => assert!(index > 0 && link == node.back, "misrouted"),
                 NextHop::Local(origin) => {
                     assert_eq!(index, 0, "delivered to a relay");
@@ -95,23 +94,23 @@ proptest! {
         erased_count in 0u8..9,
     ) {
         let mut line = Line::new(node_count, seed);
-        let mut route = line.build_route(Time::ZERO, virtual_count, Purpose::Circuit);
+        let mut route = line.build_route(Time::ZERO, virtual_count);
         route.erase_slots(erased_count, &mut line.rng);
         let slot_count = node_count + usize::from(virtual_count + erased_count);
-        prop_assert_eq!(line.follow_route(Time::ZERO, route, Purpose::Circuit), slot_count <= 26);
+        prop_assert_eq!(line.follow_route(Time::ZERO, route), slot_count <= 26);
     }
 
     #[test]
-    fn layer_opens_only_for_its_link_and_purpose(seed: u64, node_count in 1usize..12) {
+    fn layer_opens_only_for_its_link(seed: u64, node_count in 1usize..12) {
         let mut line = Line::new(node_count, seed);
-        let route = line.build_route(Time::ZERO, 3, Purpose::Hit);
-        let Node { router, back, ahead, .. } = &line.nodes[node_count - 1];
+        let route = line.build_route(Time::ZERO, 3);
+        let Node { router, back, .. } = &line.nodes[node_count - 1];
         let stranger = LinkId::generate(&mut line.rng);
-        for (link, purpose) in [(*back, Purpose::Hit), (stranger, Purpose::Hit), (*ahead, Purpose::Circuit)] {
-            let next = router.pop(Time::ZERO, &mut route.clone(), link, purpose, &mut line.rng);
+        for link in [*back, stranger] {
+            let next = router.pop(Time::ZERO, &mut route.clone(), link, &mut line.rng);
             prop_assert_eq!(next, NextHop::Invalid);
         }
-        prop_assert!(line.follow_route(Time::ZERO, route, Purpose::Hit));
+        prop_assert!(line.follow_route(Time::ZERO, route));
     }
 
     #[test]
@@ -122,28 +121,28 @@ proptest! {
         bit in 0..Route::LEN * 8,
     ) {
         let mut line = Line::new(node_count, seed);
-        let mut route = line.build_route(Time::ZERO, virtual_count, Purpose::Circuit);
+        let mut route = line.build_route(Time::ZERO, virtual_count);
         route.0[bit / 8] ^= 1 << (bit % 8);
         let used_len = (node_count + usize::from(virtual_count)) * LinkId::LEN + CARRY_LEN;
-        prop_assert_eq!(line.follow_route(Time::ZERO, route, Purpose::Circuit), bit / 8 >= used_len);
+        prop_assert_eq!(line.follow_route(Time::ZERO, route), bit / 8 >= used_len);
     }
 
     #[test]
     fn route_lives_from_10_to_12_minutes_at_every_phase(seed: u64, issued_s in 0u64..1800) {
         let mut line = Line::new(4, seed);
         line.advance(0, issued_s);
-        let route = line.build_route(at_seconds(issued_s), 2, Purpose::Circuit);
+        let route = line.build_route(at_seconds(issued_s), 2);
         let alive_s = issued_s + ROUTE_LIFETIME.as_secs() + 20;
         line.advance(issued_s, alive_s);
-        prop_assert!(line.follow_route(at_seconds(alive_s), route.clone(), Purpose::Circuit));
-        prop_assert!(!line.follow_route(at_seconds(issued_s + 720), route, Purpose::Circuit));
+        prop_assert!(line.follow_route(at_seconds(alive_s), route.clone()));
+        prop_assert!(!line.follow_route(at_seconds(issued_s + 720), route));
     }
 
     #[test]
     fn route_survives_forced_rotations_and_restarts(seed: u64, rotation_count in 1usize..20) {
         let mut line = Line::new(8, seed);
         line.advance(0, 200);
-        let route = line.build_route(at_seconds(200), 5, Purpose::Hit);
+        let route = line.build_route(at_seconds(200), 5);
         for node in &mut line.nodes {
             for _ in 0..rotation_count {
                 node.save_keys(at_seconds(201), true).unwrap();
@@ -153,7 +152,7 @@ proptest! {
             node.router.add_link(node.back);
         }
         line.advance(201, 800);
-        prop_assert!(line.follow_route(at_seconds(800), route, Purpose::Hit));
+        prop_assert!(line.follow_route(at_seconds(800), route));
     }
 }
 
@@ -190,9 +189,9 @@ fn keys_expire_on_a_disk_that_stays_full() {
 #[test]
 fn route_is_bound_to_its_subject() {
     let mut line = Line::new(1, 1);
-    let mut route = line.build_route(Time::ZERO, 4, Purpose::Circuit);
+    let mut route = line.build_route(Time::ZERO, 4);
     let Node { router, ahead, .. } = &line.nodes[0];
-    let next = router.pop(Time::ZERO, &mut route, *ahead, Purpose::Circuit, &mut line.rng);
+    let next = router.pop(Time::ZERO, &mut route, *ahead, &mut line.rng);
     let NextHop::Local(origin) = next else { panic!("expected a local route, got {next:?}") };
     assert!(router.is_issued_for(&origin, SUBJECT));
     assert!(!router.is_issued_for(&origin, b"another file"));
@@ -219,4 +218,21 @@ fn new_key_is_used_once_it_is_stored_or_when_the_disk_has_hung_for_too_long() {
     node.storage.is_stalled = false;
     node.keys.poll_save(at_seconds(3600), &mut node.storage);
     assert!(node.keys.ring().keys.iter().all(|key| ![first_key, second_key].contains(&key.secret)));
+}
+
+#[test]
+fn own_query_route_fails_exactly_in_the_slots_of_its_virtual_hops() {
+    let (node, tuning) = (&mut Line::new(1, 1).nodes[0], Tuning::default());
+    for count in 0..5 {
+        let hops = VirtualHops { count, ..VirtualHops::default() };
+        let route = node.router.start_query_route(7, node.ahead, &hops);
+        node.save_keys(Time::ZERO, true).unwrap();
+        let is_own = |route: &_, id, link| node.router.is_own_query_route(route, id, link, &tuning);
+        assert!(!is_own(&route, 8, node.ahead) && !is_own(&route, 7, node.back));
+        for index in 0..QueryRoute::LEN {
+            let mut altered = route.clone();
+            altered.0[index] ^= 1;
+            assert_eq!(is_own(&altered, 7, node.ahead), index >= 16 + usize::from(count));
+        }
+    }
 }

@@ -104,7 +104,7 @@ impl HitFilter {
         self.sweep_at.get_or_insert(now + SWEEP_INTERVAL);
         self.slots.resize(SLOT_COUNT, Slot::default());
         let mut bytes = [0; ROUTE_PREFIX_LEN + size_of::<u32>()];
-        bytes[..ROUTE_PREFIX_LEN].copy_from_slice(&hit.forward.0[..ROUTE_PREFIX_LEN]);
+        bytes[..ROUTE_PREFIX_LEN].copy_from_slice(&hit.forward.as_bytes()[..ROUTE_PREFIX_LEN]);
         bytes[ROUTE_PREFIX_LEN..].copy_from_slice(&tag.to_be_bytes());
         let digest = SipHasher13::new_with_key(&key.to_be_bytes()).hash(&bytes);
         let slot = &mut self.slots[(digest >> u16::BITS) as usize % SLOT_COUNT];

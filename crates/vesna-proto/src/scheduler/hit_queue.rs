@@ -153,7 +153,7 @@ impl HitQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::{Body, Kind, Route};
+    use crate::wire::{Body, Kind, QueryRoute, Route};
 
     const FRIENDS: [LinkId; 2] = [LinkId::from_bytes([1; 6]), LinkId::from_bytes([2; 6])];
 
@@ -161,7 +161,7 @@ mod tests {
     const MAX_BYTES: usize = 200 * Cell::HEADER_LEN;
 
     fn push(queue: &mut HitQueue, friend: usize, (label, file_tag): (Label, u32), class: HitClass) {
-        let (forward, reverse) = (Route([0; Route::LEN]), Route([0; Route::LEN]));
+        let (forward, reverse) = (QueryRoute([0; QueryRoute::LEN]).into(), Route([0; Route::LEN]));
         let (marks, body) = (class.to_marks(), Body::with_capacity(0));
         let cell =
             Cell { kind: Kind::Hit, label, counter: file_tag, forward, reverse, marks, body };

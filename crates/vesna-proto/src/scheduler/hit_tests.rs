@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{MAX_QUEUED_HIT_BYTES, PAYLOAD_SHARE, Scheduler};
-use crate::route::Route;
+use crate::route::{QueryRoute, Route};
 use crate::wire::hit::{FILE_TAG_COUNT, HitClass};
 use crate::wire::{Body, Cell, CellHeader, Kind, Label};
 use crate::{Lane, LinkId, Time};
@@ -17,10 +17,10 @@ const HIT_LEN: usize = 1000;
 fn create_hit(class: HitClass, label: Label, file_tag: u32) -> Cell {
     let mut body = Body::with_capacity(HIT_LEN);
     body.as_output().resize(HIT_LEN, 0);
-    let (mut forward, reverse) = (Route([0; Route::LEN]), Route([0; Route::LEN]));
+    let (mut forward, reverse) = (QueryRoute([0; QueryRoute::LEN]), Route([0; Route::LEN]));
     forward.0[..8].copy_from_slice(&label.to_be_bytes());
     let (counter, marks) = (file_tag % FILE_TAG_COUNT, class.to_marks());
-    Cell { kind: Kind::Hit, label, counter, forward, reverse, marks, body }
+    Cell { kind: Kind::Hit, label, counter, forward: forward.into(), reverse, marks, body }
 }
 
 fn forward_hits(list_cells: impl Fn(u32) -> Vec<Cell>) -> Vec<(Label, u32)> {

@@ -23,7 +23,7 @@ struct Testbed {
 fn create_cell(kind: Kind, label: Label) -> Cell {
     let mut body = Body::with_capacity(CHUNK_LEN);
     body.as_output().resize(if kind == Kind::Data { CHUNK_LEN } else { 500 }, 0);
-    let (forward, reverse) = (Route([0; Route::LEN]), Route([0; Route::LEN]));
+    let (forward, reverse) = (Route([0; Route::LEN]).into(), Route([0; Route::LEN]));
     Cell { kind, label, counter: 1, forward, reverse, marks: Marks::new(1.0), body }
 }
 

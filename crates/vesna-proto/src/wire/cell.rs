@@ -5,14 +5,18 @@
 //! kind (1) | label (8) | counter (4) | forward (166) | error code (1)
 //! ```
 //!
+//! The forward route of a hit, and of the other kinds of its class, is that of a query: 41 bytes.
+//!
 //! A relay rewrites the routes and marks in the received buffer, and never reads the body.
 
 use super::channel::strip_channel;
-use crate::route::{Purpose, Route};
+use crate::route::{ForwardRoute, QueryRoute, Route};
 use crate::wire::{DecodeError, Marks, Reader};
 use crate::{BreakReason, Lane, MAX_MESSAGE_LEN};
 
 const ERROR_LEN: usize = 13 + Route::LEN + 1;
+
+/// The longest header, for which every [`Body`] has room.
 const HEADER_LEN: usize = 13 + 2 * Route::LEN + Marks::LEN;
 
 /// The longest cell on the control lane.
@@ -74,11 +78,6 @@ impl Kind {
         if self.is_in_class_of(Self::Data) { Lane::Bulk } else { Lane::Control }
     }
 
-    /// Returns what the layers of the forward route were sealed for.
-    pub(crate) fn to_purpose(self) -> Purpose {
-        if self.is_hit() { Purpose::Hit } else { Purpose::Circuit }
-    }
-
     pub(crate) fn is_hit(self) -> bool {
         self.is_in_class_of(Self::Hit)
     }
@@ -102,7 +101,7 @@ pub struct CellHeader<'a> {
     /// The number of the cell, or the tag of a hit's file.
     pub counter: u32,
     /// The route to the receiver.
-    pub forward: Route,
+    pub forward: &'a [u8],
     /// The reverse route, the marks and the body of a cell, or the code of an error.
     pub rest: &'a [u8],
 }
@@ -111,11 +110,13 @@ impl<'a> CellHeader<'a> {
     /// Decodes the start of a message of the control or bulk lane.
     pub fn decode(message: &'a [u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(message);
+        let kind = Kind::read(&reader.read_array::<1>()?);
+        let is_hit = kind.is_some_and(Kind::is_hit);
         Ok(Self {
-            kind: Kind::read(&reader.read_array::<1>()?),
+            kind,
             label: reader.read_u64()?,
             counter: reader.read_u32()?,
-            forward: Route(reader.read_array()?),
+            forward: reader.read_slice(if is_hit { QueryRoute::LEN } else { Route::LEN })?,
             rest: reader.into_rest(),
         })
     }
@@ -124,7 +125,7 @@ impl<'a> CellHeader<'a> {
     pub fn encode(&self) -> Vec<u8> {
         let code = self.kind.map_or(Kind::ERROR_CODE, Kind::to_code);
         let (label, counter) = (self.label.to_be_bytes(), self.counter.to_be_bytes());
-        [&[code][..], &label, &counter, &self.forward.0, self.rest].concat()
+        [&[code][..], &label, &counter, self.forward, self.rest].concat()
     }
 
     /// Decodes the reverse route and the marks of a cell.
@@ -143,7 +144,7 @@ pub(crate) enum Routed {
 
 impl Routed {
     /// Returns `None` for a class of message that a later version defines.
-    pub(crate) fn decode(lane: Lane, buffer: Vec<u8>) -> Result<Option<Self>, DecodeError> {
+    pub(crate) fn decode(lane: Lane, mut buffer: Vec<u8>) -> Result<Option<Self>, DecodeError> {
         if buffer.first().is_some_and(|&byte| strip_channel(byte) > Kind::ERROR_CODE) {
             return Ok(None);
         }
@@ -155,14 +156,20 @@ impl Routed {
         if kind.map_or(Lane::Control, Kind::to_lane) != lane {
             return Err(DecodeError::InvalidField("kind"));
         }
-        let mut reader = Reader::new(rest);
+        let (mut forward_reader, mut reader) = (Reader::new(forward), Reader::new(rest));
         let Some(kind) = kind else {
             let reason =
                 *RELAY_ERRORS.get(usize::from(reader.read_u8()?)).unwrap_or(&RELAY_ERRORS[0]);
+            let forward = Route(forward_reader.read_array()?);
             return Ok(Some(Self::Error(RouteError { label, counter, forward, reason })));
         };
         let reverse = Route(reader.read_array()?);
         let marks = Marks::decode(&mut reader)?;
+        let forward: ForwardRoute = match kind.is_hit() {
+            true => QueryRoute(forward_reader.read_array()?).into(),
+            false => Route(forward_reader.read_array()?).into(),
+        };
+        buffer.splice(..0, std::iter::repeat_n(0, Route::LEN - forward.as_bytes().len()));
         let body = Body(buffer);
         Ok(Some(Self::Cell(Cell { kind, label, counter, forward, reverse, marks, body })))
     }
@@ -175,7 +182,7 @@ pub(crate) struct Cell {
     /// Counts the cells of one direction of a circuit. In a hit, the tag of its file.
     pub(crate) counter: u32,
     /// The route to the receiver. Each relay pops it.
-    pub(crate) forward: Route,
+    pub(crate) forward: ForwardRoute,
     /// The route back to the sender. Each relay pushes onto it.
     pub(crate) reverse: Route,
     pub(crate) marks: Marks,
@@ -186,17 +193,24 @@ impl Cell {
     pub(crate) const HEADER_LEN: usize = HEADER_LEN;
 
     pub(crate) fn get_encoded_len(&self) -> usize {
-        self.body.0.len()
+        self.body.0.len() - self.get_unused_len()
+    }
+
+    /// Returns the bytes by which the header is shorter than the room for it in `body`.
+    fn get_unused_len(&self) -> usize {
+        Route::LEN - self.forward.as_bytes().len()
     }
 
     pub(crate) fn encode(self) -> Vec<u8> {
+        let unused_len = self.get_unused_len();
         let mut buffer = self.body.0;
-        let mut header = &mut buffer[..HEADER_LEN];
+        buffer.drain(..unused_len);
+        let mut header = &mut buffer[..HEADER_LEN - unused_len];
         for field in [
             &[self.kind.to_code()][..],
             &self.label.to_be_bytes(),
             &self.counter.to_be_bytes(),
-            &self.forward.0,
+            self.forward.as_bytes(),
             &self.reverse.0,
             &self.marks.encode(),
         ] {

@@ -179,8 +179,8 @@ impl Hit {
 
     /// Moves the end of a sealed hit's body into the unused slots of its reverse route.
     pub(crate) fn pack(cell: &mut Cell) {
-        let start = cell.get_encoded_len() - PACKED_LEN;
         let buffer = cell.body.as_output();
+        let start = buffer.len() - PACKED_LEN;
         cell.reverse.0[Route::LEN - PACKED_LEN..].copy_from_slice(&buffer[start..]);
         buffer.truncate(start);
         cell.kind = Kind::PackedHit;

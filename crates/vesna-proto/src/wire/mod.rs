@@ -20,7 +20,7 @@ mod tests;
 #[cfg(test)]
 mod vectors;
 
-pub use crate::route::Route;
+pub use crate::route::{QueryRoute, Route};
 pub(crate) use cell::{Body, Cell, RouteError, Routed};
 pub use cell::{CellHeader, Kind, Label};
 pub use channel::Channel;

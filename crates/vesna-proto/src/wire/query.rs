@@ -1,8 +1,11 @@
 //! Queries and their proof of work.
 //!
 //! ```text
-//! scope (1) | epoch (2) | public key (32) | target (24) | nonce (4) | length (2) | extension | route (166)
+//! scope (1) | epoch (2) | public key (32) | length (1) | target | nonce (4) | length (1-2) | extension | route (41)
 //! ```
+//!
+//! The target lacks its trailing zeros. The extension's length has two bytes from 128 on, and
+//! then its highest bit is set.
 //!
 //! A query has no hop limit and no lifetime. Either would let a friend send a copy that reaches
 //! one entry's clients and nobody else.
@@ -12,7 +15,7 @@
 use std::num::NonZeroU32;
 
 use super::{DecodeError, Reader};
-use crate::route::Route;
+use crate::route::QueryRoute;
 use crate::{Beacon, Locator, Term};
 
 /// A hash of a [`QueryBody`]. The lower it is, the more work it proves.
@@ -27,6 +30,9 @@ pub const MAX_ID: QueryId = (1 << (8 * OFFER_LEN)) - 1;
 
 /// The longest extension, in bytes.
 pub(crate) const MAX_EXTENSION_LEN: usize = 4096;
+
+/// Marks the first of two bytes of an extension's length.
+const LONG_LEN_FLAG: u8 = 0x80;
 
 /// The bytes of an extension that take as much work as a query without one.
 const EXTENSION_WORK_LEN: usize = 128;
@@ -94,6 +100,23 @@ impl Target {
         terms.sort_unstable();
         terms.dedup();
         Self::from_terms(&terms)
+    }
+
+    /// Returns the bytes up to the trailing zeros.
+    fn get_prefix(&self) -> &[u8] {
+        &self.0[..self.0.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)]
+    }
+
+    pub(super) fn encode(&self, output: &mut Vec<u8>) {
+        output.push(self.get_prefix().len() as u8);
+        output.extend(self.get_prefix());
+    }
+
+    pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let (len, mut target) = (usize::from(reader.read_u8()?), [0; Locator::LEN]);
+        let prefix = target.get_mut(..len).ok_or(DecodeError::InvalidField("target"))?;
+        prefix.copy_from_slice(reader.read_slice(len)?);
+        Ok(Self(target))
     }
 
     pub(crate) fn to_terms(self) -> Vec<Term> {
@@ -212,21 +235,30 @@ pub struct Query {
     /// What is asked.
     pub body: QueryBody,
     /// The route back to the searcher.
-    pub route: Route,
+    pub route: QueryRoute,
 }
 
 impl Query {
-    /// The length without an extension, in bytes.
-    pub const MIN_LEN: usize = QueryBody::FIXED_LEN + 2 + Route::LEN;
+    /// The length with a full target and without an extension, in bytes. Each term less saves 4.
+    pub const PLAIN_LEN: usize = QueryBody::FIXED_LEN + 2 + QueryRoute::LEN;
 
-    pub(crate) fn get_encoded_len(&self) -> usize {
-        Self::MIN_LEN + self.body.extension.len()
+    /// Returns the bytes by which limits count this query. A short target counts as a full one.
+    pub(crate) fn get_charged_len(&self) -> usize {
+        Self::PLAIN_LEN + self.body.extension.len()
     }
 
     pub(super) fn encode(&self, output: &mut Vec<u8>) {
-        output.extend(self.body.encode_fixed());
-        output.extend((self.body.extension.len() as u16).to_be_bytes());
-        output.extend(&self.body.extension);
+        let QueryBody { scope, epoch, public_key, target, nonce, extension } = &self.body;
+        output.push(scope.0);
+        output.extend(epoch.to_be_bytes());
+        output.extend(public_key);
+        target.encode(output);
+        output.extend(nonce.to_be_bytes());
+        match (extension.len() as u16).to_be_bytes() {
+            [0, len @ ..LONG_LEN_FLAG] => output.push(len),
+            [high, low] => output.extend([high | LONG_LEN_FLAG, low]),
+        }
+        output.extend(extension);
         output.extend(self.route.0);
     }
 
@@ -235,13 +267,21 @@ impl Query {
             scope: Scope(reader.read_u8()?),
             epoch: reader.read_u16()?,
             public_key: reader.read_array()?,
-            target: Target(reader.read_array()?),
+            target: Target::decode(reader)?,
             nonce: reader.read_u32()?,
-            extension: match usize::from(reader.read_u16()?) {
-                len @ ..=MAX_EXTENSION_LEN => reader.read_slice(len)?.into(),
-                _ => return Err(DecodeError::InvalidField("extension_length")),
-            },
+            extension: read_extension(reader)?.into(),
         };
-        Ok(Self { body, route: Route(reader.read_array()?) })
+        Ok(Self { body, route: QueryRoute(reader.read_array()?) })
     }
+}
+
+fn read_extension<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
+    let len = match reader.read_u8()? {
+        len @ ..LONG_LEN_FLAG => len.into(),
+        high => usize::from(u16::from_be_bytes([high & !LONG_LEN_FLAG, reader.read_u8()?])),
+    };
+    if len > MAX_EXTENSION_LEN {
+        return Err(DecodeError::InvalidField("extension_length"));
+    }
+    reader.read_slice(len)
 }

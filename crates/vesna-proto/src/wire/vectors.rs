@@ -7,7 +7,7 @@ use super::hit::{Hit, HitFlags, compute_file_tag};
 use super::page::PageRequest;
 use super::*;
 use crate::endpoint::transfer::AccessToken;
-use crate::route::{Domain, Purpose, Router};
+use crate::route::{Domain, Router};
 use crate::{BreakReason, ContentHash, FileInfo, KeyRing, LinkId, Role, Tags, Tuning};
 
 const HASH: ContentHash = ContentHash([0xaa; 32]);
@@ -25,12 +25,12 @@ fn check(bytes: &[u8], fields: &str) {
 fn create_query() -> Query {
     let body = QueryBody::new(Scope::PAGE, [0x11; 32], Target([0x22; 24]));
     let body = QueryBody { epoch: 0x0102, nonce: 0x03040506, extension: [7, 8].into(), ..body };
-    Query { body, route: Route([0x33; Route::LEN]) }
+    Query { body, route: QueryRoute([0x33; QueryRoute::LEN]) }
 }
 
 #[test]
 fn search_messages() {
-    let query = "01 0102 11*32 22*24 03040506 0002 0708 33*166";
+    let query = "01 0102 11*32 18 22*24 03040506 02 0708 33*41";
     let answers = vec![Answer::Send, Answer::Drop, Answer::Later];
     let batch = Batch { offers: vec![0x0102030405], answers, queries: vec![create_query()] };
     let target = Target(std::array::from_fn(|index| u8::from(index < 3)));
@@ -78,14 +78,30 @@ fn search_messages() {
 }
 
 #[test]
+fn query_with_two_terms_has_90_bytes_and_a_long_extension_has_two_of_length() {
+    let mut query = create_query();
+    query.body.target.0[8..].fill(0);
+    query.body.extension = [].into();
+    assert_eq!(SearchMessage::Query(query.clone()).encode().len(), 1 + 90);
+    query.body.extension = [7; 128].into();
+    check(
+        &SearchMessage::Query(query).encode(),
+        "07 01 0102 11*32 08 22*8 03040506 8080 07*128 33*41",
+    );
+}
+
+#[test]
 fn cells_and_errors() {
     let kinds = [Kind::Hit, Kind::PackedHit, Kind::Open, Kind::Request, Kind::Status, Kind::Data];
     check(&kinds.map(Kind::to_code), "00 01 08 09 10 18");
-    let (forward, reverse) = (Route([0x11; Route::LEN]), Route([0x22; Route::LEN]));
+    let (forward, reverse) = (Route([0x11; Route::LEN]).into(), Route([0x22; Route::LEN]));
     let (marks, body) = (Marks::new(0.5), Body::with_capacity(0));
     let cell = Cell { kind: Kind::Open, label: 1, counter: 2, forward, reverse, marks, body };
     let bytes = cell.clone().encode();
     check(&bytes[..bytes.len() - 2], "08 0000000000000001 00000002 11*166 22*166 01");
+    let forward = QueryRoute([0x11; QueryRoute::LEN]).into();
+    let bytes = Cell { kind: Kind::Hit, forward, ..cell.clone() }.encode();
+    check(&bytes[..bytes.len() - 2], "00 0000000000000001 00000002 11*41 22*166 01");
     check(
         &cell.into_error(BreakReason::Congested).encode(),
         "20 0000000000000001 00000002 22*166 01",
@@ -125,9 +141,9 @@ fn derived_values() {
     let [from, to] = [[1; LinkId::LEN], [2; LinkId::LEN]].map(LinkId::from_bytes);
     [from, to].into_iter().for_each(|link| router.add_link(link));
     let mut route = Route([0x33; Route::LEN]);
-    router.push(&mut route, from, to, Purpose::Circuit);
+    router.push(&mut route, from, to);
     check(&route.0[..24], "41235811f84096d57a6398137380e22be99e842e403e424c");
-    router.pop(crate::Time::ZERO, &mut route, to, Purpose::Circuit, &mut StdRng::seed_from_u64(0));
+    router.pop(crate::Time::ZERO, &mut route, to, &mut StdRng::seed_from_u64(0));
     check(&route.0[..Route::LEN - LinkId::LEN], "33*160");
 
     // Redrawing a node's hops would give its entry's friends a second sample to average.

@@ -16,6 +16,8 @@ pub(super) enum Role {
     Holder,
     /// It downloads a file from the observer.
     InducedDownloader,
+    /// It searches for a file that the observer holds, and acts on the hit.
+    InducedSearcher,
     /// It has deposited a file that the observer asks for.
     Depositor,
 }
@@ -42,6 +44,8 @@ pub(super) enum Feature {
 
     /// The slots at the end of a route that did not return intact.
     ErasedSlots,
+    /// The slots of a query's route whose alteration loses a hit.
+    UsedSlots,
     /// The least and the mean time from a query to its hit.
     MinHitDelay,
     MeanHitDelay,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use vesna_proto::Lane;
-use vesna_proto::wire::{Channel, Kind, Label, Marks, Route};
+use vesna_proto::wire::{Channel, Kind, Label, Marks, QueryRoute, Route};
 
 use super::case::{Feature, Features, Role, Samples};
 use super::fields::{count_erased_slots, is_same_route};
@@ -78,13 +78,13 @@ impl Flow {
             self.hit_delay.map_or(f32::NAN, |delay| delay.as_secs_f32());
     }
 
-    fn record_returned_route(&mut self, now: Duration, route: &Route) {
-        let index = self.sent_routes.iter().position(|(_, sent)| is_same_route(sent, route));
+    fn record_returned_route(&mut self, now: Duration, route: &[u8]) {
+        let index = self.sent_routes.iter().position(|(_, sent)| is_same_route(&sent.0, route));
         if let Some((sent_at, sent)) =
             index.and_then(|index| self.sent_routes.drain(..=index).next_back())
         {
             self.round_trips.push((now - sent_at).as_secs_f32());
-            self.erased_slot_count = count_erased_slots(&sent, route);
+            self.erased_slot_count = count_erased_slots(&sent.0, route);
         }
     }
 
@@ -104,7 +104,7 @@ pub(super) struct CircuitLog {
     /// The channel that is logged when sending, and the one when receiving.
     channels: [Channel; 2],
     /// The routes of the queries that were sent.
-    queries: VecDeque<(Duration, Route)>,
+    queries: VecDeque<(Duration, QueryRoute)>,
     /// The delay of each hit that was received, and its route to the source.
     hits: Vec<(Duration, Route)>,
 }
@@ -138,11 +138,11 @@ impl CircuitLog {
     ) -> Option<()> {
         let cell = message.parse_header()?;
         let (kind, (reverse, marks)) = (cell.kind?, cell.read_rest().ok()?);
-        let find_time = |(time, route): &(Duration, Route)| {
-            is_same_route(route, &cell.forward).then_some(*time)
-        };
+        let find_time =
+            |time: &Duration, route: &[u8]| is_same_route(route, cell.forward).then_some(*time);
         if kind == Kind::Hit {
-            let sent_at = self.queries.iter().filter(|_| is_received).find_map(find_time)?;
+            let mut queries = self.queries.iter().filter(|_| is_received);
+            let sent_at = queries.find_map(|(time, route)| find_time(time, &route.0))?;
             self.hits.push((now - sent_at, reverse));
             return None;
         }
@@ -154,12 +154,14 @@ impl CircuitLog {
         }
         if is_received {
             flow.user = Some(message.origin);
-            flow.record_returned_route(now, &cell.forward);
+            flow.record_returned_route(now, cell.forward);
         } else {
             flow.other_end = Some(message.origin);
             flow.sent_routes.push_back((now, reverse));
             if kind == Kind::Open {
-                flow.hit_delay = flow.hit_delay.or_else(|| self.hits.iter().find_map(find_time));
+                flow.hit_delay = flow.hit_delay.or_else(|| {
+                    self.hits.iter().find_map(|(delay, route)| find_time(delay, &route.0))
+                });
             }
         }
         Some(())

@@ -11,7 +11,7 @@ use super::testbed::Testbed;
 use super::transfers::{Observer, measure_transfers};
 
 pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
-    let observers = draw_observers(testbed);
+    let observers = draw_observers(testbed, super::holders::MAX_OBSERVER_COUNT);
     let (mut cases, mut watched_acts) = (Vec::new(), Vec::new());
     for &observer in &observers {
         for friend in testbed.graph.friends(observer).to_vec() {

@@ -4,12 +4,12 @@ use rand::rngs::StdRng;
 use rand::{Rng, RngExt};
 use vesna_proto::LinkId;
 use vesna_proto::terms::extract_terms;
-use vesna_proto::wire::{MAX_ID, Query, QueryBody, Route, Scope, Target, to_epoch};
+use vesna_proto::wire::{MAX_ID, Query, QueryBody, QueryRoute, Scope, Target, to_epoch};
 
 use crate::START_UNIX_S;
 
 /// The bytes that opening a layer reads. They identify a route, and always return intact.
-const HEAD_LEN: usize = 16;
+pub(super) const HEAD_LEN: usize = 16;
 
 /// Returns a search word that no other `number` shares.
 pub(super) fn format_word(number: usize) -> String {
@@ -25,16 +25,18 @@ pub fn build_query(rng: &mut StdRng, text: &str) -> Query {
     let mut body = QueryBody::new(Scope::SAMPLE, rng.random(), to_target(text));
     body.epoch = to_epoch(START_UNIX_S);
     body.add_work(MAX_ID / 2, u32::MAX);
-    let mut route = Route([0; Route::LEN]);
+    let mut route = QueryRoute([0; QueryRoute::LEN]);
     rng.fill_bytes(&mut route.0);
     Query { body, route }
 }
 
-pub(super) fn is_same_route(sent: &Route, returned: &Route) -> bool {
-    sent.0[..HEAD_LEN] == returned.0[..HEAD_LEN]
+pub(super) fn is_same_route(sent: &[u8], returned: &[u8]) -> bool {
+    sent[..HEAD_LEN] == returned[..HEAD_LEN]
 }
 
-pub(super) fn count_erased_slots(sent: &Route, returned: &Route) -> f32 {
-    let intact_len = sent.0.iter().zip(returned.0).take_while(|&(&a, b)| a == b).count();
-    (Route::LEN - intact_len).div_ceil(LinkId::LEN) as f32
+/// Counts the erased slots of a query's route or a circuit's.
+pub(super) fn count_erased_slots(sent: &[u8], returned: &[u8]) -> f32 {
+    let slot_len = if sent.len() == QueryRoute::LEN { 1 } else { LinkId::LEN };
+    let intact_len = sent.iter().zip(returned).take_while(|(a, b)| a == b).count();
+    (sent.len() - intact_len).div_ceil(slot_len) as f32
 }

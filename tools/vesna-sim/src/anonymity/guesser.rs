@@ -1,7 +1,9 @@
 //! The guessers: which role each one attributes, and from which features.
 
 use super::case::Feature::{self, *};
-use super::case::Role::{self, Depositor, Downloader, Holder, InducedDownloader, Searcher, Source};
+use super::case::Role::{
+    self, Depositor, Downloader, Holder, InducedDownloader, InducedSearcher, Searcher, Source,
+};
 
 pub(super) struct Guesser {
     pub(super) role: Role,
@@ -50,6 +52,7 @@ pub(super) const GUESSERS: &[Guesser] = &[
     define(Searcher, "offers", &[OFFERS]),
     define(Searcher, "all", &[OFFERS, SUMMARIES]),
     grant_entry(Searcher, &[]),
+    define(InducedSearcher, "altered slots", &[&[UsedSlots]]),
     define(Downloader, "slots", &[SLOTS]),
     define(Downloader, "timing", &[TIMING]),
     define(Downloader, "all", &[SLOTS, TIMING, MARKS, RATES]),

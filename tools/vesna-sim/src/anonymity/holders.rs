@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
-use rand::seq::SliceRandom;
 use vesna_proto::wire::Query;
 use vesna_scenario::generate::UNFETCHED_SIZE;
 
@@ -22,7 +21,7 @@ use super::{ScriptedRelay, build_query};
 use crate::{Message, Network, NodeId};
 
 const OBSERVER_SHARE: f64 = 0.05;
-const MAX_OBSERVER_COUNT: usize = 150;
+pub(super) const MAX_OBSERVER_COUNT: usize = 150;
 
 /// The number of holders that stand for the nodes at 3 hops, and for those beyond.
 const SAMPLED_HOLDER_COUNT: usize = 40;
@@ -56,7 +55,7 @@ struct Hit {
 }
 
 pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
-    let observers = draw_observers(testbed);
+    let observers = draw_observers(testbed, MAX_OBSERVER_COUNT);
     let plans: Vec<Plan> =
         observers.iter().map(|&observer| Plan::draw(testbed, observer, &observers)).collect();
     let add_probe_file =
@@ -102,33 +101,21 @@ pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
     (evidence.into(), format!("{} observers.", observers.len()))
 }
 
-pub(super) fn draw_observers(testbed: &mut Testbed) -> Vec<NodeId> {
+pub(super) fn draw_observers(testbed: &mut Testbed, max_count: usize) -> Vec<NodeId> {
     let observer_count = (OBSERVER_SHARE * f64::from(testbed.node_count())) as usize;
-    testbed.draw_observers(observer_count.min(MAX_OBSERVER_COUNT))
+    testbed.draw_observers(observer_count.min(max_count))
 }
 
 impl Plan {
     /// Draws the holders and the probes, and adds the files.
     fn draw(testbed: &mut Testbed, observer: NodeId, observers: &[NodeId]) -> Self {
-        let mut strata = [Vec::new(), Vec::new(), Vec::new()];
-        for (node, distance) in (0..).zip(testbed.graph.compute_distances(observer)) {
-            if !observers.contains(&node) {
-                strata[usize::from(distance.clamp(2, 4) - 2)].push(node);
-            }
-        }
         let mut holders = BTreeMap::new();
-        for (stratum, mut nodes) in strata.into_iter().enumerate() {
-            let count =
-                if stratum == 0 { nodes.len() } else { nodes.len().min(SAMPLED_HOLDER_COUNT) };
-            let weight = nodes.len() as f64 / count as f64;
-            nodes.shuffle(&mut testbed.rng);
-            for &user in &nodes[..count] {
-                let is_near = |&entry: &NodeId| testbed.are_friends(observer, entry);
-                let may_download = testbed.scenario.entries[&user].iter().any(is_near);
-                let size = if may_download { FILE_SIZE } else { UNFETCHED_SIZE };
-                let index = testbed.add_file(Some(&format_common_word(observer)), user, size);
-                holders.insert(user, (Act { index, user }, weight));
-            }
+        for (user, weight) in testbed.sample_users(observer, observers, SAMPLED_HOLDER_COUNT) {
+            let is_near = |&entry: &NodeId| testbed.are_friends(observer, entry);
+            let may_download = testbed.scenario.entries[&user].iter().any(is_near);
+            let size = if may_download { FILE_SIZE } else { UNFETCHED_SIZE };
+            let index = testbed.add_file(Some(&format_common_word(observer)), user, size);
+            holders.insert(user, (Act { index, user }, weight));
         }
 
         let late_friends = testbed.graph.friends(observer).iter().copied().map(Some);
@@ -185,11 +172,11 @@ impl Plan {
     fn read_hit(&self, time: Duration, friend: NodeId, message: &Message) -> Option<Hit> {
         let cell = message.parse_header()?;
         let (query, sent_at, late_friend) =
-            self.probes.iter().find(|(query, ..)| is_same_route(&query.route, &cell.forward))?;
+            self.probes.iter().find(|(query, ..)| is_same_route(&query.route.0, cell.forward))?;
         late_friend.is_none_or(|late_friend| late_friend == friend).then_some(Hit {
             is_late: late_friend.is_some(),
             delay_s: (time - *sent_at).as_secs_f32(),
-            erased_slot_count: count_erased_slots(&query.route, &cell.forward),
+            erased_slot_count: count_erased_slots(&query.route.0, cell.forward),
             spare_mbit: cell.read_rest().ok()?.1.get_spare_rate() as f32 * 8e-6,
         })
     }

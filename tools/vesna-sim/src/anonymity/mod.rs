@@ -7,6 +7,7 @@
 //! link is the user's entry, and then which friend of the entry the user is.
 //! `docs/threat-model.md` has the results.
 
+mod altered_slots;
 mod backlog;
 mod case;
 mod circuit_log;
@@ -46,6 +47,8 @@ use self::testbed::Testbed;
 pub enum Experiment {
     /// Observers withhold every query, and time its offers and summaries from all their friends.
     Searches,
+    /// Observers answer a search with hits whose routes are altered, and so count its slots.
+    AlteredSlots,
     /// Every node logs the circuits that it carries.
     Circuits,
     /// Observers search for a file repeatedly, deliver the query late, and exchange files with users.
@@ -119,6 +122,7 @@ impl Benchmark {
         }
         let (evidence, notes) = match experiment {
             Experiment::Searches => searches::run(&mut testbed),
+            Experiment::AlteredSlots => altered_slots::run(&mut testbed),
             Experiment::Circuits => circuits::run(&mut testbed),
             Experiment::Holders => holders::run(&mut testbed),
             Experiment::SharedLine => return shared_line::run(&mut testbed).into(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use vesna_proto::Tuning;
 use vesna_scenario::generate::{LineMix, generate_lines, generate_links};
@@ -121,6 +122,30 @@ impl Testbed {
         }
         self.scenario.entries = (0..).zip(self.entries.iter().cloned()).collect();
         observers
+    }
+
+    /// Returns the users within 2 hops of `observer`, `count` at 3 hops and `count` beyond, each
+    /// with the number of users that it stands for.
+    pub(super) fn sample_users(
+        &mut self,
+        observer: NodeId,
+        observers: &[NodeId],
+        count: usize,
+    ) -> Vec<(NodeId, f64)> {
+        let mut strata = [Vec::new(), Vec::new(), Vec::new()];
+        for (node, distance) in (0..).zip(self.graph.compute_distances(observer)) {
+            if !observers.contains(&node) {
+                strata[usize::from(distance.clamp(2, 4) - 2)].push(node);
+            }
+        }
+        let mut users = Vec::new();
+        for (stratum, mut nodes) in strata.into_iter().enumerate() {
+            let count = if stratum == 0 { nodes.len() } else { nodes.len().min(count) };
+            let weight = nodes.len() as f64 / count as f64;
+            nodes.shuffle(&mut self.rng);
+            users.extend(nodes[..count].iter().map(|&user| (user, weight)));
+        }
+        users
     }
 
     /// Adds a file of `holder`, and returns its index. Its name has the word for that, and `word`.

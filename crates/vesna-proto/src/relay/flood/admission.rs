@@ -56,14 +56,14 @@ impl Admission {
     }
 
     pub(super) fn record_admitted(&mut self, query: &Query) {
-        self.admitted_bytes += query.get_encoded_len();
+        self.admitted_bytes += query.get_charged_len();
     }
 
     /// Moves the threshold toward the value at which the admitted rate equals the limit.
     pub(super) fn update(&mut self, now: Time) {
         let elapsed = now - self.updated_at;
         if elapsed >= UPDATE_INTERVAL {
-            let rate = self.admitted_bytes as f64 / Query::MIN_LEN as f64 / elapsed.as_secs_f64();
+            let rate = self.admitted_bytes as f64 / Query::PLAIN_LEN as f64 / elapsed.as_secs_f64();
             // An idle node misses updates, and makes up for them here.
             let update_count = elapsed.div_duration_f64(UPDATE_INTERVAL).min(100.0);
             let factor = (self.max_rate / rate).clamp(0.25, 1.5_f64.powf(update_count));
@@ -86,7 +86,7 @@ mod tests {
             for _ in 0..20 {
                 let query_count =
                     load * admission.max_rate * admission.threshold * UPDATE_INTERVAL.as_secs_f64();
-                admission.admitted_bytes = query_count as usize * Query::MIN_LEN;
+                admission.admitted_bytes = query_count as usize * Query::PLAIN_LEN;
                 now = now + UPDATE_INTERVAL;
                 admission.update(now);
             }

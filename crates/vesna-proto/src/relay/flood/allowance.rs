@@ -55,7 +55,7 @@ impl Allowance {
     ///
     /// `total_rate` is that of the queries from all links, in bytes per second.
     pub(super) fn try_take(&mut self, now: Time, total_rate: f64, reserve: f64) -> bool {
-        let other_rate = (total_rate - self.added.get_rate(now)).max(0.0) / Query::MIN_LEN as f64;
+        let other_rate = (total_rate - self.added.get_rate(now)).max(0.0) / Query::PLAIN_LEN as f64;
         let min_rate = (MIN_SHARE * self.full_rate).max(self.load_share * other_rate);
         let rate = (self.full_rate - DISPLACEMENT * other_rate).max(min_rate);
         let burst = rate.max(min_rate * BURST_S);
@@ -65,7 +65,7 @@ impl Allowance {
 
     /// Takes what `query` counts beyond the one query that its offer took, unless the debt is too high.
     pub(super) fn try_take_extension(&mut self, now: Time, query: &Query) -> bool {
-        let count = query.body.extension.len() as f64 / Query::MIN_LEN as f64;
+        let count = query.body.extension.len() as f64 / Query::PLAIN_LEN as f64;
         let is_allowed = count == 0.0 || self.bucket.refill(now) > -self.full_rate;
         self.bucket.take(if is_allowed { count } else { 0.0 });
         is_allowed

@@ -1,14 +1,17 @@
 //! The duplicate filter: a node's only memory of the searches that it has relayed.
 //!
-//! Its size is fixed. An entry holds a keyed fingerprint of a query ID, a coarse time and one flag,
-//! and names no link. Entries are overwritten with zeros within 56 s. A full bucket refuses new
-//! queries and never evicts a seen one, because a forgotten query would flood again.
+//! Its size is fixed. An entry holds a keyed fingerprint of a query ID, a coarse time, one flag and
+//! a keyed checksum of the query's route. It names no link. Entries are overwritten with zeros
+//! within 56 s. A full bucket refuses new queries and never evicts a seen one, because a forgotten
+//! query would flood again.
 
+use std::hash::Hasher;
 use std::time::Duration;
 
 use siphasher::sip::SipHasher13;
 
 use crate::Time;
+use crate::route::Carry;
 use crate::wire::QueryId;
 
 /// The unit of an entry's time.
@@ -39,6 +42,8 @@ pub(super) enum Lookup {
 
 pub(super) struct Filter {
     buckets: Vec<[u32; BUCKET_LEN]>,
+    /// For each entry of a seen query, the checksum of its ID and the carry of its route.
+    checksums: Vec<[u32; BUCKET_LEN]>,
     hasher: SipHasher13,
     /// When the last sweep was. `None` while the filter is empty.
     swept_at: Option<Time>,
@@ -46,16 +51,14 @@ pub(super) struct Filter {
 
 impl Filter {
     pub(super) fn new(bucket_count: usize, key: [u8; 16]) -> Self {
-        let buckets = vec![[0; BUCKET_LEN]; bucket_count];
-        Self { buckets, hasher: SipHasher13::new_with_key(&key), swept_at: None }
+        let [buckets, checksums] = [(); 2].map(|()| vec![[0; BUCKET_LEN]; bucket_count]);
+        Self { buckets, checksums, hasher: SipHasher13::new_with_key(&key), swept_at: None }
     }
 
     pub(super) fn look_up(&mut self, now: Time, id: QueryId) -> Lookup {
-        match self.find_entry(now, id) {
+        match self.find_entry(now, id).map(|(index, _)| self.buckets.as_flattened()[index]) {
             None => Lookup::Refused,
-            Some((&mut entry, _)) if entry == 0 || is_stale_request(entry, to_step(now)) => {
-                Lookup::Absent
-            }
+            Some(entry) if entry == 0 || is_stale_request(entry, to_step(now)) => Lookup::Absent,
             Some(_) => Lookup::Requested,
         }
     }
@@ -63,18 +66,29 @@ impl Filter {
     /// Marks a query as requested, unless it has been before: repeating an offer and withholding
     /// the query must not keep other friends from delivering it.
     pub(super) fn mark_requested(&mut self, now: Time, id: QueryId) {
-        if let Some((entry, fingerprint)) = self.find_entry(now, id)
-            && *entry & FINGERPRINT_MASK != fingerprint
-        {
+        let Some((index, fingerprint)) = self.find_entry(now, id) else { return };
+        let entry = &mut self.buckets.as_flattened_mut()[index];
+        if *entry & FINGERPRINT_MASK != fingerprint {
             *entry = fingerprint | to_step(now) as u32 & STEP_MASK;
         }
     }
 
-    /// Marks a query as seen, and returns whether it is new.
-    pub(super) fn mark_seen(&mut self, now: Time, id: QueryId) -> bool {
-        let Some((entry, fingerprint)) = self.find_entry(now, id) else { return false };
-        *entry = fingerprint | SEEN_FLAG | to_step(now) as u32 & STEP_MASK;
+    /// Marks a query whose route has `carry` as seen, and returns whether it is new.
+    pub(super) fn mark_seen(&mut self, now: Time, id: QueryId, carry: &Carry) -> bool {
+        let Some((index, fingerprint)) = self.find_entry(now, id) else { return false };
+        self.buckets.as_flattened_mut()[index] =
+            fingerprint | SEEN_FLAG | to_step(now) as u32 & STEP_MASK;
+        self.checksums.as_flattened_mut()[index] = self.compute_checksum(id, carry);
         true
+    }
+
+    /// Returns whether the query `id` was seen with a route that has `carry`.
+    pub(super) fn has_seen(&self, id: QueryId, carry: &Carry) -> bool {
+        let (bucket_index, fingerprint) = self.locate(id);
+        let is_match = |entry: &u32| entry & !STEP_MASK == fingerprint | SEEN_FLAG;
+        (self.buckets[bucket_index].iter().position(is_match)).is_some_and(|index| {
+            self.checksums[bucket_index][index] == self.compute_checksum(id, carry)
+        })
     }
 
     pub(super) fn handle_timeout(&mut self, now: Time) {
@@ -83,8 +97,10 @@ impl Filter {
         let newest_step = to_step(swept_at + SWEEP_INTERVAL);
         let max_age = SEEN_STEP_COUNT.saturating_sub(to_step(now) - newest_step);
         let mut remaining = 0;
-        for entry in self.buckets.as_flattened_mut() {
-            *entry = if get_age(*entry, newest_step) < max_age { *entry } else { 0 };
+        let checksums = self.checksums.as_flattened_mut();
+        for (entry, checksum) in self.buckets.as_flattened_mut().iter_mut().zip(checksums) {
+            let mask = if get_age(*entry, newest_step) < max_age { u32::MAX } else { 0 };
+            (*entry, *checksum) = (*entry & mask, *checksum & mask);
             remaining |= *entry;
         }
         self.swept_at = (remaining != 0).then_some(now);
@@ -98,21 +114,34 @@ impl Filter {
         self.buckets.as_flattened().iter().filter(|&&entry| entry != 0).count()
     }
 
-    /// Returns the entry that marks `id` as requested, or else a free one, and its fingerprint.
+    /// Returns the index of the entry that marks `id` as requested, or else of a free one, and the
+    /// fingerprint of `id`.
     ///
     /// A request that has timed out is free, so offers without queries cannot fill the filter.
-    fn find_entry(&mut self, now: Time, id: QueryId) -> Option<(&mut u32, u32)> {
+    fn find_entry(&mut self, now: Time, id: QueryId) -> Option<(usize, u32)> {
         self.handle_timeout(now);
         self.swept_at.get_or_insert(now);
-        let digest = self.hasher.hash(&id.to_be_bytes());
-        let fingerprint = (digest as u32 & FINGERPRINT_MASK).max(SEEN_FLAG << 1);
-        let bucket_index = ((digest >> 32) * self.buckets.len() as u64) >> 32;
-        let bucket = &mut self.buckets[bucket_index as usize];
+        let (bucket_index, fingerprint) = self.locate(id);
+        let bucket = &self.buckets[bucket_index];
         let is_match = |entry: &u32| entry & FINGERPRINT_MASK == fingerprint;
         let index = (bucket.iter().position(is_match))
             .or_else(|| bucket.iter().position(|&entry| entry == 0))
             .or_else(|| bucket.iter().position(|&entry| is_stale_request(entry, to_step(now))))?;
-        (bucket[index] & SEEN_FLAG == 0).then_some((&mut bucket[index], fingerprint))
+        (bucket[index] & SEEN_FLAG == 0).then_some((bucket_index * BUCKET_LEN + index, fingerprint))
+    }
+
+    /// Returns the index of the bucket of `id`, and its fingerprint.
+    fn locate(&self, id: QueryId) -> (usize, u32) {
+        let digest = self.hasher.hash(&id.to_be_bytes());
+        let bucket_index = ((digest >> 32) * self.buckets.len() as u64) >> 32;
+        (bucket_index as usize, (digest as u32 & FINGERPRINT_MASK).max(SEEN_FLAG << 1))
+    }
+
+    fn compute_checksum(&self, id: QueryId, carry: &Carry) -> u32 {
+        let mut hasher = self.hasher;
+        hasher.write(&id.to_be_bytes());
+        hasher.write(carry);
+        hasher.finish() as u32
     }
 }
 
@@ -132,6 +161,8 @@ fn get_age(entry: u32, step: u64) -> u64 {
 mod tests {
     use super::*;
 
+    const CARRY: Carry = [3; _];
+
     fn at_millis(millis: u64) -> Time {
         Time::from_micros(millis * 1000)
     }
@@ -143,8 +174,8 @@ mod tests {
         assert_eq!(filter.look_up(at_millis(500), 7), Lookup::Requested);
         filter.mark_requested(at_millis(1000), 7);
         assert_eq!(filter.look_up(at_millis(1100), 7), Lookup::Absent);
-        assert!(filter.mark_seen(at_millis(1200), 7));
-        assert!(!filter.mark_seen(at_millis(1300), 7));
+        assert!(filter.mark_seen(at_millis(1200), 7, &CARRY));
+        assert!(!filter.mark_seen(at_millis(1300), 7, &CARRY));
         assert_eq!(filter.look_up(at_millis(5000), 7), Lookup::Refused);
     }
 
@@ -161,7 +192,7 @@ mod tests {
     fn entry_outlives_the_query_and_is_erased_within_60_s() {
         for pause_ms in [100, 3900, 50_000, 128_000, 3_600_000] {
             let mut filter = Filter::new(16, [1; 16]);
-            assert!(filter.mark_seen(at_millis(0), 7));
+            assert!(filter.mark_seen(at_millis(0), 7, &CARRY));
             for millis in (0..3_700_000).step_by(pause_ms) {
                 filter.handle_timeout(at_millis(millis));
                 match millis {
@@ -174,10 +205,24 @@ mod tests {
     }
 
     #[test]
+    fn query_with_the_fingerprint_of_a_seen_one_is_refused_and_confirms_no_route() {
+        let mut filter = Filter::new(1, [1; 16]);
+        let mut ids_by_fingerprint = std::collections::HashMap::new();
+        let find_pair = |id| Some((ids_by_fingerprint.insert(filter.locate(id), id)?, id));
+        let (seen_id, other_id) = (0..).find_map(find_pair).unwrap();
+        assert!(filter.mark_seen(Time::ZERO, seen_id, &CARRY));
+        assert!(!filter.mark_seen(Time::ZERO, other_id, &CARRY));
+        assert!(filter.has_seen(seen_id, &CARRY) && !filter.has_seen(other_id, &CARRY));
+        filter.handle_timeout(at_millis(60_000));
+        assert_eq!(filter.checksums, [[0; BUCKET_LEN]]);
+    }
+
+    #[test]
     fn full_filter_refuses_and_never_evicts() {
         let mut filter = Filter::new(4, [1; 16]);
-        let accepted: Vec<_> = (0..1000).filter(|&id| filter.mark_seen(Time::ZERO, id)).collect();
+        let accepted: Vec<_> =
+            (0..1000).filter(|&id| filter.mark_seen(Time::ZERO, id, &CARRY)).collect();
         assert_eq!(accepted.len(), 4 * BUCKET_LEN);
-        assert!(accepted.iter().all(|&id| !filter.mark_seen(at_millis(45_000), id)));
+        assert!(accepted.iter().all(|&id| !filter.mark_seen(at_millis(45_000), id, &CARRY)));
     }
 }

@@ -75,7 +75,7 @@ impl Participation {
     }
 
     pub(super) fn update(&mut self, now: Time, load: &Load, tuning: &Tuning, rng: &mut impl Rng) {
-        let flood_rate = load.query_rate * Query::MIN_LEN as f64;
+        let flood_rate = load.query_rate * Query::PLAIN_LEN as f64;
         let max_weak_rate = tuning.max_weak_uplink_mbit * MBIT;
         // The margin keeps the noise of the sample from bringing the relay back.
         let is_optional = |margin: f64| {

@@ -203,7 +203,7 @@ fn long_queries_count_against_the_allowance_by_their_length() {
         // Within the allowance by their number, and 7 times beyond it by their length.
         for index in 0..600 {
             let mut query = build_query(rng, "filler");
-            query.body.extension = vec![0; 16 * Query::MIN_LEN].into();
+            query.body.extension = vec![0; 16 * Query::PLAIN_LEN].into();
             query.body.add_work(MAX_ID / 2, u32::MAX);
             setup.offer_to_target(START_S + f64::from(index) / 100.0, &query);
         }

@@ -51,7 +51,7 @@ fn probe_route(seed: u64, holder: NodeId, target: NodeId, channels: &[Channel]) 
     for (label, channel) in
         (0..1000).flat_map(|label| channels.iter().map(move |channel| (label, channel)))
     {
-        let mut cell = encode_empty_cell(Kind::Open, label, &route, 880);
+        let mut cell = encode_empty_cell(Kind::Open, label, &route.0, 880);
         channel.write(&mut cell);
         relay.send_bytes(to_duration(8.0), target, Lane::Control, cell);
     }
@@ -83,14 +83,7 @@ fn entry_reports_congestion_like_any_relay_and_hides_its_distance() {
             assert!(errors.len() >= 100, "{} errors", errors.len());
             // An erased byte may happen to keep its value.
             let count_intact = |error: &Message| {
-                error
-                    .parse_header()
-                    .unwrap()
-                    .forward
-                    .0
-                    .iter()
-                    .take_while(|&&byte| byte == 0)
-                    .count()
+                error.parse_header().unwrap().forward.iter().take_while(|&&byte| byte == 0).count()
             };
             errors.iter().map(count_intact).min().unwrap()
         });
@@ -122,7 +115,7 @@ fn source_that_has_just_started_does_not_answer_an_altered_route() {
         let (mut route, _) = hit.parse_header().unwrap().read_rest().unwrap();
         // The entry's layer still opens, and the next one does not.
         route.0[16] ^= 1;
-        let cell = encode_empty_cell(Kind::Open, 1, &route, 880);
+        let cell = encode_empty_cell(Kind::Open, 1, &route.0, 880);
         relay.send_bytes(to_duration(8.0), ENTRY, Lane::Control, cell);
         let relayed_bytes = get_stats(&network, ENTRY).relayed_bytes;
         network.run_until(to_duration(14.0));

@@ -31,7 +31,7 @@ pub(super) fn run_script(rng: &mut StdRng, setup: &mut Setup, tuning: &Tuning, e
 /// Returns the hits that arrived along the route of `query` before `end_s`.
 pub(super) fn list_hits<'a>(log: &'a Log, query: &Query, end_s: f64) -> Vec<&'a Message> {
     let is_answer =
-        |hit: &&Message| hit.parse_header().unwrap().forward.0[..16] == query.route.0[..16];
+        |hit: &&Message| hit.parse_header().unwrap().forward[..16] == query.route.0[..16];
     let timely = log.cells.iter().filter(|(time, ..)| *time < to_duration(end_s));
     timely.map(|(.., hit)| hit).filter(is_answer).collect()
 }
@@ -45,7 +45,7 @@ fn check_all_answered(setup: &Setup, log: &Log, query: &Query, end_s: f64) {
 
 /// Returns `query` with another route, so that its hits can be told apart.
 pub(super) fn replace_route(query: &Query) -> Query {
-    Query { route: Route(query.route.0.map(|byte| !byte)), ..query.clone() }
+    Query { route: QueryRoute(query.route.0.map(|byte| !byte)), ..query.clone() }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use vesna_proto::Tuning;
-use vesna_proto::wire::{CellHeader, Kind, MAX_ID, Query, Route, Scope};
+use vesna_proto::wire::{CellHeader, Kind, MAX_ID, Query, QueryRoute, Scope};
 use vesna_scenario::{Graph, Scenario};
 use vesna_sim::anonymity::{ScriptedRelay, build_query};
 use vesna_sim::{Network, NodeId};
@@ -135,7 +135,7 @@ fn build_page_query(rng: &mut StdRng, text: &str, share: u16) -> Query {
 }
 
 /// Encodes a cell whose reverse route, marks and body are `rest_len` zeros.
-fn encode_empty_cell(kind: Kind, label: u64, forward: &Route, rest_len: usize) -> Vec<u8> {
-    let (kind, forward, rest) = (Some(kind), forward.clone(), &vec![0; rest_len]);
+fn encode_empty_cell(kind: Kind, label: u64, forward: &[u8], rest_len: usize) -> Vec<u8> {
+    let (kind, rest) = (Some(kind), &vec![0; rest_len]);
     CellHeader { kind, label, counter: label as u32, forward, rest }.encode()
 }

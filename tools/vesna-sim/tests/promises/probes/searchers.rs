@@ -54,14 +54,15 @@ fn empty_hits_do_not_leave_a_relay_offering_only_the_users_queries() {
         network.run_until(to_duration(4.0));
 
         let relay = setup.get_relay(&mut network);
-        let mut routes: Vec<_> =
-            relay.log.queries.iter().map(|record| record.2.route.clone()).collect();
+        let mut queries: Vec<_> = relay.log.queries.iter().map(|record| record.2.clone()).collect();
         // Only the outer layer stays valid, so the next hop drops the cell.
-        routes.iter_mut().for_each(|route| route.0[16] ^= 1);
-        let cells_per_s = 0.5 * UP_KBIT * 125.0 / (CELL_REST_LEN + Route::LEN) as f64;
-        for (label, route) in (0..(10.0 * cells_per_s) as u64).zip(routes.iter().cycle()) {
-            let cell = encode_empty_cell(Kind::Hit, label, route, CELL_REST_LEN);
-            let time = to_duration(4.0 + label as f64 / cells_per_s);
+        queries.iter_mut().for_each(|query| query.route.0[16] ^= 1);
+        let cells_per_s = 0.5 * UP_KBIT * 125.0 / (CELL_REST_LEN + QueryRoute::LEN) as f64;
+        for (counter, query) in (0..(10.0 * cells_per_s) as u32).zip(queries.iter().cycle()) {
+            let (kind, label) = (Some(Kind::Hit), query.body.compute_id());
+            let (forward, rest) = (&query.route.0, &[0; CELL_REST_LEN]);
+            let cell = CellHeader { kind, label, counter, forward, rest }.encode();
+            let time = to_duration(4.0 + f64::from(counter) / cells_per_s);
             relay.send_bytes(time, setup.target, Lane::Control, cell);
         }
         network.run_until(to_duration(14.0));

@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use crate::endpoint::transfer::Owner;
 use crate::endpoint::transfer::{AccessToken, DownloadTable, DropReason, Source, Uploads};
 use crate::endpoint::{Context, Path, Resources, Transit};
-use crate::route::{Domain, NextHop, Purpose, Router, VirtualHops};
+use crate::route::{Domain, ForwardRoute, NextHop, Router, VirtualHops};
 use crate::testing::MemoryStorage;
 use crate::tree::Tree;
 use crate::wire::{Cell, Marks};
@@ -45,13 +45,14 @@ impl Node {
 
     fn poll_cell(&mut self) -> Option<Cell> {
         let Transit { arrival, next, mut cell, .. } = self.resources.outbox.pop_due(self.now)?;
-        self.resources.router.push(&mut cell.reverse, arrival, next, Purpose::Circuit);
+        self.resources.router.push(&mut cell.reverse, arrival, next);
         Some(cell)
     }
 
     fn pop_route(&mut self, cell: &mut Cell) -> NextHop {
         let Resources { router, rng, .. } = &mut self.resources;
-        router.pop(self.now, &mut cell.forward, LINK, Purpose::Circuit, rng)
+        let ForwardRoute::Circuit(route) = &mut cell.forward else { return NextHop::Invalid };
+        router.pop(self.now, route, LINK, rng)
     }
 }
 
@@ -112,10 +113,9 @@ impl Testbed {
         let token = AccessToken::issue(&mut self.holder.borrow_context(), hash);
         let Node { now, resources: Resources { router, rng, .. }, .. } = &mut self.holder;
         let hops = VirtualHops::default();
-        let (mut route, arrival) =
-            router.start_route(*now, token.ticket(), &hops, Purpose::Circuit, rng);
-        router.push(&mut route, arrival, LINK, Purpose::Circuit);
-        (token, Path { link: LINK, route, hops })
+        let (mut route, arrival) = router.start_route(*now, token.ticket(), &hops, rng);
+        router.push(&mut route, arrival, LINK);
+        (token, Path { link: LINK, route: route.into(), hops })
     }
 
     /// Returns a source for `file` whose route has `spare_rate`, in bytes per second.
