@@ -76,6 +76,15 @@ fn no_friend_names_a_searcher() {
 }
 
 #[test]
+fn altered_slots_find_the_entry_of_a_searcher_only_without_virtual_hops() {
+    const GUESSER: &str = "InducedSearcher: altered slots";
+    let [shipped, undefended] = run_experiment(Experiment::AlteredSlots, 150);
+    assert!(compute_advantage(&undefended, GUESSER) >= 0.9);
+    assert!(compute_advantage(&shipped, GUESSER) <= 0.4);
+    assert_eq!(find_row(&shipped, GUESSER).graph_known.by_friends.right, 0.0);
+}
+
+#[test]
 fn repeated_queries_find_the_entry_of_a_holder_only_without_virtual_hops() {
     let [shipped, undefended] = &*HOLDERS;
     assert!(compute_advantage(undefended, "Holder: repeats") >= 0.98);

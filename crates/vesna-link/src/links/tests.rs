@@ -150,7 +150,6 @@ fn the_highest_common_version_is_selected() {
             received_serial: 0,
             instance: 0,
             is_udp_throttled: false,
-            can_reassemble: false,
             secret: None,
         };
         assert_eq!(hello.select_version(&(2..=3)), Ok(expected));

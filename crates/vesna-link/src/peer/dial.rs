@@ -323,7 +323,6 @@ impl Peer {
             received_serial: friend.received_serial,
             instance: context.instance,
             is_udp_throttled: self.schedule.is_udp_throttled,
-            can_reassemble: true,
             secret: friend
                 .secret
                 .clone()
@@ -366,8 +365,7 @@ impl Peer {
             context.uplink.restore_rate();
         }
         self.schedule.record_up(now, transport);
-        self.connection =
-            Some(Box::new(Connection::new(now, self.link, *session, hello.can_reassemble)));
+        self.connection = Some(Box::new(Connection::new(now, self.link, *session)));
         self.instance = hello.instance;
         self.candidates.clear();
         (self.download_share, self.reported_rate) = (DownloadShare::default(), 0);

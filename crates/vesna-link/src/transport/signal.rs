@@ -25,7 +25,6 @@ const UDP_THROTTLED: u8 = 5;
 
 const SECRET_OPTION: u8 = 0;
 const THROTTLED_OPTION: u8 = 1;
-const REASSEMBLY_OPTION: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Signal {
@@ -60,8 +59,6 @@ pub(crate) struct Hello {
     pub(crate) secret: Option<Secret>,
     /// Whether the sender has found the UDP connection that this one replaces throttled.
     pub(crate) is_udp_throttled: bool,
-    /// Whether the sender takes a masked datagram in two sealed halves.
-    pub(crate) can_reassemble: bool,
 }
 
 impl Signal {
@@ -73,8 +70,7 @@ impl Signal {
                 output.extend(hello.sent_serial.to_be_bytes());
                 output.extend(hello.received_serial.to_be_bytes());
                 output.extend(hello.instance.to_be_bytes());
-                let options =
-                    [hello.secret.is_some(), hello.is_udp_throttled, hello.can_reassemble];
+                let options = [hello.secret.is_some(), hello.is_udp_throttled];
                 output.push(options.map(u8::from).iter().sum());
                 if let Some(secret) = &hello.secret {
                     output.push(SECRET_OPTION);
@@ -83,9 +79,6 @@ impl Signal {
                 }
                 if hello.is_udp_throttled {
                     output.extend([THROTTLED_OPTION, 0, 0]);
-                }
-                if hello.can_reassemble {
-                    output.extend([REASSEMBLY_OPTION, 0, 0]);
                 }
             }
             Self::Addresses { observed, own } => {
@@ -154,25 +147,15 @@ impl Hello {
         let versions = reader.read_u8()?..=reader.read_u8()?;
         let (sent_serial, received_serial) = (reader.read_u64()?, reader.read_u64()?);
         let (instance, mut secret, mut is_udp_throttled) = (reader.read_u64()?, None, false);
-        let mut can_reassemble = false;
         for _ in 0..reader.read_u8()? {
             let (kind, len) = (reader.read_u8()?, reader.read_u16()?);
             let mut value = Reader::new(reader.read_slice(len.into())?);
             match kind {
                 SECRET_OPTION => secret = Some(Secret(value.read_array()?)),
                 THROTTLED_OPTION => is_udp_throttled = true,
-                REASSEMBLY_OPTION => can_reassemble = true,
                 _ => {}
             }
         }
-        Ok(Self {
-            versions,
-            sent_serial,
-            received_serial,
-            instance,
-            secret,
-            is_udp_throttled,
-            can_reassemble,
-        })
+        Ok(Self { versions, sent_serial, received_serial, instance, secret, is_udp_throttled })
     }
 }

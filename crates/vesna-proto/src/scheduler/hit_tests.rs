@@ -16,7 +16,7 @@ const HIT_LEN: usize = 1000;
 
 fn create_hit(class: HitClass, label: Label, file_tag: u32) -> Cell {
     let mut body = Body::with_capacity(HIT_LEN);
-    body.as_output().resize(HIT_LEN, 0);
+    body.as_output().resize(HIT_LEN + Route::LEN - QueryRoute::LEN, 0);
     let (mut forward, reverse) = (QueryRoute([0; QueryRoute::LEN]), Route([0; Route::LEN]));
     forward.0[..8].copy_from_slice(&label.to_be_bytes());
     let (counter, marks) = (file_tag % FILE_TAG_COUNT, class.to_marks());

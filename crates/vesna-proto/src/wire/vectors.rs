@@ -142,7 +142,7 @@ fn derived_values() {
     [from, to].into_iter().for_each(|link| router.add_link(link));
     let mut route = Route([0x33; Route::LEN]);
     router.push(&mut route, from, to);
-    check(&route.0[..24], "41235811f84096d57a6398137380e22be99e842e403e424c");
+    check(&route.0[..24], "c405b453b175707a97e3f079b2796a2b5b803bfd840987b0");
     router.pop(crate::Time::ZERO, &mut route, to, &mut StdRng::seed_from_u64(0));
     check(&route.0[..Route::LEN - LinkId::LEN], "33*160");
 

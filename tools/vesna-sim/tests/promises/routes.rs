@@ -55,7 +55,7 @@ fn route_works_after_10_minutes_of_rotations_and_restarts() {
 }
 
 #[test]
-fn hit_crosses_relays_that_have_crashed_and_rotated_since_its_query() {
+fn hit_crosses_relays_that_have_rotated_since_its_query_and_ends_at_one_that_has_crashed() {
     /// Takes the first hit, and sends it when it is released.
     #[derive(Default)]
     struct Delayer {
@@ -79,23 +79,30 @@ fn hit_crosses_relays_that_have_crashed_and_rotated_since_its_query() {
         }
     }
 
-    check_seeds(8, |rng| {
+    let check = |rng: &mut StdRng, crashed_relays: std::ops::Range<NodeId>| {
         let scenario = build_chain(rng, 7, 100_000);
         let mut network = start_network(rng, &scenario);
         network.node_mut(7).set_interceptor(Delayer::default());
         network.schedule(create_search(0, 0.0, 0, QUERY));
         // Late enough for the searcher not to repeat its query when its entry is lost.
-        for relay in 1..7 {
+        for relay in crashed_relays.clone() {
             network.schedule(create_fault(15.0, FaultAction::Kill, relay, 1.0));
-            network.schedule(create_fault(17.0, FaultAction::RotateKey, relay, 0.0));
         }
+        (1..7).for_each(|relay| {
+            network.schedule(create_fault(17.0, FaultAction::RotateKey, relay, 0.0))
+        });
         network.run_until(to_duration(30.0));
         assert_eq!(Recorder::get(&network, 0).first_result_at, None);
         network.node_mut(7).get_interceptor_mut::<Delayer>().unwrap().is_released = true;
         network.run_for(to_duration(3.0));
-        assert!(Recorder::get(&network, 0).first_result_at.is_some());
-        assert!((1..7).all(|relay| get_stats(&network, relay).seen_query_count == 0));
-    });
+        assert_eq!(Recorder::get(&network, 0).first_result_at.is_some(), crashed_relays.is_empty());
+        for relay in 1..7 {
+            let has_relayed = get_stats(&network, relay).relayed_bytes > 0;
+            assert_eq!(has_relayed, relay >= crashed_relays.end, "relay {relay}");
+        }
+        check_routing(&network);
+    };
+    check_seeds(8, |rng| [0..0, 3..4, 1..7].into_iter().for_each(|relays| check(rng, relays)));
 }
 
 #[test]

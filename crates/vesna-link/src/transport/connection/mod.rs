@@ -67,7 +67,7 @@ pub(crate) struct Connection {
     is_throttling_reported: bool,
     /// Whether throttling is ignored, because TCP has lately been no better.
     pub(crate) is_throttling_ignored: bool,
-    /// Absent on TCP, and if the friend cannot reassemble split datagrams.
+    /// Absent on TCP.
     black_hole: Option<BlackHoleDetector>,
     /// When the link came up, or bulk last moved on it in either direction.
     last_bulk_time: Instant,
@@ -93,9 +93,9 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub(crate) fn new(now: Instant, link: LinkId, session: Session, can_split: bool) -> Self {
+    pub(crate) fn new(now: Instant, link: LinkId, session: Session) -> Self {
         let counters = session.quic.get_ack_counters();
-        let can_split = can_split && session.carrier.get_transport() == Transport::Udp;
+        let can_split = session.carrier.get_transport() == Transport::Udp;
         // A TCP connection never moves.
         let report_arrival_ip = match &session.carrier {
             Carrier::Tcp(group) => group.get_local_ip(),
