@@ -4,3 +4,8 @@
 | --- | --- | --- | --- |
 | `promises::versions::holder_packs_its_hits_only_for_an_entry_that_unpacks_them` | Deleted | Every entry of version 3 unpacks hits, so the status has no such flag. | Each test that finds a file sends a packed hit. `unpacked_hit_keeps_its_body_up_to_the_fixed_length` checks the bytes. |
 | `wire::vectors::search_messages` | The entry status lacks that flag. | The same | Itself |
+| `promises::routes::hit_crosses_relays_that_have_crashed_and_rotated_since_its_query` | Now `hit_crosses_relays_that_have_rotated_since_its_query_and_ends_at_one_that_has_crashed`, with the same faults, times and seeds, and two more sets of crashed relays | A query's short route needs the duplicate filter, which a crash erases. The 10 minutes of a hit's own route are unchanged. | Itself, which also checks that no other relay gets the hit; `route_works_after_10_minutes_of_rotations_and_restarts`; `relay::hit_tests` |
+| `route::tests::layer_opens_only_for_its_link_and_purpose` | Now `layer_opens_only_for_its_link` | A hit's route is another type, with other keys. | `relay::hit_tests::layer_opens_only_unaltered_for_its_own_query_and_link` |
+| `promises::probes::searchers::empty_hits_do_not_leave_a_relay_offering_only_the_users_queries` | Each empty hit has its query's ID as the label, at the same rate in bytes. | The relay would drop any other label, and the test would load nothing. | Itself |
+| `scheduler::hit_tests` | The body is 125 bytes longer. | The header is that much shorter, and the tests need one hit a millisecond. | Themselves |
+| `wire::vectors`, `wire::tests` | The new layouts, and another key for a circuit's layer | Version 3 | Themselves |
