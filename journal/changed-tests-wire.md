@@ -9,3 +9,4 @@
 | `promises::probes::searchers::empty_hits_do_not_leave_a_relay_offering_only_the_users_queries` | Each empty hit has its query's ID as the label, at the same rate in bytes. | The relay would drop any other label, and the test would load nothing. | Itself |
 | `scheduler::hit_tests` | The body is 125 bytes longer. | The header is that much shorter, and the tests need one hit a millisecond. | Themselves |
 | `wire::vectors`, `wire::tests` | The new layouts, and another key for a circuit's layer | Version 3 | Themselves |
+| `promises::scale::known_issue_fetches_behind_a_slow_hop_find_nothing` | Now the ordinary test `fetches_behind_a_slow_hop_find_their_files` | With short queries, none of its fetches fails. | Itself |

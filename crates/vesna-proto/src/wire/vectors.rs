@@ -3,7 +3,7 @@
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use super::hit::{Hit, HitFlags, compute_file_tag};
+use super::hit::{Description, Hit, HitFlags, compute_file_tag};
 use super::page::PageRequest;
 use super::*;
 use crate::endpoint::transfer::AccessToken;
@@ -94,6 +94,7 @@ fn query_with_two_terms_has_90_bytes_and_a_long_extension_has_two_of_length() {
 fn cells_and_errors() {
     let kinds = [Kind::Hit, Kind::PackedHit, Kind::Open, Kind::Request, Kind::Status, Kind::Data];
     check(&kinds.map(Kind::to_code), "00 01 08 09 10 18");
+    check(&[Kind::ListRequest, Kind::ShortListPage, Kind::ListPage].map(Kind::to_code), "0a 11 19");
     let (forward, reverse) = (Route([0x11; Route::LEN]).into(), Route([0x22; Route::LEN]));
     let (marks, body) = (Marks::new(0.5), Body::with_capacity(0));
     let cell = Cell { kind: Kind::Open, label: 1, counter: 2, forward, reverse, marks, body };
@@ -113,10 +114,18 @@ fn hit_plaintext() {
     let tags = Tags { title: "t".into(), date: "1968".into(), duration_s: 3, ..Tags::default() };
     let file = FileInfo { hash: HASH, name: "n".into(), directory: "d".into(), size: 2, tags };
     let token = AccessToken::decode(&mut Reader::new(&[0x11; 80])).unwrap();
-    let hit = Hit { file, token, flags: HitFlags { has_more: true, ..HitFlags::default() } };
+    let flags = HitFlags { has_more: true, ..HitFlags::default() };
+    let (list, _) = list::List::encode(std::slice::from_ref(&file));
+    let hit = Hit { description: Description::Inline(file), token, flags };
+    assert_eq!(hit.encode(), [&[0x11; 80][..], &[1], &list.0].concat());
     check(
-        &hit.encode(),
-        "11*80 01 aa*32 0000000000000002 00000003 016e 0164 0174 00 00 0431393638",
+        &lz4_flex::block::decompress(&list.0, 100).unwrap(),
+        "aa*32 0000000002 00000003 6eff 64ff 74ff ff ff 31393638ff",
+    );
+    let description = Description::Listed(HASH, list::List(vec![7; 300]).compute_id());
+    check(
+        &Hit { description, ..hit }.encode(),
+        "11*80 03 aa*32 4f8ddc66197f7d62171f627e5fb74f8e 00012c",
     );
 }
 
@@ -129,7 +138,7 @@ fn derived_values() {
         "00026e37c255d8e8000142965df69601",
     );
     check(&HASH.to_locator().0, "717ee413193656334c104e3ce4c9fc301d38e7d5a03b2926");
-    check(&compute_file_tag(&body.public_key, &HASH).to_be_bytes(), "0000002b");
+    check(&compute_file_tag(&body.public_key, &HASH).to_be_bytes(), "0000402b");
     check(
         &PageRequest::encode(601.0 / 65_536.0, &body.public_key, [HASH].iter()),
         "02580000008000000000000000000000000008008030000000100008008000000000",

@@ -24,9 +24,14 @@ const MAX_OBSERVER_COUNT: usize = 40;
 /// The number of users that stand for the nodes at 3 hops, and for those beyond.
 const SAMPLED_USER_COUNT: usize = 15;
 
-const FETCHES_PER_S: f64 = 200.0;
+/// A fetch brings 26 hits, which must not fill the lines of a small network.
+const MAX_FETCHES_PER_S: u32 = 200;
+const NODES_PER_FETCH_AND_S: u32 = 5;
+
 const COPY_INTERVAL: Duration = Duration::from_millis(150);
-const DRAIN_TIME: Duration = Duration::from_secs(12);
+
+/// The time after which a fetch is stopped, before it floods locators.
+const FETCH_TIME: Duration = Duration::from_secs(9);
 
 /// The bytes of a packed hit's body that are at the end of its reverse route.
 const PACKED_LEN: usize = 108;
@@ -48,14 +53,16 @@ struct Observer {
 pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
     let observers = holders::draw_observers(testbed, MAX_OBSERVER_COUNT);
     let mut acts = Vec::new();
-    for &observer in &observers {
+    // Fewer observers repeat their probes, so that the guesser has as many cases to learn from.
+    for &observer in observers.iter().cycle().take(MAX_OBSERVER_COUNT) {
         for (user, weight) in testbed.sample_users(observer, &observers, SAMPLED_USER_COUNT) {
             let index = testbed.add_file(None, observer, FILE_SIZE);
             acts.push((observer, Act { index, user }, weight));
         }
     }
     acts.shuffle(&mut testbed.rng);
-    let get_time = |rank: usize| START_TIME + Duration::from_secs_f64(rank as f64 / FETCHES_PER_S);
+    let fetches_per_s = (testbed.node_count() / NODES_PER_FETCH_AND_S).min(MAX_FETCHES_PER_S);
+    let get_time = |rank: usize| START_TIME + Duration::from_secs(rank as u64) / fetches_per_s;
     for (rank, &(_, Act { index, user }, _)) in acts.iter().enumerate() {
         let (at_s, query) = (get_time(rank).as_secs_f64(), format_word(index));
         let fetch = Fetch::new(index.into(), at_s, user, query, index.into());
@@ -64,7 +71,12 @@ pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
     let mut network = testbed.create_network(&observers);
     observers.iter().for_each(|&node| network.node_mut(node).set_interceptor(Observer::new()));
     testbed.start_network(&mut network);
-    network.run_until(get_time(acts.len()) + DRAIN_TIME);
+    for (rank, (_, act, _)) in acts.iter().enumerate() {
+        network.run_until(get_time(rank) + FETCH_TIME);
+        let hash = network.catalog().get_info(&act.index.into()).hash;
+        let (protocol, uptime) = network.node_mut(act.user).protocol_mut().expect("it runs");
+        protocol.stop_download(uptime, &hash);
+    }
 
     let build_case = |&(observer, act, weight): &(NodeId, Act, f64)| {
         let log: &Observer = network.node(observer).get_interceptor()?;
@@ -79,7 +91,7 @@ pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
     let watchers = acts.iter().flat_map(|&(observer, act, _)| {
         testbed.list_watchers(act).filter(move |&(_, friend)| friend == observer)
     });
-    let (watched_acts, coverage) = (watchers.collect(), observers.len() as f64);
+    let (watched_acts, coverage) = (watchers.collect(), MAX_OBSERVER_COUNT as f64);
     (vec![Evidence { role: Role::InducedSearcher, cases, watched_acts, coverage }], notes)
 }
 
