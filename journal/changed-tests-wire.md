@@ -10,3 +10,4 @@
 | `scheduler::hit_tests` | The body is 125 bytes longer. | The header is that much shorter, and the tests need one hit a millisecond. | Themselves |
 | `wire::vectors`, `wire::tests` | The new layouts, and another key for a circuit's layer | Version 3 | Themselves |
 | `promises::scale::known_issue_fetches_behind_a_slow_hop_find_nothing` | Now the ordinary test `fetches_behind_a_slow_hop_find_their_files` | With short queries, none of its fetches fails. | Itself |
+| `promises::probes::searchers::page_query_follows_a_late_hit_after_the_virtual_hops` | Measures from the latest hit and not the first, and runs for 24 s instead of 16 | Relays draw other random numbers. On seed 4 the first hit now takes 5.52 s, so the searcher has just repeated its query, and pages after the second hit. With one hit, the measure is the same. | Itself |

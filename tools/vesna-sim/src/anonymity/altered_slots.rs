@@ -24,7 +24,10 @@ const MAX_OBSERVER_COUNT: usize = 40;
 /// The number of users that stand for the nodes at 3 hops, and for those beyond.
 const SAMPLED_USER_COUNT: usize = 15;
 
-/// A fetch brings 26 hits, which must not fill the lines of a small network.
+/// More than the slots that a route uses when it leaves the entry.
+const COPY_COUNT: usize = 10;
+
+/// A fetch brings as many hits, which must not fill the lines of a small network.
 const MAX_FETCHES_PER_S: u32 = 200;
 const NODES_PER_FETCH_AND_S: u32 = 5;
 
@@ -113,9 +116,9 @@ impl Observer {
         for (id, mut rest) in self.unsent_hits.extract_if(.., |id, _| self.routes.contains_key(id))
         {
             let (friend, route) = &self.routes[&id];
-            for (counter, index) in (0..).zip(HEAD_LEN..=QueryRoute::LEN) {
+            for (counter, index) in (0..).zip(HEAD_LEN..HEAD_LEN + COPY_COUNT) {
                 let mut forward = route.0;
-                forward.iter_mut().skip(index).take(1).for_each(|byte| *byte ^= 1);
+                forward[index] ^= 1;
                 rest[..9].copy_from_slice(&[&id.to_be_bytes()[..], &[counter as u8]].concat());
                 let (kind, forward, rest) = (Some(Kind::Hit), &forward[..], &rest[..]);
                 let copy = CellHeader { kind, label: id, counter, forward, rest }.encode();

@@ -105,7 +105,7 @@ fn compute_greater_share(
     count as f64 / (first.len() * second.len()) as f64
 }
 
-/// Measures the time from a node's first hit to its next query.
+/// Measures the time to a node's first query after a hit, from the latest hit.
 #[derive(Default)]
 struct ReactionTimer {
     hit_at: Option<Duration>,
@@ -115,7 +115,7 @@ struct ReactionTimer {
 impl Interceptor for ReactionTimer {
     fn on_receive(&mut self, context: &mut Context, _: NodeId, message: &mut Message) -> Verdict {
         if message.get_kind() == MessageKind::Hit {
-            self.hit_at.get_or_insert(context.now);
+            self.hit_at = Some(context.now);
         }
         Verdict::Pass
     }
@@ -143,7 +143,7 @@ fn page_query_follows_a_late_hit_after_the_virtual_hops() {
         scenario.actions.push(create_search(0, 3.0, 0, QUERY));
         let mut network = Network::new(&scenario, &build_tuning(), rng.random());
         network.node_mut(0).set_interceptor(ReactionTimer::default());
-        network.run_until(to_duration(16.0));
+        network.run_until(to_duration(24.0));
         let timer: &ReactionTimer = network.node(0).get_interceptor().unwrap();
         reaction_steps.lock().unwrap().insert(timer.reaction_time.unwrap().as_millis() / 100);
     });
