@@ -27,7 +27,7 @@ use crate::{ContentHash, FileInfo, LinkId};
 
 const KEY_LEN: usize = 32;
 const TAG_LEN: usize = 16;
-const PADDED_BODY_LEN: usize = 671;
+const PADDED_BODY_LEN: usize = 289;
 const MAX_PLAINTEXT_LEN: usize = PADDED_BODY_LEN - KEY_LEN - size_of::<u16>() - TAG_LEN;
 
 /// The most bytes that the list in a hit has before compression. It bounds a forged hit's memory.

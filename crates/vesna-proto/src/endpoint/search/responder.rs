@@ -29,7 +29,7 @@ const MAX_NARROW_HIT_RATE: f64 = 500.0;
 const RETRY_SHARE: f64 = 0.2;
 
 /// The bytes that a typical hit takes of an uplink.
-const HIT_LEN: f64 = 600.0;
+const HIT_LEN: f64 = 400.0;
 
 /// The most samples with many matches that a node answers per second, except for common words: the
 /// searches of the reference peak.
