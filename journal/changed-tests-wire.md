@@ -11,3 +11,5 @@
 | `wire::vectors`, `wire::tests` | The new layouts, and another key for a circuit's layer | Version 3 | Themselves |
 | `promises::scale::known_issue_fetches_behind_a_slow_hop_find_nothing` | Now the ordinary test `fetches_behind_a_slow_hop_find_their_files` | With short queries, none of its fetches fails. | Itself |
 | `promises::probes::searchers::page_query_follows_a_late_hit_after_the_virtual_hops` | Measures from the latest hit and not the first, and runs for 24 s instead of 16 | Relays draw other random numbers. On seed 4 the first hit now takes 5.52 s, so the searcher has just repeated its query, and pages after the second hit. With one hit, the measure is the same. | Itself |
+| `promises::overload::common_word_in_a_small_library_takes_few_bytes_and_hides_no_popular_file` | Expects 1,000 to 4,000 redundant results instead of 500 to 2,000 | Their limit is in bytes, and a hit has half as many. | Itself |
+| `promises::overload::weak_bridge_exceeds_its_budget_for_queries_that_have_no_other_path` | The bridge has 560 kbit/s instead of 1,400. | It passed unchanged, but shorter queries no longer exceeded the budget there. | Itself |

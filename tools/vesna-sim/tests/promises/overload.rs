@@ -155,7 +155,7 @@ fn common_word_in_a_small_library_takes_few_bytes_and_hides_no_popular_file() {
         });
         let (popular, others): (Vec<_>, Vec<_>) = files.partition(|file| *file == FILE);
         assert_eq!(popular.len(), 100);
-        assert!((500..2000).contains(&others.len()), "{} other results", others.len());
+        assert!((1000..4000).contains(&others.len()), "{} other results", others.len());
     });
 }
 
@@ -165,7 +165,7 @@ fn weak_bridge_exceeds_its_budget_for_queries_that_have_no_other_path() {
         let mut scenario = build_chain(rng, 4, 1);
         scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.loss_percent) = (2e4, 0.0));
         // The 400 queries a second take 60% of this uplink.
-        scenario.lines[2].up_kbit = 1400.0;
+        scenario.lines[2].up_kbit = 560.0;
         scenario.actions.extend((0..4000).map(|id| {
             let query = if id % 40 == 0 { QUERY } else { "absent" };
             create_search(id, 1.0 + id as f64 / 400.0, 0, query)
