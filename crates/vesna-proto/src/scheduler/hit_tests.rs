@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{MAX_QUEUED_HIT_BYTES, PAYLOAD_SHARE, Scheduler};
-use crate::route::Route;
+use crate::route::{QueryRoute, Route};
 use crate::wire::hit::{FILE_TAG_COUNT, HitClass};
 use crate::wire::{Body, Cell, CellHeader, Kind, Label};
 use crate::{Lane, LinkId, Time};
@@ -16,11 +16,11 @@ const HIT_LEN: usize = 1000;
 
 fn create_hit(class: HitClass, label: Label, file_tag: u32) -> Cell {
     let mut body = Body::with_capacity(HIT_LEN);
-    body.as_output().resize(HIT_LEN, 0);
-    let (mut forward, reverse) = (Route([0; Route::LEN]), Route([0; Route::LEN]));
+    body.as_output().resize(HIT_LEN + Route::LEN - QueryRoute::LEN, 0);
+    let (mut forward, reverse) = (QueryRoute([0; QueryRoute::LEN]), Route([0; Route::LEN]));
     forward.0[..8].copy_from_slice(&label.to_be_bytes());
     let (counter, marks) = (file_tag % FILE_TAG_COUNT, class.to_marks());
-    Cell { kind: Kind::Hit, label, counter, forward, reverse, marks, body }
+    Cell { kind: Kind::Hit, label, counter, forward: forward.into(), reverse, marks, body }
 }
 
 fn forward_hits(list_cells: impl Fn(u32) -> Vec<Cell>) -> Vec<(Label, u32)> {
@@ -92,6 +92,19 @@ fn all_classes_together_leave_waiting_data_most_of_the_line() {
         cells
     });
     assert_share(&sent, 0.4);
+}
+
+#[test]
+fn background_hits_yield_to_data_first_then_pages_and_then_broad_hits() {
+    for (class, expected) in
+        [(HitClass::Broad, 0.3), (HitClass::Page, 0.1), (HitClass::Background, 0.04)]
+    {
+        let sent = forward_hits(|index| {
+            let hit = create_hit(class, index.into(), 0);
+            vec![Cell { kind: Kind::Data, label: 0, ..hit.clone() }, hit]
+        });
+        assert_share(&sent, expected);
+    }
 }
 
 #[test]

@@ -111,8 +111,7 @@ fn slow_hop_stalls_no_fast_circuit_and_takes_no_more_memory() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a slow hop")]
-fn known_issue_fetches_behind_a_slow_hop_find_nothing() {
+fn fetches_behind_a_slow_hop_find_their_files() {
     let mut scenario = build_slow_hop(CIRCUIT_COUNT);
     // This leaves out the fast fetches.
     scenario.actions.retain(|action| (45.0..120.0).contains(&action.at_s()));
@@ -121,6 +120,5 @@ fn known_issue_fetches_behind_a_slow_hop_find_nothing() {
     let history = network.collect_history();
     assert!(history.iter().any(|event| matches!(event, HistoryEvent::Progress { .. })));
     let count = history.iter().filter(|event| matches!(event, HistoryEvent::Failed { .. })).count();
-    assert!(count < CIRCUIT_COUNT / 10, "{count} fetches fail despite their retries");
-    assert!(count == 0, "known issue: a slow hop fails {count} of {CIRCUIT_COUNT} fetches");
+    assert!(count == 0, "a slow hop fails {count} of {CIRCUIT_COUNT} fetches");
 }
