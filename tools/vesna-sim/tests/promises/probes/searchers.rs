@@ -54,14 +54,15 @@ fn empty_hits_do_not_leave_a_relay_offering_only_the_users_queries() {
         network.run_until(to_duration(4.0));
 
         let relay = setup.get_relay(&mut network);
-        let mut routes: Vec<_> =
-            relay.log.queries.iter().map(|record| record.2.route.clone()).collect();
+        let mut queries: Vec<_> = relay.log.queries.iter().map(|record| record.2.clone()).collect();
         // Only the outer layer stays valid, so the next hop drops the cell.
-        routes.iter_mut().for_each(|route| route.0[16] ^= 1);
-        let cells_per_s = 0.5 * UP_KBIT * 125.0 / (CELL_REST_LEN + Route::LEN) as f64;
-        for (label, route) in (0..(10.0 * cells_per_s) as u64).zip(routes.iter().cycle()) {
-            let cell = encode_empty_cell(Kind::Hit, label, route, CELL_REST_LEN);
-            let time = to_duration(4.0 + label as f64 / cells_per_s);
+        queries.iter_mut().for_each(|query| query.route.0[16] ^= 1);
+        let cells_per_s = 0.5 * UP_KBIT * 125.0 / (CELL_REST_LEN + QueryRoute::LEN) as f64;
+        for (counter, query) in (0..(10.0 * cells_per_s) as u32).zip(queries.iter().cycle()) {
+            let (kind, label) = (Some(Kind::Hit), query.body.compute_id());
+            let (forward, rest) = (&query.route.0, &[0; CELL_REST_LEN]);
+            let cell = CellHeader { kind, label, counter, forward, rest }.encode();
+            let time = to_duration(4.0 + f64::from(counter) / cells_per_s);
             relay.send_bytes(time, setup.target, Lane::Control, cell);
         }
         network.run_until(to_duration(14.0));
@@ -104,7 +105,7 @@ fn compute_greater_share(
     count as f64 / (first.len() * second.len()) as f64
 }
 
-/// Measures the time from a node's first hit to its next query.
+/// Measures the time to a node's first query after a hit, from the latest hit.
 #[derive(Default)]
 struct ReactionTimer {
     hit_at: Option<Duration>,
@@ -114,7 +115,7 @@ struct ReactionTimer {
 impl Interceptor for ReactionTimer {
     fn on_receive(&mut self, context: &mut Context, _: NodeId, message: &mut Message) -> Verdict {
         if message.get_kind() == MessageKind::Hit {
-            self.hit_at.get_or_insert(context.now);
+            self.hit_at = Some(context.now);
         }
         Verdict::Pass
     }
@@ -142,7 +143,7 @@ fn page_query_follows_a_late_hit_after_the_virtual_hops() {
         scenario.actions.push(create_search(0, 3.0, 0, QUERY));
         let mut network = Network::new(&scenario, &build_tuning(), rng.random());
         network.node_mut(0).set_interceptor(ReactionTimer::default());
-        network.run_until(to_duration(16.0));
+        network.run_until(to_duration(24.0));
         let timer: &ReactionTimer = network.node(0).get_interceptor().unwrap();
         reaction_steps.lock().unwrap().insert(timer.reaction_time.unwrap().as_millis() / 100);
     });
