@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use vesna_proto::mirror::{CatalogEditor, MemoryCatalog};
-use vesna_proto::{FileInfo, ListEntry, StallReason};
+use vesna_proto::{FileInfo, ListEntry, StallReason, Tuning};
 use vesna_scenario::{FaultAction, File, Scenario};
 use vesna_sim::{Network, NodeId};
 
@@ -208,7 +208,7 @@ fn copy_shard(rng: &mut StdRng, mut scenario: Scenario, maintainer: NodeId) -> (
         let at_s = index as f64 / 150.0;
         create_search(index, at_s, 1 + index as NodeId % 10, &format!("absent{index}"))
     }));
-    let mut network = start_network(rng, &scenario);
+    let mut network = start_tuned_network(rng, &scenario, &Tuning::default());
     network.run_for(to_duration(15.0));
     let members = list_members(&network, &scenario);
     let (mut catalog, mut editor) = (MemoryCatalog::default(), CatalogEditor::new(PLANNED_BYTES));
