@@ -22,7 +22,7 @@ mod text;
 #[cfg(test)]
 mod vectors;
 
-pub use crate::route::Route;
+pub use crate::route::{QueryRoute, Route};
 pub(crate) use cell::{Body, Cell, RouteError, Routed};
 pub use cell::{CellHeader, Kind, Label};
 pub use channel::Channel;
