@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::rngs::StdRng;
 use vesna_proto::mirror::{CatalogEditor, MemoryCatalog};
 use vesna_proto::{FileInfo, ListEntry, StallReason, Tuning};
-use vesna_scenario::{FaultAction, File, Scenario};
+use vesna_scenario::{Action, FaultAction, File, Scenario, Search};
 use vesna_sim::{Network, NodeId};
 
 use crate::recorder::Recorder;
@@ -205,8 +205,10 @@ fn series_from_a_search_needs_no_flood_for_each_episode_after_its_hits_expire() 
 fn copy_shard(rng: &mut StdRng, mut scenario: Scenario, maintainer: NodeId) -> (f64, u64) {
     const PLANNED_BYTES: u64 = 1 << 40;
     scenario.actions.extend((0..150 * 150).map(|index| {
-        let at_s = index as f64 / 150.0;
-        create_search(index, at_s, 1 + index as NodeId % 10, &format!("absent{index}"))
+        let (at_s, node) = (index as f64 / 150.0, 1 + index as NodeId % 10);
+        let search = Search::new(index.into(), at_s, node, format!("absent{index}"), vec![]);
+        // It ends before it would be repeated.
+        Action::Search(Search { timeout_s: Some(2.0), ..search })
     }));
     let mut network = start_tuned_network(rng, &scenario, &Tuning::default());
     network.run_for(to_duration(15.0));
