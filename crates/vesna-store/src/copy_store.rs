@@ -30,7 +30,7 @@ use zeroize::Zeroizing;
 
 pub(crate) use self::copy_file::CopyFile;
 use self::copy_file::{CopyDirectory, CopyId};
-use self::index::{Index, PartialCopy};
+use self::index::{BUCKET_COUNT, CompleteCopy, Index, PartialCopy};
 use self::verification::Verification;
 use crate::directory::{Cipher, list_content_files};
 use crate::error::{IoResultExt, is_damage};
@@ -78,6 +78,10 @@ pub struct CopyUsage {
     pub copy_count: u64,
     /// The footprint of all copies. A partial one counts as if it were complete.
     pub used_bytes: u64,
+    /// The number of complete copies that have a name, or are legacy ones.
+    pub file_count: usize,
+    /// The content of the complete copies that are not legacy ones, in bytes.
+    pub evictable_bytes: u64,
 }
 
 /// The copies in one directory, under one key.
@@ -142,15 +146,24 @@ impl CopyStore {
     /// Returns the last I/O error, after which an unknown file remains.
     pub(crate) fn load_new_files(&self) -> io::Result<()> {
         let mut ids = list_copy_ids(self.path())?;
-        let mut known_ids = self.index.lock().collect_ids();
+        let mut known_ids = self.collect_ids();
         known_ids.extend(self.pending_deletions.lock().keys());
         known_ids.extend(self.foreign_ids.lock().iter());
         ids.retain(|id| !known_ids.contains(id));
+        drop(known_ids);
+        if ids.is_empty() {
+            return self.load_files(ids, &AtomicBool::new(false));
+        }
         let result = self.load_files(ids.clone(), &AtomicBool::new(false));
-        let loaded_ids = self.index.lock().collect_ids();
+        let loaded_ids = self.collect_ids();
         let has_changed = ids.iter().any(|id| loaded_ids.contains(id));
         self.external_change_count.fetch_add(has_changed.into(), Ordering::Relaxed);
         result
+    }
+
+    /// Returns the names of the files of all copies.
+    fn collect_ids(&self) -> HashSet<CopyId> {
+        (0..BUCKET_COUNT).flat_map(|bucket| self.index.lock().list_ids(bucket)).collect()
     }
 
     /// Adds the files `ids` to the index, and returns the last I/O error.
@@ -249,7 +262,12 @@ impl CopyStore {
 
     /// Returns the descriptions of all copies, partial ones included.
     pub fn list_copies(&self) -> Vec<CopyDescription> {
-        self.index.lock().list_descriptions()
+        self.iter_copies().collect()
+    }
+
+    /// Does the same, and holds the lock for a part of them at a time.
+    pub(crate) fn iter_copies(&self) -> impl Iterator<Item = CopyDescription> {
+        (0..BUCKET_COUNT).flat_map(|bucket| self.index.lock().list_descriptions(bucket))
     }
 
     /// Returns the hashes of the partial copies that were never complete.
@@ -449,7 +467,7 @@ impl CopyStore {
         }
         let index = self.index.lock();
         let mut matches = index.find_by_terms(terms, seed);
-        let files = matches.by_ref().take(limit).map(|copy| copy.file.clone()).collect();
+        let files = matches.by_ref().take(limit).map(CompleteCopy::to_file_info).collect();
         Matches { files, is_truncated: matches.next().is_some() }
     }
 
@@ -458,7 +476,7 @@ impl CopyStore {
         if self.is_suspended.load(Ordering::SeqCst) {
             return None;
         }
-        self.index.lock().get_complete(locator)?.get_offered_file().cloned()
+        self.index.lock().find_offered(locator).map(CompleteCopy::to_file_info)
     }
 
     /// Appends the encoded chunk `index` of the offered copy of `hash`. Salvages a damaged copy.

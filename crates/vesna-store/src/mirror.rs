@@ -4,28 +4,30 @@
 //! only what is in memory, and one thread does all writing, in order. After a failed write, the mirror
 //! offers nothing until every change is on disk, since it may be unable to record a withdrawal.
 
-use std::collections::{BTreeSet, HashMap};
+mod tasks;
+
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
-use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use vesna_proto::mirror::{
-    Catalog, CopyState, MirrorState, MirrorStorage, Shard, Space, StoredCopy,
+    CopyState, CopyTable, MirrorState, MirrorStorage, Space, StoredCopy, Task,
 };
 use vesna_proto::{ContentHash, FileInfo, Resume, WriteError, WriteStatus};
 use zeroize::Zeroizing;
 
+use self::tasks::BlockingMirror;
 use crate::chunk_io::{ChunkSink, ChunkWriter};
 use crate::deposit::OpenDeposits;
 use crate::directory::{MIRROR_DIRECTORY, MIRROR_KEY, build_file_path, generate_bytes};
 use crate::error::IoResultExt;
 use crate::{
     CatalogError, Catalogs, Changeset, CopyDescription, CopyStore, DataDirectory, DetachedDocument,
-    Edition, Error, Table, platform,
+    Error, Table, platform,
 };
 
 /// The name of the document with the [`MirrorState`].
@@ -114,8 +116,6 @@ struct Cache {
     load_failure: Option<String>,
     /// The last write that failed. While it is set, the copies are not offered.
     write_failure: Option<String>,
-    /// The contents that were asked for. `None` is a failure.
-    contents: HashMap<ContentHash, Poll<Option<Vec<u8>>>>,
     /// The keys of [`MIRROR_PENDING_HIDES`].
     pending_hides: BTreeSet<ContentHash>,
     /// The editions and shards. They may use the last free space, since they bring withdrawals.
@@ -218,9 +218,7 @@ impl Mirror {
     ) {
         self.shared.job_count.fetch_add(1, Ordering::Relaxed);
         self.writer.submit(|shared| {
-            if let Err(error) = job(shared) {
-                tracing::warn!(kind = ?error.kind(), "cannot update the mirror");
-            }
+            log_failure(job(shared));
             shared.job_count.fetch_sub(1, Ordering::Release);
         });
     }
@@ -229,16 +227,7 @@ impl Mirror {
         &mut self,
         update: impl FnOnce(&CopyStore) -> io::Result<()> + Send + 'static,
     ) {
-        self.submit_job(|shared| {
-            let Some(copies) = shared.get_copies() else { return Ok(()) };
-            let result = update(&copies).add_context("write in", copies.path());
-            shared.failed_write_count.fetch_add(result.is_err().into(), Ordering::Relaxed);
-            // A failure may leave a row to write, and a success one to erase.
-            if result.is_err() || !shared.cache.lock().pending_hides.is_empty() {
-                shared.check_writes();
-            }
-            result
-        });
+        self.submit_job(|shared| shared.update_copies(update));
     }
 
     /// Reserves `size` bytes for the copy of `hash` at once, and queues `import`, which writes its
@@ -252,21 +241,6 @@ impl Mirror {
         self.shared.get_copies()?.start_copy(hash, size)?;
         self.update_copies(import);
         None
-    }
-
-    fn poll_content(&mut self, hash: ContentHash) -> Poll<Option<Vec<u8>>> {
-        let previous = self.shared.cache.lock().contents.insert(hash, Poll::Pending);
-        match &previous {
-            Some(Poll::Ready(_)) => drop(self.shared.cache.lock().contents.remove(&hash)),
-            Some(Poll::Pending) => {}
-            None => self.submit_job(move |shared| {
-                let content =
-                    shared.get_copies().and_then(|copies| copies.read_content(&hash).ok());
-                shared.cache.lock().contents.insert(hash, Poll::Ready(content));
-                Ok(())
-            }),
-        }
-        previous.unwrap_or(Poll::Pending)
     }
 }
 
@@ -288,13 +262,45 @@ impl SharedMirror {
         if !platform::is_same_device(directory, &self.directory.path().join(MIRROR_DIRECTORY)) {
             return;
         }
-        let mut copies = self.get_copies().map(|copies| copies.list_copies()).unwrap_or_default();
-        // A legacy copy gives way only to a lower quota.
-        copies.retain(|copy| matches!(copy.state, CopyState::Offered | CopyState::Hidden));
-        let evictable_bytes: u64 = copies.iter().map(|copy| copy.file.size).sum();
+        let evictable_bytes = self.get_copies().map_or(0, |it| it.get_usage().evictable_bytes);
         if self.measure_free_space().saturating_add(evictable_bytes) >= free_bytes {
             *self.space_request.lock() = Some((Instant::now(), free_bytes));
         }
+    }
+
+    fn update_copies(
+        &self,
+        update: impl FnOnce(&CopyStore) -> io::Result<()>,
+    ) -> Result<(), Error> {
+        let Some(copies) = self.get_copies() else { return Ok(()) };
+        let result = update(&copies).add_context("write in", copies.path());
+        self.failed_write_count.fetch_add(result.is_err().into(), Ordering::Relaxed);
+        // A failure may leave a row to write, and a success one to erase.
+        if result.is_err() || !self.cache.lock().pending_hides.is_empty() {
+            self.check_writes();
+        }
+        result
+    }
+
+    /// Offers or hides a copy. One that was never complete gets `generation`.
+    fn commit_copy(&self, file: FileInfo, is_offered: bool, generation: u64) -> Result<(), Error> {
+        let state = if is_offered { CopyState::Offered } else { CopyState::Hidden };
+        self.update_copies(|copies| {
+            let complete = (copies.get_description(&file.hash))
+                .filter(|copy| copy.state != CopyState::Partial || copy.is_damaged);
+            let owner_data = complete.map_or(generation, |copy| copy.owner_data);
+            let description = CopyDescription { owner_data, ..CopyDescription::new(file, state) };
+            copies.commit_copies(&[description])
+        })
+    }
+
+    fn find_copy(&self, hash: &ContentHash) -> Option<StoredCopy> {
+        self.get_copies()?.get_description(hash).map(to_stored_copy)
+    }
+
+    fn save_state(&self, state: MirrorState) -> Result<(), Error> {
+        let _replaced = self.cache.lock().unsaved_state.replace(state);
+        self.write_state().inspect_err(|_| self.check_writes())
     }
 
     fn load_copies(&self) -> Result<(), Error> {
@@ -367,7 +373,7 @@ impl SharedMirror {
             self.cache.lock().saved_purges = purges;
         }
         self.directory.save_redundant(STATE_DOCUMENTS, &state)?;
-        self.cache.lock().unsaved_state = None;
+        let _saved = self.cache.lock().unsaved_state.take();
         Ok(())
     }
 
@@ -476,34 +482,12 @@ impl MirrorStorage for Mirror {
         self.generation = generation;
     }
 
-    fn set_metadata_hashes(&mut self, hashes: BTreeSet<ContentHash>) {
-        self.submit_job(|shared| {
-            shared.cache.lock().metadata_hashes = hashes;
-            Ok(())
-        });
-    }
-
     fn load_state(&self) -> Option<MirrorState> {
         self.shared.cache.lock().state.clone()
     }
 
-    fn save_state(&mut self, state: &MirrorState) {
-        let state = state.clone();
-        self.submit_job(move |shared| {
-            shared.cache.lock().unsaved_state = Some(state);
-            shared.write_state().inspect_err(|_| shared.check_writes())
-        });
-    }
-
-    fn list_copies(&self) -> Vec<StoredCopy> {
-        (self.shared.get_copies().into_iter().flat_map(|copies| copies.list_copies()))
-            .map(|CopyDescription { file, state, owner_data, is_damaged, .. }| StoredCopy {
-                file,
-                state,
-                generation: owner_data,
-                is_damaged,
-            })
-            .collect()
+    fn count_files(&self) -> usize {
+        self.shared.get_copies().map_or(0, |copies| copies.get_usage().file_count)
     }
 
     fn get_state(&self, hash: &ContentHash) -> Option<CopyState> {
@@ -547,28 +531,49 @@ impl MirrorStorage for Mirror {
         self.writer.poll_writes(hash)
     }
 
-    fn commit_copy(&mut self, file: FileInfo, is_offered: bool) {
-        let state = if is_offered { CopyState::Offered } else { CopyState::Hidden };
-        let generation = self.generation;
-        self.update_copies(move |copies| {
-            let complete = (copies.get_description(&file.hash))
-                .filter(|copy| copy.state != CopyState::Partial || copy.is_damaged);
-            let owner_data = complete.map_or(generation, |copy| copy.owner_data);
-            let description = CopyDescription { owner_data, ..CopyDescription::new(file, state) };
-            copies.commit_copies(&[description])
+    fn delete_copies(&mut self, hashes: Vec<ContentHash>) {
+        self.submit_job(move |shared| {
+            let delete = |hash| shared.update_copies(|copies| copies.delete_copy(hash));
+            hashes.iter().map(delete).fold(Ok(()), Result::and)
         });
+    }
+
+    fn submit_task(&mut self, task: Task) {
+        let generation = self.generation;
+        self.submit_job(move |shared| {
+            task(&mut BlockingMirror { shared, generation });
+            Ok(())
+        });
+    }
+}
+
+impl CopyTable for Mirror {
+    fn find_copy(&self, hash: &ContentHash) -> Option<StoredCopy> {
+        self.shared.find_copy(hash)
+    }
+
+    fn commit_copy(&mut self, file: FileInfo, is_offered: bool) {
+        let generation = self.generation;
+        self.submit_job(move |shared| shared.commit_copy(file, is_offered, generation));
     }
 
     fn delete_copy(&mut self, &hash: &ContentHash) {
         self.update_copies(move |copies| copies.delete_copy(&hash));
     }
 
-    fn poll_catalog(&mut self, hash: &ContentHash) -> Poll<Option<Catalog>> {
-        self.poll_content(*hash)
-            .map(|content| Catalog::decode(Edition::split_catalog(&content?)?.1).ok())
+    fn save_state(&mut self, state: &MirrorState) {
+        let state = state.clone();
+        self.submit_job(move |shared| shared.save_state(state));
     }
+}
 
-    fn poll_shard(&mut self, hash: &ContentHash) -> Poll<Option<Shard>> {
-        self.poll_content(*hash).map(|content| Shard::decode(&content?).ok())
+fn to_stored_copy(description: CopyDescription) -> StoredCopy {
+    let CopyDescription { file, state, owner_data, is_damaged, .. } = description;
+    StoredCopy { file, state, generation: owner_data, is_damaged }
+}
+
+fn log_failure(result: Result<(), Error>) {
+    if let Err(error) = result {
+        tracing::warn!(kind = ?error.kind(), "cannot update the mirror");
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use foldhash::HashMap;
-use vesna_proto::mirror::{MemoryMirror, MirrorStorage};
+use vesna_proto::mirror::{CopyTable, MemoryMirror, MirrorStorage};
 use vesna_proto::{
     ChunkSet, ContentHash, FileInfo, GroupClaim, GroupId, Locator, Matches, ReadError, Resume,
     Storage, Term, WriteError, tree,

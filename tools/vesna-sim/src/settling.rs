@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use vesna_proto::mirror::{MemoryCatalog, MirrorProgress, MirrorStorage};
+use vesna_proto::mirror::{MemoryCatalog, MirrorProgress};
 use vesna_scenario::Scenario;
 
 use crate::{Network, Node};
@@ -74,7 +74,9 @@ impl Replication {
             mirror_count += 1;
             idle_count += usize::from(progress.is_idle);
             failed_count += progress.failed_count;
-            for copy in node.disk().list_copies().iter().filter(|copy| copy.state.is_offered()) {
+            for copy in
+                node.disk().mirror.list_copies().iter().filter(|copy| copy.state.is_offered())
+            {
                 if let Some(index) = network.catalog().find_index(&copy.file.hash) {
                     files[index as usize].mirrored_count += 1;
                 }

@@ -27,10 +27,9 @@ impl CopyStore {
         }
         let index = self.index.lock();
         let mut members = index.find_by_terms(terms, 0).filter(|copy| {
-            (copy.directory_tag, &copy.file.directory)
-                == (anchor.directory_tag, &anchor.file.directory)
+            copy.directory_tag == anchor.directory_tag && copy.directory() == anchor.file.directory
         });
-        let files = members.by_ref().take(limit).map(|copy| copy.file.clone()).collect();
+        let files = members.by_ref().take(limit).map(|copy| copy.to_file_info()).collect();
         Some(Matches { files, is_truncated: members.next().is_some() })
     }
 

@@ -1,22 +1,89 @@
 //! The copies of a store in memory, by hash and by search term.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use vesna_proto::mirror::CopyState;
-use vesna_proto::{CHUNK_LEN, ContentHash, FileInfo, Locator, Resume, Term};
+use vesna_proto::{CHUNK_LEN, ContentHash, FileInfo, Locator, Resume, Tags, Term};
 
 use super::copy_file::CopyId;
 use super::{CopyDescription, CopyUsage};
 use crate::library::term_index::{FileId, TermIndex};
 
+/// The parts of the index. Growing or listing one holds the lock for milliseconds at 3 million copies.
+pub(super) const BUCKET_COUNT: usize = 256;
+
+/// A [`CopyDescription`] with one allocation for its texts.
 pub(super) struct CompleteCopy {
-    pub(super) id: CopyId,
-    pub(super) description: CopyDescription,
+    id: CopyId,
+    hash: ContentHash,
+    size: u64,
+    owner_data: u64,
+    pub(super) directory_tag: u64,
+    /// The name, the directory, the title, the artist, the album and the date, and where each starts.
+    texts: Box<str>,
+    text_offsets: [u32; 6],
+    duration_s: u32,
+    rank: u32,
+    state: CopyState,
+    is_damaged: bool,
 }
 
 impl CompleteCopy {
-    pub(super) fn get_offered_file(&self) -> Option<&FileInfo> {
-        self.description.state.is_offered().then_some(&self.description.file)
+    fn new(id: CopyId, description: &CopyDescription) -> Self {
+        let &CopyDescription { ref file, state, owner_data, rank, is_damaged, directory_tag } =
+            description;
+        let Tags { title, artist, album, date, duration_s } = &file.tags;
+        let texts = [&file.name, &file.directory, title, artist, album, date].map(String::as_str);
+        let mut end = 0;
+        let text_offsets = texts.map(|text| {
+            end += text.len() as u32;
+            end - text.len() as u32
+        });
+        Self {
+            id,
+            hash: file.hash,
+            size: file.size,
+            owner_data,
+            directory_tag,
+            texts: texts.concat().into(),
+            text_offsets,
+            duration_s: *duration_s,
+            rank,
+            state,
+            is_damaged,
+        }
+    }
+
+    fn get_text(&self, index: usize) -> &str {
+        let end = self.text_offsets.get(index + 1).map_or(self.texts.len(), |&end| end as usize);
+        &self.texts[self.text_offsets[index] as usize..end]
+    }
+
+    pub(super) fn directory(&self) -> &str {
+        self.get_text(1)
+    }
+
+    /// See [`vesna_proto::mirror::StoredCopy::is_file`].
+    fn is_file(&self) -> bool {
+        self.state == CopyState::Legacy || !self.get_text(0).is_empty()
+    }
+
+    pub(super) fn to_file_info(&self) -> FileInfo {
+        let [name, directory, title, artist, album, date] =
+            std::array::from_fn(|index| self.get_text(index).to_owned());
+        let tags = Tags { title, artist, album, date, duration_s: self.duration_s };
+        FileInfo { hash: self.hash, name, directory, size: self.size, tags }
+    }
+
+    fn to_description(&self) -> CopyDescription {
+        let Self { state, owner_data, rank, is_damaged, directory_tag, .. } = *self;
+        let file = self.to_file_info();
+        CopyDescription { file, state, owner_data, rank, is_damaged, directory_tag }
+    }
+
+    /// Returns the size, or 0 for a legacy copy, which gives way only to a lower quota.
+    fn get_evictable_size(&self) -> u64 {
+        if self.state == CopyState::Legacy { 0 } else { self.size }
     }
 }
 
@@ -37,14 +104,31 @@ impl PartialCopy {
     }
 }
 
-#[derive(Default)]
 pub(super) struct Index {
     /// By [`FileId`]. A deleted copy leaves `None` until the next compaction.
     copies: Vec<Option<CompleteCopy>>,
-    by_locator: HashMap<Locator, FileId>,
+    /// By the locator's first byte.
+    by_locator: Vec<HashMap<Locator, FileId>>,
     by_term: TermIndex,
-    partials: HashMap<ContentHash, PartialCopy>,
-    used_bytes: u64,
+    /// By the same byte, so that a copy keeps its bucket when it is completed or salvaged.
+    partials: Vec<HashMap<ContentHash, PartialCopy>>,
+    usage: CopyUsage,
+}
+
+fn get_bucket(locator: &Locator) -> usize {
+    locator.0[0].into()
+}
+
+impl Default for Index {
+    fn default() -> Self {
+        Self {
+            copies: Vec::new(),
+            by_locator: vec![HashMap::new(); BUCKET_COUNT],
+            by_term: TermIndex::default(),
+            partials: std::iter::repeat_with(HashMap::new).take(BUCKET_COUNT).collect(),
+            usage: CopyUsage::default(),
+        }
+    }
 }
 
 impl Index {
@@ -55,44 +139,51 @@ impl Index {
         description: CopyDescription,
         terms: Vec<Term>,
     ) {
-        let FileInfo { hash, size, .. } = description.file;
-        self.remove(&hash);
-        let file_id = self.copies.len() as FileId;
-        self.by_locator.insert(hash.to_locator(), file_id);
+        let copy = CompleteCopy::new(id, &description);
+        self.remove(&copy.hash);
+        let (file_id, locator) = (self.copies.len() as FileId, copy.hash.to_locator());
+        self.by_locator[get_bucket(&locator)].insert(locator, file_id);
         self.by_term.insert(file_id, terms);
-        self.used_bytes += description.state.compute_footprint(size);
-        self.copies.push(Some(CompleteCopy { id, description }));
+        self.usage.copy_count += 1;
+        self.usage.file_count += usize::from(copy.is_file());
+        self.usage.used_bytes += copy.state.compute_footprint(copy.size);
+        self.usage.evictable_bytes += copy.get_evictable_size();
+        self.copies.push(Some(copy));
     }
 
     /// Adds a partial copy, instead of any other of `hash`.
     pub(super) fn insert_partial(&mut self, hash: ContentHash, partial: PartialCopy) {
         self.remove(&hash);
-        self.used_bytes += CopyState::Partial.compute_footprint(partial.resume.size);
-        self.partials.insert(hash, partial);
+        self.usage.used_bytes += CopyState::Partial.compute_footprint(partial.resume.size);
+        self.partials[get_bucket(&hash.to_locator())].insert(hash, partial);
     }
 
     /// Removes the copy of `hash`, and returns the name of its file if it has one.
     pub(super) fn remove(&mut self, hash: &ContentHash) -> Option<CopyId> {
-        if let Some(partial) = self.partials.remove(hash) {
-            self.used_bytes -= CopyState::Partial.compute_footprint(partial.resume.size);
+        if let Some(partial) = self.partials[get_bucket(&hash.to_locator())].remove(hash) {
+            self.usage.used_bytes -= CopyState::Partial.compute_footprint(partial.resume.size);
             return partial.id;
         }
-        let file_id = self.by_locator.remove(&hash.to_locator())?;
-        let CompleteCopy { id, description } = self.copies[file_id as usize].take()?;
-        self.used_bytes -= description.state.compute_footprint(description.file.size);
-        if self.copies.len() > 2 * self.by_locator.len() {
+        let locator = hash.to_locator();
+        let file_id = self.by_locator[get_bucket(&locator)].remove(&locator)?;
+        let copy = self.copies[file_id as usize].take()?;
+        self.usage.copy_count -= 1;
+        self.usage.file_count -= usize::from(copy.is_file());
+        self.usage.used_bytes -= copy.state.compute_footprint(copy.size);
+        self.usage.evictable_bytes -= copy.get_evictable_size();
+        if self.copies.len() as u64 > 2 * self.usage.copy_count {
             self.compact();
         }
-        Some(id)
+        Some(copy.id)
     }
 
     /// Stops offering the copy of `hash`, if its state is [`CopyState::Offered`].
     pub(super) fn hide(&mut self, hash: &ContentHash) {
-        if let Some(&file_id) = self.by_locator.get(&hash.to_locator())
-            && let Some(CompleteCopy { description, .. }) = &mut self.copies[file_id as usize]
-            && description.state == CopyState::Offered
+        if let Some(file_id) = self.find_file_id(&hash.to_locator())
+            && let Some(copy) = &mut self.copies[file_id as usize]
+            && copy.state == CopyState::Offered
         {
-            description.state = CopyState::Hidden;
+            copy.state = CopyState::Hidden;
         }
     }
 
@@ -102,71 +193,93 @@ impl Index {
             self.copies.iter().map(|copy| copy.as_ref().and_then(|_| next_ids.next())).collect();
         self.by_term.renumber(&new_ids);
         self.copies.retain(Option::is_some);
-        self.by_locator.retain(|_, id| new_ids[*id as usize].map(|new_id| *id = new_id).is_some());
+        for bucket in &mut self.by_locator {
+            bucket.retain(|_, id| new_ids[*id as usize].map(|new_id| *id = new_id).is_some());
+        }
+    }
+
+    fn find_file_id(&self, locator: &Locator) -> Option<FileId> {
+        self.by_locator[get_bucket(locator)].get(locator).copied()
     }
 
     pub(super) fn get_complete(&self, locator: &Locator) -> Option<&CompleteCopy> {
-        self.copies[*self.by_locator.get(locator)? as usize].as_ref()
+        self.copies[self.find_file_id(locator)? as usize].as_ref()
+    }
+
+    pub(super) fn find_offered(&self, locator: &Locator) -> Option<&CompleteCopy> {
+        self.get_complete(locator).filter(|copy| copy.state.is_offered())
     }
 
     /// Returns the name of the file of the complete copy of `hash`, and the size of its content.
     pub(super) fn find_complete_file(&self, hash: &ContentHash) -> Option<(CopyId, u64)> {
-        self.get_complete(&hash.to_locator()).map(|copy| (copy.id, copy.description.file.size))
+        self.get_complete(&hash.to_locator()).map(|copy| (copy.id, copy.size))
     }
 
-    /// Returns the names of the files of all copies.
-    pub(super) fn collect_ids(&self) -> HashSet<CopyId> {
-        let partial_ids = self.partials.values().filter_map(|partial| partial.id);
-        self.copies.iter().flatten().map(|copy| copy.id).chain(partial_ids).collect()
+    fn iter_complete(&self, bucket: usize) -> impl Iterator<Item = &CompleteCopy> {
+        self.by_locator[bucket].values().filter_map(|&id| self.copies[id as usize].as_ref())
     }
 
-    pub(super) fn list_complete_hashes(&self) -> Vec<ContentHash> {
-        self.copies.iter().flatten().map(|copy| copy.description.file.hash).collect()
+    /// Returns the names of the files of the copies in `bucket`.
+    pub(super) fn list_ids(&self, bucket: usize) -> Vec<CopyId> {
+        let partial_ids = self.partials[bucket].values().filter_map(|partial| partial.id);
+        self.iter_complete(bucket).map(|copy| copy.id).chain(partial_ids).collect()
+    }
+
+    pub(super) fn list_complete_hashes(&self, bucket: usize) -> Vec<ContentHash> {
+        self.iter_complete(bucket).map(|copy| copy.hash).collect()
     }
 
     pub(super) fn list_partial_hashes(&self) -> Vec<ContentHash> {
-        self.partials.iter().filter(|(_, copy)| !copy.is_damaged).map(|(hash, _)| *hash).collect()
+        self.partials
+            .iter()
+            .flatten()
+            .filter(|(_, copy)| !copy.is_damaged)
+            .map(|(hash, _)| *hash)
+            .collect()
     }
 
     pub(super) fn get_partial(&mut self, hash: &ContentHash) -> Option<&mut PartialCopy> {
-        self.partials.get_mut(hash)
+        self.partials[get_bucket(&hash.to_locator())].get_mut(hash)
     }
 
     pub(super) fn is_offered(&self, hash: &ContentHash) -> bool {
-        self.get_complete(&hash.to_locator()).and_then(CompleteCopy::get_offered_file).is_some()
+        self.find_offered(&hash.to_locator()).is_some()
     }
 
     /// Returns the name of the copy of `hash`, if it has `size` bytes and every chunk.
     pub(super) fn find_fully_written(&self, hash: &ContentHash, size: u64) -> Option<CopyId> {
-        if let Some(PartialCopy { id, resume, .. }) = self.partials.get(hash) {
+        if let Some(PartialCopy { id, resume, .. }) =
+            self.partials[get_bucket(&hash.to_locator())].get(hash)
+        {
             return id.filter(|_| resume.size == size && resume.verified.count_absent() == 0);
         }
         let copy = self.get_complete(&hash.to_locator())?;
-        (copy.description.file.size == size).then_some(copy.id)
+        (copy.size == size).then_some(copy.id)
     }
 
     pub(super) fn get_description(&self, hash: &ContentHash) -> Option<CopyDescription> {
-        match self.partials.get(hash) {
+        match self.partials[get_bucket(&hash.to_locator())].get(hash) {
             Some(partial) => Some(partial.to_description(*hash)),
-            None => Some(self.get_complete(&hash.to_locator())?.description.clone()),
+            None => Some(self.get_complete(&hash.to_locator())?.to_description()),
         }
     }
 
-    pub(super) fn list_descriptions(&self) -> Vec<CopyDescription> {
-        let partials = self.partials.iter().map(|(hash, partial)| partial.to_description(*hash));
-        self.copies.iter().flatten().map(|copy| copy.description.clone()).chain(partials).collect()
+    pub(super) fn list_descriptions(&self, bucket: usize) -> Vec<CopyDescription> {
+        let partials = self.partials[bucket].iter().map(|(hash, copy)| copy.to_description(*hash));
+        self.iter_complete(bucket).map(CompleteCopy::to_description).chain(partials).collect()
     }
 
     pub(super) fn get_usage(&self) -> CopyUsage {
-        CopyUsage { copy_count: self.by_locator.len() as u64, used_bytes: self.used_bytes }
+        self.usage
     }
 
     pub(super) fn sum_written_bytes(&self) -> u64 {
-        let unwritten = self.partials.values().map(|PartialCopy { resume, .. }| {
-            let written_size = u64::from(resume.verified.len()) * CHUNK_LEN as u64;
-            CopyState::Partial.compute_footprint(resume.size.saturating_sub(written_size))
-        });
-        self.used_bytes - unwritten.sum::<u64>()
+        let unwritten =
+            self.partials.iter().flat_map(HashMap::values).map(|PartialCopy { resume, .. }| {
+                let written_size = u64::from(resume.verified.len()) * CHUNK_LEN as u64;
+                CopyState::Partial.compute_footprint(resume.size.saturating_sub(written_size))
+            });
+        self.usage.used_bytes - unwritten.sum::<u64>()
     }
 
     /// Returns the offered copies that have all of `terms`, from an index that `seed` selects.
@@ -174,10 +287,10 @@ impl Index {
         &self,
         terms: &[Term],
         seed: u64,
-    ) -> impl Iterator<Item = &CopyDescription> {
+    ) -> impl Iterator<Item = &CompleteCopy> {
         self.by_term
             .find_files(terms, self.copies.len() as FileId, seed)
-            .filter_map(|id| Some(&self.copies[id as usize].as_ref()?.description))
+            .filter_map(|id| self.copies[id as usize].as_ref())
             .filter(|copy| copy.state.is_offered())
     }
 }

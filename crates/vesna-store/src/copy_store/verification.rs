@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use vesna_proto::{ContentHash, tree};
 
 use super::CopyStore;
+use super::index::BUCKET_COUNT;
 use crate::directory::generate_bytes;
 use crate::error::is_damage;
 
@@ -21,11 +22,34 @@ const READ_INTERVAL: Duration = Duration::from_hours(7 * 24);
 #[derive(Default)]
 pub(super) struct Verification {
     /// The copies whose lengths the running pass has yet to check.
-    unchecked_hashes: Vec<ContentHash>,
-    /// The copies whose chunks have yet to be read, and the next chunk of the last one.
-    unread_hashes: Vec<ContentHash>,
+    unchecked: Pass,
+    /// The copies whose chunks have yet to be read, and the next chunk of the first one.
+    unread: Pass,
     next_chunk_index: u32,
     last_read_at: Option<Instant>,
+}
+
+/// The complete copies that remain of a pass over all, of which it lists one bucket at a time.
+#[derive(Default)]
+struct Pass {
+    buckets: Vec<usize>,
+    hashes: Vec<ContentHash>,
+}
+
+impl Pass {
+    /// Short sessions finish no pass, and would otherwise all verify the same copies.
+    fn start_at_random_bucket() -> Self {
+        let mut buckets = Vec::from_iter(0..BUCKET_COUNT);
+        buckets.rotate_left(generate_bytes().map_or(0, usize::from_le_bytes) % BUCKET_COUNT);
+        Self { buckets, hashes: Vec::new() }
+    }
+
+    fn peek_hash(&mut self, store: &CopyStore) -> Option<ContentHash> {
+        while self.hashes.is_empty() {
+            self.hashes = store.index.lock().list_complete_hashes(self.buckets.pop()?);
+        }
+        self.hashes.last().copied()
+    }
 }
 
 impl CopyStore {
@@ -33,42 +57,33 @@ impl CopyStore {
     /// Call it every few seconds, on the thread that writes.
     pub fn verify_next_copies(&self) {
         let verification = &mut *self.verification.lock();
-        let Verification { unchecked_hashes, unread_hashes, next_chunk_index, last_read_at } =
-            verification;
-        if unchecked_hashes.is_empty() {
+        let Verification { unchecked, unread, next_chunk_index, last_read_at } = verification;
+        if unchecked.peek_hash(self).is_none() {
             // The next pass tries again.
             let _ = self.load_new_files();
-            *unchecked_hashes = self.list_hashes_from_random_index();
+            *unchecked = Pass::start_at_random_bucket();
         }
-        if unread_hashes.is_empty()
+        if unread.peek_hash(self).is_none()
             && last_read_at.is_none_or(|time| time.elapsed() > READ_INTERVAL)
         {
-            *unread_hashes = self.list_hashes_from_random_index();
+            *unread = Pass::start_at_random_bucket();
         }
-        let checked_start = unchecked_hashes.len().saturating_sub(STEP_OPERATION_COUNT as usize);
-        for hash in unchecked_hashes.drain(checked_start..) {
+        for _ in 0..STEP_OPERATION_COUNT {
+            let Some(hash) = unchecked.peek_hash(self) else { break };
             self.verify_chunks(&hash, 0, 0);
+            unchecked.hashes.pop();
         }
         let mut remaining_count = STEP_OPERATION_COUNT;
-        while let Some(hash) = unread_hashes.last().filter(|_| remaining_count > 0) {
-            let read_count = self.verify_chunks(hash, *next_chunk_index, remaining_count);
+        while let Some(hash) = unread.peek_hash(self).filter(|_| remaining_count > 0) {
+            let read_count = self.verify_chunks(&hash, *next_chunk_index, remaining_count);
             *next_chunk_index += read_count;
             if read_count < remaining_count {
-                unread_hashes.pop();
+                unread.hashes.pop();
                 *next_chunk_index = 0;
             }
             remaining_count -= read_count.max(1);
             *last_read_at = Some(Instant::now());
         }
-    }
-
-    /// Short sessions finish no pass, and would otherwise all verify the same copies.
-    fn list_hashes_from_random_index(&self) -> Vec<ContentHash> {
-        let mut hashes = self.index.lock().list_complete_hashes();
-        let random = generate_bytes().map_or(0, usize::from_le_bytes);
-        let start = random.checked_rem(hashes.len()).unwrap_or(0);
-        hashes.rotate_left(start);
-        hashes
     }
 
     /// Checks the length of the copy of `hash`, and reads up to `max_count` chunks from `start`.

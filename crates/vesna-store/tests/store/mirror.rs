@@ -1,7 +1,6 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
-use std::task::Poll;
 
 use vesna_proto::mirror::{Catalog, Shard};
 use vesna_proto::{ContentHash, FileInfo, MAX_FILE_SIZE, ReadError, Storage, terms};
@@ -54,10 +53,10 @@ impl Fixture {
         let file = self.store.find_by_locator(&hash.to_locator()).unwrap();
         assert_eq!(self.store.mirror().start_copy(hash, file.size), None);
         self.store.mirror().commit_copy(file, true);
-        assert!(self.store.mirror().poll_shard(&hash).is_pending());
-        self.wait_for_mirror();
-        let Poll::Ready(shard) = self.store.mirror().poll_shard(&hash) else { panic!("not read") };
-        shard.unwrap()
+        let (sender, receiver) = mpsc::channel();
+        (self.store.mirror())
+            .submit_task(Box::new(move |copies| sender.send(copies.read_shard(&hash)).unwrap()));
+        receiver.recv().unwrap().unwrap()
     }
 }
 

@@ -1,8 +1,9 @@
 //! The mirror of a simulated node, whose copies are offered like its other files.
 
-use std::task::Poll;
-
-use vesna_proto::mirror::{self, CopyState, MirrorState, MirrorStorage, Shard, Space, StoredCopy};
+use vesna_proto::mirror::{
+    self, CopyState, CopyTable, MirrorState, MirrorStorage, Shard, Space, StoredCopy, Task,
+    TaskStorage,
+};
 use vesna_proto::tree::{Tree, count_chunks};
 use vesna_proto::{ContentHash, FileInfo, ReadError, Resume, WriteError};
 
@@ -68,12 +69,8 @@ impl MirrorStorage for Disk {
         self.mirror.load_state()
     }
 
-    fn save_state(&mut self, state: &MirrorState) {
-        self.mirror.save_state(state);
-    }
-
-    fn list_copies(&self) -> Vec<StoredCopy> {
-        self.mirror.list_copies()
+    fn count_files(&self) -> usize {
+        self.mirror.count_files()
     }
 
     fn get_state(&self, hash: &ContentHash) -> Option<CopyState> {
@@ -106,6 +103,16 @@ impl MirrorStorage for Disk {
         self.mirror.write_copy_chunk(hash, size, index, encoded_chunk)
     }
 
+    fn submit_task(&mut self, task: Task) {
+        task(self);
+    }
+}
+
+impl CopyTable for Disk {
+    fn find_copy(&self, hash: &ContentHash) -> Option<StoredCopy> {
+        self.mirror.find_copy(hash)
+    }
+
     fn commit_copy(&mut self, file: FileInfo, is_offered: bool) {
         self.mirror.commit_copy(file.clone(), is_offered);
         self.set_offered(file, is_offered);
@@ -118,11 +125,21 @@ impl MirrorStorage for Disk {
         self.mirror.delete_copy(hash);
     }
 
-    fn poll_catalog(&mut self, hash: &ContentHash) -> Poll<Option<mirror::Catalog>> {
-        self.mirror.poll_catalog(hash)
+    fn save_state(&mut self, state: &MirrorState) {
+        self.mirror.save_state(state);
+    }
+}
+
+impl TaskStorage for Disk {
+    fn visit_copies(&self, visit: &mut dyn FnMut(StoredCopy)) {
+        self.mirror.visit_copies(visit);
     }
 
-    fn poll_shard(&mut self, hash: &ContentHash) -> Poll<Option<Shard>> {
-        self.mirror.poll_shard(hash)
+    fn read_catalog(&self, hash: &ContentHash) -> Option<mirror::Catalog> {
+        self.mirror.read_catalog(hash)
+    }
+
+    fn read_shard(&self, hash: &ContentHash) -> Option<Shard> {
+        self.mirror.read_shard(hash)
     }
 }

@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::task::Poll;
 
 use super::{
-    Catalog, CatalogEditor, CopyState, MirrorState, MirrorStorage, Publication, Shard, ShardSource,
-    Space, StoredCopy,
+    Catalog, CatalogEditor, CopyState, CopyTable, MirrorState, MirrorStorage, Publication, Shard,
+    ShardSource, Space, StoredCopy, Task, TaskStorage,
 };
 use crate::{ChunkSet, ContentHash, FileInfo, Resume, WriteError, tree};
 
@@ -63,6 +62,7 @@ pub struct MemoryMirror {
     copies: BTreeMap<ContentHash, StoredCopy>,
     partials: BTreeMap<ContentHash, ChunkSet>,
     used_bytes: u64,
+    file_count: usize,
     pub(super) generation: u64,
     /// The result of [`MirrorStorage::get_external_change_count`].
     pub(super) external_change_count: u64,
@@ -76,6 +76,11 @@ impl MemoryMirror {
     /// Returns the description of the offered copy of `hash`.
     pub fn find_offered(&self, hash: &ContentHash) -> Option<&FileInfo> {
         self.copies.get(hash).filter(|copy| copy.state.is_offered()).map(|copy| &copy.file)
+    }
+
+    /// Returns every copy. A partial one has no name.
+    pub fn list_copies(&self) -> Vec<StoredCopy> {
+        self.copies.values().cloned().collect()
     }
 
     /// Deletes every copy, and the saved state.
@@ -96,7 +101,9 @@ impl MemoryMirror {
         let generation = complete.map_or(self.generation, |copy| copy.generation);
         self.delete_copy(&file.hash);
         self.used_bytes += state.compute_footprint(file.size);
-        self.copies.insert(file.hash, StoredCopy { file, state, generation, is_damaged: false });
+        let copy = StoredCopy { file, state, generation, is_damaged: false };
+        self.file_count += usize::from(copy.is_file());
+        self.copies.insert(copy.file.hash, copy);
     }
 
     /// Leaves the copy of `hash` with its first chunk alone.
@@ -138,12 +145,8 @@ impl MirrorStorage for MemoryMirror {
         self.state.clone()
     }
 
-    fn save_state(&mut self, state: &MirrorState) {
-        self.state = Some(state.clone());
-    }
-
-    fn list_copies(&self) -> Vec<StoredCopy> {
-        self.copies.values().cloned().collect()
+    fn count_files(&self) -> usize {
+        self.file_count
     }
 
     fn get_state(&self, hash: &ContentHash) -> Option<CopyState> {
@@ -174,6 +177,16 @@ impl MirrorStorage for MemoryMirror {
         Ok(())
     }
 
+    fn submit_task(&mut self, task: Task) {
+        task(self);
+    }
+}
+
+impl CopyTable for MemoryMirror {
+    fn find_copy(&self, hash: &ContentHash) -> Option<StoredCopy> {
+        self.copies.get(hash).cloned()
+    }
+
     fn commit_copy(&mut self, file: FileInfo, is_offered: bool) {
         let missing_count = self.partials.get(&file.hash).map_or(0, ChunkSet::count_absent);
         assert_eq!(missing_count, 0, "missing chunks of the copy of {}", file.hash);
@@ -188,15 +201,25 @@ impl MirrorStorage for MemoryMirror {
         self.partials.remove(hash);
         if let Some(copy) = self.copies.remove(hash) {
             self.used_bytes -= copy.compute_footprint();
+            self.file_count -= usize::from(copy.is_file());
         }
     }
 
-    fn poll_catalog(&mut self, hash: &ContentHash) -> Poll<Option<Catalog>> {
-        let content = self.catalog.contents.get(hash);
-        Poll::Ready(content.and_then(|content| Catalog::decode(content).ok()))
+    fn save_state(&mut self, state: &MirrorState) {
+        self.state = Some(state.clone());
+    }
+}
+
+impl TaskStorage for MemoryMirror {
+    fn visit_copies(&self, visit: &mut dyn FnMut(StoredCopy)) {
+        self.copies.values().cloned().for_each(visit);
     }
 
-    fn poll_shard(&mut self, hash: &ContentHash) -> Poll<Option<Shard>> {
-        Poll::Ready(self.catalog.read_shard(hash).ok())
+    fn read_catalog(&self, hash: &ContentHash) -> Option<Catalog> {
+        Catalog::decode(self.catalog.contents.get(hash)?).ok()
+    }
+
+    fn read_shard(&self, hash: &ContentHash) -> Option<Shard> {
+        self.catalog.read_shard(hash).ok()
     }
 }

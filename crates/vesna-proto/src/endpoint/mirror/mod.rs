@@ -22,6 +22,8 @@ mod policy;
 mod queue;
 mod removal;
 mod repair;
+mod review;
+mod state;
 mod storage;
 #[cfg(test)]
 mod tests;
@@ -31,5 +33,6 @@ pub use catalog::{Catalog, Shard};
 pub use editor::{CatalogEditor, CatalogTotals, ShardSource};
 pub use memory::{MemoryCatalog, MemoryMirror};
 pub use pace::Load;
-pub use policy::{Action, Environment, MirrorProgress, MirrorState, Policy, Publication};
-pub use storage::{CopyState, MirrorStorage, Space, StoredCopy};
+pub use policy::{Action, Environment, MirrorProgress, Policy, Publication};
+pub use state::MirrorState;
+pub use storage::{CopyState, CopyTable, MirrorStorage, Space, StoredCopy, Task, TaskStorage};

@@ -6,11 +6,11 @@
 //! a successor undoes the additions of a seized key.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::catalog::{Fingerprint, ShardEntry, ShardIndex};
-use super::listing::Copies;
 use super::{Catalog, Shard};
 use crate::FileKind;
 use crate::{ContentHash, FileInfo};
@@ -33,7 +33,7 @@ pub(super) fn has_same_signer(left: &FileInfo, right: &FileInfo) -> bool {
     !left.tags.title.is_empty() && left.tags.title == right.tags.title
 }
 
-fn is_recording(file: &FileInfo) -> bool {
+pub(super) fn is_recording(file: &FileInfo) -> bool {
     FileKind::from_name(&file.name) == FileKind::Recording
 }
 
@@ -50,23 +50,24 @@ impl Omissions {
         self.files.extend(files.map(|file| Fingerprint::from(&file.hash)));
     }
 
-    /// Adds the files among `copies` that the shards `previous` list, and their successors in
+    /// Adds the files that `has_copy` accepts, that the shards `previous` list, and their successors in
     /// `current` do not.
-    pub(super) fn compare_shards<'a>(
+    pub(super) fn compare_shards(
         &mut self,
         catalog: &Catalog,
         previous: BTreeMap<ShardIndex, ShardEntry>,
         current: &BTreeMap<ShardIndex, ShardEntry>,
-        copies: &Copies,
+        has_copy: impl Fn(&ContentHash) -> bool,
         withdrawals: &BTreeSet<Fingerprint>,
-        get_shard: impl Fn(&ShardEntry) -> Option<&'a Shard>,
+        mut get_shard: impl FnMut(&ShardEntry) -> Option<Arc<Shard>>,
     ) {
         let mut replaced = std::mem::take(&mut self.replaced_shards);
+        let earlier_count = replaced.len();
         for item @ (index, entry) in previous {
             if !entry.is_priority
                 && current.get(&index) != Some(&entry)
                 && !self.foreign_shards.contains(&entry.hash)
-                && !replaced.contains(&item)
+                && !replaced[..earlier_count].contains(&item)
             {
                 replaced.push(item);
             }
@@ -76,12 +77,13 @@ impl Omissions {
                 self.replaced_shards.push((index, entry));
                 continue;
             };
-            let listed = current.get(&index).and_then(&get_shard).map_or(&[][..], Shard::files);
+            let successor = current.get(&index).and_then(&mut get_shard);
+            let listed = successor.as_deref().map_or(&[][..], Shard::files);
             let listed = BTreeSet::from_iter(listed.iter().map(|file| file.hash));
             let (stored, absent): (Vec<_>, Vec<_>) = (shard.files.iter())
                 .filter(|file| is_recording(file) && !listed.contains(&file.hash))
                 .filter(|file| !withdrawals.contains(&(&file.hash).into()))
-                .partition(|file| copies.contains_key(&file.hash));
+                .partition(|file| has_copy(&file.hash));
             self.add_files(stored.into_iter());
             // Their copies may be on an absent disk.
             self.replaced_shards.extend((!absent.is_empty()).then_some((index, entry)));

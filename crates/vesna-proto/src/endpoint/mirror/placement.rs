@@ -28,8 +28,11 @@ pub(super) const PRIORITY_DIVISOR: u64 = 100;
 /// all did, each poll would draw a hit from every mirror.
 const PUBLISHERS_PER_COPY: f64 = 10.0;
 
-/// The most bytes of encoded shards, which bounds a mirror's memory: about 130,000 files.
-const MAX_LISTING_SIZE: u64 = 32 << 20;
+/// The encoded shards may take one part in this many of the quota, within these bounds. That limits
+/// the memory that a seized key can make a mirror use. 3 million files need about 720 MB.
+const LISTING_DIVISOR: u64 = 256;
+const MIN_LISTING_LIMIT: u64 = 32 << 20;
+const MAX_LISTING_LIMIT: u64 = 2 << 30;
 
 /// The part of a catalog that one mirror stores.
 #[derive(Default)]
@@ -39,10 +42,11 @@ pub(super) struct Placement {
     /// The number of shards at the end of `shards` that are only retained.
     retained_count: usize,
     pub(super) offers_catalog: bool,
-    /// The shards that the quota would hold, and [`MAX_LISTING_SIZE`] does not.
+    /// The shards that the quota would hold, and `max_listing_size` does not.
     pub(super) skipped_shards: BTreeSet<ShardIndex>,
     selected_bytes: u64,
     listing_size: u64,
+    max_listing_size: u64,
     /// The footprint of the selected ordinary shards, the one that repair aims at, and its limit.
     ordinary_bytes: u64,
     target_bytes: f64,
@@ -76,6 +80,8 @@ impl Placement {
             target_bytes: ordinary_share * quota_share * catalog.sum_footprints(false) as f64,
             max_ordinary_bytes: (ordinary_share * quota_bytes as f64) as u64,
             rounding: weights[1],
+            max_listing_size: (quota_bytes / LISTING_DIVISOR)
+                .clamp(MIN_LISTING_LIMIT, MAX_LISTING_LIMIT),
             ..Self::default()
         };
         let list_lightest = |is_priority: bool, threshold: f64| {
@@ -140,7 +146,7 @@ impl Placement {
         let used_bytes = self.ordinary_bytes + added_bytes;
         used_bytes as f64 + self.rounding * (entry.footprint as f64) < self.target_bytes
             && used_bytes + entry.footprint <= self.max_ordinary_bytes
-            && self.listing_size + u64::from(entry.size) <= MAX_LISTING_SIZE
+            && self.listing_size + u64::from(entry.size) <= self.max_listing_size
     }
 
     /// Returns the space that priority files leave free: half of what ordinary shards may yet take.
@@ -154,7 +160,7 @@ impl Placement {
         if selected_bytes > limit_bytes {
             return;
         }
-        if listing_size > MAX_LISTING_SIZE {
+        if listing_size > self.max_listing_size {
             self.skipped_shards.insert(index);
         } else {
             (self.selected_bytes, self.listing_size) = (selected_bytes, listing_size);
@@ -181,11 +187,11 @@ mod tests {
         let entry = ShardEntry {
             hash: ContentHash([1; 32]),
             size: 1 << 20,
-            footprint: 1 << 30,
+            footprint: 1 << 27,
             is_priority: false,
         };
-        let catalog = Catalog { planned_bytes: 40 << 30, slots: vec![Some(entry); 40] };
-        for (quota_bytes, expected_count) in [(400 << 30, 8), (10 << 30, 0)] {
+        let catalog = Catalog { planned_bytes: 5 << 30, slots: vec![Some(entry); 40] };
+        for (quota_bytes, expected_count) in [(400 << 30, 0), (8 << 30, 8), (1 << 30, 0)] {
             let placement = Placement::new(&catalog, &[7; 32], quota_bytes, &BTreeSet::new());
             assert_eq!(placement.skipped_shards.len(), expected_count);
         }

@@ -1,20 +1,16 @@
 //! The decisions of one mirror.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::task::{Poll, ready};
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use rand::RngExt;
 use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-use super::catalog::{ShardEntry, ShardIndex};
-use super::listing::{Copies, Listing, ListingReader};
-use super::omission::Omissions;
-use super::queue::CopyQueue;
-use super::removal::{RemovalState, select_evicted};
-use super::repair::Repair;
-use super::{CopyState, Load, MirrorStorage, Space, StoredCopy};
+use super::listing::Listing;
+use super::review::{Review, Workspace};
+use super::{Load, MirrorState, MirrorStorage, Space, StoredCopy, TaskStorage};
 use crate::{ContentHash, FileInfo, ListEntry, Resume, Time};
 
 /// The interval between two checks while there are copies to make, and otherwise.
@@ -31,8 +27,16 @@ const REVIEW_INTERVAL: Duration = Duration::from_hours(4);
 const MIN_REVIEW_RETRY_DELAY: Duration = Duration::from_secs(4);
 const MAX_REVIEW_RETRY_DELAY: Duration = Duration::from_mins(5);
 
-/// The most uptime, with its probes, that a restart loses.
+/// The time after a review, for each listed file, in which arriving shards and copies cause no other.
+/// So the listing grows by a factor between two reviews, and their total cost is linear.
+const REVIEW_SPACING_PER_FILE: Duration = Duration::from_micros(100);
+
+/// A listing of more files is freed by a task, since that would take milliseconds.
+const MAX_INLINE_DROP_COUNT: u32 = 1 << 14;
+
+/// The most uptime, with its probes, that a restart loses, for each [`SHARDS_PER_SAVE_INTERVAL`].
 const SAVE_INTERVAL: Duration = Duration::from_mins(10);
+const SHARDS_PER_SAVE_INTERVAL: usize = 2048;
 
 /// What the signatures behind the followed link say. The default is that there is no catalog.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -43,65 +47,6 @@ pub struct Publication {
     pub statements: Vec<FileInfo>,
     /// Whether a key is revoked, so that its removals are undone.
     pub is_revoked: bool,
-}
-
-/// What a mirror remembers across restarts, beside its copies.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MirrorState {
-    /// Determines the weights of the shards.
-    pub(super) secret: [u8; 32],
-    /// The time for which the mirror has been online.
-    uptime: Duration,
-    /// The edition in force, and the version in force of each selected shard.
-    pub(super) edition: Option<FileInfo>,
-    pub(super) shards: BTreeMap<ShardIndex, ShardEntry>,
-    /// The ordinary shards that were in force once, and the version of each that was last found to
-    /// list no stored file. Another version may list the copies again, as after `catalog restore`.
-    #[serde(default)]
-    pub(super) former_shards: BTreeMap<ShardIndex, Option<ContentHash>>,
-    #[serde(default)]
-    pub(super) omissions: Omissions,
-    /// The last generation that has begun. The copies cannot tell it while their disk is absent.
-    #[serde(default)]
-    generation: u64,
-    /// The edition that is offered under its announcement.
-    announced_edition: Option<ContentHash>,
-    /// The stored editions and shards, the oldest first.
-    arrivals: Vec<ContentHash>,
-    pub(super) repair: Repair,
-    removal: RemovalState,
-    /// Keyed hashes of the files that the user has purged.
-    purged: BTreeSet<ContentHash>,
-}
-
-impl MirrorState {
-    /// Returns the part that outlasts the mirror's copies: its purges, if there are any.
-    pub fn extract_purges(&self) -> Option<Self> {
-        let purged = Some(self.purged.clone()).filter(|purged| !purged.is_empty())?;
-        Some(Self { secret: self.secret, purged, ..Self::default() })
-    }
-
-    /// Returns this state with the `purges` that [`Self::extract_purges`] has returned.
-    pub fn merge_purges(mut self, purges: Self) -> Self {
-        if self.secret != purges.secret {
-            return purges;
-        }
-        self.purged.extend(purges.purged);
-        self
-    }
-
-    /// Makes the next review read `former_shards` again. Their files may have been on an absent disk.
-    fn invalidate_former_shards(&mut self) {
-        self.former_shards.values_mut().for_each(|hash| *hash = None);
-    }
-
-    fn is_purged(&self, hash: &ContentHash) -> bool {
-        self.purged.contains(&self.compute_purge_key(hash))
-    }
-
-    fn compute_purge_key(&self, hash: &ContentHash) -> ContentHash {
-        ContentHash(blake3::keyed_hash(&self.secret, &hash.0).into())
-    }
 }
 
 /// How far a mirror is from what its catalog asks.
@@ -165,9 +110,10 @@ pub enum Action {
 pub struct Policy {
     state: MirrorState,
     publication: Publication,
-    reader: ListingReader,
-    listing: Listing,
-    queue: CopyQueue,
+    listing: Arc<Listing>,
+    /// Empty while there is a `running_review`.
+    workspace: Workspace,
+    running_review: Option<RunningReview>,
     /// The space at the last review, with the greatest capacity since.
     space: Space,
     /// The storage's count of lost and found copies at the last review.
@@ -180,44 +126,48 @@ pub struct Policy {
     /// The edition that was announced before the last review. It keeps its name until the storage
     /// has written the change.
     replaced_edition: Option<ContentHash>,
-    /// The edition under which the storage's generation began.
-    generation_edition: Option<ContentHash>,
     saved_uptime: Duration,
     checked_at: Time,
     check_at: Time,
     /// `None` while a review is due.
     review_at: Option<Time>,
+    /// The end of [`REVIEW_SPACING_PER_FILE`].
+    earliest_review_at: Time,
+}
+
+/// A review that the storage has yet to finish, and what has happened since it began.
+struct RunningReview {
+    result: Arc<Mutex<Option<Review>>>,
+    progress: MirrorProgress,
+    verified_hashes: Vec<ContentHash>,
+    searched_hashes: Vec<ContentHash>,
+    purged_hashes: Vec<ContentHash>,
 }
 
 impl Policy {
     /// Creates the policy of a mirror whose `storage` has been loaded.
     pub fn new(now: Time, storage: &mut dyn MirrorStorage, rng: &mut StdRng) -> Self {
-        let create_state = || MirrorState { secret: rng.random(), ..MirrorState::default() };
-        let mut state = storage.load_state().unwrap_or_else(create_state);
+        let mut state = storage.load_state().unwrap_or_else(|| MirrorState::new(rng.random()));
         state.invalidate_former_shards();
-        if state.uptime.is_zero() && state.edition.is_none() {
-            // The state was lost, so nothing tells which shards have listed these copies.
-            let mut copies = storage.list_copies();
-            copies.retain(|copy| copy.state == CopyState::Offered);
-            state.omissions.add_files(copies.iter().map(|copy| &copy.file));
-        }
+        let mut workspace = Workspace::default();
+        workspace.has_lost_state = state.uptime.is_zero() && state.edition.is_none();
         Self {
             state,
             publication: Publication::default(),
-            reader: ListingReader::default(),
-            listing: Listing::default(),
-            queue: CopyQueue::default(),
+            listing: Arc::default(),
+            workspace,
+            running_review: None,
             space: Space::default(),
             external_change_count: 0,
             failed_write_count: storage.get_failed_write_count(),
             retry_at: now,
             retry_delay: MIN_REVIEW_RETRY_DELAY,
             replaced_edition: None,
-            generation_edition: None,
             saved_uptime: Duration::ZERO,
             checked_at: now,
             check_at: now,
             review_at: None,
+            earliest_review_at: now,
         }
     }
 
@@ -231,14 +181,19 @@ impl Policy {
 
     /// Completes the copy of `hash`, all of whose chunks are stored.
     pub fn handle_verified(&mut self, environment: &mut Environment<'_>, hash: &ContentHash) {
-        if !self.state.is_purged(hash) {
-            self.queue.handle_verified(environment, hash);
+        if let Some(review) = &mut self.running_review {
+            review.verified_hashes.push(*hash);
+        } else if !self.state.is_purged(hash) {
+            self.workspace.queue.handle_verified(environment, hash);
         }
     }
 
     /// Records that a locator was flooded for the running copy of `hash`.
     pub fn handle_locator(&mut self, hash: &ContentHash, rng: &mut StdRng) {
-        self.queue.handle_locator(hash, rng);
+        match &mut self.running_review {
+            Some(review) => review.searched_hashes.push(*hash),
+            None => self.workspace.queue.handle_locator(hash, rng),
+        }
     }
 
     /// Counts a hit for `hash`, if it answers a probe.
@@ -253,14 +208,21 @@ impl Policy {
         storage: &mut dyn MirrorStorage,
         hashes: &[ContentHash],
     ) -> usize {
-        let is_known = |hash: &&ContentHash| {
-            self.listing.files.contains_key(hash) || storage.get_state(hash).is_some()
+        let is_known = |hash: &ContentHash| {
+            self.listing.find_rank(hash).is_some() || storage.get_state(hash).is_some()
         };
-        let known: BTreeSet<_> = hashes.iter().filter(is_known).collect();
+        let known: BTreeSet<_> = hashes.iter().copied().filter(is_known).collect();
         // The catalog may list the others later, or may not have been read yet.
-        for hash in hashes {
-            self.state.purged.insert(self.state.compute_purge_key(hash));
-            self.state.omissions.files.remove(&hash.into());
+        self.state.record_purges(hashes);
+        if let Some(review) = &mut self.running_review {
+            review.purged_hashes.extend(hashes);
+        }
+        let counts = &mut self.workspace.unlisted;
+        for copy in known.iter().filter_map(|hash| storage.find_copy(hash)) {
+            let is_counted = copy.is_file() && !self.listing.contains(&copy);
+            let is_hidden = is_counted && !copy.state.is_offered();
+            counts.file_count = counts.file_count.saturating_sub(is_counted.into());
+            counts.hidden_count = counts.hidden_count.saturating_sub(is_hidden.into());
         }
         storage.save_state(&self.state);
         known.iter().for_each(|hash| storage.delete_copy(hash));
@@ -271,21 +233,24 @@ impl Policy {
     /// Deletes the copies of unlisted files, and returns their number, or `None` while the mirror
     /// is still fetching its part of the catalog and cannot tell which those are.
     pub fn purge_unlisted(&mut self, storage: &mut dyn MirrorStorage) -> Option<usize> {
-        let is_fetching = self.listing.metadata.keys().any(|hash| self.queue.contains(hash));
+        let Workspace { queue, unlisted, .. } = &mut self.workspace;
+        // A shard that has arrived since the last review may list more of the copies.
+        let is_fetching = queue.count_missing().shard_count > 0 || queue.has_new_listing;
         let is_unread = self.publication.edition.is_some() && !self.listing.is_complete;
-        if self.review_at.is_none() || is_fetching || is_unread {
+        let has_changed = storage.get_external_change_count() != self.external_change_count;
+        let is_reviewed = self.review_at.is_some() && self.running_review.is_none();
+        if !is_reviewed || is_fetching || is_unread || has_changed {
             return None;
         }
-        let mut copies = list_files(storage);
-        copies.extend(storage.list_copies().into_iter().filter(|copy| copy.is_damaged));
-        copies.retain(|copy| !self.listing.contains(copy));
-        for StoredCopy { file, .. } in &copies {
-            self.state.omissions.files.remove(&(&file.hash).into());
-            storage.delete_copy(&file.hash);
+        let hashes = std::mem::take(unlisted).hashes;
+        if !self.state.omissions.files.is_empty() {
+            hashes.iter().for_each(|hash| _ = self.state.omissions.files.remove(&hash.into()));
         }
-        self.queue.retry_all();
+        let count = hashes.len();
+        storage.delete_copies(hashes);
+        queue.retry_all();
         self.request_review();
-        Some(copies.len())
+        Some(count)
     }
 
     /// Runs the timers that are due.
@@ -295,34 +260,37 @@ impl Policy {
             return;
         }
         self.check_at = now + ACTIVE_INTERVAL;
-        let space = environment.storage.get_space().filter(|_| !environment.storage.is_busy());
-        let Some(space) = space else { return };
+        self.finish_review(environment);
+        let is_busy = self.running_review.is_some() || environment.storage.is_busy();
+        let Some(space) = environment.storage.get_space().filter(|_| !is_busy) else { return };
         self.space.capacity_bytes = self.space.capacity_bytes.max(space.capacity_bytes);
         let has_shrunk = space.capacity_bytes < self.space.capacity_bytes.min(space.used_bytes);
-        let has_changed = std::mem::take(&mut self.queue.has_new_listing)
-            || has_shrunk
+        let has_changed = self.workspace.queue.has_new_listing
             || (self.retry_at <= now && self.has_failed_io(environment.storage))
-            || environment.storage.get_external_change_count() != self.external_change_count
-            || space.quota_bytes != self.space.quota_bytes;
-        self.review_at.take_if(|review_at| has_changed || *review_at <= now);
-        if self.review_at.is_none() {
-            if self.poll_review(environment, space).is_ready() {
-                (self.space, self.review_at) = (space, Some(now + REVIEW_INTERVAL));
-            }
-            return;
+            || environment.storage.get_external_change_count() != self.external_change_count;
+        let is_due = has_shrunk
+            || space.quota_bytes != self.space.quota_bytes
+            || (has_changed && self.earliest_review_at <= now);
+        if is_due || self.review_at.is_none_or(|review_at| review_at <= now) {
+            return self.start_comparison(environment, space);
+        }
+        if !self.workspace.backlog.is_empty() && self.workspace.queue.needs_refill() {
+            return self.start_review(environment, Review::refill_queue);
         }
 
         let elapsed = MAX_ELAPSED.min(now - std::mem::replace(&mut self.checked_at, now));
-        self.queue.handle_timeout(environment, elapsed);
+        self.workspace.queue.handle_timeout(environment, elapsed);
         if environment.is_online {
             self.state.uptime += elapsed;
             self.advance_repair(environment);
         }
-        if self.state.uptime >= self.saved_uptime + SAVE_INTERVAL {
+        let interval_count = 1 + self.state.shards.len() / SHARDS_PER_SAVE_INTERVAL;
+        if self.state.uptime >= self.saved_uptime + SAVE_INTERVAL * interval_count as u32 {
             self.saved_uptime = self.state.uptime;
             environment.storage.save_state(&self.state);
         }
-        if !self.queue.is_active() && !self.queue.has_new_listing {
+        let Workspace { queue, backlog, .. } = &self.workspace;
+        if !queue.is_active() && !queue.has_new_listing && backlog.is_empty() {
             self.check_at = now + IDLE_INTERVAL;
         }
     }
@@ -334,25 +302,32 @@ impl Policy {
 
     /// Counts the copies in `storage` and the missing ones.
     pub fn get_progress(&self, storage: &dyn MirrorStorage) -> MirrorProgress {
-        let mut files = list_files(storage);
-        let editions = [self.state.announced_edition, self.replaced_edition];
-        files.retain(|copy| !editions.contains(&Some(copy.file.hash)));
-        let unlisted = || files.iter().filter(|copy| !self.listing.contains(copy));
-        let (missing_count, unavailable_count) = self.queue.count_missing();
+        let editions = BTreeSet::from_iter([self.state.announced_edition, self.replaced_edition]);
+        let editions = editions.iter().filter_map(|hash| storage.find_copy(hash.as_ref()?));
+        let edition_count = editions.filter(StoredCopy::is_file).count();
+        let copy_count = storage.count_files().saturating_sub(edition_count);
+        if let Some(review) = &self.running_review {
+            return MirrorProgress { copy_count, is_idle: false, ..review.progress };
+        }
+        let Workspace { queue, backlog, unlisted, .. } = &self.workspace;
+        let missing = queue.count_missing();
         let is_current = self.review_at.is_some()
-            && !self.queue.has_new_listing
+            && !queue.has_new_listing
             && storage.get_failed_write_count() == self.failed_write_count
             && storage.get_external_change_count() == self.external_change_count
             && storage.get_space().is_some_and(|space| space.quota_bytes == self.space.quota_bytes);
+        let missing_count = missing.total_count + backlog.count_files();
         MirrorProgress {
-            copy_count: files.len(),
-            unlisted_count: unlisted().count(),
-            hidden_count: unlisted().filter(|copy| !copy.state.is_offered()).count(),
+            copy_count,
+            unlisted_count: unlisted.file_count,
+            hidden_count: unlisted.hidden_count,
             missing_count,
             skipped_shard_count: self.listing.placement.skipped_shards.len(),
-            running_count: self.queue.count_running(),
-            failed_count: self.queue.failed_count,
-            is_idle: is_current && self.listing.is_complete && missing_count == unavailable_count,
+            running_count: queue.count_running(),
+            failed_count: queue.failed_count,
+            is_idle: is_current
+                && self.listing.is_complete
+                && missing_count == missing.unavailable_count,
             has_unreadable_edition: self.listing.has_unreadable_edition,
         }
     }
@@ -368,84 +343,89 @@ impl Policy {
         (self.review_at, self.check_at) = (None, Time::ZERO);
     }
 
-    /// Compares the copies with the catalog, removes what it may, and queues what is missing.
-    fn poll_review(&mut self, environment: &mut Environment<'_>, space: Space) -> Poll<()> {
-        let is_retry = self.has_failed_io(environment.storage);
-        let Self { state, publication, reader, listing, queue, .. } = self;
-        let storage = &mut *environment.storage;
-        let change_count = storage.get_external_change_count();
-        if std::mem::replace(&mut self.external_change_count, change_count) != change_count {
-            state.invalidate_former_shards();
-        }
-        let mut copies: Copies =
-            storage.list_copies().into_iter().map(|copy| (copy.file.hash, copy)).collect();
-        *listing = ready!(reader.poll_listing(storage, &copies, publication, state));
-        self.failed_write_count = storage.get_failed_write_count();
-        self.retry_delay = match is_retry {
+    fn start_comparison(&mut self, environment: &mut Environment<'_>, space: Space) {
+        let (now, storage) = (environment.now, &*environment.storage);
+        self.retry_delay = match self.has_failed_io(storage) {
             true => MAX_REVIEW_RETRY_DELAY.min(2 * self.retry_delay),
             false => MIN_REVIEW_RETRY_DELAY,
         };
-        self.retry_at = environment.now + self.retry_delay;
-        let edition = state.edition.as_ref().map(|edition| edition.hash);
-        if std::mem::replace(&mut self.generation_edition, edition) != edition {
-            let last_generation = copies.values().map(|copy| copy.generation).max();
-            state.generation = state.generation.max(last_generation.unwrap_or(0)) + 1;
-            storage.set_generation(state.generation);
+        self.retry_at = now + self.retry_delay;
+        self.failed_write_count = storage.get_failed_write_count();
+        let change_count = storage.get_external_change_count();
+        if std::mem::replace(&mut self.external_change_count, change_count) != change_count {
+            self.state.invalidate_former_shards();
         }
-
-        let listed = (listing.files.values().map(|listed| (&listed.file, listed.kind)))
-            .chain(listing.metadata.values().map(|(file, kind)| (file, *kind)));
-        // A partial copy has reserved the space for the size with which it was started.
-        let resized = listed.clone().filter(|(file, _)| {
-            let is_resized = |copy: &StoredCopy| {
-                copy.state == CopyState::Partial && !copy.is_damaged && copy.file.size != file.size
-            };
-            copies.get(&file.hash).is_some_and(is_resized)
-        });
-        let mut deleted: Vec<_> = resized.map(|(file, _)| file.hash).collect();
-        // A crash or a failing disk may have interrupted a purge.
-        deleted.extend(copies.keys().filter(|hash| state.is_purged(hash)));
-        delete_copies(storage, &mut copies, deleted);
-        let evicted = select_evicted(&copies, listing, space, &mut state.arrivals);
-        // The next review drops the retained shards that have lost their last file.
-        queue.has_new_listing |= evicted.iter().any(|hash| listing.files.contains_key(hash));
-        evicted.iter().for_each(|hash| _ = state.omissions.files.remove(&hash.into()));
-        delete_copies(storage, &mut copies, evicted);
-        self.replaced_edition = state.announced_edition;
-        announce_edition(storage, &mut copies, listing, state);
-        match publication.is_revoked {
-            true => state.removal.restore_hidden(storage, state.uptime, &copies),
-            false => state.removal.apply_listing(storage, state.uptime, &copies, listing),
-        }
-        if let Some(catalog) = reader.catalog() {
-            state.repair.start_round(state.uptime, catalog, &listing.placement, environment.rng);
-        }
-        storage.save_state(state);
-        storage.set_metadata_hashes(listing.metadata.keys().copied().collect());
-
         if space.quota_bytes > self.space.quota_bytes {
-            queue.retry_all();
+            self.workspace.queue.retry_all();
         }
-        let deferred = listing.select_deferred(&copies, space);
-        let missing = listed.filter(|(file, _)| {
-            // A copy of another size would discard the chunks of a damaged one.
-            copies
-                .get(&file.hash)
-                .is_none_or(|copy| copy.state == CopyState::Partial && copy.file.size == file.size)
-                && !state.is_purged(&file.hash)
-                && !deferred.contains(&file.hash)
+        self.replaced_edition = self.state.announced_edition;
+        (self.space, self.review_at) = (space, Some(now + REVIEW_INTERVAL));
+        self.start_review(environment, Review::compare_copies);
+    }
+
+    fn start_review(
+        &mut self,
+        environment: &mut Environment<'_>,
+        run_review: fn(&mut Review, &mut dyn TaskStorage),
+    ) {
+        let result = Arc::<Mutex<_>>::default();
+        self.running_review = Some(RunningReview {
+            result: result.clone(),
+            progress: self.get_progress(environment.storage),
+            verified_hashes: Vec::new(),
+            searched_hashes: Vec::new(),
+            purged_hashes: Vec::new(),
         });
-        queue.set_missing(
-            environment,
-            missing.map(|(file, kind)| (file.clone(), kind, listing.find_shard(&file.hash))),
+        let mut review = Review {
+            workspace: std::mem::take(&mut self.workspace),
+            state: self.state.clone(),
+            listing: self.listing.clone(),
+            publication: self.publication.clone(),
+            space: self.space,
+            rng: StdRng::from_seed(environment.rng.random()),
+            stopped_hashes: Vec::new(),
+        };
+        environment.storage.submit_task(Box::new(move |storage| {
+            run_review(&mut review, storage);
+            *result.lock().unwrap_or_else(PoisonError::into_inner) = Some(review);
+        }));
+        self.finish_review(environment);
+    }
+
+    /// Takes over the result of the running review, if the storage has finished it.
+    fn finish_review(&mut self, environment: &mut Environment<'_>) -> Option<()> {
+        let result = &self.running_review.as_ref()?.result;
+        let mut review = result.lock().unwrap_or_else(PoisonError::into_inner).take()?;
+        let running = self.running_review.take()?;
+        review.state.repair.merge_hits(&self.state.repair);
+        let replaced = (
+            std::mem::replace(&mut self.state, review.state),
+            std::mem::replace(&mut self.listing, review.listing),
         );
-        Poll::Ready(())
+        self.workspace = review.workspace;
+        if !Arc::ptr_eq(&replaced.1, &self.listing) {
+            let file_count = self.listing.count_files() as u32;
+            self.earliest_review_at = environment.now + REVIEW_SPACING_PER_FILE * file_count;
+            if file_count > MAX_INLINE_DROP_COUNT {
+                environment.storage.submit_task(Box::new(move |_| drop(replaced)));
+            }
+        }
+        environment.storage.set_generation(self.state.generation);
+        environment.actions.extend(review.stopped_hashes.into_iter().map(Action::StopCopy));
+        if !running.purged_hashes.is_empty() {
+            self.state.record_purges(&running.purged_hashes);
+            environment.storage.save_state(&self.state);
+        }
+        running.searched_hashes.iter().for_each(|hash| self.handle_locator(hash, environment.rng));
+        running.verified_hashes.iter().for_each(|hash| self.handle_verified(environment, hash));
+        Some(())
     }
 
     fn advance_repair(&mut self, environment: &mut Environment<'_>) {
-        let Some(catalog) = self.reader.catalog() else { return };
+        let Workspace { reader, queue, .. } = &mut self.workspace;
+        let Some(catalog) = reader.catalog() else { return };
         let MirrorState { repair, uptime, .. } = &mut self.state;
-        if repair.is_probe_due(*uptime) && self.queue.try_charge_flood(environment.rng) {
+        if repair.is_probe_due(*uptime) && queue.try_charge_flood(environment.rng) {
             let probe = repair.start_probe(*uptime, catalog, environment.rng);
             environment.actions.extend(probe.map(Action::Probe));
         }
@@ -453,59 +433,4 @@ impl Policy {
             self.review_at = None;
         }
     }
-}
-
-fn delete_copies(storage: &mut dyn MirrorStorage, copies: &mut Copies, hashes: Vec<ContentHash>) {
-    for hash in hashes {
-        copies.remove(&hash);
-        storage.delete_copy(&hash);
-    }
-}
-
-/// Returns the complete copies that are neither shards nor unannounced editions.
-fn list_files(storage: &dyn MirrorStorage) -> Vec<StoredCopy> {
-    let mut copies = storage.list_copies();
-    copies.retain(|copy| copy.is_signed_file() || copy.state == CopyState::Legacy);
-    copies
-}
-
-/// Lets the catalog's link find the edition in force and no earlier one, if this mirror is one of
-/// those that offer it. Another mirror deletes the editions that it no longer needs.
-fn announce_edition(
-    storage: &mut dyn MirrorStorage,
-    copies: &mut Copies,
-    listing: &Listing,
-    state: &mut MirrorState,
-) {
-    let announced = state.edition.clone().filter(|_| listing.placement.offers_catalog);
-    let previous =
-        std::mem::replace(&mut state.announced_edition, announced.as_ref().map(|file| file.hash));
-    // After a lost state or a late mount, other editions than `previous` have their announcements.
-    let is_edition = |file: &FileInfo| {
-        let has_same_link =
-            |edition: &FileInfo| edition.name == file.name && edition.tags.title == file.tags.title;
-        Some(file.hash) == previous
-            || (state.edition.as_ref().is_some_and(has_same_link)
-                && !listing.files.contains_key(&file.hash))
-    };
-    let replaced = (copies.values().map(|copy| &copy.file))
-        .filter(|file| Some(file.hash) != state.announced_edition && is_edition(file))
-        .map(|file| FileInfo::new_unnamed(file.hash, file.size));
-    for file in Vec::from_iter(replaced.chain(announced)) {
-        if let Some(copy) = copies.get_mut(&file.hash)
-            && copy.state != CopyState::Partial
-            && (&copy.file, copy.state) != (&file, CopyState::Offered)
-        {
-            storage.commit_copy(file.clone(), true);
-            (copy.file, copy.state) = (file, CopyState::Offered);
-        }
-    }
-    copies.retain(|hash, copy| {
-        let is_kept =
-            copy.state != CopyState::Hidden || copy.is_signed_file() || listing.contains(copy);
-        if !is_kept {
-            storage.delete_copy(hash);
-        }
-        is_kept
-    });
 }

@@ -38,6 +38,12 @@ const MIN_BATCH_LEN: usize = 3;
 /// The last bits of a position in the queue, which order the files of one shard.
 const FILE_ORDER_BITS: u32 = 10;
 
+/// The most missing files of ordinary shards that a review queues. The others are in the backlog.
+pub(super) const WINDOW_LEN: usize = if cfg!(test) { 512 } else { 16_384 };
+
+/// The most jobs that one check starts, or delays for lack of space.
+const MAX_START_COUNT: usize = 1024;
+
 /// What is copied, the most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum CopyClass {
@@ -61,6 +67,10 @@ struct Job {
 }
 
 impl Job {
+    fn is_available(&self) -> bool {
+        self.failure_count < UNAVAILABLE_FAILURE_COUNT
+    }
+
     fn to_list_entry(&self) -> Option<ListEntry> {
         let directory = Some(self.file.directory.clone()).filter(|name| !name.is_empty());
         Some(ListEntry { list: self.shard?, size: self.file.size, directory })
@@ -82,6 +92,16 @@ struct Attempt {
 }
 
 #[derive(Default)]
+pub(super) struct MissingCounts {
+    pub(super) total_count: usize,
+    /// Those that are unavailable or do not fit.
+    pub(super) unavailable_count: usize,
+    /// The editions, shards and statements, and those of them that may still arrive soon.
+    pub(super) shard_count: usize,
+    pub(super) available_shard_count: usize,
+}
+
+#[derive(Default)]
 pub(super) struct CopyQueue {
     /// Each is in exactly one of `ready`, `delayed` and `running`.
     jobs: BTreeMap<ContentHash, Job>,
@@ -91,25 +111,76 @@ pub(super) struct CopyQueue {
     delayed: BTreeSet<(Time, ContentHash)>,
     running: BTreeMap<ContentHash, Attempt>,
     pace: Pace,
+    /// The unavailable files that have given way to the backlog, until the next review.
+    dropped_count: usize,
     /// Whether a catalog, a shard or a collection has arrived since this was last reset.
     pub(super) has_new_listing: bool,
     pub(super) failed_count: u64,
 }
 
 impl CopyQueue {
-    /// Replaces the jobs by `missing`. One that was missing before keeps its attempt or its delay.
+    /// Replaces the jobs by `missing`, and returns the hashes of the attempts that this ends. A job
+    /// that was missing before keeps its attempt or its delay.
     pub(super) fn set_missing(
         &mut self,
-        environment: &mut Environment<'_>,
+        rng: &mut impl Rng,
+        missing: impl Iterator<Item = (FileInfo, CopyClass, Option<ContentHash>)>,
+    ) -> Vec<ContentHash> {
+        let previous = std::mem::take(&mut self.jobs);
+        self.insert_jobs(rng, missing, &previous);
+        self.dropped_count = 0;
+        self.ready.retain(|(.., hash)| self.jobs.contains_key(hash));
+        self.delayed.retain(|(_, hash)| self.jobs.contains_key(hash));
+        let stopped = self.running.extract_if(.., |hash, _| !self.jobs.contains_key(hash));
+        stopped.map(|(hash, _)| hash).collect()
+    }
+
+    /// Adds jobs for `missing`, which are the files of further shards.
+    pub(super) fn add_missing(
+        &mut self,
+        rng: &mut impl Rng,
         missing: impl Iterator<Item = (FileInfo, CopyClass, Option<ContentHash>)>,
     ) {
-        let previous = std::mem::take(&mut self.jobs);
+        self.insert_jobs(rng, missing, &BTreeMap::new());
+    }
+
+    /// Returns whether few jobs are left that may succeed soon.
+    pub(super) fn needs_refill(&self) -> bool {
+        let available = self.jobs.values().filter(|job| job.is_available());
+        available.take(WINDOW_LEN / 2).count() < WINDOW_LEN / 2
+    }
+
+    /// Forgets the waiting jobs of unavailable files, if they fill the window.
+    pub(super) fn drop_unavailable(&mut self) {
+        if self.jobs.len() > WINDOW_LEN {
+            let dropped = self.jobs.extract_if(.., |hash, job| {
+                job.kind == CopyClass::File
+                    && !job.is_available()
+                    && !self.running.contains_key(hash)
+            });
+            self.dropped_count += dropped.count();
+            self.ready.retain(|(.., hash)| self.jobs.contains_key(hash));
+            self.delayed.retain(|(_, hash)| self.jobs.contains_key(hash));
+        }
+    }
+
+    /// Returns the shards of the files whose jobs may succeed soon.
+    pub(super) fn collect_shards(&self) -> BTreeSet<ContentHash> {
+        self.jobs.values().filter(|job| job.is_available()).filter_map(|job| job.shard).collect()
+    }
+
+    fn insert_jobs(
+        &mut self,
+        rng: &mut impl Rng,
+        missing: impl Iterator<Item = (FileInfo, CopyClass, Option<ContentHash>)>,
+        previous: &BTreeMap<ContentHash, Job>,
+    ) {
         // The first bits of each shard's positions, and the number of its missing files.
         let mut shards = BTreeMap::<ContentHash, (u32, usize)>::new();
         for (file, kind, shard) in missing {
             let (hash, old) = (file.hash, previous.get(&file.hash));
             self.jobs.entry(hash).or_insert_with(|| {
-                let mut order = environment.rng.random::<u32>();
+                let mut order = rng.random::<u32>();
                 if let Some(shard) = shard {
                     let (prefix, count) = shards.entry(shard).or_insert((order, 0));
                     *count += 1;
@@ -124,12 +195,8 @@ impl CopyQueue {
             });
         }
         for job in self.jobs.values_mut() {
-            job.shard.take_if(|shard| shards[shard].1 < MIN_BATCH_LEN);
+            job.shard.take_if(|shard| shards.get(shard).is_some_and(|it| it.1 < MIN_BATCH_LEN));
         }
-        self.ready.retain(|(.., hash)| self.jobs.contains_key(hash));
-        self.delayed.retain(|(_, hash)| self.jobs.contains_key(hash));
-        let stopped = self.running.extract_if(.., |hash, _| !self.jobs.contains_key(hash));
-        environment.actions.extend(stopped.map(|(hash, _)| Action::StopCopy(hash)));
     }
 
     /// Completes the copy of `hash`, all of whose chunks are stored.
@@ -158,9 +225,7 @@ impl CopyQueue {
             self.delayed.pop_first();
             // Files that nobody has must not use up the starts of a mirror that is slowed down.
             self.ready.insert(match &self.jobs[&hash] {
-                job if job.failure_count < UNAVAILABLE_FAILURE_COUNT
-                    || job.kind <= CopyClass::Shard =>
-                {
+                job if job.is_available() || job.kind <= CopyClass::Shard => {
                     (job.kind, job.order.into(), hash)
                 }
                 _ => (CopyClass::File, u64::from(u32::MAX) + retry_at.as_micros(), hash),
@@ -169,9 +234,10 @@ impl CopyQueue {
         let limit = environment.load.get_running_limit() * LONG_COPY_WEIGHT;
         self.yield_attempts(environment);
         self.pace.add_credit(elapsed, environment.load);
-        while environment.is_online
-            && let Some(&(.., hash)) = self.ready.first()
-        {
+        for _ in 0..MAX_START_COUNT {
+            let Some(&(.., hash)) = self.ready.first().filter(|_| environment.is_online) else {
+                break;
+            };
             let job = &self.jobs[&hash];
             let has_route = environment.load.allows_unpaced_starts()
                 && job.to_list_entry().is_some_and(|entry| (environment.has_route)(&entry));
@@ -210,10 +276,6 @@ impl CopyQueue {
         self.delayed = self.delayed.iter().map(|&(_, hash)| (Time::ZERO, hash)).collect();
     }
 
-    pub(super) fn contains(&self, hash: &ContentHash) -> bool {
-        self.jobs.contains_key(hash)
-    }
-
     pub(super) fn is_active(&self) -> bool {
         !self.running.is_empty() || !self.ready.is_empty()
     }
@@ -222,10 +284,19 @@ impl CopyQueue {
         self.running.len()
     }
 
-    /// Returns the number of missing copies, and of those that are unavailable or do not fit.
-    pub(super) fn count_missing(&self) -> (usize, usize) {
-        let is_unavailable = |job: &&Job| job.failure_count >= UNAVAILABLE_FAILURE_COUNT;
-        (self.jobs.len(), self.jobs.values().filter(is_unavailable).count())
+    pub(super) fn count_missing(&self) -> MissingCounts {
+        let mut counts = MissingCounts {
+            total_count: self.jobs.len() + self.dropped_count,
+            unavailable_count: self.dropped_count,
+            ..MissingCounts::default()
+        };
+        for job in self.jobs.values() {
+            let is_shard = job.kind <= CopyClass::Shard;
+            counts.unavailable_count += usize::from(!job.is_available());
+            counts.shard_count += usize::from(is_shard);
+            counts.available_shard_count += usize::from(is_shard && job.is_available());
+        }
+        counts
     }
 
     /// Interrupts the attempts that the load no longer allows. They are the first to start again.
@@ -286,7 +357,10 @@ impl CopyQueue {
     ) -> Option<()> {
         let (now, attempt) = (environment.now, self.running.get_mut(&hash)?);
         if environment.storage.get_state(&hash).is_some_and(|state| state != CopyState::Partial) {
-            self.running.remove(&hash);
+            // An import has completed it.
+            if !self.running.remove(&hash)?.is_committed {
+                environment.actions.push(Action::StopCopy(hash));
+            }
             let Job { file, kind, .. } = self.jobs.remove(&hash)?;
             self.has_new_listing |=
                 kind <= CopyClass::Shard || FileKind::from_name(&file.name) == FileKind::Collection;

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::listing::{Copies, Listing};
+use super::listing::{Copies, Listing, SettledBytes};
 use super::queue::{CopyClass, RESERVE_DIVISOR};
-use super::{CopyState, MirrorStorage, Space, StoredCopy};
+use super::{CopyState, Space, StoredCopy, TaskStorage};
 use crate::{ContentHash, FileInfo};
 
 /// The uptime for which a removal can be undone.
@@ -53,8 +53,15 @@ struct GenerationBudget {
 }
 
 impl Budget {
-    fn new<'a>(copies: impl Iterator<Item = &'a StoredCopy>, renames: &[Rename]) -> Self {
+    fn new<'a>(
+        copies: impl Iterator<Item = &'a StoredCopy>,
+        settled_bytes: &SettledBytes,
+        renames: &[Rename],
+    ) -> Self {
         let mut generations = BTreeMap::<u64, GenerationBudget>::new();
+        for (&generation, &footprint) in settled_bytes {
+            generations.entry(generation).or_default().stored_bytes = footprint;
+        }
         for copy in copies.filter(|copy| copy.is_signed_file()) {
             generations.entry(copy.generation).or_default().stored_bytes +=
                 copy.compute_footprint();
@@ -101,12 +108,18 @@ impl Budget {
 }
 
 impl RemovalState {
+    /// Returns the hashes of the copies whose renames are remembered.
+    pub(super) fn iter_hashes(&self) -> impl Iterator<Item = ContentHash> {
+        self.renames.iter().filter_map(|rename| rename.3).chain(self.legacy_files.keys().copied())
+    }
+
     /// Brings the complete `copies` as close to `listing` as the budget allows.
     pub(super) fn apply_listing(
         &mut self,
-        storage: &mut dyn MirrorStorage,
+        storage: &mut dyn TaskStorage,
         uptime: Duration,
         copies: &Copies,
+        settled_bytes: &SettledBytes,
         listing: &Listing,
     ) {
         self.prune_renames(uptime, copies);
@@ -119,7 +132,7 @@ impl RemovalState {
                     .get(&copy.file.hash)
                     .is_none_or(|&since| uptime < since + GRACE_PERIOD)
         });
-        let mut budget = Budget::new(remaining, &self.renames);
+        let mut budget = Budget::new(remaining, settled_bytes, &self.renames);
         if listing.is_complete {
             self.expire_unlisted(storage, uptime, copies, listing, &mut budget);
         }
@@ -156,7 +169,7 @@ impl RemovalState {
     /// Offers every hidden file again, and reverts the recent renames of legacy copies.
     pub(super) fn restore_hidden(
         &mut self,
-        storage: &mut dyn MirrorStorage,
+        storage: &mut dyn TaskStorage,
         uptime: Duration,
         copies: &Copies,
     ) {
@@ -180,7 +193,7 @@ impl RemovalState {
 
     fn expire_unlisted(
         &mut self,
-        storage: &mut dyn MirrorStorage,
+        storage: &mut dyn TaskStorage,
         uptime: Duration,
         copies: &Copies,
         listing: &Listing,
@@ -232,7 +245,7 @@ impl RemovalState {
 }
 
 /// Offers the complete `copy`, under `description` if there is one.
-fn offer_copy(storage: &mut dyn MirrorStorage, copy: &StoredCopy, description: Option<&FileInfo>) {
+fn offer_copy(storage: &mut dyn TaskStorage, copy: &StoredCopy, description: Option<&FileInfo>) {
     let file = description.unwrap_or(&copy.file);
     if !copy.state.is_offered() || *file != copy.file {
         storage.commit_copy(file.clone(), true);
@@ -248,6 +261,7 @@ fn offer_copy(storage: &mut dyn MirrorStorage, copy: &StoredCopy, description: O
 /// The latest go first, so that those of a seized key cannot displace the last good ones.
 pub(super) fn select_evicted(
     copies: &Copies,
+    settled_bytes: &SettledBytes,
     listing: &Listing,
     space: Space,
     arrivals: &mut Vec<ContentHash>,
@@ -263,7 +277,7 @@ pub(super) fn select_evicted(
     let is_edition = |hash| matches!(listing.metadata.get(hash), Some((_, CopyClass::Catalog)));
     let mut candidates: Vec<_> = copies.iter().filter(|(hash, _)| !is_edition(*hash)).collect();
     candidates.sort_by_cached_key(|&(hash, copy)| {
-        let rank = listing.files.get(hash).map(|listed| listed.rank);
+        let rank = listing.find_rank(hash);
         let is_retained = rank.is_some_and(|rank| listing.placement.is_retained(rank));
         (
             copy.state != CopyState::Partial,
@@ -279,6 +293,7 @@ pub(super) fn select_evicted(
         )
     });
     let mut used_bytes: u64 = candidates.iter().map(|(_, copy)| copy.compute_footprint()).sum();
+    used_bytes += settled_bytes.values().sum::<u64>();
     candidates.retain(|&(_, copy)| {
         let limit_bytes = match copy.state {
             // It may be the last copy of its file, and no catalog would bring it back.

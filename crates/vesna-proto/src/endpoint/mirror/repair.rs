@@ -98,6 +98,13 @@ impl Repair {
         }
     }
 
+    /// Takes the hits that `earlier` has counted since this was copied from it.
+    pub(super) fn merge_hits(&mut self, earlier: &Self) {
+        if !earlier.candidates.is_empty() {
+            self.candidates.clone_from(&earlier.candidates);
+        }
+    }
+
     /// Ends a round whose probes are over, adds its rarest shards, and returns whether it did.
     pub(super) fn finish_round(
         &mut self,

@@ -1,21 +1,54 @@
 //! The interface through which the protocol reads and writes a mirror's copies.
 
 use std::collections::BTreeSet;
-use std::task::Poll;
 
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, MirrorState, Shard};
 use crate::{ContentHash, FileInfo, Resume, WriteError, WriteStatus};
 
+/// Work that takes too long for the event loop.
+pub type Task = Box<dyn FnOnce(&mut dyn TaskStorage) + Send>;
+
+/// What both the event loop and a [`Task`] do with a mirror's copies.
+pub trait CopyTable {
+    /// Returns the copy of `hash`. A partial one has no name.
+    fn find_copy(&self, hash: &ContentHash) -> Option<StoredCopy>;
+
+    /// Gives the description `file` to a copy that has all of its chunks, and offers or hides it.
+    fn commit_copy(&mut self, file: FileInfo, is_offered: bool);
+
+    /// Deletes the copy of `hash`, if there is one.
+    fn delete_copy(&mut self, hash: &ContentHash);
+
+    /// Replaces the saved state.
+    fn save_state(&mut self, state: &MirrorState);
+}
+
+/// The copies as a [`Task`] has them: each method blocks until it has taken effect or has failed.
+pub trait TaskStorage: CopyTable {
+    /// Calls `visit` with every copy.
+    fn visit_copies(&self, visit: &mut dyn FnMut(StoredCopy));
+
+    /// Reads the catalog in the complete copy of `hash`, or `None` if it holds none.
+    fn read_catalog(&self, hash: &ContentHash) -> Option<Catalog>;
+
+    /// Reads the shard in the complete copy of `hash`, or `None` if it holds none.
+    fn read_shard(&self, hash: &ContentHash) -> Option<Shard>;
+
+    /// Sets the `hashes` of the editions and shards that are needed. They may use the disk's last
+    /// free space, since they bring the catalog's withdrawals.
+    fn set_metadata_hashes(&mut self, _hashes: BTreeSet<ContentHash>) {}
+}
+
 /// The copies of a mirror. An offered one is also found and read through [`crate::Storage`].
 ///
 /// No method waits for the disk. Changes take effect in the order of their calls.
-pub trait MirrorStorage {
+pub trait MirrorStorage: CopyTable {
     /// Returns the space, or `None` while the mirror is off or its copies are being loaded.
     fn get_space(&self) -> Option<Space>;
 
-    /// Returns whether a commit, a deletion or a read has yet to take effect.
+    /// Returns whether a commit, a deletion or a task has yet to take effect.
     fn is_busy(&self) -> bool;
 
     /// Returns the number of times that the storage has lost or found copies by itself.
@@ -29,18 +62,11 @@ pub trait MirrorStorage {
     /// Sets the [generation](StoredCopy::generation) of the copies that are completed from now on.
     fn set_generation(&mut self, generation: u64);
 
-    /// Sets the `hashes` of the editions and shards that are needed. If the disk refuses one of
-    /// those, its copy is completed in memory, so that the catalog's withdrawals still apply.
-    fn set_metadata_hashes(&mut self, _hashes: BTreeSet<ContentHash>) {}
-
     /// Returns the state that was last saved, if there is one.
     fn load_state(&self) -> Option<MirrorState>;
 
-    /// Replaces the saved state.
-    fn save_state(&mut self, state: &MirrorState);
-
-    /// Returns every copy. A partial one has no name.
-    fn list_copies(&self) -> Vec<StoredCopy>;
+    /// Returns the number of the copies that are [files](StoredCopy::is_file).
+    fn count_files(&self) -> usize;
 
     /// Returns the state of the copy of `hash`, if there is one.
     fn get_state(&self, hash: &ContentHash) -> Option<CopyState>;
@@ -66,17 +92,13 @@ pub trait MirrorStorage {
         WriteStatus::default()
     }
 
-    /// Gives the description `file` to a copy that has all of its chunks, and offers or hides it.
-    fn commit_copy(&mut self, file: FileInfo, is_offered: bool);
+    /// Deletes the copies of `hashes`, which may be millions.
+    fn delete_copies(&mut self, hashes: Vec<ContentHash>) {
+        hashes.iter().for_each(|hash| self.delete_copy(hash));
+    }
 
-    /// Deletes the copy of `hash`, if there is one.
-    fn delete_copy(&mut self, hash: &ContentHash);
-
-    /// Reads the catalog in the complete copy of `hash`, or `None` if it holds none.
-    fn poll_catalog(&mut self, hash: &ContentHash) -> Poll<Option<Catalog>>;
-
-    /// Reads the shard in the complete copy of `hash`, or `None` if it holds none.
-    fn poll_shard(&mut self, hash: &ContentHash) -> Poll<Option<Shard>>;
+    /// Runs `task` after the earlier changes, and before the later ones. A stop may cut it short.
+    fn submit_task(&mut self, task: Task);
 }
 
 /// The space of a mirror, in [footprints](CopyState::compute_footprint).
@@ -106,6 +128,11 @@ pub struct StoredCopy {
 impl StoredCopy {
     pub(super) fn compute_footprint(&self) -> u64 {
         self.state.compute_footprint(self.file.size)
+    }
+
+    /// Returns whether this is a complete copy, and neither a shard nor an unannounced edition.
+    pub fn is_file(&self) -> bool {
+        self.state == CopyState::Legacy || !self.file.name.is_empty()
     }
 
     /// Returns whether this is a complete copy of a file that a shard has listed.
