@@ -160,13 +160,14 @@ impl Circuit {
         self.pending.iter().any(|pending| pending.index == index)
     }
 
-    /// Takes up to `max_count` pending chunks that are overdue, or will arrive after `deadline`.
+    /// Takes up to `max_count` pending chunks that `is_needed` accepts and that are overdue, or will
+    /// arrive after `deadline`.
     pub(super) fn take_late_chunks(
         &mut self,
         now: Time,
         deadline: Option<Time>,
         max_count: usize,
-        progress: &ChunkProgress,
+        is_needed: impl Fn(u32) -> bool,
     ) -> Vec<u32> {
         let latency = self.controller.get_latency();
         let interval = Duration::from_secs_f64(1.0 / self.controller.get_rate());
@@ -180,7 +181,7 @@ impl Circuit {
                     (pending.requested_at + latency).max(now + interval * *position as u32);
                 is_stalled || deadline.is_some_and(|deadline| arrival > deadline)
             })
-            .filter(|(_, pending)| !pending.is_duplicated && !progress.is_verified(pending.index))
+            .filter(|(_, pending)| !pending.is_duplicated && is_needed(pending.index))
             .take(max_count)
             .map(|(_, pending)| {
                 pending.is_duplicated = true;

@@ -21,6 +21,18 @@ const MAX_HALVING_COUNT: u8 = 3;
 /// The uplink from which a downloader precedes others for a contended file, in bytes per second.
 const FAST_UPLINK_RATE: f64 = 25.0 * MBIT;
 
+/// The chunks from a stream's offset on that are worth a second request: 4 s at 128 kbit/s.
+const AWAITED_CHUNK_COUNT: u32 = 4;
+
+/// Why chunks that are pending on one circuit may be requested on another.
+#[derive(Clone, Copy, PartialEq)]
+enum Urgency {
+    /// A stream waits for them.
+    Awaited,
+    /// Every chunk is requested.
+    Remaining,
+}
+
 impl Download {
     pub(super) fn send_requests(
         &mut self,
@@ -59,7 +71,16 @@ impl Download {
     fn assign_chunks(&mut self, now: Time, index: usize, mut allowance: u32) -> (Vec<Run>, bool) {
         let mut runs = Vec::new();
         let size = self.circuits[index].source.file.size;
-        let Some(progress) = self.progress_by_size.get_mut(&size).filter(|_| allowance > 0) else {
+        if allowance == 0 {
+            return (Vec::new(), false);
+        }
+        if self.is_streamed() {
+            let awaited = self.take_late_chunks(now, index, allowance, Urgency::Awaited);
+            if !awaited.is_empty() {
+                return (awaited, true);
+            }
+        }
+        let Some(progress) = self.progress_by_size.get_mut(&size) else {
             return (Vec::new(), false);
         };
         let last_index = progress.get_last_index();
@@ -77,20 +98,46 @@ impl Download {
             allowance -= run.len() as u32;
             runs.push(run);
         }
-        if !runs.is_empty() || !self.circuits[index].is_proven {
-            return (progress.proofs.split_into_runs(runs), false);
+        match runs.is_empty() {
+            false => (progress.proofs.split_into_runs(runs), false),
+            true => (self.take_late_chunks(now, index, allowance, Urgency::Remaining), true),
         }
+    }
 
-        // Every chunk is requested. Take over those that a slower circuit would deliver last.
-        let deadline = now + self.circuits[index].controller.get_latency() + DUPLICATION_GAIN;
-        for other in 0..self.circuits.len() {
-            // A queue drops a flow's newest cells, and no later cell shows the loss of the last.
-            let deadline = (other != index).then_some(deadline);
-            let max_count = allowance as usize - runs.len();
-            let chunks = self.circuits[other].take_late_chunks(now, deadline, max_count, progress);
-            runs.extend(chunks.into_iter().map(|chunk| chunk..chunk + 1));
+    /// Takes over up to `max_count` chunks that a slower circuit would deliver after the one at `index`.
+    fn take_late_chunks(
+        &mut self,
+        now: Time,
+        index: usize,
+        max_count: u32,
+        urgency: Urgency,
+    ) -> Vec<Run> {
+        let circuit = &self.circuits[index];
+        let progress = self.progress_by_size.get(&circuit.source.file.size);
+        let Some(progress) = progress.filter(|_| circuit.is_proven) else { return Vec::new() };
+        let deadline = now + circuit.controller.get_latency() + DUPLICATION_GAIN;
+        let is_awaited = |chunk: u32| {
+            let mut leads = self.read_indexes.iter().filter_map(|&read| chunk.checked_sub(read));
+            leads.any(|lead| lead < AWAITED_CHUNK_COUNT)
+        };
+        let is_needed = |chunk| {
+            !progress.is_verified(chunk) && (urgency == Urgency::Remaining || is_awaited(chunk))
+        };
+        let mut chunks = Vec::new();
+        for (other, circuit) in self.circuits.iter_mut().enumerate() {
+            let deadline = match urgency {
+                // A queue drops a flow's newest cells, and no later cell shows the loss of the last.
+                _ if other == index => None,
+                Urgency::Awaited if !circuit.is_proven => Some(Time::ZERO),
+                _ => Some(deadline),
+            };
+            let max_count = max_count as usize - chunks.len();
+            chunks.extend(circuit.take_late_chunks(now, deadline, max_count, is_needed));
         }
-        (progress.proofs.split_into_runs(runs), true)
+        if urgency == Urgency::Awaited {
+            chunks.sort_unstable();
+        }
+        progress.proofs.split_into_runs(chunks.into_iter().map(|chunk| chunk..chunk + 1).collect())
     }
 
     /// Returns how often the download's weight is halved. A short download spends much of its time

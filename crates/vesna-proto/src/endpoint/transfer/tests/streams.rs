@@ -69,3 +69,19 @@ fn streamed_download_is_never_queued() {
         assert!(!is_queued(&testbed, file));
     }
 }
+
+#[test]
+fn chunks_that_a_stream_waits_for_are_taken_from_a_silent_circuit() {
+    let mut testbed = Testbed::new(4);
+    let file = testbed.share_file(1, 2000 * CHUNK_LEN);
+    // The faster source gets the first requests. Its holder never sees them, since it has other keys.
+    let mut unreachable = Testbed::new(5);
+    testbed.downloads.add_source(unreachable.create_source(&file, 1e6));
+    let source = testbed.create_source(&file, 5e5);
+    testbed.downloads.add_source(source);
+    testbed.start_download(file.hash);
+    set_read_offsets(&mut testbed, &file, &[0]);
+    testbed.wait_until(10.0, |testbed| count_readable_bytes(testbed, &file, 0).is_some());
+    testbed
+        .wait_until(1.0, |testbed| count_readable_bytes(testbed, &file, 0) >= Some(2 * CHUNK_SIZE));
+}
