@@ -109,6 +109,27 @@ test("a follower is told of a new episode, and sees the retracted one", async ()
   }
 });
 
+test("the page asks for new episodes, and downloading ahead is chosen after a warning", async () => {
+  const page = await openPage(listener);
+  const response = page.waitForResponse("**/api/follows/expedite");
+  await page.reload();
+  assert.ok((await response).ok());
+  const dialog = page.getByRole("dialog");
+  await clickButton(page, "Download ahead");
+  await dialog.getByText("Whoever seizes the publisher's key").waitFor();
+  await dialog.getByLabel("Newest episodes to keep").selectOption("3");
+  await checkLayout(page, "follows-keep");
+  await clickButton(dialog, "Save");
+  await findRow(page, "keeping the newest 3").waitFor();
+
+  const phone = await openPage(listener, { locale: "ru-RU", viewport: PHONE });
+  await findRow(phone, "хранить последних выпусков: 3").waitFor();
+  await checkLayout(phone, "follows-keeping-phone");
+  await clickButton(phone, "Скачивать заранее");
+  assert.equal(await phone.getByLabel("Сколько последних выпусков хранить").inputValue(), "3");
+  await checkLayout(phone, "follows-keep-phone");
+});
+
 test("a search result opens its list, and a revocation removes the mark", async () => {
   const page = await openPage(listener);
   await submitSearch(page, "вечерний эфир");
@@ -120,5 +141,6 @@ test("a search result opens its list, and a revocation removes the mark", async 
   await page.getByText("The publisher has revoked this key").waitFor();
   await page.getByRole("searchbox").fill("");
   await findRow(page, "anyone may have signed this").waitFor();
+  await findRow(page, "Downloading ahead has stopped").waitFor();
   assert.equal(await page.getByText("Verified publisher").count(), 0);
 });

@@ -87,6 +87,8 @@ pub struct Target {
     pub kind: TargetKind,
     /// For a member, the series of its collection. The file's record keeps it.
     pub series_id: Option<SeriesId>,
+    /// Whether no command has asked for the file. It is then never offered.
+    pub is_prefetched: bool,
     /// For a member, another file of its collection that has the same content.
     pub sibling_path: Option<PathBuf>,
     /// The recorded file of the entry, which completes it if it is intact.

@@ -69,6 +69,8 @@ pub(crate) struct Collection {
     pub(crate) origin: CollectionOrigin,
     pub(crate) declined: BTreeSet<usize>,
     pub(crate) unlisted_declined: Vec<ContentHash>,
+    pub(crate) never_selected: BTreeSet<usize>,
+    pub(crate) prefetched: BTreeSet<ContentHash>,
     pub(crate) is_superseded: bool,
     pub(crate) needs_lookup: bool,
     pub(crate) is_cleared: bool,
@@ -97,6 +99,8 @@ impl Collection {
             origin: saved.origin,
             declined: saved.choices.declined,
             unlisted_declined: saved.choices.unlisted_declined,
+            never_selected: saved.choices.never_selected,
+            prefetched: saved.choices.prefetched,
             is_superseded: saved.is_superseded,
             needs_lookup: saved.needs_lookup,
             is_cleared: saved.is_cleared,
@@ -176,6 +180,13 @@ impl Downloads {
         let Some(entry) = self.entries.get(id) else { return Ok(None) };
         let Some(mut request) = entry.get_request().cloned() else { return Ok(None) };
         let (hash, listing) = (entry.hash, &edition.listing);
+        let prefetched_hashes = self.waiting_prefetches.get(&id).cloned();
+        if prefetched_hashes.is_some()
+            && (edition.is_key_retired || edition.origin == CollectionOrigin::Stranger)
+        {
+            self.drop_entry(now, id);
+            return Ok(None);
+        }
         check_copy_counts(listing)?;
         let selections = self.collect_selections(entry, edition)?;
         let earlier_id = self.find_earlier_edition(id, edition);
@@ -188,7 +199,7 @@ impl Downloads {
         if let Some(earlier) = earlier_id.and_then(|id| self.get_collection(id)) {
             directory = earlier.directory.clone();
             request.mount_point = earlier.request.mount_point.clone();
-            if request.output_path.as_deref() == Some(&directory) {
+            if request.output_path.as_deref() == Some(&directory) || prefetched_hashes.is_some() {
                 request.output_path = earlier.request.output_path.clone();
             }
         } else if let Some(found) = self.check_found_directory(edition) {
@@ -220,9 +231,11 @@ impl Downloads {
         let mut entry = Entry::new(id, hash, label, Role::Collection(collection.into()));
         entry.set_state(DownloadState::Running);
         self.entries.remove(id);
+        self.waiting_prefetches.remove(&id);
         self.entries.insert(entry);
         self.create_members(id, selected);
         selections.iter().for_each(|selection| self.select_files(now, id, selection));
+        self.select_prefetched(now, id, &prefetched_hashes.unwrap_or_default());
         unfinished_hashes.into_iter().for_each(|hash| self.advance_transfer(now, hash));
         self.mark_superseded_editions(listing);
 
@@ -275,6 +288,7 @@ impl Downloads {
         let get_output_path =
             |entry: &Entry| entry.get_request().map(|own| own.output_path.clone());
         let list_selections = |entry: &Entry| match entry.get_waiting_request() {
+            _ if self.waiting_prefetches.contains_key(&entry.id) => Vec::new(),
             Some(request) if !request.selections.is_empty() => request.selections.clone(),
             _ => vec![Selection::Added],
         };
@@ -398,24 +412,45 @@ impl Downloads {
             self.entries.insert(member);
             self.notify_user(member_id, Change::State);
         }
+        let members = Vec::from_iter(
+            self.entries
+                .iter_members(id)
+                .filter_map(|member| Some((member.get_membership()?.index, member.hash))),
+        );
+        let hashes: HashSet<ContentHash> = members.iter().map(|&(_, hash)| hash).collect();
+        self.update_collection(id, |collection| {
+            members.iter().for_each(|(index, _)| _ = collection.never_selected.remove(index));
+            collection.prefetched.retain(|hash| hashes.contains(hash));
+        });
         self.schedule_renames(id);
         self.entries.stale_collections.insert(id);
     }
 
     /// Fetches or verifies the files of the collection `id` that `selection` has.
     pub(crate) fn select_files(&mut self, now: Time, id: u64, selection: &Selection) {
+        if *selection == Selection::Added {
+            let members = self.entries.iter_members(id).filter(|own| !own.is_record_only());
+            let prefetched = members.filter(|member| self.is_prefetched(member));
+            for hash in Vec::from_iter(prefetched.map(|member| member.hash)) {
+                self.claim_prefetched(hash);
+            }
+        }
         self.select_indexes(now, id, self.list_selected_indexes(id, selection));
     }
 
     /// Fetches or verifies the files `indexes` of the collection `id`. None of them stays declined.
     pub(crate) fn select_indexes(&mut self, now: Time, id: u64, indexes: Vec<usize>) {
         for index in indexes {
-            self.update_collection(id, |collection| _ = collection.declined.remove(&index));
+            self.update_collection(id, |collection| {
+                collection.declined.remove(&index);
+                collection.never_selected.remove(&index);
+            });
             let Some(collection) = self.get_collection(id) else { return };
             let member_id = collection.get_member_id(index);
             if self.entries.get(member_id).is_none() {
                 self.entries.insert(collection.create_member(id, index, None));
             }
+            self.claim_member(member_id);
             self.resume_entry(now, member_id);
         }
     }
@@ -425,12 +460,13 @@ impl Downloads {
         if *selection != Selection::Added {
             return collection.listing.list_named_files(selection);
         }
-        // The added files were selected when the edition was opened.
+        // The added files were selected when the edition was opened, unless a prefetch has done that.
         let members = self.entries.iter_members(id).filter(|member| {
             !member.is_record_only()
                 && (!member.state.is_finished() || member.presence == Presence::Altered)
         });
         let indexes = members.filter_map(|member| Some(member.get_membership()?.index));
+        let indexes = indexes.chain(collection.never_selected.iter().copied());
         indexes.filter(|index| !collection.declined.contains(index)).collect()
     }
 
@@ -445,6 +481,8 @@ impl Downloads {
             selected: selected.collect(),
             declined: collection.declined.clone(),
             unlisted_declined: collection.unlisted_declined.clone(),
+            never_selected: collection.never_selected.clone(),
+            prefetched: collection.prefetched.clone(),
         }
     }
 

@@ -48,6 +48,9 @@ pub struct Download {
     /// Whether the file has been taken off the list. It can still be found and deleted.
     #[serde(default)]
     pub is_cleared: bool,
+    /// Whether the node has fetched the file ahead, and may delete it again.
+    #[serde(default)]
+    pub is_prefetched: bool,
     /// Until when, in seconds since the Unix epoch, others can fetch the completed file by its hash.
     ///
     /// The state machine leaves this field and those below it to its caller.

@@ -20,6 +20,7 @@ mod machine;
 mod members;
 pub mod path_format;
 mod plan;
+mod prefetch;
 mod progress;
 mod queries;
 mod records;
@@ -38,6 +39,7 @@ pub use download::{
 pub use location::{FoundDirectory, Predecessor, SeriesId};
 pub use machine::{Downloads, MAX_UNFINISHED_COUNT, RequestError};
 pub use plan::{Choices, ListedFile, Listing, Pending};
+pub use prefetch::NewPrefetch;
 pub use records::{FileRecord, Presence};
 pub use removal::{DeletedFile, Removal};
 pub use renames::{RETRACTED_SUFFIX, SignedDirectory, get_retracted_directory};

@@ -67,6 +67,8 @@ pub struct Downloads {
     /// The signed collections that need an [`Action::RenameFiles`].
     pub(crate) due_rename_ids: BTreeSet<u64>,
     pub(crate) running_renames: BTreeMap<u64, RunningRenames>,
+    /// The files that each prefetch whose edition has not arrived will select, by its ID.
+    pub(crate) waiting_prefetches: BTreeMap<u64, Vec<ContentHash>>,
     /// The time of the next progress report, while a transfer is running.
     pub(crate) report_time: Option<Time>,
 }
@@ -143,10 +145,11 @@ impl Downloads {
     }
 
     /// Adds a paused request for `new`, and returns its ID.
-    fn add_request(&mut self, new: &NewRequest) -> u64 {
+    pub(crate) fn add_request(&mut self, new: &NewRequest) -> u64 {
         let request = Request {
             stable_link: new.stable_link.as_deref().map(Into::into),
             output_path: new.output_path.clone(),
+            mount_point: new.mount_point.clone(),
             ..Request::default()
         };
         let label = new.label.clone().or_else(|| new.default_label.clone()).unwrap_or_default();
@@ -168,13 +171,18 @@ impl Downloads {
         shared
     }
 
-    fn repeat_collection(&mut self, now: Time, id: u64, selection: Option<Selection>) {
+    /// Returns the collection `id` to the list, if it is cleared.
+    pub(crate) fn show_collection(&mut self, id: u64) {
         if self.get_collection(id).is_some_and(|collection| collection.is_cleared) {
             self.update_collection(id, |collection| collection.is_cleared = false);
             for shown_id in [id].into_iter().chain(self.entries.list_member_ids(id)) {
                 self.report_change(shown_id, Change::State);
             }
         }
+    }
+
+    fn repeat_collection(&mut self, now: Time, id: u64, selection: Option<Selection>) {
+        self.show_collection(id);
         self.schedule_renames(id);
         match (selection, self.get_collection(id)) {
             (Some(selection), _) => self.select_files(now, id, &selection),
@@ -211,6 +219,7 @@ impl Downloads {
             };
             is_same
                 && entry.removal.is_none()
+                && !self.waiting_prefetches.contains_key(&entry.id)
                 && entry.get_request().is_some_and(|request| request.output_path == new.output_path)
         })
     }
@@ -281,7 +290,10 @@ impl Downloads {
         self.check_capacity(finished_ids.iter().map(|&id| self.count_unrequested_files(id)).sum())?;
         ids.iter().for_each(|&id| self.schedule_renames(id));
         finished_ids.into_iter().for_each(|id| self.select_remaining_files(now, id));
-        resumed_ids.into_iter().for_each(|id| self.resume_entry(now, id));
+        for id in resumed_ids {
+            self.claim_member(id);
+            self.resume_entry(now, id);
+        }
         self.refresh_collections(now);
         Ok(())
     }

@@ -67,6 +67,12 @@ pub struct Choices {
     /// recently dropped first. It is declined if it returns.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unlisted_declined: Vec<ContentHash>,
+    /// The files that a prefetch may select. They were left out, or arrived with a prefetch's edition.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub never_selected: BTreeSet<usize>,
+    /// The content that a prefetch has selected, and that no command has named since.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub prefetched: BTreeSet<ContentHash>,
 }
 
 impl Listing {
@@ -180,39 +186,45 @@ pub(crate) struct EarlierEdition<'a> {
 impl Choices {
     /// Returns the choices for `listing` before `selections` name any file. A file keeps the choice
     /// of its predecessor. A new file is selected, or declined if all `selections` are paths or
-    /// it was declined before an edition dropped it.
+    /// it was declined before an edition dropped it. Without `selections`, which is a prefetch, no
+    /// work is added.
     pub(crate) fn for_edition(
         listing: &Listing,
         earlier: Option<&EarlierEdition>,
         selections: &[Selection],
     ) -> Self {
-        let declines_new_files =
-            selections.iter().all(|selection| matches!(selection, Selection::Paths(_)));
+        let selects_new_files =
+            selections.iter().any(|selection| !matches!(selection, Selection::Paths(_)));
         let predecessors = earlier
             .map(|earlier| listing.find_predecessors(earlier.listing, &earlier.choices.declined));
         let mut choices = Self::default();
         let mut declined_hashes = HashSet::new();
         if let Some(earlier) = earlier {
             choices.unlisted_declined = earlier.list_unlisted_declined(listing);
+            choices.prefetched = earlier.choices.prefetched.clone();
             declined_hashes.extend(earlier.choices.unlisted_declined.iter().copied());
         }
         for (index, file) in listing.files.iter().enumerate() {
             let predecessor = predecessors.as_ref().and_then(|indexes| indexes[index]);
-            let (is_declined, pending) = match earlier.zip(predecessor) {
-                Some((earlier, predecessor)) => (
-                    earlier.choices.declined.contains(&predecessor),
-                    earlier.find_work(predecessor, file),
-                ),
-                None => (
-                    declines_new_files || declined_hashes.contains(&file.hash),
-                    Some(Pending::RUNNING),
-                ),
+            let (is_declined, is_never_selected, pending) = match earlier.zip(predecessor) {
+                Some((earlier, predecessor)) => {
+                    let is_declined = earlier.choices.declined.contains(&predecessor);
+                    let pending = earlier.find_work(predecessor, file).filter(|_| !is_declined);
+                    let is_deferred = pending.is_some()
+                        && !earlier.is_work_requested(predecessor, file, !selections.is_empty());
+                    (
+                        is_declined,
+                        is_deferred || earlier.choices.never_selected.contains(&predecessor),
+                        pending.filter(|_| !is_deferred),
+                    )
+                }
+                None if declined_hashes.contains(&file.hash) => (true, false, None),
+                None if selects_new_files => (false, false, Some(Pending::RUNNING)),
+                None => (!selections.is_empty(), true, None),
             };
-            if is_declined {
-                choices.declined.insert(index);
-            } else if let Some(pending) = pending {
-                choices.selected.insert(index, pending);
-            }
+            choices.declined.extend(is_declined.then_some(index));
+            choices.never_selected.extend(is_never_selected.then_some(index));
+            choices.selected.extend(pending.map(|pending| (index, pending)));
         }
         choices
     }
@@ -232,6 +244,17 @@ impl EarlierEdition<'_> {
             .filter(|&hash| skipped_hashes.insert(hash))
             .take(MAX_UNLISTED_DECLINED_COUNT)
             .collect()
+    }
+
+    /// Returns whether the work for `successor` of the file `index` is a command's, or goes on with
+    /// a prefetch. Any other could exceed the limits of a prefetch.
+    fn is_work_requested(&self, index: usize, successor: &ListedFile, is_command: bool) -> bool {
+        let (file, is_selected) =
+            (&self.listing.files[index], self.choices.selected.contains_key(&index));
+        match self.choices.prefetched.contains(&file.hash) {
+            true => is_selected && file == successor,
+            false => is_selected || is_command,
+        }
     }
 
     /// Returns the work for `successor`, which repeats, renames, copies or corrects the file `index`.

@@ -190,6 +190,7 @@ impl Downloads {
             name: entry.label.name.clone(),
             kind: TargetKind::Unknown,
             series_id: None,
+            is_prefetched: self.is_prefetched(entry),
             sibling_path: None,
             saved_file: entry.file.as_deref().filter(|_| entry.is_saved()).cloned(),
         };
@@ -241,6 +242,7 @@ impl Downloads {
             member_of: entry.get_membership().filter(|_| !is_cleared),
             is_retracted: matches!(entry.role, Role::Retracted(_)),
             is_cleared,
+            is_prefetched: self.is_prefetched(entry),
             offered_until_unix_s: None,
             saved_at_unix_s: None,
             is_in_library: false,

@@ -179,7 +179,15 @@ impl Downloads {
         if self.entries.get(membership.id).is_some_and(Entry::is_being_cleared) {
             return;
         }
-        if entry.is_record_only() {
+        let is_discarded = self.is_prefetched(entry)
+            && (self.get_collection(membership.id))
+                .is_some_and(|own| own.never_selected.contains(&membership.index));
+        let is_record_only = entry.is_record_only();
+        self.claim_member(id);
+        if is_discarded {
+            return;
+        }
+        if is_record_only {
             self.update_collection(membership.id, |collection| {
                 collection.unlisted_declined.insert(0, hash)
             });
@@ -205,6 +213,7 @@ impl Downloads {
     /// Erases the entry `id`, which has no members.
     pub(crate) fn drop_entry(&mut self, now: Time, id: u64) {
         self.report_change(id, Change::Removed);
+        self.waiting_prefetches.remove(&id);
         let Some(entry) = self.entries.remove(id) else { return };
         match entry.role {
             Role::Collection(collection) => {

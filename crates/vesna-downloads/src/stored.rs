@@ -265,6 +265,7 @@ impl Downloads {
             Some(collection) => {
                 RowContent::Collection(collection.to_saved(self.get_choices(entry.id)).into())
             }
+            None if self.waiting_prefetches.contains_key(&entry.id) => return None,
             // The name of a file that the user has deleted is not kept.
             None if entry.state.is_finished() && entry.presence == Presence::Gone => return None,
             None => RowContent::File {

@@ -8,6 +8,7 @@ mod jobs;
 mod links;
 mod location;
 mod lookups;
+mod prefetch;
 mod queries;
 mod removal;
 mod storage;
@@ -52,6 +53,8 @@ pub(crate) struct DownloadDriver {
     copy_check_time: Instant,
     /// The transfers that began with an import. A damaged copy must not restart them for ever.
     imported_hashes: HashSet<ContentHash>,
+    /// The transfers that have the lowest weight, since only a prefetch needs them.
+    background_hashes: HashSet<ContentHash>,
     /// The hashes that have left the list since [`Self::take_removed_hashes`].
     removed_hashes: HashSet<ContentHash>,
 }
@@ -88,6 +91,7 @@ impl DownloadDriver {
             library_check_time: None,
             copy_check_time: context.now,
             imported_hashes: HashSet::new(),
+            background_hashes: HashSet::new(),
             removed_hashes: HashSet::new(),
         };
         downloads.restore_lookups(context);
@@ -233,6 +237,7 @@ impl DownloadDriver {
         }
         self.machine.handle_timeout(context.time, |hash| get_durable_status(context, hash));
         self.run_actions(context);
+        self.update_weights(context);
         self.run_due_queries(context);
         self.storage.handle_timeout(context.now, &mut self.machine);
     }

@@ -3,6 +3,7 @@
 mod fetched;
 mod listing;
 mod polling;
+mod prefetch;
 mod resolver;
 
 use std::collections::HashMap;
@@ -16,6 +17,8 @@ use vesna_store::{Collection, JobQueue, PublisherError};
 pub(crate) use self::fetched::FetchedCollections;
 pub use self::listing::{EditionListing, FollowStatus, ListedFile};
 pub(crate) use self::polling::poll_follows;
+pub use self::prefetch::MAX_KEEP_COUNT;
+pub(crate) use self::prefetch::{PrefetchPlan, find_active_prefetch, record_requests};
 pub(crate) use self::resolver::ResolutionId;
 pub use self::resolver::Resolved;
 pub(crate) use self::resolver::Resolver;
@@ -40,6 +43,12 @@ pub(crate) enum EditionError {
     EditionOffline,
     #[error("the link is that of a catalog, which `vesna mirror follow` takes")]
     UnexpectedCatalog,
+    #[error(
+        "episodes are fetched ahead only from a known publisher whose key is not revoked; see `vesna publisher add`"
+    )]
+    UnverifiedPublisher,
+    #[error("at most {max_count} episodes of a programme can be kept")]
+    KeepCountTooLarge { max_count: usize },
 }
 
 impl Cause for EditionError {
@@ -48,7 +57,9 @@ impl Cause for EditionError {
             Self::EditionNotFound { .. } | Self::CollectionNotFound | Self::EditionOffline => {
                 ErrorKind::NotFound
             }
-            Self::UnexpectedCatalog => ErrorKind::InvalidInput,
+            Self::UnexpectedCatalog
+            | Self::UnverifiedPublisher
+            | Self::KeepCountTooLarge { .. } => ErrorKind::InvalidInput,
         }
     }
 }
@@ -64,6 +75,8 @@ pub(crate) struct Editions {
     fetches: HashMap<ContentHash, Fetch>,
     /// Reads the copies of collections.
     jobs: JobQueue,
+    /// Whether the user has opened the page since the polling thread last took this.
+    pub(crate) is_page_opened: bool,
 }
 
 /// A file that is being fetched into memory.
@@ -75,7 +88,7 @@ struct Fetch {
 impl Editions {
     pub(crate) fn new() -> Self {
         let jobs = JobQueue::new("edition", 1);
-        Self { resolutions: Vec::new(), fetches: HashMap::new(), jobs }
+        Self { resolutions: Vec::new(), fetches: HashMap::new(), jobs, is_page_opened: false }
     }
 
     pub(crate) fn resolve_link(
@@ -85,6 +98,16 @@ impl Editions {
         responder: Responder<Resolved>,
     ) {
         let id = context.resolver.start(&mut context.protocol, context.time, Resolution::new(link));
+        self.resolutions.push((id, responder));
+    }
+
+    pub(crate) fn probe_link(
+        &mut self,
+        context: &mut Context,
+        link: StableLink,
+        responder: Responder<Resolved>,
+    ) {
+        let id = context.resolver.start_probe(&mut context.protocol, context.time, link);
         self.resolutions.push((id, responder));
     }
 

@@ -8,6 +8,7 @@ mod editions;
 mod friends;
 mod library;
 mod mirror;
+mod prefetch;
 mod searches;
 
 pub use self::editions::FetchedCollection;

@@ -43,7 +43,7 @@ pub use content_link::{ContentLink, Link, LinkError};
 pub use context::get_unix_time;
 pub use deposits::{DepositPage, DepositStatus, OwnDeposit, StoredDeposit};
 pub use downloads::{CopyKind, DeleteOptions, DeletionPlan, OtherCopy, PlannedFile};
-pub use editions::{EditionListing, FollowStatus, ListedFile, Resolved};
+pub use editions::{EditionListing, FollowStatus, ListedFile, MAX_KEEP_COUNT, Resolved};
 pub use error::{Cause, Error, ErrorKind};
 pub use event::{CircuitBreak, Event};
 pub use friends::{

@@ -210,6 +210,7 @@ fn measure_large_files(root: &Path) -> Result {
         kind: TargetKind::Unknown,
         mount_point: None,
         series_id: None,
+        is_prefetched: false,
         sibling_path: None,
         saved_file: None,
     };

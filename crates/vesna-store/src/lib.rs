@@ -62,8 +62,8 @@ pub use library::{
     Acceptance, CollectionCause, CollectionState, CommandClient, CommandEffect, CommandListener,
     ContentReader, Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, Library,
     LibraryBackup, LibraryEntry, LocalFile, Offer, Omission, OmissionPage, OmissionReason,
-    OwnCollection, Page, Preview, PreviewFile, PreviewItem, RECORDING_EXTENSIONS, Share,
-    ShareOptions, ShareRemoval, ShareRule, Suspension, Totals, provision_shares,
+    OwnCollection, Page, Prefetch, Preview, PreviewFile, PreviewItem, RECORDING_EXTENSIONS, Share,
+    ShareOptions, ShareRemoval, ShareRule, Suspension, Totals, is_recording, provision_shares,
     state as library_state,
 };
 pub use link_text::{decode_link_text, encode_link_text};

@@ -6,5 +6,6 @@ mod editions;
 mod harness;
 mod links;
 mod model;
+mod prefetch;
 mod removal;
 mod requests;

@@ -29,6 +29,7 @@ impl DownloadDriver {
             Action::StartTransfer { hash, resume } => {
                 self.discard_member_hits(context, hash);
                 context.protocol.start_download(context.time, hash, resume);
+                self.set_initial_weight(context, hash);
                 let downloads = self.machine.list_by_hash(hash);
                 if let Some(membership) = downloads.iter().find_map(|download| download.member_of) {
                     context.protocol.set_download_collection(hash, membership.id);

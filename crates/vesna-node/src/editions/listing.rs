@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use serde::{Deserialize, Serialize};
 use vesna_store::{Collection, CollectionMember, Follow, Library};
 
+use super::find_active_prefetch;
 use crate::{ContentHash, ContentLink, EditionStatus, PublisherKey, Resolution, StableLink};
 
 /// The files of one collection, with what this node knows about its other editions.
@@ -70,6 +71,10 @@ pub struct FollowStatus {
     pub checked_unix_s: Option<u64>,
     /// When that edition was first seen.
     pub updated_unix_s: Option<u64>,
+    /// How many of its newest episodes are kept downloaded, or 0.
+    pub keep_count: usize,
+    /// Whether that has stopped, since the key is redirected, revoked or no known publisher's.
+    pub is_keep_stopped: bool,
 }
 
 impl EditionListing {
@@ -183,6 +188,9 @@ impl FollowStatus {
             retracted_count: follow.retracted.len(),
             checked_unix_s: follow.checked_unix_s,
             updated_unix_s: follow.updated_unix_s,
+            keep_count: follow.prefetch.as_ref().map_or(0, |prefetch| prefetch.keep_count),
+            is_keep_stopped: follow.prefetch.is_some()
+                && find_active_prefetch(library, follow).is_none(),
         }
     }
 }

@@ -1,19 +1,35 @@
-//! Looks up each followed link about every 6 hours.
+//! Looks up each followed link about every 6 hours, probes some when the page is opened, and starts
+//! their prefetches.
 //!
 //! Every node sees a poll, and can tell its link if it knows that. So a link that is due waits for
 //! a memoryless delay of its own: a poll then shows neither when its follower came online, nor which
-//! other links that follower has.
+//! other links that follower has. The delay of a probe is much shorter, and hides less.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
 
 use crate::context::get_unix_time;
-use crate::{FollowStatus, Handle, StableLink};
+use crate::{Error, FollowStatus, Handle, StableLink};
 
 const TICK_INTERVAL: Duration = Duration::from_secs(60);
+
+/// The ticks of probes in one [`TICK_INTERVAL`].
+const PROBE_TICK_COUNT: u32 = 12;
+
+/// The mean delay of a probe, in its ticks: 75 s.
+const MEAN_PROBE_DELAY_TICK_COUNT: u32 = 15;
+
+/// The least time from a lookup of a link to a probe of it, in seconds.
+const PROBE_INTERVAL_S: u64 = 10 * 60;
+
+/// The most links that are probed in one [`PROBE_INTERVAL_S`].
+const MAX_PROBE_COUNT: usize = 10;
+
+/// The mean time between two steps of the prefetching of a link, in ticks.
+const MEAN_PREFETCH_DELAY_TICK_COUNT: u32 = 20;
 
 /// The time after a poll at which the next is due, in seconds.
 const POLL_INTERVAL_S: u64 = 330 * 60;
@@ -27,11 +43,88 @@ const MEAN_DELAY_TICK_COUNT: u32 = 30;
 /// Polls the followed links until the node stops.
 pub(crate) fn poll_follows(handle: &Handle, rng: StdRng) {
     let mut schedule = PollSchedule { rng, polled_unix_s: HashMap::new() };
-    while !handle.wait_for_stop(TICK_INTERVAL) {
+    let mut probes = ProbeSchedule::default();
+    let mut prefetches: HashMap<StableLink, std::thread::JoinHandle<_>> = HashMap::new();
+    for tick in (1..=PROBE_TICK_COUNT).cycle() {
+        // An error means that the node is stopping.
+        let _ = handle.end_inactive_prefetches();
+        if handle.wait_for_stop(TICK_INTERVAL / PROBE_TICK_COUNT) {
+            return;
+        }
+        let _ = start_probes(handle, &mut probes, &mut schedule.rng);
+        if tick < PROBE_TICK_COUNT {
+            continue;
+        }
         let follows = handle.list_follows().wait().unwrap_or_default();
         for link in schedule.select_links(get_unix_time(), &follows) {
             drop(handle.refresh_follows(Some(link)));
         }
+        prefetches.retain(|_, thread| !thread.is_finished());
+        for FollowStatus { link, .. } in follows.into_iter().filter(|own| own.keep_count > 0) {
+            if !prefetches.contains_key(&link)
+                && schedule.rng.random_ratio(1, MEAN_PREFETCH_DELAY_TICK_COUNT)
+            {
+                let reply = handle.prefetch_episodes(link.clone());
+                prefetches.insert(link, std::thread::spawn(|| reply.wait()));
+            }
+        }
+    }
+}
+
+/// Runs one tick of `probes`. Their delays count only while an entry is online.
+fn start_probes(
+    handle: &Handle,
+    probes: &mut ProbeSchedule,
+    rng: &mut StdRng,
+) -> Result<(), Error> {
+    let (is_page_opened, is_online) = (handle.call_editions(|editions, context, responder| {
+        let is_online = context.protocol.get_active_entry().is_some();
+        responder.send(Ok((std::mem::take(&mut editions.is_page_opened), is_online)));
+    }))
+    .wait()?;
+    if is_page_opened {
+        probes.add_links(get_unix_time(), &handle.list_follows().wait()?);
+    }
+    if is_online {
+        for link in probes.select_links(get_unix_time(), rng) {
+            drop(handle.probe_follow(link));
+        }
+    }
+    Ok(())
+}
+
+#[derive(Default)]
+struct ProbeSchedule {
+    due_links: Vec<StableLink>,
+    probed_unix_s: HashMap<StableLink, u64>,
+}
+
+impl ProbeSchedule {
+    /// Makes the links due that most probably have a new edition: those that have not been looked
+    /// up for the largest part of their edition's age.
+    fn add_links(&mut self, now_unix_s: u64, follows: &[FollowStatus]) {
+        let compute_age_s = |unix_s: Option<u64>| now_unix_s.abs_diff(unix_s.unwrap_or(0));
+        let links: HashSet<_> = follows.iter().map(|follow| &follow.link).collect();
+        self.probed_unix_s.retain(|link, _| links.contains(link));
+        let mut candidates = Vec::from_iter(follows.iter().filter_map(|follow| {
+            let probe_age_s = compute_age_s(self.probed_unix_s.get(&follow.link).copied());
+            let age_s = probe_age_s.min(compute_age_s(follow.checked_unix_s));
+            let share = age_s as f64 / compute_age_s(follow.updated_unix_s).max(1) as f64;
+            (age_s >= PROBE_INTERVAL_S && !follow.is_revoked).then_some((share, &follow.link))
+        }));
+        candidates.sort_by(|left, right| right.0.total_cmp(&left.0));
+        let ages_s = self.probed_unix_s.values().map(|&unix_s| compute_age_s(Some(unix_s)));
+        let recent_count = ages_s.filter(|&age_s| age_s < PROBE_INTERVAL_S).count();
+        candidates.truncate(MAX_PROBE_COUNT.saturating_sub(recent_count));
+        self.due_links = candidates.into_iter().map(|(_, link)| link.clone()).collect();
+    }
+
+    /// Returns the links to probe at this tick.
+    fn select_links(&mut self, now_unix_s: u64, rng: &mut StdRng) -> Vec<StableLink> {
+        let is_selected = |_: &mut StableLink| rng.random_ratio(1, MEAN_PROBE_DELAY_TICK_COUNT);
+        let links = Vec::from_iter(self.due_links.extract_if(.., is_selected));
+        self.probed_unix_s.extend(links.iter().map(|link| (link.clone(), now_unix_s)));
+        links
     }
 }
 
@@ -80,7 +173,59 @@ mod tests {
             // As a wrong clock has left it.
             checked_unix_s: Some(u64::MAX),
             updated_unix_s: None,
+            keep_count: 0,
+            is_keep_stopped: false,
         }
+    }
+
+    const DAY_S: u64 = 24 * 3600;
+
+    /// Returns 100 links that were polled an hour before day 1000. Link `n` was updated `n + 1` days before.
+    fn create_many_follows() -> Vec<FollowStatus> {
+        let follows = (0..100).map(|number| FollowStatus {
+            checked_unix_s: Some(1000 * DAY_S - 3600),
+            updated_unix_s: Some((999 - number) * DAY_S),
+            ..create_follow(&number.to_string())
+        });
+        follows.rev().collect()
+    }
+
+    #[test]
+    fn opened_page_probes_the_ten_most_active_links_within_minutes() {
+        let (follows, mut rng) = (create_many_follows(), StdRng::seed_from_u64(1));
+        let mut delays_s = Vec::new();
+        for _ in 0..100 {
+            let mut schedule = ProbeSchedule::default();
+            schedule.add_links(1000 * DAY_S, &follows);
+            for delay_s in (5..3600).step_by(5) {
+                for link in schedule.select_links(1000 * DAY_S + delay_s, &mut rng) {
+                    assert_eq!(link.title.len(), 1);
+                    delays_s.push(delay_s);
+                }
+            }
+        }
+        delays_s.sort_unstable();
+        assert_eq!(delays_s.len(), 1000);
+        let percentiles_s = [delays_s[500], delays_s[950]];
+        assert!(matches!(percentiles_s, [45..=65, 180..=260]), "{percentiles_s:?}");
+    }
+
+    #[test]
+    fn page_that_is_reloaded_all_the_time_costs_one_flood_a_minute_at_most() {
+        let (follows, mut rng) = (create_many_follows(), StdRng::seed_from_u64(1));
+        let (mut schedule, mut probe_count) = (ProbeSchedule::default(), 0);
+        for now_unix_s in (1000 * DAY_S..).step_by(5).take(12 * 100) {
+            schedule.add_links(now_unix_s, &follows);
+            probe_count += schedule.select_links(now_unix_s, &mut rng).len();
+        }
+        assert!((50..=100).contains(&probe_count), "{probe_count}");
+    }
+
+    #[test]
+    fn restart_probes_no_link_that_has_just_been_polled() {
+        let mut schedule = ProbeSchedule::default();
+        schedule.add_links(1000 * DAY_S - 3600 + 60, &create_many_follows());
+        assert_eq!(schedule.due_links, []);
     }
 
     #[test]

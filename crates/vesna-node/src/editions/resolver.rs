@@ -52,6 +52,8 @@ pub(crate) struct Resolver {
 
 struct Task {
     resolved: Resolved,
+    /// Whether it searches only for editions, and for no statement.
+    is_probe: bool,
     searches: Vec<Search>,
     round_count: usize,
     round_end: Time,
@@ -78,9 +80,31 @@ impl Resolver {
         now: Time,
         previous: Resolution,
     ) -> ResolutionId {
+        self.start_task(protocol, now, previous, false)
+    }
+
+    /// Starts to look for a newer edition of `link`, with one flood. It may miss a revocation, so
+    /// its result is never [`Resolved::is_online`].
+    pub(crate) fn start_probe(
+        &mut self,
+        protocol: &mut Protocol<Store>,
+        now: Time,
+        link: StableLink,
+    ) -> ResolutionId {
+        self.start_task(protocol, now, Resolution::new(link), true)
+    }
+
+    fn start_task(
+        &mut self,
+        protocol: &mut Protocol<Store>,
+        now: Time,
+        previous: Resolution,
+        is_probe: bool,
+    ) -> ResolutionId {
         let resolved = Resolved { resolution: previous, is_offered: false, is_online: false };
         let mut task = Task {
             resolved,
+            is_probe,
             searches: Vec::new(),
             round_count: 0,
             round_end: now,
@@ -179,11 +203,15 @@ impl Task {
     /// Starts another round if there is a search to send or to wait for, and returns whether it did.
     fn try_start_round(&mut self, protocol: &mut Protocol<Store>, now: Time) -> bool {
         let mut texts = self.resolved.resolution.list_search_texts();
+        if self.is_probe {
+            texts = Vec::from_iter(texts.pop());
+        }
         let is_unsent =
             |searches: &[Search], text: &String| searches.iter().all(|search| search.text != *text);
         // The searches have waited for the entry, and so have had less than a round.
         let has_come_online = std::mem::take(&mut self.is_interrupted) && self.entry.is_some();
         self.resolved.is_online = self.entry.is_some()
+            && !self.is_probe
             && !has_come_online
             && !texts.iter().any(|text| is_unsent(&self.searches, text));
         if self.round_count == MAX_ROUND_COUNT {

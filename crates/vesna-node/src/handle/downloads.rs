@@ -136,7 +136,7 @@ impl Handle {
     }
 
     /// Runs `command` when the request `id`, or else every request, agrees with the disk.
-    fn run_when_current<T: Send>(
+    pub(super) fn run_when_current<T: Send>(
         &self,
         id: Option<u64>,
         command: impl FnOnce(&mut DownloadDriver, &mut Context, Responder<T>) + Send + 'static,

@@ -118,9 +118,10 @@ impl Handle {
         })
     }
 
-    /// Follows `link` and polls it once. It stays followed if no holder is online.
-    pub fn add_follow(&self, link: StableLink) -> Reply<FollowStatus> {
-        self.run_procedure(|handle| {
+    /// Follows `link` and polls it once. It stays followed if no holder is online. `keep_count` is
+    /// for [`Self::set_keep_count`].
+    pub fn add_follow(&self, link: StableLink, keep_count: Option<usize>) -> Reply<FollowStatus> {
+        self.run_procedure(move |handle| {
             let added = link.clone();
             let is_new =
                 handle.query_library(move |library| Ok(library.add_follow(&added)?)).wait()?;
@@ -130,7 +131,13 @@ impl Handle {
             {
                 return handle.remove_follow(link).wait().and(Err(error));
             }
-            Ok(handle.select_follows(Some(&link))?.remove(0))
+            let Some(keep_count) = keep_count else {
+                return Ok(handle.select_follows(Some(&link))?.remove(0));
+            };
+            match handle.set_keep_count(link.clone(), keep_count).wait() {
+                Err(error) if is_new => handle.remove_follow(link).wait().and(Err(error)),
+                result => result,
+            }
         })
     }
 
@@ -165,6 +172,32 @@ impl Handle {
         })
     }
 
+    /// Has the followed links probed within minutes, since the user has opened the page.
+    pub fn expedite_follows(&self) -> Reply<()> {
+        self.call_editions(|editions, _, responder| {
+            editions.is_page_opened = true;
+            responder.send(Ok(()));
+        })
+    }
+
+    /// Searches for a new edition of the followed `link` with one flood, and polls it if there is one.
+    pub fn probe_follow(&self, link: StableLink) -> Reply<()> {
+        self.run_procedure(|handle| {
+            let Resolved { resolution, is_offered, .. } =
+                (handle.call_editions(|editions, context, responder| {
+                    editions.probe_link(context, link, responder)
+                }))
+                .wait()?;
+            let link = resolution.link.clone();
+            let follow =
+                handle.query_library(move |library| Ok(library.find_follow(&link))).wait()?;
+            match follow.filter(|follow| is_offered && follow.edition != resolution.edition) {
+                Some(follow) => handle.poll_follow(&follow.link),
+                None => Ok(()),
+            }
+        })
+    }
+
     /// Records that the user has seen the new files of `link`, if that is followed.
     pub fn mark_follow_seen(&self, link: StableLink) -> Reply<()> {
         self.query_library(move |library| Ok(library.mark_follow_seen(&link)?))
@@ -172,11 +205,14 @@ impl Handle {
 
     /// Stops following `link`, and erases its record.
     pub fn remove_follow(&self, link: StableLink) -> Reply<()> {
-        self.query_library(move |library| Ok(library.remove_follow(&link)?))
+        self.run_procedure(|handle| {
+            handle.query_library(move |library| Ok(library.remove_follow(&link)?)).wait()?;
+            handle.end_inactive_prefetches()
+        })
     }
 
     /// Resolves the followed `link`, and stores its list of files if there is a new edition.
-    fn poll_follow(&self, link: &StableLink) -> Result<(), Error> {
+    pub(super) fn poll_follow(&self, link: &StableLink) -> Result<(), Error> {
         let resolved = self.resolve_link(link.clone()).wait()?;
         if !resolved.is_online && resolved.resolution.find_revoked_key().is_none() {
             return Err(EditionError::EditionOffline.into());
@@ -211,7 +247,7 @@ impl Handle {
         }
     }
 
-    pub(super) fn call_editions<T: Send>(
+    pub(crate) fn call_editions<T: Send>(
         &self,
         method: impl FnOnce(&mut Editions, &mut Context, Responder<T>) + Send + 'static,
     ) -> Reply<T> {

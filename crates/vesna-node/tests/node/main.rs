@@ -3,6 +3,7 @@
 
 mod downloads;
 mod entries;
+mod follows;
 mod friends;
 mod harness;
 mod hits;

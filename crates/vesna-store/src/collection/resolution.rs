@@ -118,7 +118,8 @@ impl Resolution {
         keys
     }
 
-    fn get_last_key(&self) -> PublisherKey {
+    /// Returns the key that signs for the link after its redirects.
+    pub fn get_last_key(&self) -> PublisherKey {
         self.list_keys().pop().unwrap_or(self.link.key)
     }
 }

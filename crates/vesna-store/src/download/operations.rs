@@ -174,7 +174,8 @@ impl Operations {
         partial: &'a PartialPaths,
     ) -> Result<(PathBuf, Option<&'a Path>), Error> {
         // An offer of a local copy would show that the node has held the file before.
-        let fetched = SaveAttempt { allows_offer: target.kind.allows_offer(), ..attempt.clone() };
+        let allows_offer = target.kind.allows_offer() && !target.is_prefetched;
+        let fetched = SaveAttempt { allows_offer, ..attempt.clone() };
         match partial.content.exists().then(|| fetched.move_from(&partial.content)) {
             None | Some(Err(Error::ContentMismatch)) => {}
             Some(result) => return Ok((result?, Some(&partial.tree))),

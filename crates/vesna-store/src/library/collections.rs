@@ -28,8 +28,8 @@ use vesna_proto::{ContentHash, FileInfo, Locator, ReadError, Term};
 
 pub(super) use self::backup::StatementBackup;
 pub(crate) use self::deposit::{DepositList, ListState};
-pub use self::following::Follow;
 use self::following::KnownEditions;
+pub use self::following::{Follow, Prefetch};
 use self::offering::{Offering, ServedFile};
 use self::record::Origin;
 pub use self::state::{CollectionCause, CollectionState};

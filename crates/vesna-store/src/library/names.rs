@@ -101,7 +101,8 @@ pub(super) fn check_file_name(path: &Path, all_files: bool) -> Result<(), Omissi
     }
 }
 
-pub(super) fn is_recording(path: &Path) -> bool {
+/// Returns whether `path` has one of the [`RECORDING_EXTENSIONS`].
+pub fn is_recording(path: &Path) -> bool {
     has_extension(path, RECORDING_EXTENSIONS)
 }
 

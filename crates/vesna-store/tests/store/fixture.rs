@@ -49,6 +49,7 @@ impl Recording {
             kind: TargetKind::Unknown,
             mount_point: None,
             series_id: None,
+            is_prefetched: false,
             sibling_path: None,
             saved_file: None,
         }

@@ -23,6 +23,20 @@ pub struct RefreshRequest {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FollowRequest {
+    pub link: String,
+    pub keep_count: Option<usize>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeepRequest {
+    link: String,
+    keep_count: usize,
+}
+
+#[derive(Serialize, Deserialize)]
 pub struct FollowList {
     pub follows: Vec<FollowStatus>,
 }
@@ -34,6 +48,8 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/collections/show", post(show_collection))
         .route("/api/follows", get(list_follows))
         .route("/api/follows/add", post(add_follow))
+        .route("/api/follows/keep", post(set_keep_count))
+        .route("/api/follows/expedite", post(expedite_follows))
         .route("/api/follows/refresh", post(refresh_follows))
         .route("/api/follows/show", post(show_follow))
         .route("/api/follows/seen", post(mark_follow_seen))
@@ -75,8 +91,16 @@ async fn list_follows(app: App) -> JsonResult<FollowList> {
     Ok(Json(FollowList { follows: app.node.list_follows().await? }))
 }
 
-async fn add_follow(app: App, Input(request): LinkInput) -> JsonResult<FollowStatus> {
-    Ok(Json(app.node.add_follow(parse_stable_link(&request.link)?).await?))
+async fn add_follow(app: App, Input(request): Input<FollowRequest>) -> JsonResult<FollowStatus> {
+    Ok(Json(app.node.add_follow(parse_stable_link(&request.link)?, request.keep_count).await?))
+}
+
+async fn set_keep_count(app: App, Input(request): Input<KeepRequest>) -> JsonResult<FollowStatus> {
+    Ok(Json(app.node.set_keep_count(parse_stable_link(&request.link)?, request.keep_count).await?))
+}
+
+async fn expedite_follows(app: App) -> JsonResult<()> {
+    Ok(Json(app.node.expedite_follows().await?))
 }
 
 async fn refresh_follows(

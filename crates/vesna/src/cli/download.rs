@@ -227,6 +227,7 @@ pub(super) fn describe_state(download: &Download) -> String {
                 format!("completed, offered by hash for {}", describe_offer_time(unix_s))
             }
             None if download.is_in_library => "completed, in the library".to_owned(),
+            None if download.is_prefetched => "completed, fetched ahead".to_owned(),
             None => "completed".to_owned(),
         },
         (DownloadState::Missing, _) => match download.presence {

@@ -2,18 +2,25 @@
 
 use anyhow::Result;
 use clap::Subcommand;
-use vesna_node::FollowStatus;
+use vesna_node::{FollowStatus, MAX_KEEP_COUNT};
 
-use super::output::{Format, format_age, format_count, print_line};
+use super::output::{Format, format_age, format_count, print_line, print_notice};
 use crate::api::Client;
-use crate::api::types::{CollectionLinkRequest, FollowList, RefreshRequest};
+use crate::api::types::{CollectionLinkRequest, FollowList, FollowRequest, RefreshRequest};
+
+const KEEP_WARNING: &str = "Episodes are fetched at a random time, usually within an hour. \
+    Whoever seizes the publisher's key can put recordings on this computer, and try to trace their \
+    transfer. `--keep 0` stops that.";
 
 #[derive(Subcommand)]
 pub(super) enum FollowCommand {
-    /// Check a signed collection for new episodes about every 6 hours; none is downloaded
+    /// Check a signed collection for new episodes about every 6 hours; only --keep downloads them
     Add {
         /// Its stable link, vesna:KEY/TITLE
         link: String,
+        /// Keep the newest COUNT episodes of a known publisher downloaded; 0 stops that
+        #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(..=MAX_KEEP_COUNT as u64))]
+        keep: Option<u64>,
     },
     /// List the followed links, and what is new since `collection show`
     List,
@@ -31,9 +38,14 @@ pub(super) enum FollowCommand {
 
 pub(super) fn run_command(client: &Client, command: FollowCommand, format: Format) -> Result<()> {
     let FollowList { follows } = match command {
-        FollowCommand::Add { link } => FollowList {
-            follows: vec![client.post("follows/add", &CollectionLinkRequest { link })?],
-        },
+        FollowCommand::Add { link, keep } => {
+            let keep_count = keep.map(|count| count as usize);
+            let follow = client.post("follows/add", &FollowRequest { link, keep_count })?;
+            if keep.is_some_and(|count| count > 0) {
+                print_notice(KEEP_WARNING);
+            }
+            FollowList { follows: vec![follow] }
+        }
         FollowCommand::List => client.get("follows")?,
         FollowCommand::Refresh { link } => {
             client.post("follows/refresh", &RefreshRequest { link })?
@@ -65,5 +77,12 @@ fn describe_follow(follow: &FollowStatus) -> String {
             format_age(checked_unix_s),
         ),
     };
-    format!("{state}  {:?}", follow.title)
+    let keeping = match follow.keep_count {
+        0 => String::new(),
+        _ if follow.is_keep_stopped => {
+            "; --keep has stopped, since the key is replaced, revoked or unknown".to_owned()
+        }
+        count => format!("; keeping the newest {count}"),
+    };
+    format!("{state}{keeping}  {:?}", follow.title)
 }

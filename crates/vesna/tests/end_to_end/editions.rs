@@ -252,6 +252,25 @@ fn follower_is_told_of_new_and_retracted_episodes_and_fetches_none() {
 }
 
 #[test]
+fn keep_needs_a_known_publisher_and_warns_and_outlasts_a_restart() {
+    let [mut listener, publisher] = start_line();
+    let link = get_stable_link(&publish_episode(&publisher, "a.mp3"));
+    listener.expect_failure(&["follow", "add", &link, "--keep", "21"], "0..=20");
+    listener.expect_failure(&["follow", "add", &link, "--keep", "2"], "publisher add");
+    assert_eq!(listener.expect_success(&["follow", "list"]), "");
+
+    listener.expect_success(&["publisher", "add", "Radio", &link]);
+    let output = listener.build_command(&["follow", "add", &link, "--keep", "2"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("seizes the publisher's key"));
+    listener.kill();
+    listener.run(&[]);
+    assert!(listener.expect_success(&["follow", "add", &link]).contains("keeping the newest 2"));
+    listener.expect_success(&["publisher", "remove", "Radio"]);
+    assert!(listener.expect_success(&["follow", "list"]).contains("--keep has stopped"));
+    assert_eq!(listener.query_json(&["follow", "add", &link, "--keep", "0"])[0]["keep_count"], 0);
+}
+
+#[test]
 fn member_without_the_key_changes_nothing() {
     let [mut member, listener, mut publisher] = start_line();
     let old_edition = publish_episode(&publisher, "false.mp3");

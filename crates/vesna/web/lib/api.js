@@ -34,6 +34,7 @@
  * @property {CollectionSummary | null} collection
  * @property {{ id: number, index: number } | null} member_of
  * @property {boolean} is_retracted
+ * @property {boolean} is_prefetched
  * @property {boolean} is_cleared
  * @property {"present" | "altered" | "disk_absent" | "gone" | null} presence
  * @property {number | null} saved_at_unix_s

@@ -5,7 +5,16 @@ import { KeyedList, createBox, createElement, setChildren, setText } from "../li
 import { formatDate, sanitizeClaim } from "../lib/format.js";
 import { translate } from "../lib/i18n.js";
 import { Resource, status } from "../lib/resources.js";
-import { createButton, createIconButton, createRowElement, showToast } from "../lib/widgets.js";
+import {
+  Dialog,
+  createButton,
+  createField,
+  createForm,
+  createIconButton,
+  createNotice,
+  createRowElement,
+  showToast,
+} from "../lib/widgets.js";
 import { createNote, createPublisherMark } from "./notes.js";
 
 /** @import { Row } from "../lib/dom.js" */
@@ -20,10 +29,14 @@ import { createNote, createPublisherMark } from "./notes.js";
  * @property {{ hash: string }[]} new_files
  * @property {number | null} checked_unix_s
  * @property {number | null} updated_unix_s
+ * @property {number} keep_count
+ * @property {boolean} is_keep_stopped
  */
 
 /** New episodes appear sooner, through the status's count of them. */
 const POLL_INTERVAL_MS = 300_000;
+
+const KEEP_COUNTS = [0, 1, 3, 5, 10, 20];
 
 export const follows = new Resource(
   /** @returns {Promise<Follow[]>} */
@@ -45,6 +58,8 @@ export function createNewEpisodeCount(openLink) {
   /** @type {Set<string>} */
   const announcedHashes = new Set();
   let count = 0;
+  document.addEventListener("visibilitychange", expediteFollows);
+  expediteFollows();
   status.subscribe(({ new_episode_count }) => new_episode_count !== count && follows.refresh());
   follows.subscribe((list) => {
     count = list.reduce((sum, { new_files }) => sum + new_files.length, 0);
@@ -59,11 +74,47 @@ export function createNewEpisodeCount(openLink) {
   return element;
 }
 
+/** Has the node look for new episodes within minutes, if the user is looking at the page. */
+function expediteFollows() {
+  // The regular polls remain after a failure.
+  if (!document.hidden) sendRequest("POST", "/api/follows/expedite").catch(() => {});
+}
+
+/** @param {Follow} follow */
+function openKeepDialog({ link, title, keep_count }) {
+  const counts = [...new Set([...KEEP_COUNTS, keep_count])].sort((left, right) => left - right);
+  const options = counts.map((count) =>
+    createElement(
+      "option",
+      { value: String(count), selected: count === keep_count },
+      count === 0 ? translate("follows.keepNone") : String(count),
+    ),
+  );
+  const select = createElement("select", {}, ...options);
+  const dialog = new Dialog(translate("follows.keep"));
+  dialog.show(
+    createForm({
+      fields: [
+        createElement("p", { className: "row-title" }, sanitizeClaim(title)),
+        createField("follows.keepCount", select, { hint: "follows.keepHint" }),
+        createNotice(translate("follows.keepWarning")),
+      ],
+      submitLabel: "follows.keepSave",
+      onSubmit: async () => {
+        await sendRequest("POST", "/api/follows/keep", { link, keep_count: Number(select.value) });
+        dialog.close();
+        follows.refresh();
+      },
+      onCancel: () => dialog.close(),
+    }),
+  );
+}
+
 /** @param {(link: string) => unknown} openLink */
 export function createFollowSection(openLink) {
   const list = new KeyedList(
     (/** @type {Follow} */ { link }) => link,
-    ({ link }) => createFollowRow(link, openLink),
+    (follow) => createFollowRow(follow, openLink),
   );
   const refresh = () =>
     sendRequest("POST", "/api/follows/refresh", {}).then(() => follows.refresh());
@@ -86,14 +137,20 @@ export function createFollowSection(openLink) {
 }
 
 /**
- * @param {string} link
+ * @param {Follow} initial
  * @param {(link: string) => unknown} openLink
  * @returns {Row<Follow>}
  */
-function createFollowRow(link, openLink) {
+function createFollowRow(initial, openLink) {
+  const { link } = initial;
+  let current = initial;
+  const keepButton = createButton("follows.keep", () => openKeepDialog(current), {
+    icon: "download",
+  });
   const lines = createBox("row-lines");
   const actions = [
     createButton("edition.open", () => openLink(link), { icon: "collection" }),
+    keepButton,
     createIconButton("edition.unfollow", "close", () =>
       sendRequest("POST", "/api/follows/remove", { link }).then(() => follows.refresh()),
     ),
@@ -101,6 +158,8 @@ function createFollowRow(link, openLink) {
   return {
     element: createRowElement(null, [lines], actions),
     update(follow) {
+      current = follow;
+      keepButton.hidden = !follow.publisher && follow.keep_count === 0;
       const count = follow.new_files.length;
       setChildren(
         lines,
@@ -110,17 +169,27 @@ function createFollowRow(link, openLink) {
         follow.is_revoked
           ? createNote("warning", translate("edition.revoked"))
           : createElement("p", { className: "muted" }, describeFollow(follow)),
+        follow.is_keep_stopped && createNote("warning", translate("follows.keepStopped")),
       );
     },
   };
 }
 
 /** @param {Follow} follow */
-function describeFollow({ file_count, checked_unix_s, updated_unix_s }) {
+function describeFollow({
+  file_count,
+  checked_unix_s,
+  updated_unix_s,
+  keep_count,
+  is_keep_stopped,
+}) {
   if (checked_unix_s === null || updated_unix_s === null) return translate("follows.unanswered");
   return [
     translate("library.files", { count: file_count }),
     translate("follows.updated", { date: formatDate(updated_unix_s) }),
     translate("follows.checked", { date: formatDate(checked_unix_s) }),
-  ].join(" · ");
+    keep_count > 0 && !is_keep_stopped && translate("follows.keeping", { count: keep_count }),
+  ]
+    .filter(Boolean)
+    .join(" · ");
 }

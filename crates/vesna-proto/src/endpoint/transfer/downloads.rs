@@ -69,6 +69,10 @@ impl DownloadTable {
         self.poll_at = Some(context.now);
     }
 
+    pub(crate) fn set_background(&mut self, key: DownloadKey, is_background: bool) {
+        self.downloads.entry(key).and_modify(|download| download.is_background = is_background);
+    }
+
     pub(crate) fn set_collection(&mut self, key: DownloadKey, collection_id: u64) {
         self.downloads
             .entry(key)

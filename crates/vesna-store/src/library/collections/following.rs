@@ -46,6 +46,22 @@ pub struct Follow {
     pub checked_unix_s: Option<u64>,
     /// When `edition` was first seen.
     pub updated_unix_s: Option<u64>,
+    /// Present if the user has chosen to keep its newest episodes downloaded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub prefetch: Option<Prefetch>,
+}
+
+/// See [`Follow::prefetch`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prefetch {
+    /// How many episodes to keep.
+    pub keep_count: usize,
+    /// The key that signed for the link when the user chose that. No other key's files are fetched.
+    pub key: PublisherKey,
+    /// Those of the newest episodes that have been requested. None is requested twice.
+    pub requested_hashes: Vec<ContentHash>,
+    /// When an episode was last deleted, in seconds since the Unix epoch.
+    pub deleted_unix_s: Option<u64>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -199,6 +215,7 @@ impl Library {
                 retracted: Vec::new(),
                 checked_unix_s: None,
                 updated_unix_s: None,
+                prefetch: None,
             }));
             Ok(true)
         })
@@ -236,6 +253,18 @@ impl Library {
                 follow.replace_members(collection.list_newest_first());
                 (follow.edition, follow.updated_unix_s) = (Some(edition.clone()), now_unix_s);
             }
+            Ok(())
+        })
+    }
+
+    /// Durably applies `change` to the [`Follow::prefetch`] of `link`.
+    pub fn update_prefetch(
+        &self,
+        link: &StableLink,
+        change: impl FnOnce(&mut Option<Prefetch>),
+    ) -> Result<(), Error> {
+        self.update_known_editions(|known| {
+            change(&mut known.find_follow(link).ok_or(PublisherError::NotFollowed)?.prefetch);
             Ok(())
         })
     }

@@ -48,7 +48,7 @@ export const COLLECTIONS = {
   "edition.follow": "Follow",
   "edition.unfollow": "Stop following",
   "edition.followHint":
-    "If you follow it, Vesna tells you of new episodes, and downloads none by itself. The link is then stored on this computer.",
+    "If you follow it, Vesna tells you of new episodes, and downloads none unless you ask. The link is then stored on this computer.",
   "edition.new": "New",
   "edition.retracted": "Retracted by the publisher",
   "follows.heading": "Following",
@@ -58,6 +58,18 @@ export const COLLECTIONS = {
   "follows.checked": "last answer {date}",
   "follows.unanswered": "Nobody who has it has answered yet.",
   "follows.refresh": "Check now",
+  "follows.keep": "Download ahead",
+  "follows.keepCount": "Newest episodes to keep",
+  "follows.keepNone": "None",
+  "follows.keepHint":
+    "They arrive at a random time, usually within an hour, and take up to 2 GB. Vesna deletes one older episode a day, but none that you have requested, played here or changed.",
+  "follows.keepWarning":
+    "Whoever seizes the publisher's key can put recordings on this computer, and try to trace their transfer. Do not turn this on if you may be watched.",
+  "follows.keepSave": "Save",
+  "follows.keeping": "keeping the newest {count}",
+  "follows.keepStopped":
+    "Downloading ahead has stopped: the publisher's key is replaced, revoked or no longer in your list.",
+  "follows.prefetched": "downloaded ahead",
 
   "publishers.title": "Publishers",
   "publishers.purpose":
@@ -110,6 +122,8 @@ export const COLLECTIONS = {
   "error.key_redirected": "Your key is redirected, so only the new key can sign editions.",
   "error.too_many_redirects":
     "Listeners follow no further redirect. Import the key in your links, and redirect that.",
+  "error.unverified_publisher": "Episodes are downloaded ahead only from a verified publisher.",
+  "error.keep_count_too_large": "At most {max_count} episodes of a programme can be kept.",
   "error.not_followed": "You do not follow this link.",
   "error.too_many_follows": "You can follow at most {max_count} links.",
   "error.edition_not_found":

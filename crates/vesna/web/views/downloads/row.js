@@ -197,6 +197,7 @@ function describeAmounts(download) {
     const [done, total] = [verified_bytes, size].map(formatSize);
     parts.push(translate("common.progress", { done, total }));
   }
+  if (download.is_prefetched) parts.push(translate("follows.prefetched"));
   if (download.saved_at_unix_s) parts.push(DATE_FORMAT.format(download.saved_at_unix_s * 1000));
   if (state === "running" && stall === null && bytes_per_s > 0) {
     parts.push(formatRate(bytes_per_s));

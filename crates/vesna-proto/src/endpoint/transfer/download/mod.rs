@@ -75,14 +75,6 @@ impl Owner {
             context.events.push_back(event);
         }
     }
-
-    /// Returns the weight in queues that a download's circuits share. Zero is the lowest class.
-    fn get_weight(self) -> f64 {
-        match self {
-            Self::User | Self::Memory => 1.0,
-            Self::Mirror => 0.0,
-        }
-    }
 }
 
 pub(super) struct Download {
@@ -90,6 +82,8 @@ pub(super) struct Download {
     pub(super) serial: u64,
     pub(super) poll_at: Time,
     pub(super) owner: Owner,
+    /// Whether nobody waits for the file, so that its circuits have the lowest weight class.
+    pub(super) is_background: bool,
     /// The number of the collection that lists the file, or of the series that a search found it in.
     pub(super) collection_id: Option<u64>,
     /// The verified chunks of [`Owner::Memory`].
@@ -135,6 +129,7 @@ impl Download {
             hash,
             serial,
             owner,
+            is_background: owner == Owner::Mirror,
             collection_id: None,
             content: Box::default(),
             poll_at: context.now,

@@ -37,7 +37,8 @@ impl Download {
             let allowance = if self.is_disk_congested || is_throttled { 0 } else { allowance };
             let (runs, is_duplicated) = self.assign_chunks(context.now, index, allowance);
             let is_done = runs.is_empty();
-            let weight = self.owner.get_weight() * self.compute_share(index).max(MIN_SHARE);
+            let weight =
+                if self.is_background { 0.0 } else { self.compute_share(index).max(MIN_SHARE) };
             let request = Request {
                 runs,
                 halving_count: self.count_halvings(),

@@ -512,6 +512,22 @@ fn forged_hits_with_many_huge_sizes_are_tried_four_at_a_time_and_after_a_small_o
 }
 
 #[test]
+fn background_download_has_the_lowest_weight_until_it_is_awaited() {
+    let mut testbed = Testbed::new(13);
+    let file = testbed.share_file(1, 300 * CHUNK_LEN);
+    testbed.is_recording = true;
+    add_source(&mut testbed, &file, 5e5);
+    testbed.start_download(file.hash);
+    testbed.downloads.set_background((Owner::User, file.hash), true);
+    testbed.wait_until(20.0, |testbed| testbed.replies.len() > 50);
+    testbed.downloads.set_background((Owner::User, file.hash), false);
+    testbed.wait_until(60.0, |testbed| testbed.is_verified(file.hash));
+    let data_cells = testbed.replies.iter().filter(|cell| cell.kind == Kind::Data);
+    let classes = Vec::from_iter(data_cells.map(|cell| cell.marks.get_weight_class()));
+    assert_eq!((classes[30], classes[299]), (crate::wire::Marks::new(0.0).get_weight_class(), 0));
+}
+
+#[test]
 fn circuits_of_one_download_share_one_weight() {
     let mut testbed = Testbed::new(13);
     let file = testbed.share_file(1, 300 * CHUNK_LEN);
