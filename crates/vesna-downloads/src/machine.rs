@@ -298,6 +298,19 @@ impl Downloads {
         Ok(())
     }
 
+    /// Returns `ids` in order: those of collections and their members, and the others. Fails for an
+    /// unknown ID.
+    pub fn partition_ids(&self, ids: &[u64]) -> Result<(Vec<u64>, Vec<u64>), RequestError> {
+        let (mut collection_ids, mut file_ids) = (Vec::new(), Vec::new());
+        for id in BTreeSet::from_iter(self.resolve_ids(ids)) {
+            match self.find_collection(self.get_entry(id)?) {
+                Some(_) => collection_ids.push(id),
+                None => file_ids.push(id),
+            }
+        }
+        Ok((collection_ids, file_ids))
+    }
+
     pub(crate) fn resolve_ids(&self, ids: &[u64]) -> Vec<u64> {
         ids.iter().map(|&id| self.resolve_id(id)).collect()
     }

@@ -17,7 +17,7 @@ use std::collections::HashSet;
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use vesna_downloads::StoredRequests;
+use vesna_downloads::{Downloads, RequestError, StoredRequests};
 use vesna_proto::{ContentHash, DownloadStatus, FileInfo, StallReason, Time};
 use vesna_store::DataDirectory;
 
@@ -39,8 +39,11 @@ const LIBRARY_CHECK_DELAY: Duration = Duration::from_secs(1);
 /// How often the stalled downloads are looked up in the mirror and the deposits.
 const COPY_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 
+/// The requests whose actions are queued together. Those of one take about 1 kB.
+const BATCH_LEN: usize = 256;
+
 pub(crate) struct DownloadDriver {
-    machine: vesna_downloads::Downloads,
+    machine: Downloads,
     storage: RequestStorage,
     fetched_collections: FetchedCollections,
     lookups: Lookups,
@@ -70,7 +73,7 @@ impl DownloadDriver {
         let has_requests = stored.last_id > 0;
         let store = context.protocol.storage_mut();
         let records = store.download_records().list_downloads().into_iter().map(queries::to_record);
-        let machine = vesna_downloads::Downloads::restore(context.time, stored, records.collect());
+        let machine = Downloads::restore(context.time, stored, records.collect());
         let has_other_partials = store.has_downloads_except(machine.iter_unfinished_hashes());
         // The partial downloads of a lost database wait for the user to repeat their requests.
         if !directory.track_lost_requests(has_requests, has_other_partials) {
@@ -131,9 +134,7 @@ impl DownloadDriver {
         context: &mut Context,
         ids: &[u64],
     ) -> Result<Vec<Download>, Error> {
-        self.machine.pause_requests(context.time, ids)?;
-        self.run_actions(context);
-        self.get_downloads(context, ids)
+        self.run_in_batches(context, ids, Downloads::pause_requests)
     }
 
     pub(crate) fn resume_downloads(
@@ -141,8 +142,22 @@ impl DownloadDriver {
         context: &mut Context,
         ids: &[u64],
     ) -> Result<Vec<Download>, Error> {
-        self.machine.resume_requests(context.time, ids)?;
-        self.run_actions(context);
+        self.run_in_batches(context, ids, Downloads::resume_requests)
+    }
+
+    /// Applies `command` to all of `ids` or none, and returns them.
+    fn run_in_batches(
+        &mut self,
+        context: &mut Context,
+        ids: &[u64],
+        command: fn(&mut Downloads, Time, &[u64]) -> Result<(), RequestError>,
+    ) -> Result<Vec<Download>, Error> {
+        // Only the collections can exceed the limit of unfinished downloads.
+        let (collection_ids, file_ids) = self.machine.partition_ids(ids)?;
+        for batch in [&*collection_ids].into_iter().chain(file_ids.chunks(BATCH_LEN)) {
+            command(&mut self.machine, context.time, batch)?;
+            self.run_actions(context);
+        }
         self.get_downloads(context, ids)
     }
 

@@ -7,17 +7,14 @@ use vesna_downloads::NewRequest;
 use vesna_proto::ContentHash;
 use vesna_store::{Library, Output, OutputKind};
 
-use super::DownloadDriver;
 use super::jobs::JobKind;
+use super::{BATCH_LEN, DownloadDriver};
 use crate::channel::Responder;
 use crate::context::Context;
 use crate::editions::to_edition_rank;
 use crate::error::check_path;
 use crate::error::downloads::DownloadCommandError;
 use crate::{Download, Error};
-
-/// The requests whose actions are queued together. Those of one take about 1 kB.
-const START_BATCH_LEN: usize = 256;
 
 impl DownloadDriver {
     /// Replies when the destinations of `requests` are checked, and the requests are stored.
@@ -76,7 +73,7 @@ impl DownloadDriver {
         let mut ids = Vec::with_capacity(requests.len());
         requests.reverse();
         while !requests.is_empty() {
-            let start = requests.len().saturating_sub(START_BATCH_LEN);
+            let start = requests.len().saturating_sub(BATCH_LEN);
             let batch = requests.drain(start..).rev().collect();
             requests.shrink_to_fit();
             ids.extend(self.machine.start_checked_requests(context.time, batch));
