@@ -51,3 +51,17 @@ the 20,000 downloads, whose margin is about 2 MB.
 `twenty_thousand_waiting_downloads_stay_within_the_memory_bound` and `one_request_for_thousands_of_downloads_stays_within_the_memory_bound`
 were known issues, and now measure 28 and 23 MB. `record_opens_for_any_length_and_size_of_writes` checks the writer.
 `known_issue_pausing_a_long_list_exceeds_the_memory_bound` shows what remains.
+
+## Commands on the whole list
+
+The request for 12,000 had grown to 30.07 MB in one run under load. These are peaks of anonymous memory in MB, in a debug build, three runs each.
+Each row adds to the one above.
+
+| Change | Request for 12,000 | Then list, pause and resume | Request for 20,000, in 500s | Then list, pause and resume |
+| --- | --- | --- | --- | --- |
+| None | | | | 62 to 69 |
+| Pausing and resuming run in batches of 256. | 27.0 to 28.8 | 34 to 39 | 28.6 to 28.7 | 51 to 52 |
+| A commit encodes 256 rows at a time, and a reply's failure and summary and a request's tags are boxed. | 23.8 to 25.6 | 28 to 30 | 28.1 to 28.2 | 42 |
+
+The bound of 30 MB still fails for 20,000, whose waiting transfers alone take 28. The rest is the reply and the rows of the commit, each a snapshot of the whole list.
+Reading those in pages would give up the snapshot, and with it one transaction for each command.

@@ -8,6 +8,8 @@ use vesna_proto::{ContentHash, StallReason};
 use crate::Presence;
 
 /// A request for a file or a collection. Requests for one hash to several paths share one transfer.
+///
+/// The large fields that most lack are boxed, since a reply may have 20,000.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Download {
     /// Identifies the request, across restarts too.
@@ -38,9 +40,9 @@ pub struct Download {
     /// Why a running download receives no data.
     pub stall: Option<StallReason>,
     /// Why the download failed.
-    pub failure: Option<DownloadFailure>,
+    pub failure: Option<Box<DownloadFailure>>,
     /// Present once the download is known to be a collection.
-    pub collection: Option<CollectionSummary>,
+    pub collection: Option<Box<CollectionSummary>>,
     /// Present if the download is a file of a collection.
     pub member_of: Option<Membership>,
     /// Whether the file belongs to a collection whose edition does not list its content.

@@ -437,7 +437,7 @@ impl Downloads {
 
 /// Adds to the request `entry` what the command `new` asks. A saved file keeps its name.
 fn update_request(entry: &mut Entry, new: NewRequest) {
-    entry.set_default_tags(&new.tags);
+    new.tags.iter().for_each(|tags| entry.set_default_tags(tags));
     let Role::Request(request) = &mut entry.role else { return };
     let request = Arc::make_mut(request);
     if new.mount_point.is_some() {

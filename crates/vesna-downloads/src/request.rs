@@ -24,7 +24,7 @@ pub struct NewRequest {
     /// The description for a request that has none, such as that of a recent search result.
     pub default_label: Option<Label>,
     /// The tags of a recent search result, by which the request can be found again.
-    pub tags: Tags,
+    pub tags: Option<Box<Tags>>,
     /// The files to fetch, if the content is a collection. The default is [`Selection::Added`] or,
     /// if that edition is open already, every file that is not declined.
     pub selection: Option<Selection>,
@@ -42,7 +42,7 @@ impl From<ContentHash> for NewRequest {
             mount_point: None,
             label: None,
             default_label: None,
-            tags: Tags::default(),
+            tags: None,
             selection: None,
             stable_link: None,
             edition_rank: None,

@@ -95,7 +95,7 @@ impl Searches {
         if let Some(Claim { file, .. }) = claim {
             let FileInfo { name, directory, size, tags, .. } = file.clone();
             request.default_label.get_or_insert(Label { name, directory, size: Some(size) });
-            request.tags = tags;
+            request.tags = Some(tags.into());
         }
     }
 

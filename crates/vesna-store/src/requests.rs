@@ -22,6 +22,9 @@ pub(crate) fn clear_tables(changes: &mut Changeset) {
     changes.clear(LISTINGS);
 }
 
+/// The requests that are encoded and sealed together.
+const ROW_BATCH_LEN: usize = 256;
+
 impl DataDirectory {
     /// Returns whether the partial downloads that no request has may be those of lost requests.
     /// That holds from a start without any request until no such download remains.
@@ -65,6 +68,20 @@ impl DataDirectory {
                 .insert(id, paths.get(&digest).map(|path| self.to_actual_path(&path.0)));
         }
         Ok(stored)
+    }
+
+    /// Commits `changes` as one transaction, of which only a part is encoded at a time.
+    pub fn commit_request_changes(&self, mut changes: RequestChanges) -> Result<(), Error> {
+        let (rows, last_id) = (std::mem::take(&mut changes.rows), changes.last_id);
+        self.commit_batches(|| {
+            let batches = rows.chunks(ROW_BATCH_LEN).map(|rows| RequestChanges {
+                last_id,
+                rows: rows.to_vec(),
+                ..RequestChanges::default()
+            });
+            let batches = [changes.clone()].into_iter().chain(batches);
+            batches.map(|batch| self.encode_request_changes(batch))
+        })
     }
 
     /// Returns the rows that store `changes`. Paths inside the data directory move with it.

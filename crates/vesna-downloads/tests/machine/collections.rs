@@ -223,7 +223,7 @@ fn chosen_files_are_fetched_and_then_more_and_then_the_rest() {
     deliver_collection(&mut harness, 1000, listing.clone());
     assert_eq!(
         harness.get(id).failure,
-        Some(DownloadFailure::UnknownMember { path: "extra".into() })
+        Some(DownloadFailure::UnknownMember { path: "extra".into() }.into())
     );
 
     start_selection(&mut harness, 1000, select_path("1.mp3"));
@@ -249,7 +249,7 @@ fn false_size_fails_at_the_first_chunk() {
     harness.receive_file(0, 1 << 35);
     harness.advance_clock(0);
     let failure = DownloadFailure::FalseSize { listed_size: EPISODE_SIZE, size: 1 << 35 };
-    assert_eq!(harness.get(id).failure, Some(failure));
+    assert_eq!(harness.get(id).failure, Some(failure.into()));
     assert_transfers(&harness, 0..0);
     assert_eq!(harness.downloads.iter_unfinished_hashes().count(), 0);
 }
@@ -285,7 +285,10 @@ fn collection_that_repeats_one_file_is_refused() {
     let mut listing = create_listing(0..10_000, None);
     listing.files.iter_mut().for_each(|file| file.hash = create_hash(0));
     let id = open_collection(&mut harness, 1000, listing);
-    assert_eq!(harness.get(id).failure, Some(DownloadFailure::RepeatedFile { max_count: 500 }));
+    assert_eq!(
+        harness.get(id).failure,
+        Some(DownloadFailure::RepeatedFile { max_count: 500 }.into())
+    );
     assert_eq!(harness.downloads.list_downloads().len(), 1);
 }
 

@@ -129,7 +129,7 @@ fn data_that_keeps_changing_on_disk_fails_the_request() {
         harness.downloads.handle_published(harness.now, id, Err(SaveError::Corrupt));
         harness.run_actions();
     }
-    assert_eq!(harness.get(id).failure, Some(DownloadFailure::UnstableDisk));
+    assert_eq!(harness.get(id).failure, Some(DownloadFailure::UnstableDisk.into()));
 }
 
 #[test]

@@ -94,7 +94,7 @@ impl RequestStorage {
             let mut result = Ok(());
             let ids = Vec::from_iter(changes.rows.iter().map(|&(id, _)| id));
             if !(ids.is_empty() && changes.completion_ids.is_empty())
-                && let Err(cause) = directory.commit(directory.encode_request_changes(changes))
+                && let Err(cause) = directory.commit_request_changes(changes)
             {
                 tracing::warn!(cause = ?cause.kind(), "cannot store the download requests");
                 let mut error = Error::from(cause);

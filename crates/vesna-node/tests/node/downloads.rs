@@ -138,7 +138,10 @@ fn failure_to_save_keeps_the_data_for_a_resume() {
     fs::write(&anna.config.download_directory, "not a directory").unwrap();
     set_upload_limit(&boris, None);
     let failed = anna.wait_for_download(download.id);
-    assert!(matches!(failed.failure, Some(DownloadFailure::SaveFailed(_))), "{failed:?}");
+    assert!(
+        matches!(failed.failure.as_deref(), Some(DownloadFailure::SaveFailed(_))),
+        "{failed:?}"
+    );
 
     boris.stop();
     fs::remove_file(&anna.config.download_directory).unwrap();

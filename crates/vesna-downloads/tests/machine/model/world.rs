@@ -640,7 +640,7 @@ impl World {
         assert_eq!(collection.is_some(), self.expected.is_listed);
         if let Some(collection) = collection {
             let has_conflict =
-                matches!(collection.failure, Some(DownloadFailure::NameConflict { .. }));
+                matches!(collection.failure.as_deref(), Some(DownloadFailure::NameConflict { .. }));
             let has_ended = collection.state.is_finished() || has_conflict;
             assert_eq!(has_ended, self.expected.selected.is_empty());
             if collection.state == DownloadState::Completed {

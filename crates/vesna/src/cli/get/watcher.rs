@@ -152,7 +152,7 @@ impl<'a> Watcher<'a> {
             && !selected.is_empty()
             && selected.iter().all(|member| member.state == DownloadState::Completed)
             && (others.iter().any(has_same_state)
-                || matches!(parent.failure, Some(DownloadFailure::NameConflict { .. }))))
+                || matches!(parent.failure.as_deref(), Some(DownloadFailure::NameConflict { .. }))))
     }
 
     /// Fails if the collection `id` has no completed file for one of the paths of `selection`, or has
