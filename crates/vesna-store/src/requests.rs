@@ -80,7 +80,7 @@ impl DataDirectory {
                 ..RequestChanges::default()
             });
             let batches = [changes.clone()].into_iter().chain(batches);
-            batches.map(|batch| self.encode_request_changes(batch))
+            batches.map(|batch| Ok(self.encode_request_changes(batch)))
         })
     }
 
