@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, StallReason};
 
-use crate::Presence;
+use crate::{Playback, Presence};
 
 /// A request for a file or a collection. Requests for one hash to several paths share one transfer.
 ///
@@ -53,6 +53,8 @@ pub struct Download {
     /// Whether the node has fetched the file ahead, and may delete it again.
     #[serde(default)]
     pub is_prefetched: bool,
+    /// How far the user has listened to the content, if at all.
+    pub playback: Option<Playback>,
     /// Until when, in seconds since the Unix epoch, others can fetch the completed file by its hash.
     ///
     /// The state machine leaves this field and those below it to its caller.

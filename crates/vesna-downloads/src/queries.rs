@@ -243,6 +243,7 @@ impl Downloads {
             is_retracted: matches!(entry.role, Role::Retracted(_)),
             is_cleared,
             is_prefetched: self.is_prefetched(entry),
+            playback: self.entries.playbacks.get(entry.hash),
             offered_until_unix_s: None,
             saved_at_unix_s: None,
             is_in_library: false,

@@ -6,6 +6,7 @@ mod editions;
 mod harness;
 mod links;
 mod model;
+mod playback;
 mod prefetch;
 mod removal;
 mod requests;

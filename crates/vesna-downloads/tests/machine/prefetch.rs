@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use vesna_downloads::{
-    CollectionOrigin, Listing, NewEdition, NewPrefetch, NewRequest, Presence, Removal, Selection,
-    SeriesId,
+    CollectionOrigin, Listing, NewEdition, NewPrefetch, NewRequest, Playback, Presence, Removal,
+    Selection, SeriesId,
 };
 
 use crate::collections::{
@@ -91,8 +91,14 @@ fn command_fetches_what_a_prefetch_has_skipped_or_discarded_and_keeps_the_rest()
 }
 
 #[test]
-fn requested_edited_and_renamed_files_are_not_discarded() {
-    let changes: [fn(&mut Harness, u64); 3] = [
+fn requested_played_edited_and_renamed_files_are_not_discarded() {
+    let changes: [fn(&mut Harness, u64); 4] = [
+        |harness, _| {
+            for position_s in [60, 0] {
+                let playback = Playback { position_s, ..Playback::default() };
+                assert!(harness.downloads.set_playback(create_hash(2), playback));
+            }
+        },
         |harness, _| _ = start_selection(harness, 1000, select_path("2.mp3")),
         |harness, id| harness.set_presence(id, Presence::Altered),
         |harness, id| {

@@ -42,7 +42,7 @@ impl DownloadDriver {
             let paths = self.machine.iter_saved_paths(download.id);
             let is_users = (paths.filter_map(|path| records.get_download(path)))
                 .any(|saved| saved.is_own || saved.is_unproven || records.is_in_library(&saved));
-            if is_users {
+            if is_users || download.playback.is_some() {
                 self.machine.claim_prefetched(download.hash);
             }
         }
