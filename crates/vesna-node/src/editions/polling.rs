@@ -23,10 +23,11 @@ const PROBE_TICK_COUNT: u32 = 12;
 const MEAN_PROBE_DELAY_TICK_COUNT: u32 = 15;
 
 /// The least time from a lookup of a link to a probe of it, in seconds.
-const PROBE_INTERVAL_S: u64 = 10 * 60;
+const PROBE_INTERVAL_S: u64 = 2 * 60;
 
-/// The most links that are probed in one [`PROBE_INTERVAL_S`].
+/// The most probes for one opening of the page, and in [`PROBE_WINDOW_S`] seconds.
 const MAX_PROBE_COUNT: usize = 10;
+const PROBE_WINDOW_S: u64 = 10 * 60;
 
 /// The mean time between two steps of the prefetching of a link, in ticks.
 const MEAN_PREFETCH_DELAY_TICK_COUNT: u32 = 20;
@@ -95,35 +96,46 @@ fn start_probes(
 
 #[derive(Default)]
 struct ProbeSchedule {
-    due_links: Vec<StableLink>,
+    /// Each with the time of its last lookup.
+    due_links: Vec<(StableLink, u64)>,
     probed_unix_s: HashMap<StableLink, u64>,
+    /// The times of the probes in the last [`PROBE_WINDOW_S`].
+    recent_unix_s: Vec<u64>,
 }
 
 impl ProbeSchedule {
     /// Makes the links due that most probably have a new edition: those that have not been looked
     /// up for the largest part of their edition's age.
     fn add_links(&mut self, now_unix_s: u64, follows: &[FollowStatus]) {
-        let compute_age_s = |unix_s: Option<u64>| now_unix_s.abs_diff(unix_s.unwrap_or(0));
+        let compute_age_s = |unix_s: u64| now_unix_s.abs_diff(unix_s);
         let links: HashSet<_> = follows.iter().map(|follow| &follow.link).collect();
         self.probed_unix_s.retain(|link, _| links.contains(link));
-        let mut candidates = Vec::from_iter(follows.iter().filter_map(|follow| {
-            let probe_age_s = compute_age_s(self.probed_unix_s.get(&follow.link).copied());
-            let age_s = probe_age_s.min(compute_age_s(follow.checked_unix_s));
-            let share = age_s as f64 / compute_age_s(follow.updated_unix_s).max(1) as f64;
-            (age_s >= PROBE_INTERVAL_S && !follow.is_revoked).then_some((share, &follow.link))
+        let valid = follows.iter().filter(|follow| !follow.is_revoked);
+        let mut candidates = Vec::from_iter(valid.map(|follow| {
+            let times = self.probed_unix_s.get(&follow.link).copied().into_iter();
+            let times = times.chain(follow.checked_unix_s);
+            let lookup_unix_s = times.min_by_key(|&unix_s| compute_age_s(unix_s)).unwrap_or(0);
+            let edition_age_s = compute_age_s(follow.updated_unix_s.unwrap_or(0)).max(1);
+            let share = compute_age_s(lookup_unix_s) as f64 / edition_age_s as f64;
+            (share, (follow.link.clone(), lookup_unix_s))
         }));
         candidates.sort_by(|left, right| right.0.total_cmp(&left.0));
-        let ages_s = self.probed_unix_s.values().map(|&unix_s| compute_age_s(Some(unix_s)));
-        let recent_count = ages_s.filter(|&age_s| age_s < PROBE_INTERVAL_S).count();
-        candidates.truncate(MAX_PROBE_COUNT.saturating_sub(recent_count));
-        self.due_links = candidates.into_iter().map(|(_, link)| link.clone()).collect();
+        self.due_links = candidates.into_iter().take(MAX_PROBE_COUNT).map(|(_, due)| due).collect();
     }
 
     /// Returns the links to probe at this tick.
     fn select_links(&mut self, now_unix_s: u64, rng: &mut StdRng) -> Vec<StableLink> {
-        let is_selected = |_: &mut StableLink| rng.random_ratio(1, MEAN_PROBE_DELAY_TICK_COUNT);
-        let links = Vec::from_iter(self.due_links.extract_if(.., is_selected));
-        self.probed_unix_s.extend(links.iter().map(|link| (link.clone(), now_unix_s)));
+        self.recent_unix_s.retain(|&unix_s| now_unix_s.abs_diff(unix_s) < PROBE_WINDOW_S);
+        let selected = self.due_links.extract_if(.., |(_, lookup_unix_s)| {
+            now_unix_s.abs_diff(*lookup_unix_s) >= PROBE_INTERVAL_S
+                && rng.random_ratio(1, MEAN_PROBE_DELAY_TICK_COUNT)
+        });
+        let max_count = MAX_PROBE_COUNT - self.recent_unix_s.len();
+        let links = Vec::from_iter(selected.take(max_count).map(|(link, _)| link));
+        for link in &links {
+            self.probed_unix_s.insert(link.clone(), now_unix_s);
+            self.recent_unix_s.push(now_unix_s);
+        }
         links
     }
 }
@@ -222,10 +234,15 @@ mod tests {
     }
 
     #[test]
-    fn restart_probes_no_link_that_has_just_been_polled() {
-        let mut schedule = ProbeSchedule::default();
-        schedule.add_links(1000 * DAY_S - 3600 + 60, &create_many_follows());
-        assert_eq!(schedule.due_links, []);
+    fn link_that_has_just_been_polled_is_probed_later_and_once() {
+        let (mut schedule, mut rng) = (ProbeSchedule::default(), StdRng::seed_from_u64(1));
+        let polled_unix_s = 1000 * DAY_S - 3600;
+        schedule.add_links(polled_unix_s + 5, &create_many_follows());
+        let mut count_probes = |delays_s: std::ops::Range<u64>| -> usize {
+            let times = delays_s.step_by(5).map(|delay_s| polled_unix_s + delay_s);
+            times.map(|now_unix_s| schedule.select_links(now_unix_s, &mut rng).len()).sum()
+        };
+        assert_eq!((count_probes(5..120), count_probes(120..DAY_S)), (0, 10));
     }
 
     #[test]

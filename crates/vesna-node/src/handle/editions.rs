@@ -183,6 +183,9 @@ impl Handle {
     /// Searches for a new edition of the followed `link` with one flood, and polls it if there is one.
     pub fn probe_follow(&self, link: StableLink) -> Reply<()> {
         self.run_procedure(|handle| {
+            if !handle.is_followed(&link)? {
+                return Ok(());
+            }
             let Resolved { resolution, is_offered, .. } =
                 (handle.call_editions(|editions, context, responder| {
                     editions.probe_link(context, link, responder)
