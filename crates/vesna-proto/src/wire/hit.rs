@@ -27,7 +27,7 @@ use crate::{ContentHash, FileInfo, LinkId};
 
 const KEY_LEN: usize = 32;
 const TAG_LEN: usize = 16;
-const PADDED_BODY_LEN: usize = 671;
+const PADDED_BODY_LEN: usize = 289;
 const MAX_PLAINTEXT_LEN: usize = PADDED_BODY_LEN - KEY_LEN - size_of::<u16>() - TAG_LEN;
 
 /// The most bytes that the list in a hit has before compression. It bounds a forged hit's memory.
@@ -201,8 +201,8 @@ impl Hit {
 
     /// Moves the end of a sealed hit's body into the unused slots of its reverse route.
     pub(crate) fn pack(cell: &mut Cell) {
-        let start = cell.get_encoded_len() - PACKED_LEN;
         let buffer = cell.body.as_output();
+        let start = buffer.len() - PACKED_LEN;
         cell.reverse.0[Route::LEN - PACKED_LEN..].copy_from_slice(&buffer[start..]);
         buffer.truncate(start);
         cell.kind = Kind::PackedHit;
