@@ -8,6 +8,8 @@ use vesna_proto::{ContentHash, StallReason};
 use crate::{Playback, Presence};
 
 /// A request for a file or a collection. Requests for one hash to several paths share one transfer.
+///
+/// The large fields that most lack are boxed, since a reply may have 20,000.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Download {
     /// Identifies the request, across restarts too.
@@ -38,9 +40,9 @@ pub struct Download {
     /// Why a running download receives no data.
     pub stall: Option<StallReason>,
     /// Why the download failed.
-    pub failure: Option<DownloadFailure>,
+    pub failure: Option<Box<DownloadFailure>>,
     /// Present once the download is known to be a collection.
-    pub collection: Option<CollectionSummary>,
+    pub collection: Option<Box<CollectionSummary>>,
     /// Present if the download is a file of a collection.
     pub member_of: Option<Membership>,
     /// Whether the file belongs to a collection whose edition does not list its content.
@@ -48,6 +50,9 @@ pub struct Download {
     /// Whether the file has been taken off the list. It can still be found and deleted.
     #[serde(default)]
     pub is_cleared: bool,
+    /// Whether the node has fetched the file ahead, and may delete it again.
+    #[serde(default)]
+    pub is_prefetched: bool,
     /// How far the user has listened to the content, if at all.
     pub playback: Option<Playback>,
     /// Until when, in seconds since the Unix epoch, others can fetch the completed file by its hash.

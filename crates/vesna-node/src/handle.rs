@@ -9,6 +9,7 @@ mod friends;
 mod library;
 mod mirror;
 mod playback;
+mod prefetch;
 mod searches;
 
 pub use self::editions::FetchedCollection;
