@@ -12,7 +12,7 @@ import {
   useBrowser,
 } from "./support/browser.js";
 import { waitUntil } from "./support/network.js";
-import { DURATION_SECONDS, useSlowNetwork, waitForAudio } from "./support/streams.js";
+import { DURATION_SECONDS, seekTo, useSlowNetwork, waitForAudio } from "./support/streams.js";
 
 const NAME = "Concert.mp3";
 
@@ -34,10 +34,6 @@ function exposeMediaKeys(page) {
 
 function findPlayer() {
   return page.getByRole("region", { name: "Player" });
-}
-
-function seekTo(seconds) {
-  return page.getByRole("slider", { name: "Position" }).fill(String(seconds));
 }
 
 function getMediaProperty(name) {
@@ -77,7 +73,7 @@ test("the speed and the media keys control a recording that is arriving", async 
 
 test("a seek waits out a restart of the relay, and says why", async () => {
   await network.relay.stop();
-  await seekTo(2100);
+  await seekTo(page, 2100);
   await findPlayer().getByText("No entry friend is online").waitFor();
   await network.relay.start();
   await waitForAudio(page, 2100);
@@ -85,7 +81,7 @@ test("a seek waits out a restart of the relay, and says why", async () => {
 
 test("a paused download ends the stream with its cause, and Play resumes both", async () => {
   await network.listeners.mp3.sendRequest("POST", `downloads/${(await getDownload()).id}/pause`);
-  await seekTo(1800);
+  await seekTo(page, 1800);
   await findPlayer().getByText("The download is paused").waitFor();
   assert.equal((await getDownload()).playback.is_played, false);
   await clickButton(findPlayer(), "Play");
@@ -123,7 +119,7 @@ test("the first page continues a recording after a reload and after a restart", 
 });
 
 test("the end marks a recording, and Delete erases the mark", async () => {
-  await seekTo(DURATION_SECONDS - 2);
+  await seekTo(page, DURATION_SECONDS - 2);
   await waitUntil("the recording ends", () => getMediaProperty("ended"));
   await page.getByText("Continue listening").waitFor({ state: "detached" });
   await openView(page, "downloads");
@@ -139,6 +135,22 @@ test("the end marks a recording, and Delete erases the mark", async () => {
   await clickButton(row, "Delete");
   await clickButton(page.getByRole("dialog"), "Delete");
   await row.waitFor({ state: "detached" });
-  const { download } = await network.listeners.mp3.sendRequest("POST", "playback", { hash });
+  await network.listeners.mp3.sendRequest("PATCH", "settings", { download_limit_kbit: 500 });
+  const { download } = await network.listeners.mp3.sendRequest("POST", "playback", {
+    hash,
+    name: NAME,
+  });
   assert.equal(download.playback, null);
+});
+
+test("cancelling a download closes its player", async () => {
+  await page.reload();
+  const row = findRow(page, NAME);
+  await clickButton(row, "Play");
+  await waitForAudio(page, 0);
+  await row.getByText(/left/).waitFor();
+  await clickButton(row, "Cancel download");
+  await clickButton(page.getByRole("dialog"), "Cancel download");
+  await page.getByText(NAME).first().waitFor({ state: "detached" });
+  assert.ok(await findPlayer().isHidden());
 });

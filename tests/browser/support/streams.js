@@ -77,6 +77,24 @@ export async function assertArrivedShareBelow(listener, share) {
   assert.ok(verified_bytes < share * size, `${verified_bytes} of ${size} bytes`);
 }
 
+export function seekTo(page, seconds) {
+  return page.evaluate((value) => {
+    const slider = document.querySelector(".player input[type=range]");
+    Object.assign(slider, { value }).dispatchEvent(new Event("input"));
+  }, seconds);
+}
+
+/** Asserts that the browser takes a stream that cannot go on for a failure, and not for its end. */
+async function assertPauseIsReported(page, listener) {
+  const [{ id }] = (await listener.sendRequest("GET", "downloads")).downloads;
+  await listener.sendRequest("POST", `downloads/${id}/pause`);
+  await seekTo(page, 0.82 * DURATION_SECONDS);
+  await waitUntil("the player says that the download is paused", () =>
+    page.evaluate(() => document.querySelector(".player").textContent.includes("is paused")),
+  );
+  assert.ok(!(await listener.sendRequest("GET", `downloads/${id}`)).playback?.is_played);
+}
+
 /** Registers a test of each format. `openPage` gives a page of Playwright or of Puppeteer. */
 export function testFormats(openPage) {
   const { listeners } = useSlowNetwork(Object.keys(ENCODERS));
@@ -86,28 +104,25 @@ export function testFormats(openPage) {
         const page = await openPage(listeners[extension]);
         await page.type("input[type=search]", "concert");
         await page.keyboard.press("Enter");
-        await waitUntil("the result's Play button has the focus", () =>
+        // The page ignores an Enter that follows the last one closely, on another control.
+        await waitUntil("the result's Play button is clicked", () =>
           page.evaluate((name) => {
-            const rows = [...document.querySelectorAll(".row")];
-            rows
-              .find((row) => row.textContent.includes(name))
-              ?.querySelector("button")
-              .focus();
-            return document.activeElement.ariaLabel === "Play";
+            const row = [...document.querySelectorAll(".row")].find((row) =>
+              row.textContent.includes(name),
+            );
+            row?.querySelector('button[aria-label="Play"]').click();
+            return !document.querySelector(".player").hidden;
           }, `Concert.${extension}`),
         );
-        await page.keyboard.press("Enter");
         const playedAt = Date.now();
         await waitForAudio(page, 0);
         const seekedAt = Date.now();
         const targetSeconds = 0.9 * DURATION_SECONDS;
-        await page.evaluate((value) => {
-          const slider = document.querySelector(".player input[type=range]");
-          Object.assign(slider, { value }).dispatchEvent(new Event("input"));
-        }, targetSeconds);
+        await seekTo(page, targetSeconds);
         await waitForAudio(page, targetSeconds);
         testContext.diagnostic(`start ${seekedAt - playedAt} ms, seek ${Date.now() - seekedAt} ms`);
         await assertArrivedShareBelow(listeners[extension], 0.8);
+        await assertPauseIsReported(page, listeners[extension]);
         await page.close();
         await listeners[extension].stop();
       });

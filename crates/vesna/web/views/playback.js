@@ -54,6 +54,16 @@ export function waitForSaves() {
   return lastSave;
 }
 
+/**
+ * Refreshes the begun downloads if one has left `list`, as by a deletion in another tab or a terminal.
+ * @param {Download[]} list
+ */
+export function dropRemovedPlaybacks(list) {
+  const isRemoved = (/** @type {Download} */ { id, is_cleared }) =>
+    !is_cleared && !list.some((download) => download.id === id);
+  if (begunDownloads.value?.some(isRemoved)) begunDownloads.refresh();
+}
+
 export function refreshPlaybacks() {
   downloads.refresh();
   begunDownloads.refresh();

@@ -19,7 +19,7 @@ import { createContinueSection } from "./continue.js";
 import { editionPanel } from "./edition.js";
 import { createFollowSection } from "./follows.js";
 import { createGuide } from "./guide.js";
-import { begunDownloads } from "./playback.js";
+import { begunDownloads, dropRemovedPlaybacks } from "./playback.js";
 import { SearchList } from "./search-list.js";
 import { convertLink } from "./search-result.js";
 
@@ -104,6 +104,7 @@ export class SearchView {
   /** @param {AbortSignal} signal */
   activate(signal) {
     downloads.subscribe(() => this.#render(), signal);
+    downloads.subscribe(dropRemovedPlaybacks, signal);
     begunDownloads.refresh();
     this.#render();
   }

@@ -5,6 +5,8 @@ import { translate } from "../../lib/i18n.js";
 import { Resource, downloads, status } from "../../lib/resources.js";
 import { confirmAction } from "../../lib/widgets.js";
 import { formatName } from "../file.js";
+import { begunDownloads } from "../playback.js";
+import { closePlayerOf } from "../player.js";
 
 /** @import { Download } from "../../lib/api.js" */
 
@@ -30,6 +32,7 @@ export async function sendCommand(command, targets, options) {
   } finally {
     downloads.refresh();
     clearedDownloads.refresh();
+    begunDownloads.refresh();
     status.refresh();
   }
 }
@@ -41,7 +44,7 @@ export async function sendCommand(command, targets, options) {
 export function confirmCancel(targets) {
   const [first] = targets;
   if (targets.length === 1 && first.verified_bytes === 0 && !first.collection) {
-    return sendCommand("abort", targets);
+    return abortDownloads(targets);
   }
   const hasCollection = targets.some(({ collection }) => collection);
   confirmAction({
@@ -51,6 +54,19 @@ export function confirmCancel(targets) {
         : translate("downloads.cancelAllTitle", { count: targets.length }),
     text: hasCollection ? "downloads.cancelCollectionText" : "downloads.cancelText",
     submitLabel: "downloads.cancel",
-    onConfirm: () => sendCommand("abort", targets),
+    onConfirm: () => abortDownloads(targets),
   });
+}
+
+/**
+ * Closes the player first, if it has one of the files that are discarded.
+ * @param {Download[]} targets
+ */
+function abortDownloads(targets) {
+  const ids = new Set(targets.map(({ id }) => id));
+  const members = downloads.value?.filter(
+    ({ member_of, state }) => member_of && ids.has(member_of.id) && state !== "completed",
+  );
+  closePlayerOf([...targets, ...(members ?? [])]);
+  return sendCommand("abort", targets);
 }
