@@ -63,5 +63,7 @@ Each row adds to the one above.
 | Pausing and resuming run in batches of 256. | 27.0 to 28.8 | 34 to 39 | 28.6 to 28.7 | 51 to 52 |
 | A commit encodes 256 rows at a time, and a reply's failure and summary and a request's tags are boxed. | 23.8 to 25.6 | 28 to 30 | 28.1 to 28.2 | 42 |
 
+With the fields of playback, nine runs of the request for 12,000 took 24.7 to 26.5 MB. Allocating its requests at once gave 21.7 to 26.7, and a median of 25.0 for 25.9.
+
 The bound of 30 MB still fails for 20,000, whose waiting transfers alone take 28. The rest is the reply and the rows of the commit, each a snapshot of the whole list.
 Reading those in pages would give up the snapshot, and with it one transaction for each command.

@@ -208,8 +208,12 @@ async fn start_downloads(
     let has_several_items = batch.items.len() > 1;
     let output_path = resolve_output(batch.output)?
         .map(|path| if has_several_items { path.join("") } else { path });
-    let requests = batch.items.into_iter().map(|item| item.into_request(output_path.clone()));
-    let downloads = app.node.start_downloads(requests.collect::<Result<_, _>>()?).await?;
+    // `collect` would grow the list in steps, whose megabytes the allocator keeps.
+    let mut requests = Vec::with_capacity(batch.items.len());
+    for item in batch.items {
+        requests.push(item.into_request(output_path.clone())?);
+    }
+    let downloads = app.node.start_downloads(requests).await?;
     Ok(DownloadList { downloads })
 }
 
