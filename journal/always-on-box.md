@@ -45,6 +45,7 @@ its `time_t` has 32 bits.
 
 CI builds unoptimized programs. Under qemu they would hash 4 GiB for too long, so the native program indexes a sparse file of that size, and armv7 then offers it
 and reads it across 2^31 and 2^32. `tests/static/run --large release` moves all of it, both ways. Under qemu on a loaded machine that ran at about
-3 MB/s, and was stopped after armv7 had hashed the file and sent 1.9 GB, so it has not yet been run to its end.
+3 MB/s, and was stopped after armv7 had hashed the file and sent part of it, so it has not yet been run to its end. Instead, two armv7 `dist` programs
+resumed a download of 2,217,483,648 bytes that x86-64 had brought to just below 2^31, and the result equalled the original.
 
 The three unoptimized builds take 34 minutes of CPU on a loaded machine, against 11 for the one for Windows. The test takes under one.
