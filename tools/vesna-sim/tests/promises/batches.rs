@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::rngs::StdRng;
 use vesna_proto::mirror::{CatalogEditor, MemoryCatalog};
 use vesna_proto::{FileInfo, ListEntry, StallReason, Tuning};
-use vesna_scenario::{Action, FaultAction, File, Scenario, Search};
+use vesna_scenario::{FaultAction, File, Scenario};
 use vesna_sim::{Network, NodeId};
 
 use crate::recorder::Recorder;
@@ -200,18 +200,33 @@ fn series_from_a_search_needs_no_flood_for_each_episode_after_its_hits_expire() 
     });
 }
 
+/// Runs until `condition` holds, while the nodes 1 to 10 send `rate` searches per second in all.
+#[track_caller]
+pub(crate) fn search_until(
+    network: &mut Network,
+    rate: u32,
+    timeout_s: f64,
+    condition: impl Fn(&Network) -> bool,
+) {
+    let deadline = network.now() + to_duration(timeout_s);
+    while !condition(network) {
+        assert!(network.now() < deadline, "not within {timeout_s} s");
+        for node in 1..=10 {
+            let (protocol, now) = network.node_mut(node).protocol_mut().unwrap();
+            let search = protocol.start_search(now, &format!("absent{}", now.as_micros())).unwrap();
+            // A search without a hit would be repeated.
+            protocol.stop_search(search);
+        }
+        network.run_for(to_duration(10.0 / f64::from(rate)));
+    }
+}
+
 /// Makes [`USER`] a mirror of one shard with the files of `scenario`, while the network has 150
 /// searches per second. Returns the seconds from its first copy to its last, and the number of its locators.
-fn copy_shard(rng: &mut StdRng, mut scenario: Scenario, maintainer: NodeId) -> (f64, u64) {
+fn copy_shard(rng: &mut StdRng, scenario: Scenario, maintainer: NodeId) -> (f64, u64) {
     const PLANNED_BYTES: u64 = 1 << 40;
-    scenario.actions.extend((0..150 * 150).map(|index| {
-        let (at_s, node) = (index as f64 / 150.0, 1 + index as NodeId % 10);
-        let search = Search::new(index.into(), at_s, node, format!("absent{index}"), vec![]);
-        // It ends before it would be repeated.
-        Action::Search(Search { timeout_s: Some(2.0), ..search })
-    }));
     let mut network = start_tuned_network(rng, &scenario, &Tuning::default());
-    network.run_for(to_duration(15.0));
+    search_until(&mut network, 150, 11.0, |network| network.now() > to_duration(10.0));
     let members = list_members(&network, &scenario);
     let (mut catalog, mut editor) = (MemoryCatalog::default(), CatalogEditor::new(PLANNED_BYTES));
     editor.add_files(&catalog, members.clone()).unwrap();
@@ -228,9 +243,9 @@ fn copy_shard(rng: &mut StdRng, mut scenario: Scenario, maintainer: NodeId) -> (
         let mirror = &network.node(USER).disk().mirror;
         members.iter().filter(|file| mirror.find_offered(&file.hash).is_some()).count()
     };
-    wait_until(&mut network, 70.0, "the mirror has a file", |it| count_copies(it) > 0);
+    search_until(&mut network, 150, 70.0, |it| count_copies(it) > 0);
     let first_copy_at = network.now();
-    wait_until(&mut network, 100.0, "it has all", |it| count_copies(it) == members.len());
+    search_until(&mut network, 150, 100.0, |it| count_copies(it) == members.len());
     let result = (
         (network.now() - first_copy_at).as_secs_f64(),
         get_stats(&network, USER).own_locator_count,

@@ -51,8 +51,8 @@ impl Download {
             self.join(batches, Membership::new(source.file.clone(), None, id), None);
         }
         let is_borrowable =
-            |it: &&Box<Membership>| it.directory_batch == id && it.file.size == source.file.size;
-        if let Some(id) = self.membership.as_ref().filter(is_borrowable).and(id) {
+            |it: &&Membership| it.directory_batch == id && it.file.size == source.file.size;
+        if let Some(id) = self.membership.as_deref().filter(is_borrowable).and(id) {
             let batch = &batches.batches[&id];
             // The files of one reply have one ticket, and take turns on its route.
             if batch
