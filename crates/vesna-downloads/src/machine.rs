@@ -67,6 +67,8 @@ pub struct Downloads {
     /// The signed collections that need an [`Action::RenameFiles`].
     pub(crate) due_rename_ids: BTreeSet<u64>,
     pub(crate) running_renames: BTreeMap<u64, RunningRenames>,
+    /// The files that each prefetch whose edition has not arrived will select, by its ID.
+    pub(crate) waiting_prefetches: BTreeMap<u64, Vec<ContentHash>>,
     /// The time of the next progress report, while a transfer is running.
     pub(crate) report_time: Option<Time>,
 }
@@ -144,10 +146,11 @@ impl Downloads {
     }
 
     /// Adds a paused request for `new`, and returns its ID.
-    fn add_request(&mut self, new: &NewRequest) -> u64 {
+    pub(crate) fn add_request(&mut self, new: &NewRequest) -> u64 {
         let request = Request {
             stable_link: new.stable_link.as_deref().map(Into::into),
             output_path: new.output_path.clone(),
+            mount_point: new.mount_point.clone(),
             ..Request::default()
         };
         let label = new.label.clone().or_else(|| new.default_label.clone()).unwrap_or_default();
@@ -169,13 +172,18 @@ impl Downloads {
         shared
     }
 
-    fn repeat_collection(&mut self, now: Time, id: u64, selection: Option<Selection>) {
+    /// Returns the collection `id` to the list, if it is cleared.
+    pub(crate) fn show_collection(&mut self, id: u64) {
         if self.get_collection(id).is_some_and(|collection| collection.is_cleared) {
             self.update_collection(id, |collection| collection.is_cleared = false);
             for shown_id in [id].into_iter().chain(self.entries.list_member_ids(id)) {
                 self.report_change(shown_id, Change::State);
             }
         }
+    }
+
+    fn repeat_collection(&mut self, now: Time, id: u64, selection: Option<Selection>) {
+        self.show_collection(id);
         self.schedule_renames(id);
         match (selection, self.get_collection(id)) {
             (Some(selection), _) => self.select_files(now, id, &selection),
@@ -212,6 +220,7 @@ impl Downloads {
             };
             is_same
                 && entry.removal.is_none()
+                && !self.waiting_prefetches.contains_key(&entry.id)
                 && entry.get_request().is_some_and(|request| request.output_path == new.output_path)
         })
     }
@@ -282,9 +291,25 @@ impl Downloads {
         self.check_capacity(finished_ids.iter().map(|&id| self.count_unrequested_files(id)).sum())?;
         ids.iter().for_each(|&id| self.schedule_renames(id));
         finished_ids.into_iter().for_each(|id| self.select_remaining_files(now, id));
-        resumed_ids.into_iter().for_each(|id| self.resume_entry(now, id));
+        for id in resumed_ids {
+            self.claim_member(id);
+            self.resume_entry(now, id);
+        }
         self.refresh_collections(now);
         Ok(())
+    }
+
+    /// Returns `ids` in order: those of collections and their members, and the others. Fails for an
+    /// unknown ID.
+    pub fn partition_ids(&self, ids: &[u64]) -> Result<(Vec<u64>, Vec<u64>), RequestError> {
+        let (mut collection_ids, mut file_ids) = (Vec::new(), Vec::new());
+        for id in BTreeSet::from_iter(self.resolve_ids(ids)) {
+            match self.find_collection(self.get_entry(id)?) {
+                Some(_) => collection_ids.push(id),
+                None => file_ids.push(id),
+            }
+        }
+        Ok((collection_ids, file_ids))
     }
 
     pub(crate) fn resolve_ids(&self, ids: &[u64]) -> Vec<u64> {
@@ -413,7 +438,7 @@ impl Downloads {
 
 /// Adds to the request `entry` what the command `new` asks. A saved file keeps its name.
 fn update_request(entry: &mut Entry, new: NewRequest) {
-    entry.set_default_tags(&new.tags);
+    new.tags.iter().for_each(|tags| entry.set_default_tags(tags));
     let Role::Request(request) = &mut entry.role else { return };
     let request = Arc::make_mut(request);
     if new.mount_point.is_some() {
