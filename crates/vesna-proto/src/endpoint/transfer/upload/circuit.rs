@@ -335,7 +335,13 @@ impl Upload {
                 requested_at,
             })
         });
-        self.backlog.extend(chunks);
+        for chunk in chunks {
+            // The request for the chunk that a slow disk is reading may have timed out.
+            match self.backlog.front_mut().filter(|it| self.is_reading && it.index == chunk.index) {
+                Some(reading) => *reading = chunk,
+                None => self.backlog.push_back(chunk),
+            }
+        }
         self.send_backlog(context);
     }
 
