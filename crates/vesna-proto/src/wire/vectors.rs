@@ -113,11 +113,11 @@ fn cells_and_errors() {
 fn hit_plaintext() {
     let tags = Tags { title: "t".into(), date: "1968".into(), duration_s: 3, ..Tags::default() };
     let file = FileInfo { hash: HASH, name: "n".into(), directory: "d".into(), size: 2, tags };
-    let token = AccessToken::decode(&mut Reader::new(&[0x11; 80])).unwrap();
+    let token = AccessToken::decode(&mut Reader::new(&[0x11; 44])).unwrap();
     let flags = HitFlags { has_more: true, ..HitFlags::default() };
     let (list, _) = list::List::encode(std::slice::from_ref(&file));
     let hit = Hit { description: Description::Inline(file), token, flags };
-    assert_eq!(hit.encode(), [&[0x11; 80][..], &[1], &list.0].concat());
+    assert_eq!(hit.encode(), [&[0x11; 44][..], &[1], &list.0].concat());
     check(
         &lz4_flex::block::decompress(&list.0, 100).unwrap(),
         "aa*32 0000000002 00000003 6eff 64ff 74ff ff ff 31393638ff",
@@ -125,7 +125,7 @@ fn hit_plaintext() {
     let description = Description::Listed(HASH, list::List(vec![7; 300]).compute_id());
     check(
         &Hit { description, ..hit }.encode(),
-        "11*80 03 aa*32 4f8ddc66197f7d62171f627e5fb74f8e 00012c",
+        "11*44 03 aa*32 4f8ddc66197f7d62171f627e5fb74f8e 00012c",
     );
 }
 

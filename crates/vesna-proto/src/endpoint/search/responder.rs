@@ -17,7 +17,7 @@ use crate::scheduler::Scheduler;
 use crate::wire::hit::{Description, Hit, HitClass, HitFlags, compute_file_tag};
 use crate::wire::page::PageRequest;
 use crate::wire::{Kind, Query, Scope, Summary, Target};
-use crate::{FileInfo, LinkId, Locator, Matches, Role, Time};
+use crate::{FileInfo, LinkId, Locator, Matches, Time};
 
 /// The most matches that a holder sends for a sample. If it has more, it sends one.
 pub(super) const MAX_SAMPLE_LEN: usize = 8;
@@ -231,7 +231,8 @@ pub(super) fn send_hit(
     delivery: &Delivery,
 ) -> Option<()> {
     let (hash, public_key) = (file.hash, &query.body.public_key);
-    let token = AccessToken::issue(context, &hash);
+    let group = context.find_group(&file);
+    let token = AccessToken::issue(context, group);
     let hit = Hit { description: Description::Inline(file), token, flags };
     let payload = Payload {
         kind: Kind::Hit,
@@ -240,7 +241,7 @@ pub(super) fn send_hit(
         marks: delivery.class.to_marks(),
         body: hit.seal(public_key, context.rng)?,
     };
-    let hops = context.router.derive_hops(Role::Source, &hash.0, context.tuning);
+    let hops = context.derive_source_hops(group);
     let path = Path::from_reverse(link, query.route.clone(), hops, context.rng);
     let delay = hops.draw_hit_delay(context.rng) + delivery.delay;
     let transit = context.create_transit(&path, hit.token.ticket(), payload);
