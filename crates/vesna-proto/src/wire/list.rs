@@ -5,7 +5,7 @@
 //! description:  hash (32) | size (5) | duration (4) | name | directory | title | artist | album | date
 //! list ID:      digest (16) | length (3)
 //! request body: ticket | searcher's nonce (16) | sealed request | tag (16)
-//! request:      list ID (19) | terms (24) | page index (1)
+//! request:      list ID (19) | hash of the hit's file (32) | terms (24) | page index (1)
 //! page body:    source's nonce (16) | sealed part of the list and padding | tag (16)
 //! ```
 //!
@@ -133,6 +133,8 @@ impl ListId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ListRequest {
     pub(crate) id: ListId,
+    /// The file of the hit.
+    pub(crate) hash: ContentHash,
     /// The terms of the hit's query. A locator has none.
     pub(crate) terms: Target,
     pub(crate) page_index: u8,
@@ -141,6 +143,7 @@ pub(crate) struct ListRequest {
 impl ListRequest {
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
         self.id.encode(output);
+        output.extend(self.hash.0);
         output.extend(self.terms.0);
         output.push(self.page_index);
     }
@@ -148,6 +151,7 @@ impl ListRequest {
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let reader = &mut Reader::new(bytes);
         let id = ListId::decode(reader)?;
-        Ok(Self { id, terms: Target(reader.read_array()?), page_index: reader.read_u8()? })
+        let hash = ContentHash(reader.read_array()?);
+        Ok(Self { id, hash, terms: Target(reader.read_array()?), page_index: reader.read_u8()? })
     }
 }

@@ -9,6 +9,7 @@ mod copy_store;
 mod directory;
 mod downloads;
 mod fixture;
+mod groups;
 mod library;
 mod mirror;
 mod preview;

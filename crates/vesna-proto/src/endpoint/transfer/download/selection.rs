@@ -113,10 +113,10 @@ impl Download {
 
     /// Closes a circuit that adds little, and opens those by which the download gains.
     pub(super) fn update_circuits(&mut self, context: &mut Context<'_>, table: &mut CircuitTable) {
-        self.close_excess_circuits(context, table);
         self.close_negligible_circuit(context, table);
         while let Some((index, rate)) = self.choose_source(context, table) {
-            let circuit = Circuit::new(context, self.sources.remove(index), rate);
+            let mut circuit = Circuit::new(context, self.sources.remove(index), rate);
+            table.batches.record_open(&mut circuit.source);
             get_progress(&mut self.progress_by_size, &circuit);
             if self.is_new() {
                 let chunk_count = count_chunks(circuit.source.file.size);
@@ -188,12 +188,16 @@ impl Download {
     }
 
     /// Returns whether the download has had no circuit yet.
-    fn is_new(&self) -> bool {
+    pub(super) fn is_new(&self) -> bool {
         self.circuits.is_empty() && self.received_chunk_count == 0 && self.last_break.is_none()
     }
 
     /// Closes the slowest circuits if more trials have delivered than `max_circuit_count`.
-    fn close_excess_circuits(&mut self, context: &mut Context<'_>, table: &mut CircuitTable) {
+    pub(super) fn close_excess_circuits(
+        &mut self,
+        context: &mut Context<'_>,
+        table: &mut CircuitTable,
+    ) {
         while self.count_proven_circuits() > context.tuning.max_circuit_count
             && let Some((index, _)) =
                 (self.circuits.iter().enumerate()).filter(|(_, circuit)| circuit.is_proven).min_by(
