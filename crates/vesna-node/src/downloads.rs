@@ -8,6 +8,7 @@ mod jobs;
 mod links;
 mod location;
 mod lookups;
+mod prefetch;
 mod queries;
 mod removal;
 mod storage;
@@ -17,7 +18,7 @@ use std::collections::HashSet;
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use vesna_downloads::StoredRequests;
+use vesna_downloads::{Downloads, RequestError, StoredRequests};
 use vesna_proto::{ContentHash, DownloadStatus, FileInfo, StallReason, Time};
 use vesna_store::DataDirectory;
 
@@ -41,8 +42,11 @@ const LIBRARY_CHECK_DELAY: Duration = Duration::from_secs(1);
 /// How often the stalled downloads are looked up in the mirror and the deposits.
 const COPY_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 
+/// The requests whose actions are queued together. Those of one take about 1 kB.
+const BATCH_LEN: usize = 256;
+
 pub(crate) struct DownloadDriver {
-    machine: vesna_downloads::Downloads,
+    machine: Downloads,
     storage: RequestStorage,
     fetched_collections: FetchedCollections,
     lookups: Lookups,
@@ -56,6 +60,8 @@ pub(crate) struct DownloadDriver {
     copy_check_time: Instant,
     /// The transfers that began with an import. A damaged copy must not restart them for ever.
     imported_hashes: HashSet<ContentHash>,
+    /// The transfers that have the lowest weight, since only a prefetch needs them.
+    background_hashes: HashSet<ContentHash>,
     /// The hashes that have left the list since [`Self::take_removed_hashes`].
     removed_hashes: HashSet<ContentHash>,
 }
@@ -71,7 +77,7 @@ impl DownloadDriver {
         let has_requests = stored.last_id > 0;
         let store = context.protocol.storage_mut();
         let records = store.download_records().list_downloads().into_iter().map(queries::to_record);
-        let machine = vesna_downloads::Downloads::restore(context.time, stored, records.collect());
+        let machine = Downloads::restore(context.time, stored, records.collect());
         let has_other_partials = store.has_downloads_except(machine.iter_unfinished_hashes());
         // The partial downloads of a lost database wait for the user to repeat their requests.
         if !directory.track_lost_requests(has_requests, has_other_partials) {
@@ -93,6 +99,7 @@ impl DownloadDriver {
             library_check_time: None,
             copy_check_time: context.now,
             imported_hashes: HashSet::new(),
+            background_hashes: HashSet::new(),
             removed_hashes: HashSet::new(),
         };
         downloads.restore_lookups(context);
@@ -132,9 +139,7 @@ impl DownloadDriver {
         context: &mut Context,
         ids: &[u64],
     ) -> Result<Vec<Download>, Error> {
-        self.machine.pause_requests(context.time, ids)?;
-        self.run_actions(context);
-        self.get_downloads(context, ids)
+        self.run_in_batches(context, ids, Downloads::pause_requests)
     }
 
     pub(crate) fn resume_downloads(
@@ -142,8 +147,22 @@ impl DownloadDriver {
         context: &mut Context,
         ids: &[u64],
     ) -> Result<Vec<Download>, Error> {
-        self.machine.resume_requests(context.time, ids)?;
-        self.run_actions(context);
+        self.run_in_batches(context, ids, Downloads::resume_requests)
+    }
+
+    /// Applies `command` to all of `ids` or none, and returns them.
+    fn run_in_batches(
+        &mut self,
+        context: &mut Context,
+        ids: &[u64],
+        command: fn(&mut Downloads, Time, &[u64]) -> Result<(), RequestError>,
+    ) -> Result<Vec<Download>, Error> {
+        // Only the collections can exceed the limit of unfinished downloads.
+        let (collection_ids, file_ids) = self.machine.partition_ids(ids)?;
+        for batch in [&*collection_ids].into_iter().chain(file_ids.chunks(BATCH_LEN)) {
+            command(&mut self.machine, context.time, batch)?;
+            self.run_actions(context);
+        }
         self.get_downloads(context, ids)
     }
 
@@ -238,6 +257,7 @@ impl DownloadDriver {
         }
         self.machine.handle_timeout(context.time, |hash| get_durable_status(context, hash));
         self.run_actions(context);
+        self.update_weights(context);
         self.run_due_queries(context);
         self.storage.handle_timeout(context.now, &mut self.machine);
     }

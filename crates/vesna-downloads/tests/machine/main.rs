@@ -7,5 +7,6 @@ mod harness;
 mod links;
 mod model;
 mod playback;
+mod prefetch;
 mod removal;
 mod requests;

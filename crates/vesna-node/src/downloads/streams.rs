@@ -59,6 +59,7 @@ impl Streams {
 impl DownloadDriver {
     pub(crate) fn read_stream(&mut self, context: &mut Context, read: StreamRead) {
         let Some(token) = read.token.upgrade() else { return };
+        self.machine.claim_prefetched(token.hash);
         let deadline = context.now + READ_TIMEOUT;
         self.start_read(
             context,

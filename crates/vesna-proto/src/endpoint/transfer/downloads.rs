@@ -70,6 +70,10 @@ impl DownloadTable {
         self.poll_at = Some(context.now);
     }
 
+    pub(crate) fn set_background(&mut self, key: DownloadKey, is_background: bool) {
+        self.downloads.entry(key).and_modify(|download| download.is_background = is_background);
+    }
+
     /// Lets a download share its routes with the other files of its collection or shard.
     pub(crate) fn join_list(&mut self, now: Time, key: DownloadKey, entry: &ListEntry) {
         let Some(download) = self.downloads.get_mut(&key) else { return };
