@@ -8,6 +8,7 @@ mod editions;
 mod friends;
 mod library;
 mod mirror;
+pub(crate) mod mirror_import;
 mod playback;
 mod prefetch;
 mod searches;

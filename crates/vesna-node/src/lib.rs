@@ -49,6 +49,7 @@ pub use event::{CircuitBreak, Event};
 pub use friends::{
     ConnectionProblem, EntryList, Friend, FriendName, FriendSummary, Invite, find_named_friend,
 };
+pub use handle::mirror_import::{ImportProblem, ImportState, ImportStatus};
 pub use handle::{ContentStream, FetchedCollection, Handle};
 pub use library::ShareProgress;
 pub use mirror::{FollowedCatalog, MirrorStatus};
@@ -73,7 +74,8 @@ pub use vesna_proto::mirror::CopyState;
 pub use vesna_proto::terms::Rank;
 pub use vesna_proto::{BreakReason, ContentHash, DownloadError, FileInfo, Role, StallReason, Tags};
 pub use vesna_store::{
-    Announcement, CatalogChange, CatalogUpdate, EditionStatus, OwnCatalog, Resolution, StableLink,
+    Announcement, CatalogChange, CatalogHealth, CatalogUpdate, EditionStatus, FileAtRisk,
+    OwnCatalog, Resolution, StableLink,
 };
 pub use vesna_store::{
     CollectionCause, CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind,

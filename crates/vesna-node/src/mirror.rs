@@ -2,17 +2,19 @@
 //! mirror, and the store holds its copies.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use vesna_proto::Time;
 use vesna_proto::mirror::{MirrorProgress, Publication};
-use vesna_store::{Announcement, EditionKind, Resolution, StableLink};
+use vesna_store::{Announcement, CatalogSample, EditionKind, Resolution, StableLink};
 
 use crate::context::{Context, get_unix_time};
 use crate::documents::Document;
 use crate::editions::ResolutionId;
+use crate::handle::mirror_import::Import;
 
 /// The bounds of the mean time between two polls of the link.
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(10);
@@ -79,6 +81,10 @@ pub(crate) struct Mirror {
     /// `None` until an entry has reported the network's load.
     timer: Option<PollTimer>,
     changed_at: Time,
+    /// The last import since the start.
+    pub(crate) import: Option<Arc<Import>>,
+    /// The files of the protocol's survey.
+    pub(crate) sample: Option<Arc<CatalogSample>>,
 }
 
 /// The wait for the next poll.
@@ -102,8 +108,14 @@ impl PollTimer {
 
 impl Mirror {
     pub(crate) fn new(context: &mut Context, subscription: Option<Subscription>) -> Self {
-        let mirror =
-            Self { subscription, running_poll: None, timer: None, changed_at: context.time };
+        let mirror = Self {
+            subscription,
+            running_poll: None,
+            timer: None,
+            changed_at: context.time,
+            import: None,
+            sample: None,
+        };
         mirror.apply_subscription(context);
         mirror
     }
@@ -206,6 +218,10 @@ impl Mirror {
         self.subscription.as_ref().is_some_and(|Subscription { resolution, .. }| {
             find_catalog(resolution).is_none() && resolution.find_revoked_key().is_none()
         })
+    }
+
+    pub(crate) fn has_catalog(&self) -> bool {
+        self.subscription.as_ref().is_some_and(|it| find_catalog(&it.resolution).is_some())
     }
 
     fn find_resolution(&self, link: &StableLink) -> Option<&Resolution> {

@@ -1,7 +1,9 @@
 //! One mirror copies a whole catalog, in virtual time and on a disk that keeps one byte for a file.
 //!
-//! `FILE_COUNT=3000000 cargo test --release -p vesna-proto --test full_mirror -- --nocapture`
+//! `FILE_COUNT=3000000 cargo test --release -p vesna-proto --test full_mirror linear -- --nocapture`
 //! prints the figures of docs/mirrors.md. CPU time and memory are measured on Linux only.
+
+#![expect(clippy::unwrap_used, reason = "a failure of a helper fails its test")]
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -86,6 +88,7 @@ struct FakeDisk {
     parts: BTreeMap<ContentHash, (FileInfo, CopyState)>,
     space: Space,
     file_count: usize,
+    state: Option<MirrorState>,
     tasks: VecDeque<Task>,
     /// The files of all shards that were read.
     read_count: Cell<usize>,
@@ -133,7 +136,7 @@ impl CopyTable for FakeDisk {
     }
 
     fn save_state(&mut self, state: &MirrorState) {
-        std::hint::black_box(state.clone());
+        self.state = Some(state.clone());
     }
 }
 
@@ -174,7 +177,7 @@ impl MirrorStorage for FakeDisk {
     fn set_generation(&mut self, _: u64) {}
 
     fn load_state(&self) -> Option<MirrorState> {
-        None
+        self.state.clone()
     }
 
     fn count_files(&self) -> usize {
@@ -237,76 +240,139 @@ fn publish_catalog(contents: &mut Contents, file_count: u32) -> FileInfo {
     FileInfo { name: "catalog".into(), ..contents.add_content(&editor.catalog().encode()) }
 }
 
+/// A mirror whose downloads end in the turn after their start.
+struct Testbed {
+    disk: FakeDisk,
+    policy: Policy,
+    publication: Publication,
+    now: Time,
+    rng: StdRng,
+    actions: Vec<Action>,
+}
+
+impl Testbed {
+    fn new(file_count: u32) -> Self {
+        let file = tempfile::tempfile().unwrap().into();
+        let mut contents = Contents { file, ranges: BTreeMap::new() };
+        let edition = Some(publish_catalog(&mut contents, file_count));
+        let quota_bytes = 2 * FULL_COUNT.max(file_count.into()) * FILE_SIZE;
+        let mut disk = FakeDisk {
+            contents,
+            states: vec![None; file_count as usize],
+            parts: BTreeMap::new(),
+            space: Space { quota_bytes, capacity_bytes: quota_bytes, used_bytes: 0 },
+            file_count: 0,
+            state: None,
+            tasks: VecDeque::new(),
+            read_count: Cell::new(0),
+            lookup_count: Cell::new(0),
+        };
+        let (now, mut rng) = (Time::ZERO, StdRng::seed_from_u64(1));
+        let mut policy = Policy::new(now, &mut disk, &mut rng);
+        let publication = Publication { edition, ..Publication::default() };
+        policy.set_publication(publication.clone());
+        Self { disk, policy, publication, now, rng, actions: Vec::new() }
+    }
+
+    /// Runs one turn of the event loop, and no task.
+    fn run_turn(&mut self) {
+        let started = std::mem::take(&mut self.actions);
+        self.now = self.policy.poll_timeout().max(self.now);
+        let environment = &mut Environment {
+            now: self.now,
+            storage: &mut self.disk,
+            is_online: true,
+            load: Load::default(),
+            has_route: &|_| true,
+            is_queued: &|_| false,
+            rng: &mut self.rng,
+            actions: &mut self.actions,
+        };
+        for action in started {
+            if let Action::StartCopy(hash, ..) = action {
+                self.policy.handle_verified(environment, &hash);
+            }
+        }
+        self.policy.handle_timeout(environment);
+    }
+
+    fn run_tasks(&mut self) {
+        while let Some(task) = self.disk.tasks.pop_front() {
+            task(&mut self.disk);
+        }
+    }
+
+    fn run_until_idle(&mut self) -> MirrorProgress {
+        while !self.policy.get_progress(&self.disk).is_idle {
+            self.run_turn();
+            self.run_tasks();
+        }
+        self.policy.get_progress(&self.disk)
+    }
+}
+
+fn describe_idle_mirror(copy_count: usize) -> MirrorProgress {
+    MirrorProgress { copy_count, is_idle: true, ..MirrorProgress::default() }
+}
+
 #[test]
 fn mirror_copies_a_large_catalog_in_linear_time_outside_the_event_loop() {
     let file_count = std::env::var("FILE_COUNT").map_or(150_000, |text| text.parse().unwrap());
-    let file = tempfile::tempfile().unwrap().into();
-    let mut contents = Contents { file, ranges: BTreeMap::new() };
-    let edition = Some(publish_catalog(&mut contents, file_count));
+    let mut testbed = Testbed::new(file_count);
     let editor_time = measure_cpu_time();
     println!("editor: {editor_time:.1?} of CPU, peak {}", read_peak_memory());
     // This resets the peak.
     let _ = fs::write("/proc/self/clear_refs", "5");
 
-    let quota_bytes = 2 * FULL_COUNT.max(file_count.into()) * FILE_SIZE;
-    let mut disk = FakeDisk {
-        contents,
-        states: vec![None; file_count as usize],
-        parts: BTreeMap::new(),
-        space: Space { quota_bytes, capacity_bytes: quota_bytes, used_bytes: 0 },
-        file_count: 0,
-        tasks: VecDeque::new(),
-        read_count: Cell::new(0),
-        lookup_count: Cell::new(0),
-    };
-    let (mut now, mut rng) = (Time::ZERO, StdRng::seed_from_u64(1));
-    let mut policy = Policy::new(now, &mut disk, &mut rng);
-    policy.set_publication(Publication { edition, ..Publication::default() });
-    let (mut actions, mut progress) = (Vec::new(), MirrorProgress::default());
+    let mut progress = MirrorProgress::default();
     let (mut max_turn_time, mut max_task_time) = (Duration::ZERO, Duration::ZERO);
     for turn in 0.. {
-        let (started_at, verified) = (measure_cpu_time(), std::mem::take(&mut actions));
-        now = policy.poll_timeout().max(now);
-        disk.lookup_count.set(0);
-        let environment = &mut Environment {
-            now,
-            storage: &mut disk,
-            is_online: true,
-            load: Load::default(),
-            has_route: &|_| true,
-            is_queued: &|_| false,
-            rng: &mut rng,
-            actions: &mut actions,
-        };
-        for action in verified {
-            if let Action::StartCopy(hash, ..) = action {
-                policy.handle_verified(environment, &hash);
-            }
-        }
-        policy.handle_timeout(environment);
+        let started_at = measure_cpu_time();
+        testbed.disk.lookup_count.set(0);
+        testbed.run_turn();
         if turn % 64 == 0 {
-            progress = policy.get_progress(&disk);
+            progress = testbed.policy.get_progress(&testbed.disk);
         }
-        assert!(disk.lookup_count.get() < 1000, "the event loop has looked up many copies");
+        assert!(testbed.disk.lookup_count.get() < 1000, "one turn has looked up many copies");
         let ended_at = measure_cpu_time();
         max_turn_time = max_turn_time.max(ended_at - started_at);
-        while let Some(task) = disk.tasks.pop_front() {
-            task(&mut disk);
+        if testbed.disk.is_busy() {
+            testbed.run_tasks();
             max_task_time = max_task_time.max(measure_cpu_time() - ended_at);
         }
         if progress.is_idle {
             break;
         }
     }
-    let copy_count = file_count as usize;
-    assert_eq!(progress, MirrorProgress { copy_count, is_idle: true, ..MirrorProgress::default() });
-    let read_ratio = disk.read_count.get() as f64 / f64::from(file_count);
+    assert_eq!(progress, describe_idle_mirror(file_count as usize));
+    let read_ratio = testbed.disk.read_count.get() as f64 / f64::from(file_count);
     println!(
         "mirror: {:.1?} of CPU, peak {}, longest turn {max_turn_time:.1?}, longest task \
          {max_task_time:.1?}, each shard read {read_ratio:.1} times, {:.1} virtual hours",
         measure_cpu_time() - editor_time,
         read_peak_memory(),
-        (now - Time::ZERO).as_secs_f64() / 3600.0
+        (testbed.now - Time::ZERO).as_secs_f64() / 3600.0
     );
     assert!(read_ratio < 20.0, "each shard was read {read_ratio} times");
+}
+
+#[test]
+fn purge_and_verified_copy_during_a_review_are_kept() {
+    let mut testbed = Testbed::new(100);
+    while testbed.disk.file_count < 10 || testbed.actions.is_empty() {
+        testbed.run_turn();
+        testbed.run_tasks();
+    }
+    let started = std::mem::take(&mut testbed.actions);
+    testbed.policy.request_review();
+    testbed.run_turn();
+    assert!(testbed.disk.is_busy());
+    testbed.actions = started;
+    let number = testbed.disk.states.iter().position(Option::is_none).unwrap();
+    testbed.policy.purge_files(&mut testbed.disk, &[describe_file(number as u32).hash]);
+    assert_eq!(testbed.run_until_idle(), describe_idle_mirror(99));
+
+    testbed.policy = Policy::new(testbed.now, &mut testbed.disk, &mut testbed.rng);
+    testbed.policy.set_publication(testbed.publication.clone());
+    assert_eq!(testbed.run_until_idle(), describe_idle_mirror(99));
 }

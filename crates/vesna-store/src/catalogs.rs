@@ -4,6 +4,7 @@
 //! offered by hash. A change stores its shards, then publishes the edition, and then deletes the
 //! shards that it replaced, so a crash leaves the old catalog or the new one.
 
+mod health;
 mod retention;
 mod session;
 
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::mirror::{Catalog, CatalogTotals, CopyState, Shard, ShardSource};
 use vesna_proto::{ContentHash, FileInfo};
 
+pub use self::health::{CatalogHealth, CatalogSample, FileAtRisk};
 use self::session::EditingSession;
 pub use self::session::{CatalogChange, CatalogUpdate};
 use crate::collection::normalize_title;

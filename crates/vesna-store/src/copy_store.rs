@@ -10,6 +10,7 @@
 mod copy_file;
 mod groups;
 mod index;
+mod staging;
 mod verification;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -31,6 +32,7 @@ use zeroize::Zeroizing;
 pub(crate) use self::copy_file::CopyFile;
 use self::copy_file::{CopyDirectory, CopyId};
 use self::index::{BUCKET_COUNT, CompleteCopy, Index, PartialCopy};
+pub(crate) use self::staging::StagedCopy;
 use self::verification::Verification;
 use crate::directory::{Cipher, list_content_files};
 use crate::error::{IoResultExt, is_damage};
@@ -93,7 +95,7 @@ pub struct CopyStore {
     pending_deletions: Mutex<HashMap<CopyId, ContentHash>>,
     /// The copies that are not offered, although their files may say so, since a write has failed.
     pending_hides: Mutex<BTreeSet<ContentHash>>,
-    /// The files that are under another key, or of a newer version.
+    /// The files that are under another key, of a newer version, or [staged](StagedCopy).
     foreign_ids: Mutex<HashSet<CopyId>>,
     is_suspended: AtomicBool,
     external_change_count: AtomicU64,

@@ -28,7 +28,10 @@ mod store;
 mod tree_file;
 
 pub use atomic_file::{REPLACEMENT_SUFFIX, create_file, replace_file};
-pub use catalogs::{CatalogChange, CatalogError, CatalogUpdate, Catalogs, OwnCatalog};
+pub use catalogs::{
+    CatalogChange, CatalogError, CatalogHealth, CatalogSample, CatalogUpdate, Catalogs, FileAtRisk,
+    OwnCatalog,
+};
 pub use collection::{
     Announcement, COLLECTION_MAGIC, COLLECTION_SUFFIX, Collection, CollectionClaim,
     CollectionError, CollectionMember, Edition, EditionKind, EditionStatus, EditionTotals,
@@ -68,7 +71,10 @@ pub use library::{
     state as library_state,
 };
 pub use link_text::{decode_link_text, encode_link_text};
-pub use mirror::{MIRROR_PENDING_HIDES, MIRROR_PURGES, has_mirror, read_mirror_purges};
+pub use mirror::{
+    Examination, MIRROR_PENDING_HIDES, MIRROR_PURGES, MirrorImporter, SourceFile, StagedFile,
+    has_mirror, read_mirror_purges,
+};
 pub use panic::install_panic_hook;
 pub use store::Store;
 pub use vesna_downloads::path_format;

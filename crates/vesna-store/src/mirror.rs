@@ -4,6 +4,7 @@
 //! only what is in memory, and one thread does all writing, in order. After a failed write, the mirror
 //! offers nothing until every change is on disk, since it may be unable to record a withdrawal.
 
+mod import;
 mod tasks;
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ use vesna_proto::mirror::{
 use vesna_proto::{ContentHash, FileInfo, Resume, WriteError, WriteStatus};
 use zeroize::Zeroizing;
 
+pub use self::import::{Examination, MirrorImporter, SourceFile, StagedFile};
 use self::tasks::BlockingMirror;
 use crate::chunk_io::{ChunkSink, ChunkWriter};
 use crate::deposit::OpenDeposits;
@@ -282,14 +284,11 @@ impl SharedMirror {
         result
     }
 
-    /// Offers or hides a copy. One that was never complete gets `generation`.
+    /// Offers or hides a copy.
     fn commit_copy(&self, file: FileInfo, is_offered: bool, generation: u64) -> Result<(), Error> {
         let state = if is_offered { CopyState::Offered } else { CopyState::Hidden };
         self.update_copies(|copies| {
-            let complete = (copies.get_description(&file.hash))
-                .filter(|copy| copy.state != CopyState::Partial || copy.is_damaged);
-            let owner_data = complete.map_or(generation, |copy| copy.owner_data);
-            let description = CopyDescription { owner_data, ..CopyDescription::new(file, state) };
+            let description = describe_copy(copies, file, state, generation);
             copies.commit_copies(&[description])
         })
     }
@@ -565,6 +564,19 @@ impl CopyTable for Mirror {
         let state = state.clone();
         self.submit_job(move |shared| shared.save_state(state));
     }
+}
+
+/// Returns the description of a complete copy. One that was never complete gets `generation`.
+fn describe_copy(
+    copies: &CopyStore,
+    file: FileInfo,
+    state: CopyState,
+    generation: u64,
+) -> CopyDescription {
+    let complete = (copies.get_description(&file.hash))
+        .filter(|copy| copy.state != CopyState::Partial || copy.is_damaged);
+    let owner_data = complete.map_or(generation, |copy| copy.owner_data);
+    CopyDescription { owner_data, ..CopyDescription::new(file, state) }
 }
 
 fn to_stored_copy(description: CopyDescription) -> StoredCopy {

@@ -20,7 +20,7 @@ use crate::deposit::{DepositStore, OpenDeposits, Sources, load_has_custodian};
 use crate::download::{DownloadRecords, DownloadStore};
 use crate::event::EventQueue;
 use crate::library::Library;
-use crate::mirror::Mirror;
+use crate::mirror::{Mirror, MirrorImporter, StagedFile};
 use crate::{
     Announcement, Catalogs, CopyStore, DataDirectory, Error, Event, JobQueue, LocalFile, Output,
     Totals,
@@ -190,6 +190,21 @@ impl Store {
     /// Returns the mirror's copies, unless it is off.
     pub fn get_mirror_copies(&self) -> Option<Arc<CopyStore>> {
         self.mirror.shared().get_copies()
+    }
+
+    /// Returns what reads files for the mirror on another thread, unless the mirror is off.
+    pub fn create_mirror_importer(&self) -> Option<MirrorImporter> {
+        MirrorImporter::new(self.mirror.shared().clone())
+    }
+
+    /// Offers `staged` after the mirror's earlier changes, and calls `notify` on another thread with
+    /// whether that has added a copy.
+    pub fn adopt_mirror_copy(
+        &mut self,
+        staged: StagedFile,
+        notify: impl FnOnce(Result<bool, Error>) + Send + 'static,
+    ) {
+        self.mirror.adopt_copy(staged, notify);
     }
 
     /// Returns why the mirror's copies cannot be loaded.

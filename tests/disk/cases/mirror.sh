@@ -34,6 +34,35 @@ test_mirror_on_a_read_only_disk_offers_nothing_until_it_can_write() {
     kill_node replica
 }
 
+test_mirror_import_survives_a_full_disk() {
+    local link number
+    run_quietly archive init --listen 127.0.0.1:0
+    mkdir -p archive/data/mirror seed
+    # A mirror leaves 1 GiB free.
+    mount -t tmpfs -o size=1100M tmpfs archive/data/mirror
+    start_node archive
+    run_quietly archive friend accept source "$(run_command source friend invite archive 2>/dev/null)"
+    wait_until has_friend_field archive '"is_active_entry":true'
+    for number in 1 2 3; do
+        head --bytes 3000000 /dev/urandom >"seed/$number.ogg"
+        printf '{"hash":"%s","name":"%s.ogg","size":3000000}\n' "$(b3sum --no-names "seed/$number.ogg")" $number
+    done >seed.jsonl
+    link=$(run_command archive catalog create Archive --planned-gb 0.1 2>/dev/null)
+    run_quietly archive catalog add --files seed.jsonl
+    run_quietly archive mirror quota 1
+    run_quietly archive mirror follow "$link"
+    mkdir first && cp seed/1.ogg first
+    run_quietly archive mirror import first
+    has_mirror_field archive '"copy_count":1,' || fail "the first file was not imported"
+    fill_disk archive/data/mirror
+    if run_quietly archive mirror import seed; then fail "the import has succeeded on a full disk"; fi
+    rm archive/data/mirror/filler
+    wait_until run_quietly archive mirror import seed
+    has_mirror_field archive '"copy_count":3,' || fail "copies are missing"
+    (($(find archive/data/mirror -size +1M | wc -l) == 3)) || fail "a partial copy has stayed"
+    kill_node archive
+}
+
 test_traffic_count_survives_a_restart_on_a_full_disk() {
     mkdir -p metered lectures && mount -t tmpfs -o size=8M tmpfs metered
     head --bytes 4M /dev/urandom >lectures/lecture.ogg

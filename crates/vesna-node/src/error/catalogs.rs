@@ -13,6 +13,14 @@ pub(crate) enum CatalogCommandError {
     #[error("the mirror is still starting or reading its catalog; try again later")]
     MirrorNotReady,
     #[error(
+        "the mirror is off or has no catalog; run `vesna mirror quota GB` and `vesna mirror follow LINK`, and wait until the catalog is found"
+    )]
+    MirrorHasNoCatalog,
+    #[error("an import is running; wait for it, or end it with `vesna mirror import --cancel`")]
+    MirrorImportRunning,
+    #[error("cannot read the directory {path:?}: {cause}")]
+    MirrorImportUnreadable { path: String, cause: String },
+    #[error(
         "your key has signed a newer edition of this catalog than this node has; run `vesna catalog restore {link}`"
     )]
     CatalogExistsElsewhere { link: StableLink },
@@ -35,13 +43,14 @@ pub(crate) enum CatalogCommandError {
 impl Cause for CatalogCommandError {
     fn kind(&self) -> ErrorKind {
         match self {
-            Self::NotACatalog => ErrorKind::InvalidInput,
+            Self::NotACatalog | Self::MirrorImportUnreadable { .. } => ErrorKind::InvalidInput,
             Self::MirrorNotReady | Self::CatalogOffline | Self::CatalogDepositUnknown => {
                 ErrorKind::Busy
             }
-            Self::CatalogExistsElsewhere { .. } | Self::CatalogFileAmbiguous { .. } => {
-                ErrorKind::Conflict
-            }
+            Self::MirrorHasNoCatalog
+            | Self::MirrorImportRunning
+            | Self::CatalogExistsElsewhere { .. }
+            | Self::CatalogFileAmbiguous { .. } => ErrorKind::Conflict,
             Self::CatalogFileNotFound { .. } => ErrorKind::NotFound,
         }
     }

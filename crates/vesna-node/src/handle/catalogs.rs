@@ -8,8 +8,8 @@ use std::time::Duration;
 use vesna_deposit::{DepositedFile, FileKind, FileState};
 use vesna_proto::tree;
 use vesna_store::{
-    COLLECTION_SUFFIX, CatalogChange, Catalogs, Collection, CollectionError, CollectionMember,
-    Edition, describe_unsigned,
+    COLLECTION_SUFFIX, CatalogChange, CatalogHealth, Catalogs, Collection, CollectionError,
+    CollectionMember, Edition, describe_unsigned,
 };
 
 use crate::command::Command;
@@ -103,6 +103,50 @@ impl Handle {
                 handle.remove_waiting_catalogs(catalog.title.clone()).wait()?;
             }
             Ok(catalog)
+        })
+    }
+
+    /// Starts to count the online copies of up to `file_count` files of the catalog `title`, or of the
+    /// only one, in place of an earlier check.
+    pub fn start_health_check(&self, title: Option<String>, file_count: usize) -> Reply<()> {
+        self.run_procedure(move |handle| {
+            let has_custodian = handle
+                .call(Command::Mirror, |_, context| Ok(context.protocol.storage().has_custodian()));
+            // A locator for an unreleased file would show that its sender knew the hash early.
+            let parts = has_custodian.wait()?.then(|| handle.list_deposited_parts()).transpose()?;
+            let is_released = |hash: &ContentHash| {
+                parts.as_ref().is_none_or(|parts| {
+                    parts.get(hash).is_some_and(|part| part.state == FileState::Released)
+                })
+            };
+            let sample =
+                handle.get_catalogs()?.draw_sample(title.as_deref(), file_count, is_released)?;
+            let hashes = sample.list_hashes();
+            let replaced = handle.call(Command::Mirror, |mirror, context| {
+                context.protocol.start_survey(hashes);
+                Ok(mirror.sample.replace(sample.into()))
+            });
+            replaced.wait().map(drop)
+        })
+    }
+
+    /// Ends the floods of the running check. Its counts stay.
+    pub fn stop_health_check(&self) -> Reply<()> {
+        self.call(Command::Mirror, |_, context| {
+            context.protocol.stop_survey();
+            Ok(())
+        })
+    }
+
+    /// Returns the result so far of the last check since the start.
+    pub fn get_catalog_health(&self) -> Reply<Option<CatalogHealth>> {
+        self.run_procedure(|handle| {
+            let survey = handle.call(Command::Mirror, |mirror, context| {
+                let (counts, is_running) = context.protocol.get_survey_counts();
+                Ok((mirror.sample.clone(), counts.to_vec(), is_running))
+            });
+            let (sample, counts, is_running) = survey.wait()?;
+            Ok(sample.map(|sample| sample.estimate_health(&counts, is_running)))
         })
     }
 

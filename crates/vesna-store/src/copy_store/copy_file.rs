@@ -155,6 +155,11 @@ impl CopyFile {
         self.size
     }
 
+    /// Returns when the chunks would survive a power loss.
+    pub(crate) fn flush_chunks(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
     /// Flushes the chunks, and then replaces the description durably.
     pub(super) fn replace_description(&self, description: &CopyDescription) -> io::Result<()> {
         for offset in [self.get_offset(tree::count_chunks(self.size)), HEADER_LEN as u64] {
@@ -164,7 +169,7 @@ impl CopyFile {
         Ok(())
     }
 
-    pub(super) fn write_chunk(&self, index: u32, encoded_chunk: &[u8]) -> io::Result<()> {
+    pub(crate) fn write_chunk(&self, index: u32, encoded_chunk: &[u8]) -> io::Result<()> {
         self.check_index(index)?;
         let mut sealed = self.directory.cipher.seal(&self.id.build_label(index), encoded_chunk)?;
         debug_assert_eq!(sealed.len(), self.get_sealed_len(index));

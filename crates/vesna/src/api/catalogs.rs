@@ -6,7 +6,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use vesna_node::{
-    CatalogChange, CatalogUpdate, ContentHash, FileInfo, Link, OwnCatalog, gigabytes,
+    CatalogChange, CatalogHealth, CatalogUpdate, ContentHash, FileInfo, Link, OwnCatalog, gigabytes,
 };
 
 use super::error::ApiError;
@@ -14,6 +14,10 @@ use super::routes::{App, AppRouter, Input, JsonResult, LIST_BODY_LIMIT};
 
 /// The longest body of a request to add files, in bytes.
 pub const MAX_ADDITION_LEN: usize = 32 << 20;
+
+/// The files that a health check counts by default, in about 5 minutes, and at most.
+pub const DEFAULT_SAMPLE_LEN: u32 = 600;
+pub const MAX_SAMPLE_LEN: u32 = 200_000;
 
 #[derive(Serialize, Deserialize)]
 pub struct CatalogList {
@@ -53,12 +57,25 @@ pub struct CatalogRestoration {
     pub drop_missing: bool,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HealthRequest {
+    pub catalog: Option<String>,
+    pub file_count: Option<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct HealthResponse {
+    pub health: Option<CatalogHealth>,
+}
+
 pub(super) fn build_router() -> AppRouter {
     Router::new()
         .route("/api/catalogs", get(list_catalogs))
         .route("/api/catalogs/create", post(create_catalog))
         .route("/api/catalogs/add", post(add_files).layer(DefaultBodyLimit::max(MAX_ADDITION_LEN)))
         .route("/api/catalogs/remove", post(remove_files).layer(LIST_BODY_LIMIT))
+        .route("/api/catalogs/health", get(get_health).post(start_check).delete(stop_check))
         .route("/api/catalogs/restore", post(restore_catalog))
 }
 
@@ -88,6 +105,25 @@ async fn remove_files(
 ) -> JsonResult<CatalogUpdate> {
     let change = CatalogChange { removed: request.hashes, ..CatalogChange::default() };
     Ok(Json(app.node.update_catalog(request.catalog, Vec::new(), change).await?))
+}
+
+async fn get_health(app: App) -> JsonResult<HealthResponse> {
+    Ok(Json(HealthResponse { health: app.node.get_catalog_health().await? }))
+}
+
+async fn start_check(app: App, Input(request): Input<HealthRequest>) -> JsonResult<HealthResponse> {
+    let file_count = request.file_count.unwrap_or(DEFAULT_SAMPLE_LEN);
+    if !(1..=MAX_SAMPLE_LEN).contains(&file_count) {
+        let message = format!("file_count is {file_count}, and must be 1 to {MAX_SAMPLE_LEN}");
+        return Err(ApiError::invalid_input(message));
+    }
+    app.node.start_health_check(request.catalog, file_count as usize).await?;
+    get_health(app).await
+}
+
+async fn stop_check(app: App) -> JsonResult<HealthResponse> {
+    app.node.stop_health_check().await?;
+    get_health(app).await
 }
 
 async fn restore_catalog(

@@ -1,14 +1,16 @@
 //! The routes of the mirror. Its quota is a setting.
 #![expect(missing_docs, reason = "docs/api.md describes the fields")]
 
+use std::path::PathBuf;
+
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use vesna_node::{ContentHash, Link, MirrorStatus};
+use vesna_node::{ContentHash, ImportStatus, Link, MirrorStatus};
 
 use super::error::ApiError;
-use super::routes::{App, AppRouter, Input, JsonResult, LIST_BODY_LIMIT};
+use super::routes::{App, AppRouter, Input, JsonResult, LIST_BODY_LIMIT, resolve_path};
 use super::settings::{apply_changes, check_changes};
 
 #[derive(Serialize, Deserialize)]
@@ -30,10 +32,24 @@ pub struct PurgeResponse {
     pub purged_count: usize,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ImportRequest {
+    pub path: Option<PathBuf>,
+    #[serde(default)]
+    pub library: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ImportResponse {
+    pub import: Option<ImportStatus>,
+}
+
 pub(super) fn build_router() -> AppRouter {
     Router::new()
         .route("/api/mirror", get(get_mirror_status))
         .route("/api/mirror/follow", post(follow_catalog))
+        .route("/api/mirror/import", get(get_import).post(start_import).delete(cancel_import))
         .route("/api/mirror/purge", post(purge_copies).layer(LIST_BODY_LIMIT))
         .route("/api/mirror/purge-unlisted", post(purge_unlisted_copies))
 }
@@ -59,6 +75,28 @@ async fn follow_catalog(
         get_mirror_status(app).await
     });
     task.await.map_err(ApiError::io)?
+}
+
+async fn get_import(app: App) -> JsonResult<ImportResponse> {
+    Ok(Json(ImportResponse { import: app.node.get_import_status().await? }))
+}
+
+async fn start_import(
+    app: App,
+    Input(request): Input<ImportRequest>,
+) -> JsonResult<ImportResponse> {
+    if request.library == request.path.is_some() {
+        return Err(ApiError::invalid_input("give either path, or library with the value true"));
+    }
+    app.node
+        .start_import(request.path.map(|path| resolve_path("path", &path)).transpose()?)
+        .await?;
+    get_import(app).await
+}
+
+async fn cancel_import(app: App) -> JsonResult<ImportResponse> {
+    app.node.cancel_import().await?;
+    get_import(app).await
 }
 
 async fn purge_copies(app: App, Input(request): Input<PurgeRequest>) -> JsonResult<PurgeResponse> {

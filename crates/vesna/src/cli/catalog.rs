@@ -1,5 +1,7 @@
 //! The `catalog` commands.
 
+mod health;
+
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
@@ -47,6 +49,8 @@ pub(super) enum CatalogCommand {
     },
     /// List your catalogs, with their links
     List,
+    /// Estimate the online copies of each shard from a sample of its files, and list those at risk
+    Health(health::HealthArguments),
     /// Fetch a catalog from the network, and go on with it under your key
     Restore {
         /// The catalog's link, or the hash of an edition of the last 30 days
@@ -114,6 +118,7 @@ pub(super) fn run_command(client: &Client, command: CatalogCommand, format: Form
                 )
             })
         }
+        CatalogCommand::Health(arguments) => health::run_check(client, arguments, format),
         CatalogCommand::Restore { link, drop_missing } => {
             let catalog: OwnCatalog =
                 client.post("catalogs/restore", &CatalogRestoration { link, drop_missing })?;

@@ -1,5 +1,7 @@
 //! `mirror`, and the question about it that `init` asks.
 
+mod import;
+
 use std::collections::BTreeSet;
 use std::io;
 
@@ -48,6 +50,8 @@ pub(super) enum MirrorCommand {
         /// The catalog's link, `vesna:KEY/TITLE`, from a source that you trust
         link: String,
     },
+    /// Copy the listed files from a disk or from your library, instead of fetching them
+    Import(import::ImportArguments),
     /// Delete copies for good
     Purge {
         /// The files' hashes or links
@@ -77,6 +81,7 @@ pub(super) fn run_command(client: &Client, command: MirrorCommand, format: Forma
         MirrorCommand::Follow { link } => {
             client.post("mirror/follow", &CatalogLinkRequest { link, settings: None })?
         }
+        MirrorCommand::Import(arguments) => return import::run_import(client, arguments, format),
         MirrorCommand::Purge { files, unlisted } => {
             let path = if unlisted { "mirror/purge-unlisted" } else { "mirror/purge" };
             let request = PurgeRequest { hashes: files.iter().map(|file| file.hash).collect() };
@@ -141,8 +146,8 @@ fn describe_status(status: &MirrorStatus) -> String {
     if progress.skipped_shard_count > 0 {
         let parts = format_count(progress.skipped_shard_count as u64, "part");
         text += &format!(
-            " It leaves out {parts} of the catalog: one mirror lists at most 32 MiB of names and \
-             tags, or about 120,000 files."
+            " It leaves out {parts} of the catalog: names and tags may take 1/256 of the quota, or \
+             32 MiB, and at most 2 GiB."
         );
     }
     // A catalog that is revoked or not found lists nothing, and the next edition may list it all.

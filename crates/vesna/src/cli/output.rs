@@ -210,7 +210,16 @@ pub(super) struct ProgressDisplay(ProgressBar);
 
 impl ProgressDisplay {
     pub(super) fn new() -> Result<Self> {
-        let style = ProgressStyle::with_template("{spinner} {percent:>3}% [{bar:20}] {wide_msg}")?;
+        Self::with_template("{spinner} {percent:>3}% [{bar:20}] {wide_msg}")
+    }
+
+    /// Creates a display without a bar, for work of unknown size.
+    pub(super) fn with_spinner() -> Result<Self> {
+        Self::with_template("{spinner} {wide_msg}")
+    }
+
+    fn with_template(template: &str) -> Result<Self> {
+        let style = ProgressStyle::with_template(template)?;
         let bar = ProgressBar::no_length().with_style(style.progress_chars("=> "));
         if !bar.is_hidden() {
             bar.enable_steady_tick(SPINNER_INTERVAL);

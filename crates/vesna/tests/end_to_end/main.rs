@@ -3,6 +3,7 @@
 
 mod api;
 mod backup;
+mod catalog_health;
 mod catalog_integrity;
 mod catalog_rollback;
 mod catalogs;
@@ -49,6 +50,7 @@ mod harness;
 mod input;
 mod mirror;
 mod mirror_faults;
+mod mirror_import;
 #[cfg(target_os = "linux")]
 mod model;
 mod operator;

@@ -239,12 +239,17 @@ fn follow_own_file(node: &TestNode) {
 }
 
 #[test]
-#[should_panic(expected = "the mirror has no copy")]
-fn known_issue_mirror_lacks_a_listed_file_that_only_its_own_library_has() {
-    let [node, _entry] = start_line();
+fn mirror_imports_a_listed_file_that_only_its_own_library_has() {
+    let [node, listener] = start_line();
     follow_own_file(&node);
+    node.share_file("Эфир unlisted.mp3", b"2");
+    let status = &node.query_json(&["mirror", "import", "--library"])[0];
+    assert_eq!((&status["imported_count"], &status["skipped_count"]), (&json!(1), &json!(1)));
     assert_eq!(get_mirror_status(&node)["copy_count"], 1, "the mirror has no copy");
-    assert_eq!(get_mirror_status(&node)["failed_count"], 0);
+    wait_for_mirror(&node, "missing_count", 0);
+    let output = node.build_command(&["share", "remove", "radio"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("mirror purge"));
+    assert_eq!(search_names(&listener), ["Эфир 1.mp3"]);
 }
 
 #[test]

@@ -16,6 +16,7 @@ import {
   createNotice,
   setButtonLabel,
 } from "../lib/widgets.js";
+import { ImportSection } from "./mirror-import.js";
 
 /**
  * @typedef {object} MirrorStatus
@@ -71,6 +72,7 @@ export class MirrorCard {
   #quotaButton = createButton("mirror.setUp", openMirrorDialog);
   #purgeButton = createButton("mirror.purge", confirmPurge);
   #offButton = createButton("mirror.turnOff", confirmTurnOff);
+  #import = new ImportSection();
   element = createElement(
     "section",
     { className: "card stack" },
@@ -79,13 +81,17 @@ export class MirrorCard {
     this.#summary,
     this.#benefit,
     createBox("cluster", this.#quotaButton, this.#purgeButton, this.#offButton),
+    this.#import.element,
   );
 
   /** @param {AbortSignal} signal */
   activate(signal) {
     this.#offButton.hidden = !mirror.value?.quota_bytes;
     this.#purgeButton.hidden = !mirror.value || !hasUnlistedCopies(mirror.value);
+    this.#import.element.hidden = !mirror.value?.catalog?.file_count;
+    this.#import.activate(signal, () => mirror.refresh());
     mirror.subscribe((status) => {
+      this.#import.element.hidden = status.quota_bytes === 0 || !status.catalog?.file_count;
       this.#purgeButton.hidden = !hasUnlistedCopies(status);
       setText(this.#summary, describeStatus(status));
       this.#benefit.hidden = status.quota_bytes === 0;

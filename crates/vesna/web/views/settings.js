@@ -17,6 +17,7 @@ import {
   showToast,
 } from "../lib/widgets.js";
 import { AdviceCard } from "./advice.js";
+import { CatalogHealthCard } from "./catalog-health.js";
 import { DirectoryPicker } from "./directory-picker.js";
 import { createLanguageSelect } from "./gate.js";
 import { MIRROR_CHANGE_EVENT, MirrorCard } from "./mirror.js";
@@ -34,6 +35,7 @@ const PRIVACY_NOTES = ["privacy.ends", "privacy.friends", "privacy.seizure", "pr
 export class SettingsView {
   #form = createBox("card");
   #mirror = new MirrorCard();
+  #health = new CatalogHealthCard();
   #advice = new AdviceCard();
   #secrets = new SecretsCard();
   #startup = new StartupCard();
@@ -48,6 +50,7 @@ export class SettingsView {
     this.#startup.element,
     this.#secrets.element,
     this.#mirror.element,
+    this.#health.element,
     this.#advice.element,
     createCard("traffic.title", createTrafficGraph(), this.#totals, this.#monthTotal),
     createCard(
@@ -67,6 +70,7 @@ export class SettingsView {
     this.#startup.activate(signal);
     this.#advice.activate(signal);
     this.#mirror.activate(signal);
+    this.#health.activate(signal);
     status.subscribe(({ month_bytes, quota_state }) => {
       const total = translate("quota.used", { size: formatSize(month_bytes) });
       const state = quota_state === "available" ? "" : translate(`quota.${quota_state}`);

@@ -50,16 +50,12 @@ impl Agent {
         if verified_hashes.is_empty() && now < policy.poll_timeout() {
             return Vec::new();
         }
-        let mut actions = Vec::new();
+        let (mut actions, load) = (Vec::new(), measure_load(context, downloads));
         let environment = &mut Environment {
             now,
-            storage,
+            storage: context.storage.mirror(),
             is_online: context.entries.get_active().is_some(),
-            load: Load {
-                search_rate: (context.network.query_rate - context.network.locator_rate).max(0.0),
-                locator_share: context.network.locator_rate / context.tuning.max_locators_per_s,
-                is_user_downloading: downloads.count_circuits(Owner::User) > 0,
-            },
+            load,
             has_route: &|entry| downloads.has_proven_route(now, entry),
             is_queued: &|hash| {
                 let status = downloads.get_status((Owner::Mirror, hash));
@@ -89,5 +85,13 @@ impl Agent {
 
     pub(crate) fn poll_timeout(&self) -> Option<Time> {
         self.policy.as_deref().map(Policy::poll_timeout)
+    }
+}
+
+pub(crate) fn measure_load(context: &Context<'_>, downloads: &DownloadTable) -> Load {
+    Load {
+        search_rate: (context.network.query_rate - context.network.locator_rate).max(0.0),
+        locator_share: context.network.locator_rate / context.tuning.max_locators_per_s,
+        is_user_downloading: downloads.count_circuits(Owner::User) > 0,
     }
 }

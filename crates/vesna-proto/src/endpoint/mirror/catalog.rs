@@ -77,7 +77,11 @@ impl ShardEntry {
     /// Returns whether this is a priority shard that has only withdrawals. Every mirror reads those,
     /// since it may have copies from shards that it no longer takes.
     pub(super) fn is_withdrawal_list(self) -> bool {
-        self.is_priority && self.footprint == CopyState::Offered.compute_footprint(self.size.into())
+        self.is_priority && !self.has_files()
+    }
+
+    fn has_files(self) -> bool {
+        self.footprint != CopyState::Offered.compute_footprint(self.size.into())
     }
 
     pub(super) fn to_file_info(self) -> FileInfo {
@@ -123,6 +127,12 @@ impl Catalog {
     /// Returns the hashes of the encoded shards.
     pub fn iter_shard_hashes(&self) -> impl Iterator<Item = ContentHash> {
         self.iter_entries().map(|(_, entry)| entry.hash)
+    }
+
+    /// Returns the hashes of the ordinary shards that list a file. They list each file once.
+    pub fn iter_file_shards(&self) -> impl Iterator<Item = ContentHash> {
+        let entries = self.iter_entries().map(|(_, entry)| entry);
+        entries.filter(|entry| !entry.is_priority && entry.has_files()).map(|entry| entry.hash)
     }
 
     /// Drops the ordinary slots, and empties the priority ones, whose hashes `is_kept` rejects.

@@ -76,8 +76,8 @@ pub(super) struct Listing {
     pub(super) placement: Placement,
     /// The edition in force.
     edition: Option<ContentHash>,
-    /// The newest edition, the edition in force, and the selected shards in both, without names.
-    pub(super) metadata: BTreeMap<ContentHash, (FileInfo, CopyClass)>,
+    /// The newest edition, the edition in force, and the selected shards in both: the size of each.
+    pub(super) metadata: BTreeMap<ContentHash, (u64, CopyClass)>,
     /// The files that are neither settled nor in the backlog.
     pub(super) files: BTreeMap<ContentHash, ListedFile>,
     ranks: RankTable,
@@ -146,6 +146,16 @@ impl Listing {
     /// Returns the position in [`Placement::shards`] of the first shard that lists the file `hash`.
     pub(super) fn find_rank(&self, hash: &ContentHash) -> Option<usize> {
         self.ranks.get(hash)
+    }
+
+    /// Returns the version in force of that shard.
+    pub(super) fn find_entry(&self, hash: &ContentHash) -> Option<ShardEntry> {
+        Some(self.summaries.get(&self.find_rank(hash)?)?.entry)
+    }
+
+    /// Returns the hashes of the versions in force.
+    pub(super) fn list_shards(&self) -> Vec<ContentHash> {
+        self.summaries.values().map(|summary| summary.entry.hash).collect()
     }
 
     pub(super) fn count_files(&self) -> usize {
@@ -225,7 +235,7 @@ impl Listing {
     }
 
     fn add_metadata(&mut self, file: &FileInfo, kind: CopyClass) {
-        self.metadata.insert(file.hash, (FileInfo::new_unnamed(file.hash, file.size), kind));
+        self.metadata.insert(file.hash, (file.size, kind));
     }
 
     fn add_file(&mut self, file: &FileInfo, kind: CopyClass, rank: usize) {

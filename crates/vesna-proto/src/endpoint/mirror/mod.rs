@@ -25,14 +25,16 @@ mod repair;
 mod review;
 mod state;
 mod storage;
+mod survey;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use agent::Agent;
+pub(crate) use agent::{Agent, measure_load};
 pub use catalog::{Catalog, Shard};
 pub use editor::{CatalogEditor, CatalogTotals, ShardSource};
 pub use memory::{MemoryCatalog, MemoryMirror};
 pub use pace::Load;
-pub use policy::{Action, Environment, MirrorProgress, Policy, Publication};
+pub use policy::{Action, Environment, ImportVerdict, MirrorProgress, Policy, Publication};
 pub use state::MirrorState;
 pub use storage::{CopyState, CopyTable, MirrorStorage, Space, StoredCopy, Task, TaskStorage};
+pub(crate) use survey::{EndpointProber, Survey};

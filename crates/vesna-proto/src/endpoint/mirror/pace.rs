@@ -58,7 +58,7 @@ impl Load {
 
     /// The interval is exponential in the load, so that ten mirrors and ten thousand both settle
     /// within the budget.
-    fn get_start_interval(self) -> Duration {
+    pub(super) fn get_start_interval(self) -> Duration {
         let share = (self.search_rate / PEAK_SEARCH_RATE).max(self.locator_share).min(1.0);
         let range = MAX_START_INTERVAL.div_duration_f64(MIN_START_INTERVAL);
         MIN_START_INTERVAL.mul_f64(range.powf(share))

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, PoisonError};
+use std::task::Poll;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -9,8 +10,9 @@ use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use super::listing::Listing;
+use super::queue::compute_file_limit;
 use super::review::{Review, Workspace};
-use super::{Load, MirrorState, MirrorStorage, Space, StoredCopy, TaskStorage};
+use super::{CopyState, Load, MirrorState, MirrorStorage, Space, StoredCopy, TaskStorage};
 use crate::{ContentHash, FileInfo, ListEntry, Resume, Time};
 
 /// The interval between two checks while there are copies to make, and otherwise.
@@ -72,6 +74,19 @@ pub struct MirrorProgress {
     pub is_idle: bool,
     /// Whether the newest edition is malformed, or needs a newer version of Vesna.
     pub has_unreadable_edition: bool,
+}
+
+/// Whether a mirror takes a file that its user supplies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ImportVerdict {
+    /// It does, under the description in the shard with this hash.
+    Accepted(ContentHash),
+    /// The catalog does not list the file for this mirror.
+    Unlisted,
+    /// The file is stored or purged.
+    NotMissing,
+    /// The file does not fit into the quota or the disk.
+    NoSpace,
 }
 
 /// What the policy knows about its node, borrowed for one call.
@@ -233,12 +248,12 @@ impl Policy {
     /// Deletes the copies of unlisted files, and returns their number, or `None` while the mirror
     /// is still fetching its part of the catalog and cannot tell which those are.
     pub fn purge_unlisted(&mut self, storage: &mut dyn MirrorStorage) -> Option<usize> {
+        let is_reviewed = self.is_reviewed();
         let Workspace { queue, unlisted, .. } = &mut self.workspace;
         // A shard that has arrived since the last review may list more of the copies.
         let is_fetching = queue.count_missing().shard_count > 0 || queue.has_new_listing;
         let is_unread = self.publication.edition.is_some() && !self.listing.is_complete;
         let has_changed = storage.get_external_change_count() != self.external_change_count;
-        let is_reviewed = self.review_at.is_some() && self.running_review.is_none();
         if !is_reviewed || is_fetching || is_unread || has_changed {
             return None;
         }
@@ -251,6 +266,48 @@ impl Policy {
         queue.retry_all();
         self.request_review();
         Some(count)
+    }
+
+    /// Returns the hashes of the shards in force, and the number of those that have not arrived.
+    /// It is pending during a review, and while the node `is_online` and is fetching shards.
+    pub fn poll_shards(&self, is_online: bool) -> Poll<(Vec<ContentHash>, usize)> {
+        let (queue, missing) = (&self.workspace.queue, self.workspace.queue.count_missing());
+        let is_fetching = is_online && missing.available_shard_count > 0;
+        match self.is_reviewed() && !queue.has_new_listing && !is_fetching {
+            true => Poll::Ready((self.listing.list_shards(), missing.shard_count)),
+            false => Poll::Pending,
+        }
+    }
+
+    /// Decides on a file of `size` bytes by the rules for a fetched one. It is pending during a review.
+    pub fn poll_import(
+        &self,
+        storage: &dyn MirrorStorage,
+        hash: &ContentHash,
+        size: u64,
+    ) -> Poll<ImportVerdict> {
+        let Some(space) = storage.get_space().filter(|_| self.is_reviewed()) else {
+            return Poll::Pending;
+        };
+        let copy = storage.find_copy(hash);
+        if self.state.is_purged(hash)
+            || copy.as_ref().is_some_and(|it| it.state != CopyState::Partial)
+        {
+            return Poll::Ready(ImportVerdict::NotMissing);
+        }
+        let Some(shard) = self.listing.find_entry(hash) else {
+            return Poll::Ready(ImportVerdict::Unlisted);
+        };
+        let used_bytes = space.used_bytes + CopyState::Offered.compute_footprint(size)
+            - copy.map_or(0, |copy| copy.compute_footprint().min(space.used_bytes));
+        let reserved_bytes = self.listing.placement.compute_reserved_bytes();
+        let has_space = used_bytes <= compute_file_limit(space)
+            && (!shard.is_priority || used_bytes + reserved_bytes <= space.quota_bytes);
+        Poll::Ready(if has_space {
+            ImportVerdict::Accepted(shard.hash)
+        } else {
+            ImportVerdict::NoSpace
+        })
     }
 
     /// Runs the timers that are due.
@@ -302,7 +359,11 @@ impl Policy {
 
     /// Counts the copies in `storage` and the missing ones.
     pub fn get_progress(&self, storage: &dyn MirrorStorage) -> MirrorProgress {
-        let editions = BTreeSet::from_iter([self.state.announced_edition, self.replaced_edition]);
+        // A running review may have announced the newest edition, or the one in force.
+        let [newest, current] = [&self.publication.edition, &self.state.edition]
+            .map(|edition| edition.as_ref().map(|edition| edition.hash));
+        let editions =
+            BTreeSet::from([newest, current, self.state.announced_edition, self.replaced_edition]);
         let editions = editions.iter().filter_map(|hash| storage.find_copy(hash.as_ref()?));
         let edition_count = editions.filter(StoredCopy::is_file).count();
         let copy_count = storage.count_files().saturating_sub(edition_count);
@@ -339,7 +400,12 @@ impl Policy {
             || storage.get_failed_write_count() != self.failed_write_count
     }
 
-    fn request_review(&mut self) {
+    fn is_reviewed(&self) -> bool {
+        self.review_at.is_some() && self.running_review.is_none()
+    }
+
+    /// Compares the copies with the catalog as soon as possible, as is needed after an import.
+    pub fn request_review(&mut self) {
         (self.review_at, self.check_at) = (None, Time::ZERO);
     }
 

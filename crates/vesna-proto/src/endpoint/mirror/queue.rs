@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 
 use super::pace::{LONG_COPY_WEIGHT, Pace, compute_weight};
-use super::{Action, CopyState, Environment};
+use super::{Action, CopyState, Environment, Space};
 use crate::FileKind;
 use crate::{ContentHash, FileInfo, ListEntry, Time};
 
@@ -406,13 +406,18 @@ impl CopyQueue {
     }
 }
 
+/// Returns the footprint of all copies up to which a file may be added.
+pub(super) fn compute_file_limit(space: Space) -> u64 {
+    space.capacity_bytes - space.capacity_bytes / RESERVE_DIVISOR
+}
+
 /// A catalog always has space, or one that has filled the mirror could never be replaced.
 fn has_space(environment: &Environment<'_>, job: &Job) -> bool {
     let space = environment.storage.get_space().unwrap_or_default();
     let limit_bytes = match job.kind {
         CopyClass::Catalog => u64::MAX,
         CopyClass::HiddenShard | CopyClass::Shard => space.capacity_bytes,
-        _ => space.capacity_bytes - space.capacity_bytes / RESERVE_DIVISOR,
+        _ => compute_file_limit(space),
     };
     environment.storage.get_state(&job.file.hash).is_some()
         || space.used_bytes + CopyState::Partial.compute_footprint(job.file.size) <= limit_bytes

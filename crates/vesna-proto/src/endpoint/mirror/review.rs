@@ -3,6 +3,7 @@
 //! It takes time in proportion to both, so it runs as a [`Task`](super::Task), on the thread that
 //! writes the copies. The policy waits for it, and gets back what it has lent.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -76,8 +77,10 @@ impl Review {
             state.generation = state.generation.max(last_generation.unwrap_or(0)) + 1;
         }
 
-        let listed = (listing.files.values().map(|listed| (&listed.file, listed.kind)))
-            .chain(listing.metadata.values().map(|(file, kind)| (file, *kind)));
+        let metadata = (listing.metadata.iter())
+            .map(|(&hash, &(size, kind))| (Cow::Owned(FileInfo::new_unnamed(hash, size)), kind));
+        let listed =
+            (listing.files.values().map(|it| (Cow::Borrowed(&it.file), it.kind))).chain(metadata);
         // A partial copy has reserved the space for the size with which it was started.
         let resized = listed.clone().filter(|(file, _)| {
             let is_resized = |copy: &StoredCopy| {
@@ -117,8 +120,10 @@ impl Review {
                 && !state.is_purged(&file.hash)
                 && !deferred.contains(&file.hash)
         });
-        let missing =
-            missing.map(|(file, kind)| (file.clone(), kind, listing.find_shard(&file.hash)));
+        let missing = missing.map(|(file, kind)| {
+            let shard = listing.find_shard(&file.hash);
+            (file.into_owned(), kind, shard)
+        });
         self.stopped_hashes = queue.set_missing(rng, missing);
         let editions = [state.announced_edition, replaced_edition];
         workspace.unlisted = find_unlisted(storage, &copies, &listing, editions);

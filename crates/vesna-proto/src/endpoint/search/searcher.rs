@@ -226,12 +226,29 @@ impl Searcher {
     }
 
     pub(crate) fn send_locator(&mut self, context: &mut Context<'_>, hash: ContentHash) {
+        if self.try_send_locator(context, hash).is_none() {
+            self.due_locators.push(hash);
+        }
+    }
+
+    /// Floods a locator for `hash`, unless there is no entry.
+    pub(crate) fn try_send_locator(
+        &mut self,
+        context: &mut Context<'_>,
+        hash: ContentHash,
+    ) -> Option<QueryId> {
         let (key, public_key) = QueryKey::generate(context.rng);
         let body = QueryBody::new(Scope::LOCATOR, public_key, Target(hash.to_locator().0));
-        match self.send_query(context, QueryPurpose::File(hash), key, body) {
-            Some(_) => self.sent_locator_count += 1,
-            None => self.due_locators.push(hash),
-        }
+        let id = self.send_query(context, QueryPurpose::File(hash), key, body)?;
+        self.sent_locator_count += 1;
+        Some(id)
+    }
+
+    /// Returns the number of distinct hits for `hash` that the query `id` has had, until it expires.
+    pub(crate) fn count_hits(&self, id: QueryId, hash: &ContentHash) -> Option<usize> {
+        let file_key = *hash.0.first_chunk()?;
+        let hits = &self.queries.get(&id)?.hits;
+        Some(hits.range((file_key, [0; 8])..=(file_key, [u8::MAX; 8])).count())
     }
 
     /// Schedules again the recent queries whose hits would have come through `entry`.

@@ -36,7 +36,7 @@ export const MIRROR = {
   "mirror.missing": "Still to copy: {count}.",
   "mirror.unlisted": "Copies that the catalog does not list for this mirror: {count}.",
   "mirror.skipped":
-    "Parts of the catalog that are left out: {count}. One mirror lists at most about 120,000 files.",
+    "Parts of the catalog that are left out: {count}. Their names and tags are too long for a mirror of this size.",
   "mirror.writeFailure":
     "The mirror cannot write to its disk, and offers nothing until it can. Check the disk.",
   "mirror.loadFailure": "The mirror cannot read its copies. Check the disk.",
@@ -45,6 +45,53 @@ export const MIRROR = {
   "mirror.purgeText":
     "Some may be the last copies of their recordings. If the catalog’s key may have been seized, keep them.",
   "mirror.guide": "Keep copies for others, if you accept the risk",
+
+  "import.fromDisk": "Import from a disk",
+  "import.fromLibrary": "Import from my library",
+  "import.diskText":
+    "The mirror copies the files in this folder that the catalog lists for it, instead of fetching them. It checks each one, and changes nothing in the folder.",
+  "import.libraryText":
+    "The mirror copies those of your shared files that the catalog lists for it. It goes on offering these copies if you stop sharing the files, until the catalog withdraws them or you run “vesna mirror purge”.",
+  "import.start": "Import",
+  "import.cancel": "Stop the import",
+  "import.waiting": "The import waits for the catalog.",
+  "import.running": "The import is running.",
+  "import.completed": "The import has finished.",
+  "import.cancelled": "The import was stopped.",
+  "import.failed": "The import has failed. Check the mirror’s disk, and start it again.",
+  "import.imported": "Imported files: {count} ({size}).",
+  "import.skipped": "Already stored, or not listed for this mirror: {count}.",
+  "import.withdrawn": "Left out, since you have withdrawn them: {count}.",
+  "import.noSpace": "No space for: {count}.",
+  "import.missingShards":
+    "Parts of the catalog that have not arrived: {count}. Repeat the import later.",
+  "import.problems": "Damaged or unreadable: {count}.",
+  "import.damaged": "Damaged, or another file of a listed name: {path}",
+  "import.unreadable": "Cannot be read: {path}",
+  "error.mirror_has_no_catalog": "The mirror is off, or has not found its catalog yet.",
+  "error.mirror_import_running": "An import is already running.",
+  "error.mirror_import_unreadable": "The folder {path} cannot be read.",
+
+  "health.title": "Health of your catalog",
+  "health.purpose":
+    "A check searches for up to 600 random files of your catalog, and counts the holders that answer. It takes about 5 minutes in a quiet network, and changes nothing. Your entry friend can see these searches.",
+  "health.catalog": "Catalog",
+  "health.start": "Count the copies",
+  "health.stop": "Stop the check",
+  "health.running":
+    "The check is running while an entry friend is online. Files to count: {count}.",
+  "health.sampled": "Sampled files of “{title}”: {count} of {total}.",
+  "health.unknown": "Parts that are not sampled, and so unknown: {count} of {total}.",
+  "health.unreleased": "Your custodian has yet to release {count} of those.",
+  "health.histogram": "Parts of the catalog, by the online copies of their rarest sampled file",
+  "health.copies": "Copies",
+  "health.shards": "Parts",
+  "health.count": "{count}",
+  "health.atRisk": "Sampled files with one online copy or none: {count} of {total}.",
+  "health.noCopy": "No copy: {path}",
+  "health.oneCopy": "One copy: {path}",
+  "health.limits":
+    "Offline holders are not counted, and any member can claim copies that it lacks. Delete nothing because of these numbers.",
 
   "error.invalid_quota":
     "The space must be a number of gigabytes above 0 and up to a million, such as 100 or 0.5.",

@@ -1,0 +1,376 @@
+//! Seeds the mirror from a directory or from the library.
+//!
+//! A thread of its own reads the files. It asks the mirror's policy before it writes a copy, and
+//! again when the mirror adopts that, so an import stores only what a fetch could.
+
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::Poll;
+use std::thread;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::ContentHash;
+use vesna_proto::mirror::ImportVerdict;
+use vesna_store::{EntryState, Examination, Library, MirrorImporter, SourceFile, StagedFile};
+use walkdir::WalkDir;
+
+use crate::command::Command;
+use crate::context::Context;
+use crate::error::catalogs::CatalogCommandError;
+use crate::mirror::Mirror;
+use crate::{Error, Handle, Reply};
+
+/// The interval at which an import asks again while the mirror reads its catalog.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The most entries of [`ImportStatus::problems`].
+const MAX_PROBLEM_COUNT: usize = 1000;
+
+/// How far an import is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportStatus {
+    /// Whether it is running, or how it has ended.
+    pub state: ImportState,
+    /// Why it has failed, in English.
+    pub failure: Option<String>,
+    /// The files that are now copies.
+    pub imported_count: u64,
+    /// Their size, in bytes.
+    pub imported_bytes: u64,
+    /// The files that the catalog does not list for this mirror, or that are stored or purged.
+    pub skipped_count: u64,
+    /// The missing files that the user has withdrawn from the library.
+    pub withdrawn_count: u64,
+    /// The missing files that do not fit into the quota or the disk.
+    pub no_space_count: u64,
+    /// The parts of the catalog that have not arrived, and whose files count as skipped.
+    pub missing_shard_count: usize,
+    /// The number of damaged and unreadable files.
+    pub problem_count: u64,
+    /// The first 1,000 of them.
+    pub problems: Vec<ImportProblem>,
+}
+
+/// The state of an import.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ImportState {
+    /// It waits for the mirror's part of the catalog.
+    #[default]
+    Waiting,
+    /// It reads files.
+    Running,
+    /// It has seen every file.
+    Completed,
+    /// The user has ended it, or has turned the mirror off.
+    Cancelled,
+    /// The mirror's disk has refused a write.
+    Failed,
+}
+
+impl ImportState {
+    /// Returns whether the import has ended.
+    pub fn is_final(self) -> bool {
+        !matches!(self, Self::Waiting | Self::Running)
+    }
+}
+
+/// A file that was not imported, although it may be a missing one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportProblem {
+    /// Its path. Untrusted text.
+    pub path: String,
+    /// Why it cannot be read, in English. `None` if it has a missing file's name and other content.
+    pub error: Option<String>,
+}
+
+/// What the event loop and the thread of an import share.
+#[derive(Default)]
+pub(crate) struct Import {
+    status: Mutex<ImportStatus>,
+    is_cancelled: Arc<AtomicBool>,
+}
+
+impl Import {
+    fn lock_status(&self) -> MutexGuard<'_, ImportStatus> {
+        self.status.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Handle {
+    /// Starts to import the files below `directory`, or without one those that the library offers.
+    pub fn start_import(&self, directory: Option<PathBuf>) -> Reply<()> {
+        self.run_procedure(move |handle| {
+            if let Some(path) = &directory {
+                fs::read_dir(path).map_err(|error| {
+                    CatalogCommandError::MirrorImportUnreadable {
+                        path: path.display().to_string(),
+                        cause: error.to_string(),
+                    }
+                })?;
+            }
+            let import = handle.call(Command::Mirror, |mirror, context| {
+                check_catalog(mirror, context)?;
+                if mirror.import.as_ref().is_some_and(|it| !it.lock_status().state.is_final()) {
+                    return Err(CatalogCommandError::MirrorImportRunning.into());
+                }
+                Ok(mirror.import.insert(Arc::default()).clone())
+            });
+            let (handle, import) = (handle.clone(), import.wait()?);
+            thread::spawn(move || {
+                let result = handle.run_import(&import, directory.as_deref());
+                // The mirror then stops looking for the imported files.
+                let review = handle.call(Command::Mirror, |_, context| {
+                    context.protocol.request_mirror_review();
+                    Ok(())
+                });
+                let result = result.and_then(|state| review.wait().map(|()| state));
+                let mut status = import.lock_status();
+                status.failure = result.as_ref().err().map(Error::to_string);
+                status.state = result.unwrap_or(ImportState::Failed);
+            });
+            Ok(())
+        })
+    }
+
+    /// Returns the state of the last import since the start.
+    pub fn get_import_status(&self) -> Reply<Option<ImportStatus>> {
+        self.call(Command::Mirror, |mirror, _| {
+            Ok(mirror.import.as_ref().map(|import| import.lock_status().clone()))
+        })
+    }
+
+    /// Ends the running import soon. Its copies stay.
+    pub fn cancel_import(&self) -> Reply<()> {
+        self.call(Command::Mirror, |mirror, _| {
+            mirror.import.iter().for_each(|it| it.is_cancelled.store(true, Ordering::Relaxed));
+            Ok(())
+        })
+    }
+
+    fn run_import(&self, import: &Import, directory: Option<&Path>) -> Result<ImportState, Error> {
+        let Some(run) = self.prepare_import(import)? else { return Ok(ImportState::Cancelled) };
+        match directory {
+            Some(directory) => run.import_directory(directory)?,
+            None => run.import_library()?,
+        }
+        Ok(if run.importer.is_stopped() { ImportState::Cancelled } else { ImportState::Completed })
+    }
+
+    /// Waits for the mirror's shards and reads them, unless `import` is cancelled first.
+    fn prepare_import<'a>(&'a self, import: &'a Import) -> Result<Option<ImportRun<'a>>, Error> {
+        while !import.is_cancelled.load(Ordering::Relaxed) {
+            let parts = self.call(Command::Mirror, |mirror, context| {
+                check_catalog(mirror, context)?;
+                let (protocol, store) = (&context.protocol, context.protocol.storage());
+                if store.get_mirror_load_failure().is_some() {
+                    return Err(CatalogCommandError::MirrorNotReady.into());
+                }
+                let is_online = protocol.get_active_entry().is_some();
+                let shards = protocol.mirror_policy().map(|policy| policy.poll_shards(is_online));
+                Ok((shards.zip(store.create_mirror_importer()), store.library().clone()))
+            });
+            if let (Some((Poll::Ready((shards, missing_count)), mut importer)), library) =
+                parts.wait()?
+            {
+                importer.is_cancelled = import.is_cancelled.clone();
+                let unread_count = importer.read_shards(&shards);
+                let mut status = import.lock_status();
+                status.missing_shard_count = missing_count + unread_count;
+                status.state = ImportState::Running;
+                return Ok(Some(ImportRun { handle: self, import, importer, library }));
+            }
+            thread::sleep(5 * POLL_INTERVAL);
+        }
+        Ok(None)
+    }
+}
+
+fn check_catalog(mirror: &Mirror, context: &Context) -> Result<(), Error> {
+    let has_catalog = context.protocol.storage().mirror_quota() > 0 && mirror.has_catalog();
+    has_catalog.then_some(()).ok_or(CatalogCommandError::MirrorHasNoCatalog.into())
+}
+
+fn poll_verdict(context: &Context, hash: &ContentHash, size: u64) -> Poll<ImportVerdict> {
+    let storage = context.protocol.storage().mirror_storage();
+    (context.protocol.mirror_policy())
+        .map_or(Poll::Pending, |it| it.poll_import(storage, hash, size))
+}
+
+/// What has become of one file.
+enum Outcome {
+    Imported { size: u64 },
+    Skipped,
+    Withdrawn,
+    NoSpace,
+    Damaged,
+    Unreadable(io::Error),
+}
+
+/// The answer of the event loop to a staged copy.
+enum Adoption {
+    /// The mirror is reading its catalog, and the copy is returned.
+    Postponed(Box<StagedFile>),
+    /// The copy is returned, so that the event loop does not wait for its deletion.
+    Refused(Box<StagedFile>, Outcome),
+    Ended(Outcome),
+}
+
+struct ImportRun<'a> {
+    handle: &'a Handle,
+    import: &'a Import,
+    importer: MirrorImporter,
+    library: Arc<Library>,
+}
+
+impl ImportRun<'_> {
+    /// Follows no symbolic link below `root`.
+    fn import_directory(&self, root: &Path) -> Result<(), Error> {
+        for entry in WalkDir::new(root).into_iter().take_while(|_| !self.importer.is_stopped()) {
+            match entry {
+                Ok(entry) if entry.file_type().is_file() => self.import_file(root, entry.path())?,
+                Ok(entry) if entry.file_type().is_dir() || entry.depth() == 0 => {}
+                Ok(entry) => self.record_outcome(entry.path(), Outcome::Skipped),
+                Err(error) => {
+                    let path = error.path().unwrap_or(root).to_owned();
+                    let cause = error.into_io_error().unwrap_or(io::ErrorKind::Other.into());
+                    self.record_outcome(&path, Outcome::Unreadable(cause));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn import_library(&self) -> Result<(), Error> {
+        let mut result = Ok(());
+        self.library.visit_entries(None, |entry| {
+            if result.is_ok() && !self.importer.is_stopped() && entry.state == EntryState::Offered {
+                result = self.import_entry(&entry.path, entry.file.hash, entry.file.size);
+            }
+        });
+        result
+    }
+
+    /// Imports the file at `path` only if it still has the `hash` that the user has accepted.
+    fn import_entry(&self, path: &Path, hash: ContentHash, size: u64) -> Result<(), Error> {
+        let outcome = match self.wait_for_verdict(hash, size)? {
+            ImportVerdict::Unlisted | ImportVerdict::NotMissing => Outcome::Skipped,
+            ImportVerdict::NoSpace => Outcome::NoSpace,
+            ImportVerdict::Accepted(shard) => match self.importer.examine_file(path, path) {
+                Ok(Examination { source: Some(source), .. }) if source.hash == hash => {
+                    self.store_source(source, &shard)?
+                }
+                Ok(_) => Outcome::Damaged,
+                Err(error) => Outcome::Unreadable(error),
+            },
+        };
+        self.record_outcome(path, outcome);
+        Ok(())
+    }
+
+    fn import_file(&self, root: &Path, path: &Path) -> Result<(), Error> {
+        let outcome = match self.importer.examine_file(root, path) {
+            Err(error) => Outcome::Unreadable(error),
+            Ok(Examination { has_listed_name: true, source: None }) => Outcome::Damaged,
+            Ok(Examination { source: None, .. }) => Outcome::Skipped,
+            Ok(Examination { has_listed_name, source: Some(source) }) => {
+                match self.wait_for_verdict(source.hash, source.size)? {
+                    ImportVerdict::Accepted(shard) => self.store_source(source, &shard)?,
+                    ImportVerdict::NoSpace => Outcome::NoSpace,
+                    ImportVerdict::Unlisted if has_listed_name => Outcome::Damaged,
+                    _ => Outcome::Skipped,
+                }
+            }
+        };
+        self.record_outcome(path, outcome);
+        Ok(())
+    }
+
+    fn wait_for_verdict(&self, hash: ContentHash, size: u64) -> Result<ImportVerdict, Error> {
+        while !self.importer.is_stopped() {
+            let poll = move |_: &mut _, context: &mut _| Ok(poll_verdict(context, &hash, size));
+            match self.handle.call(Command::Mirror, poll).wait()? {
+                Poll::Ready(verdict) => return Ok(verdict),
+                Poll::Pending => thread::sleep(POLL_INTERVAL),
+            }
+        }
+        Ok(ImportVerdict::NotMissing)
+    }
+
+    fn store_source(&self, source: SourceFile, shard: &ContentHash) -> Result<Outcome, Error> {
+        let (hash, size) = (source.hash, source.size);
+        // The mirror would offer it again, and the user's disk may have the only copy.
+        if self.library.is_content_withdrawn(&hash) {
+            return Ok(Outcome::Withdrawn);
+        }
+        let mut staged = match self.importer.stage_file(source, shard)? {
+            Ok(staged) => staged,
+            Err(error) => return Ok(Outcome::Unreadable(error)),
+        };
+        while !self.importer.is_stopped() {
+            match self.adopt_copy(staged, hash, size).wait()? {
+                Adoption::Ended(outcome) => return Ok(outcome),
+                Adoption::Refused(staged, outcome) => {
+                    drop(staged);
+                    return Ok(outcome);
+                }
+                Adoption::Postponed(returned) => staged = *returned,
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
+        Ok(Outcome::Skipped)
+    }
+
+    /// A purge, a withdrawal or an edition may have come while the copy was being written.
+    fn adopt_copy(&self, staged: StagedFile, hash: ContentHash, size: u64) -> Reply<Adoption> {
+        self.handle.request(|responder| {
+            Command::Mirror(Box::new(move |_, context| {
+                let is_withdrawn = context.protocol.storage().library().is_content_withdrawn(&hash);
+                let outcome = match poll_verdict(context, &hash, size) {
+                    Poll::Pending => return responder.send(Ok(Adoption::Postponed(staged.into()))),
+                    Poll::Ready(ImportVerdict::Accepted(_)) if is_withdrawn => Outcome::Withdrawn,
+                    Poll::Ready(ImportVerdict::Accepted(_)) => {
+                        return context.protocol.storage_mut().adopt_mirror_copy(
+                            staged,
+                            move |result| {
+                                responder.send(result.map_err(Error::from).map(|is_added| {
+                                    Adoption::Ended(match is_added {
+                                        true => Outcome::Imported { size },
+                                        false => Outcome::Skipped,
+                                    })
+                                }));
+                            },
+                        );
+                    }
+                    Poll::Ready(ImportVerdict::NoSpace) => Outcome::NoSpace,
+                    Poll::Ready(_) => Outcome::Skipped,
+                };
+                responder.send(Ok(Adoption::Refused(staged.into(), outcome)));
+            }))
+        })
+    }
+
+    fn record_outcome(&self, path: &Path, outcome: Outcome) {
+        let status = &mut *self.import.lock_status();
+        let error = match outcome {
+            Outcome::Imported { size } => {
+                status.imported_bytes += size;
+                return status.imported_count += 1;
+            }
+            _ if self.importer.is_stopped() => return,
+            Outcome::Skipped => return status.skipped_count += 1,
+            Outcome::Withdrawn => return status.withdrawn_count += 1,
+            Outcome::NoSpace => return status.no_space_count += 1,
+            Outcome::Damaged => None,
+            Outcome::Unreadable(error) => Some(error.to_string()),
+        };
+        status.problem_count += 1;
+        if status.problems.len() < MAX_PROBLEM_COUNT {
+            status.problems.push(ImportProblem { path: path.display().to_string(), error });
+        }
+    }
+}

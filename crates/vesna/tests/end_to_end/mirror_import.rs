@@ -1,0 +1,124 @@
+//! A mirror is seeded from a disk, with files that no node offers.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::catalogs::{create_catalog, start_mirror, wait_for_mirror};
+use crate::deposits::search_names;
+use crate::harness::{TestNode, generate_content, start_line, wait_until};
+use crate::mirror::get_mirror_status;
+
+pub(crate) fn compute_hash(content: &[u8]) -> String {
+    blake3::hash(content).to_hex().to_string()
+}
+
+/// Lists `files`, each a name and a content, in the catalog of `maintainer`.
+pub(crate) fn list_files(maintainer: &TestNode, files: &[(String, Vec<u8>)]) {
+    let lines = files.iter().map(|(name, content)| {
+        json!({ "hash": compute_hash(content), "name": name, "size": content.len() }).to_string()
+    });
+    maintainer.write_file("files.jsonl", Vec::from_iter(lines).join("\n").as_bytes());
+    maintainer.expect_success(&["catalog", "add", "--files", "files.jsonl"]);
+}
+
+/// Returns `count` files of `len` bytes.
+pub(crate) fn generate_files(count: usize, len: usize) -> Vec<(String, Vec<u8>)> {
+    let mut content = generate_content(len);
+    let generate_file = |number: usize| {
+        content[0] = number as u8;
+        (format!("Эфир {number}.mp3"), content.clone())
+    };
+    (0..count).map(generate_file).collect()
+}
+
+/// Lets `mirror` follow a catalog of `files`, and puts them on its directory `disk`.
+fn prepare_import(maintainer: &TestNode, mirror: &TestNode, files: &[(String, Vec<u8>)]) {
+    let link = create_catalog(maintainer);
+    list_files(maintainer, files);
+    files.iter().for_each(|(name, content)| mirror.write_file(&format!("disk/{name}"), content));
+    start_mirror(mirror, &link);
+    wait_until(|| {
+        mirror.expect_success(&["mirror", "follow", &link]);
+        get_mirror_status(mirror)["catalog"]["file_count"] == files.len()
+    });
+}
+
+/// Returns the result of an import of `disk`, whether it has succeeded, and its stderr.
+fn run_import(mirror: &TestNode) -> (Value, bool, String) {
+    let output = mirror.build_command(&["mirror", "import", "disk", "--json"]).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    (serde_json::from_slice(&output.stdout).expect(&stderr), output.status.success(), stderr)
+}
+
+#[test]
+fn import_stores_only_intact_listed_files_and_names_the_damaged_ones() {
+    let [maintainer, mirror] = start_line();
+    mirror.write_file("disk/unlisted.mp3", &vec![1; 100_000]);
+    mirror.expect_failure(&["mirror", "import", "disk"], "mirror follow");
+    let files = generate_files(6, 100_000);
+    prepare_import(&maintainer, &mirror, &files);
+    mirror.expect_failure(&["mirror", "import", "absent"], "absent");
+
+    // The files are intact, renamed, altered, truncated, purged and withdrawn.
+    let get_path = |number: usize| mirror.resolve_path("disk").join(&files[number].0);
+    mirror.write_file("disk/old/private name.mp3", &files[1].1);
+    fs::remove_file(get_path(1)).unwrap();
+    fs::write(get_path(2), [&files[2].1[..99_999], &[!files[2].1[99_999]]].concat()).unwrap();
+    fs::write(get_path(3), &files[3].1[..50_000]).unwrap();
+    mirror.build_command(&["mirror", "purge", &compute_hash(&files[4].1)]).output().unwrap();
+    mirror.share_file("own.mp3", &files[5].1);
+    mirror.expect_success(&["share", "remove", "radio/own.mp3"]);
+    let read_sources = || {
+        [0, 2, 3, 4, 5]
+            .map(get_path)
+            .map(|path| (fs::read(&path).unwrap(), path.metadata().unwrap().modified().unwrap()))
+    };
+    let sources = read_sources();
+
+    let (status, has_succeeded, stderr) = run_import(&mirror);
+    let counts = ["imported_count", "skipped_count", "withdrawn_count", "problem_count"];
+    assert_eq!(counts.map(|field| status[field].as_u64().unwrap()), [2, 2, 1, 2], "{status}");
+    assert!(!has_succeeded && stderr.contains("Эфир 2.mp3") && stderr.contains("Эфир 3.mp3"));
+    assert!(read_sources() == sources, "a source has changed");
+    assert_eq!(search_names(&maintainer), ["Эфир 0.mp3", "Эфир 1.mp3"]);
+    maintainer.expect_success(&["get", "--wait", &compute_hash(&files[1].1), "--output", "1.mp3"]);
+    assert!(maintainer.read_file("1.mp3") == files[1].1);
+
+    [2, 3].into_iter().for_each(|number| fs::write(get_path(number), &files[number].1).unwrap());
+    let (status, has_succeeded, _) = run_import(&mirror);
+    assert!(has_succeeded && status["imported_count"] == 2, "{status}");
+    wait_for_mirror(&mirror, "missing_count", 1);
+    assert_eq!(get_mirror_status(&mirror)["copy_count"], 4);
+}
+
+#[test]
+fn import_stays_within_the_quota() {
+    let [maintainer, mirror] = start_line();
+    // The shard fits, but files leave 1/128 of the quota free.
+    prepare_import(&maintainer, &mirror, &generate_files(1, 95_300_000));
+    let (status, has_succeeded, stderr) = run_import(&mirror);
+    assert!(status["no_space_count"] == 1 && status["imported_count"] == 0, "{status}");
+    assert!(!has_succeeded && stderr.contains("quota"), "{stderr}");
+}
+
+#[test]
+fn import_goes_on_after_a_kill() {
+    let [maintainer, mut mirror] = start_line();
+    let files = generate_files(12, 3_000_000);
+    prepare_import(&maintainer, &mirror, &files);
+    let mut command = mirror.build_command(&["mirror", "import", "disk"]).spawn().unwrap();
+    let list_lengths = |mirror: &TestNode| {
+        let entries = fs::read_dir(mirror.resolve_path("data/mirror")).unwrap();
+        Vec::from_iter(entries.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())))
+    };
+    wait_until(|| list_lengths(&mirror).iter().filter(|&&len| len > 100_000).count() >= 3);
+    mirror.kill();
+    command.wait().unwrap();
+    mirror.run(&[]);
+    let (status, has_succeeded, stderr) = run_import(&mirror);
+    assert!(has_succeeded && status["skipped_count"].as_u64() >= Some(2), "{status} {stderr}");
+    wait_for_mirror(&mirror, "missing_count", 0);
+    assert_eq!(get_mirror_status(&mirror)["copy_count"], 12);
+    assert_eq!(list_lengths(&mirror).iter().filter(|&&len| len > 100_000).count(), 12);
+}

@@ -1,0 +1,44 @@
+// A maintainer with a mirror imports a disk, and checks the health of its catalog.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { after, before, test } from "node:test";
+import { checkLayout, clickButton, openView, useBrowser } from "./support/browser.js";
+import { createLine } from "./support/network.js";
+
+const openPage = useBrowser();
+let nodes, node, directory;
+
+before(async () => {
+  [node] = nodes = await createLine(2);
+  const contents = { "<b>1.mp3": "first", "2.mp3": "second", "3.mp3": "third" };
+  const files = Object.entries(contents).map(([name, input]) => {
+    const hash = execFileSync("b3sum", ["--no-names"], { input }).toString().trim();
+    return { hash, name, size: input.length };
+  });
+  directory = await node.writeFiles({ "<b>1.mp3": "FIRST", "2.mp3": "second" });
+  const link = await node.runCommand("catalog", "create", "Архив", "--planned-gb", "0.1");
+  await node.sendRequest("POST", "catalogs/add", { files });
+  await node.runCommand("mirror", "quota", "1");
+  await node.runCommand("mirror", "follow", link);
+});
+after(() => Promise.all(nodes.map((node) => node.destroy())));
+
+test("an import names a damaged file, and the check then finds one copy", async () => {
+  const page = await openPage(node);
+  await openView(page, "settings");
+  await clickButton(page, "Import from a disk");
+  await page.getByRole("dialog").getByRole("textbox").fill(directory);
+  await clickButton(page.getByRole("dialog"), "Import");
+  await page.getByText("The import has finished. Imported files: 1").waitFor({ timeout: 90_000 });
+  await page.getByText(/Damaged, or another file.*<b>1\.mp3/).scrollIntoViewIfNeeded();
+  await page.getByText(/1 copy in/).waitFor();
+  await checkLayout(page, "mirror-import");
+
+  await clickButton(page, "Count the copies");
+  await page.getByText("Sampled files of “Архив”: 3 of 3.").waitFor({ timeout: 120_000 });
+  await page.getByText("No copy: <b>1.mp3").waitFor();
+  await page.getByText("One copy: 2.mp3").scrollIntoViewIfNeeded();
+  assert.match(await page.getByRole("table").innerText(), /^0\s+1\s/m);
+  await checkLayout(page, "catalog-health");
+});
