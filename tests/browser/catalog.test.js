@@ -41,4 +41,11 @@ test("an import names a damaged file, and the check then finds one copy", async 
   await page.getByText("One copy: 2.mp3").scrollIntoViewIfNeeded();
   assert.match(await page.getByRole("table").innerText(), /^0\s+1\s/m);
   await checkLayout(page, "catalog-health");
+
+  const narrowPage = await openPage(node, { locale: "ru", viewport: { width: 360, height: 1400 } });
+  await openView(narrowPage, "settings");
+  await narrowPage.getByText("Импорт завершён.").waitFor();
+  await narrowPage.getByText("Одна копия: 2.mp3").waitFor();
+  await narrowPage.getByText("Состояние вашего каталога").scrollIntoViewIfNeeded();
+  await checkLayout(narrowPage, "catalog-health-ru");
 });

@@ -96,7 +96,7 @@ pub(super) struct MissingCounts {
     pub(super) total_count: usize,
     /// Those that are unavailable or do not fit.
     pub(super) unavailable_count: usize,
-    /// The editions, shards and statements, and those of them that may still arrive soon.
+    /// The editions and shards, and those of them that may still arrive soon.
     pub(super) shard_count: usize,
     pub(super) available_shard_count: usize,
 }
@@ -291,7 +291,7 @@ impl CopyQueue {
             ..MissingCounts::default()
         };
         for job in self.jobs.values() {
-            let is_shard = job.kind <= CopyClass::Shard;
+            let is_shard = job.kind <= CopyClass::Shard && job.file.name.is_empty();
             counts.unavailable_count += usize::from(!job.is_available());
             counts.shard_count += usize::from(is_shard);
             counts.available_shard_count += usize::from(is_shard && job.is_available());
