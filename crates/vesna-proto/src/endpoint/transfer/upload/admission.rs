@@ -1,18 +1,23 @@
 //! Whom a source serves when many downloads compete for one file.
 //!
-//! Serving one download at a time creates new holders early. Serving everyone at once would create
-//! none until the very end. Downloaders that will serve the file on a fast uplink come first,
-//! and among equals the oldest. Others get what those leave.
+//! Downloaders that will serve the file on a fast uplink come first, one at a time, which creates
+//! new holders early. The others share what those leave: the oldest, as many as can listen while
+//! they download.
 
 use std::time::Duration;
 
 use crate::endpoint::Context;
+use crate::rate::MBIT;
 
 /// The downloads, served or recently refused, from which a file is contended.
 /// Weights are rounded, so three downloads with two circuits each can count as 3.75.
 const MIN_COMPETITOR_COUNT: f64 = 4.0;
 
-/// The factor by which each preceding download lowers a circuit's weight.
+/// The uplink that each served download needs, in bytes per second: the bit rate of a recording,
+/// with the overhead of cells and searches.
+const MIN_SERVED_RATE: f64 = 0.2 * MBIT;
+
+/// The factor by which each preceding fast holder lowers a circuit's weight.
 const RANK_FACTOR: f64 = 0.25;
 
 /// The downloads that may be ramping up at a time.
@@ -64,9 +69,13 @@ pub(super) fn decide_service(
         return Service::Shared;
     }
     let get_rank = |load: &CircuitLoad| (load.is_fast_holder, load.age);
-    let preceding_count =
-        sum_weights(&|other| other.age.is_some() && get_rank(other) > get_rank(&candidate));
+    let is_preceding =
+        |other: &CircuitLoad| other.age.is_some() && get_rank(other) > get_rank(&candidate);
     let uplink_rate = context.scheduler.get_uplink_rate();
+    if candidate.age.is_none() && sum_weights(&is_preceding) > uplink_rate / MIN_SERVED_RATE {
+        return Service::Refused;
+    }
+    let preceding_count = sum_weights(&|other| other.is_fast_holder && is_preceding(other));
     let is_full = context.scheduler.get_spare_rate(context.now) < uplink_rate / 4.0;
     let is_refused = match candidate.age {
         // Weights are rounded to powers of two, so one download may count for a little less than 1.
