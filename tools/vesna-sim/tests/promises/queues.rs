@@ -214,3 +214,35 @@ fn known_issue_large_batch_on_a_slow_downlink_receives_over_1_25_times_its_bytes
         assert!(ratio <= 1.25, "known issue: shed circuits take much of a slow downlink: {ratio}");
     });
 }
+
+/// Returns the completion times of 24 downloads of 2 MB from their own holders, through one entry
+/// of 2 Mbit/s, which needs 225 s for all.
+fn list_overload_times(rng: &mut StdRng) -> Vec<f64> {
+    const DOWNLOAD_COUNT: u32 = 24;
+    let holder_links = (3..3 + DOWNLOAD_COUNT).map(|b| Link { a: 2, b });
+    let links = [Link { a: 0, b: 1 }, Link { a: 1, b: 2 }].into_iter().chain(holder_links);
+    let mut scenario = build_scenario(rng, links.collect(), &[2], 1);
+    scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.down_kbit) = (1e5, 1e5));
+    scenario.lines[1].up_kbit = 2000.0;
+    for node in 3..3 + DOWNLOAD_COUNT {
+        let (id, title) = (Id::Number(node.into()), format!("lecture {}", 1000 + node));
+        let name = format!("{title}.mp3");
+        scenario.files.push(File { id: id.clone(), name, size: 2_000_000, holders: vec![node] });
+        scenario.actions.push(Action::Fetch(Fetch::new(id.clone(), 2.0, 0, title, id)));
+    }
+    let mut network = start_network(rng, &scenario);
+    network.run_for(to_duration(300.0));
+    let history = network.collect_history().into_iter();
+    let completions = history.filter(|event| matches!(event, HistoryEvent::Completed { .. }));
+    completions.map(|event| event.t_s()).collect()
+}
+
+#[test]
+fn downloads_behind_one_bottleneck_finish_one_after_another() {
+    check_seeds(4, |rng| {
+        let times = list_overload_times(rng);
+        eprintln!("TIMES {:?}", times.iter().map(|t| *t as u32).collect::<Vec<_>>());
+        assert_eq!(times.len(), 24);
+        assert!(times[3] < 100.0 && times[11] < 170.0 && times[23] < 250.0, "{times:?}");
+    });
+}

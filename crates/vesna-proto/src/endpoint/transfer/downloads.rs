@@ -1,12 +1,13 @@
 //! The downloads of a node's user and of its mirror, and the circuits and locators that they share.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use super::DropReason;
 use super::download::{
     CircuitTable, Download, DownloadKey, ListEntry, LocatorLoad, Owner, Resume, Source,
-    TURN_INTERVAL, rotate_circuits,
+    TURN_INTERVAL, defer_slow_downloads, rotate_circuits,
 };
+use super::download_set::{DownloadSet, SHORTLIST_LEN};
 use super::hit_cache::HitCache;
 use super::locator_budget::{LocatorBudget, Priority};
 use crate::endpoint::Context;
@@ -15,7 +16,7 @@ use crate::wire::{Cell, Label, RouteError};
 use crate::{ContentHash, DownloadStatus, Event, FileInfo, FileKind, LinkId, Time};
 
 pub(crate) struct DownloadTable {
-    downloads: BTreeMap<DownloadKey, Box<Download>>,
+    downloads: DownloadSet,
     /// Numbers the downloads. Older ones get circuits first.
     started_count: u64,
     /// The mirror's downloads that are complete, until it takes them.
@@ -27,12 +28,14 @@ pub(crate) struct DownloadTable {
     poll_at: Option<Time>,
     /// When the next turns of queued downloads are granted.
     rotate_at: Time,
+    /// The downloads that had no holder at the last turns.
+    waiting_count: usize,
 }
 
 impl DownloadTable {
     pub(crate) fn new() -> Self {
         Self {
-            downloads: BTreeMap::new(),
+            downloads: DownloadSet::default(),
             started_count: 0,
             verified_copies: Vec::new(),
             searched_copies: Vec::new(),
@@ -41,6 +44,7 @@ impl DownloadTable {
             hit_cache: HitCache::default(),
             poll_at: None,
             rotate_at: Time::ZERO,
+            waiting_count: 0,
         }
     }
 
@@ -55,7 +59,7 @@ impl DownloadTable {
         key @ (owner, hash): DownloadKey,
         resume: Option<Resume>,
     ) {
-        if self.downloads.contains_key(&key) {
+        if self.downloads.get(&key).is_some() {
             return;
         }
         self.started_count += 1;
@@ -66,7 +70,7 @@ impl DownloadTable {
                 download.add_found_source(context.now, &mut self.table.batches, source);
             }
         }
-        self.downloads.insert(key, Box::new(download));
+        self.downloads.insert(key, download);
         self.poll_at = Some(context.now);
     }
 
@@ -100,7 +104,8 @@ impl DownloadTable {
     }
 
     pub(crate) fn stop_all(&mut self, context: &mut Context<'_>, owner: Owner) {
-        for key in Vec::from_iter(self.downloads.keys().copied().filter(|key| key.0 == owner)) {
+        let keys = self.downloads.iter_all().map(|download| (download.owner, download.hash));
+        for key in Vec::from_iter(keys.filter(|key| key.0 == owner)) {
             self.stop(context, key);
         }
         self.table.batches.remove_idle();
@@ -111,7 +116,7 @@ impl DownloadTable {
         let now = source.get_issue_time();
         self.table.batches.add_list_source(now, &source);
         let mut keys = Owner::ALL.into_iter().map(|owner| (owner, source.file.hash));
-        let key = keys.find(|key| self.downloads.contains_key(key));
+        let key = keys.find(|key| self.downloads.get(key).is_some());
         match key.and_then(|key| self.downloads.get_mut(&key)) {
             Some(download) => {
                 download.announce_hit(now, &mut self.table.batches, &source);
@@ -132,7 +137,8 @@ impl DownloadTable {
 
     /// Lets the downloads that have no source try again at once.
     pub(crate) fn handle_link_up(&mut self, now: Time) {
-        self.downloads.values_mut().for_each(|download| download.handle_link_up(now));
+        self.downloads.iter_all().for_each(|download| download.handle_link_up(now));
+        self.downloads.request_review();
     }
 
     /// Handles a status or data cell.
@@ -170,13 +176,13 @@ impl DownloadTable {
             return Vec::new();
         }
         if now >= self.rotate_at {
-            self.rotate_at = now + TURN_INTERVAL;
-            rotate_circuits(context, &mut self.table, self.downloads.values_mut().map(Box::as_mut));
+            self.grant_turns(context);
         }
-        let waiting = self.downloads.values().filter(|download| download.is_waiting_for_holder());
-        let load = LocatorLoad::new(context.network.locator_rate, waiting.count(), context.tuning);
+        let is_review = self.downloads.start_review(now);
+        let load =
+            LocatorLoad::new(context.network.locator_rate, self.waiting_count, context.tuning);
         let mut due: Vec<_> =
-            self.downloads.values_mut().filter(|download| download.poll_at <= now).collect();
+            self.downloads.iter_polled().filter(|download| download.poll_at <= now).collect();
         due.iter_mut().for_each(|download| download.poll_writes(context, &mut self.table));
         let mut found_batch_ids = BTreeSet::new();
         for download in &mut due {
@@ -210,13 +216,21 @@ impl DownloadTable {
             let other_index = Some(continued_count + index).filter(|&other| other < count);
             (index < continued_count).then_some(index).into_iter().chain(other_index)
         });
-        let mut locators = Vec::new();
+        let (mut locators, mut next_keys) = (Vec::new(), BTreeSet::new());
         for index in alternating_indexes {
             let (locator, download) = &mut searching[index];
             // The mirror decides for itself when a copy that found no source is tried again.
             let is_allowed =
                 download.owner != Owner::Mirror || locator.priority != Priority::Repeat;
-            let try_charge = || is_allowed && self.locator_budget.try_charge(now, locator.priority);
+            let key = (download.owner, download.hash);
+            let try_charge = || {
+                let is_charged =
+                    is_allowed && self.locator_budget.try_charge(now, locator.priority);
+                if is_review && is_allowed && !is_charged && next_keys.len() < SHORTLIST_LEN {
+                    next_keys.insert(key);
+                }
+                is_charged
+            };
             if let Some(hash) =
                 download.admit_locator(now, &mut self.table.batches, locator, try_charge)
             {
@@ -252,13 +266,16 @@ impl DownloadTable {
             }
         }
         if !found_batch_ids.is_empty() {
-            for download in self.downloads.values_mut() {
+            for download in self.downloads.iter_all() {
                 if download.get_batch_id().is_some_and(|id| found_batch_ids.contains(&id)) {
                     download.handle_member_found();
                 }
             }
         }
-        self.poll_at = self.downloads.values().map(|download| download.poll_at).min();
+        if is_review {
+            self.downloads.finish_review(now, &next_keys);
+        }
+        self.poll_at = self.downloads.poll_timeout();
         locators
     }
 
@@ -275,6 +292,17 @@ impl DownloadTable {
 
     pub(crate) fn count_circuits(&self, owner: Owner) -> usize {
         self.table.count_open(owner)
+    }
+
+    /// Decides which downloads run until the next turns.
+    fn grant_turns(&mut self, context: &mut Context<'_>) {
+        self.rotate_at = context.now + TURN_INTERVAL;
+        for key in rotate_circuits(context, &mut self.table, self.downloads.iter_all()) {
+            self.downloads.unpark(&key);
+        }
+        defer_slow_downloads(context.now, self.downloads.iter_polled());
+        let waiting = self.downloads.iter_all().filter(|download| download.is_waiting_for_holder());
+        self.waiting_count = waiting.count();
     }
 
     /// Applies `change` to the download of a circuit, which may move its next poll earlier.

@@ -9,6 +9,7 @@ use crate::wire::frame::{DATA_OVERHEAD, SHORT_CHUNK_LEN};
 
 mod access_token;
 mod download;
+mod download_set;
 mod downloads;
 mod drops;
 mod hit_cache;

@@ -87,15 +87,15 @@ impl Circuit {
         !self.is_proven && now - self.opened_at >= round_trip + OVERDUE_MARGIN
     }
 
-    /// Returns whether this circuit passes keepalives, and has brought its download, which last
-    /// advanced at `advanced_at`, no chunk for [`CHUNK_TIMEOUT`]. A silent circuit times out instead.
-    pub(super) fn is_starved(&self, now: Time, advanced_at: Time) -> bool {
-        self.is_waiting(now, advanced_at, CHUNK_TIMEOUT)
+    /// Returns whether this circuit passes keepalives, and has brought its download, which has
+    /// waited since `wait_start`, no chunk for [`CHUNK_TIMEOUT`]. A silent circuit times out instead.
+    pub(super) fn is_starved(&self, now: Time, wait_start: Time) -> bool {
+        self.is_waiting(now, wait_start, CHUNK_TIMEOUT)
     }
 
     /// Returns whether one chunk is to be requested beyond the window. See [`PROBE_DELAY`].
-    pub(super) fn is_probe_due(&self, now: Time, advanced_at: Time) -> bool {
-        self.is_waiting(now, advanced_at, PROBE_DELAY)
+    pub(super) fn is_probe_due(&self, now: Time, wait_start: Time) -> bool {
+        self.is_waiting(now, wait_start, PROBE_DELAY)
             && self.pending.back().is_none_or(|last| now - last.requested_at >= PROBE_INTERVAL)
     }
 
@@ -221,8 +221,8 @@ impl Circuit {
         self.pending.drain(..).for_each(|pending| progress.release(pending.index));
     }
 
-    fn is_waiting(&self, now: Time, advanced_at: Time, duration: Duration) -> bool {
-        now - advanced_at.max(self.opened_at) >= duration && self.channel.is_alive(now)
+    fn is_waiting(&self, now: Time, wait_start: Time, duration: Duration) -> bool {
+        now - wait_start.max(self.opened_at) >= duration && self.channel.is_alive(now)
     }
 
     /// Releases the chunks that have been overtaken for longer than [`MAX_REORDERING`].

@@ -89,9 +89,11 @@ impl Controller {
     ) {
         self.is_stalled = false;
         self.queue_delay = marks.get_queue_delay();
-        if let Some(sample) = round_trip.map(|total| total.saturating_sub(self.queue_delay)) {
-            let previous = if self.has_round_trip { self.round_trip } else { sample };
+        if let Some(total) = round_trip {
             // A queue that is short of memory marks a longer delay than the cell had.
+            let sample = total.saturating_sub(self.queue_delay);
+            let previous =
+                if self.has_round_trip { self.round_trip } else { sample.max(total / 2) };
             let sample = if sample < previous / 2 { previous } else { sample };
             self.round_trip = (previous * 15 + sample) / 16;
             self.has_round_trip = true;
@@ -192,6 +194,11 @@ impl Controller {
             true => MIN_RATE,
             false => self.delivered_rate.unwrap_or(self.rate).max(MIN_RATE),
         }
+    }
+
+    /// Returns the measured rate, or the intended one if the route has capacity for more.
+    pub(super) fn get_attainable_rate(&self) -> f64 {
+        self.get_rate().max(self.rate)
     }
 
     /// Returns the last measured rate, from before any stall.

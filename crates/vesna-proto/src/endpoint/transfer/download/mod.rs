@@ -23,6 +23,7 @@ mod channel;
 mod chunks;
 mod circuit;
 mod controller;
+mod deferral;
 mod discovery;
 mod progress;
 mod proofs;
@@ -32,7 +33,9 @@ mod source;
 mod table;
 mod turns;
 
+pub(super) use batch::BatchId;
 pub use batch::ListEntry;
+pub(super) use deferral::defer_slow_downloads;
 pub(super) use discovery::{HIT_TIMEOUT, LocatorLoad};
 pub use progress::Resume;
 pub(crate) use source::Source;
@@ -107,6 +110,8 @@ pub(super) struct Download {
     is_disk_congested: bool,
     /// No circuit opens before this time.
     paused_until: Time,
+    /// No chunk is requested before this time.
+    deferred_until: Time,
     /// The end of the last turn that the download was granted while it was queued.
     turn_end: Time,
     /// The reason if the node lacks the means for a circuit, or no holder answers.
@@ -141,6 +146,7 @@ impl Download {
             unreported_file: None,
             is_disk_congested: false,
             paused_until: context.now,
+            deferred_until: Time::ZERO,
             turn_end: Time::ZERO,
             stall_reason: None,
         }
@@ -253,13 +259,15 @@ impl Download {
         } else {
             self.discovery.reset_answer_timeout(now);
         }
+        if self.is_deferred(now) && !self.circuits.is_empty() {
+            self.stall_reason = Some(StallReason::Queued);
+        }
         for index in 0..self.circuits.len() {
             self.send_requests(context, table, index);
         }
         // A circuit whose request time has passed waits for a chunk to open its window.
         let request_times = self.circuits.iter().map(|c| c.controller.get_request_time());
-        let grid_micros = POLL_INTERVAL.as_micros() as u64;
-        let check_at = Time::from_micros((now.as_micros() + 1).next_multiple_of(grid_micros));
+        let check_at = round_up_to_poll(now);
         let write_time = self.unreported_file.as_ref().map(|_| write_check_at);
         self.poll_at =
             request_times.filter(|&at| at > now).chain(write_time).fold(check_at, Time::min);
@@ -307,6 +315,7 @@ impl Download {
         let stall = match (self.write_error, self.stall_reason, self.last_break) {
             (Some(WriteError::DiskFull), ..) => Some(StallReason::DiskFull),
             (Some(_), ..) => Some(StallReason::WriteFailed),
+            (_, Some(StallReason::Queued), _) if circuit_count > 0 => Some(StallReason::Queued),
             _ if circuit_count > 0 => None,
             (_, Some(StallReason::Offline), Some(reason)) => Some(StallReason::Broken(reason)),
             (_, Some(reason), _) => Some(reason),
@@ -333,12 +342,21 @@ impl Download {
         self.find_proved_progress().is_some_and(ChunkProgress::is_stored)
     }
 
+    /// Returns whether the download only waits for a circuit or a locator, and has no turn.
+    pub(super) fn is_idle(&self, now: Time) -> bool {
+        self.circuits.is_empty() && !self.has_turn(now) && !self.is_complete()
+    }
+
+    fn is_streamed(&self) -> bool {
+        false
+    }
+
     fn is_complete(&self) -> bool {
         self.find_proved_progress().is_some_and(ChunkProgress::is_complete)
     }
 
     fn check_timers(&mut self, context: &mut Context<'_>, table: &mut CircuitTable) {
-        let now = context.now;
+        let (now, wait_start) = (context.now, self.get_wait_start());
         for index in (0..self.circuits.len()).rev() {
             let circuit = &mut self.circuits[index];
             let progress = get_progress(&mut self.progress_by_size, circuit);
@@ -347,7 +365,7 @@ impl Download {
                 self.close_circuit(context, table, index, None);
             } else if let Err(reason) = circuit.check_timers(context, progress) {
                 self.break_circuit(context, table, index, reason);
-            } else if circuit.is_starved(now, self.advanced_at) {
+            } else if circuit.is_starved(now, wait_start) {
                 // No relay has refused a cell, so the source does not know of this break.
                 circuit.channel.send_frame(
                     context,
@@ -503,6 +521,11 @@ impl Download {
         let expected = self.circuits.iter().filter(|circuit| !circuit.is_overdue(now));
         expected.map(|circuit| circuit.controller.get_rate()).sum()
     }
+}
+
+/// Returns the first periodic poll after `time`. All downloads are polled together.
+pub(super) fn round_up_to_poll(time: Time) -> Time {
+    Time::from_micros((time.as_micros() + 1).next_multiple_of(POLL_INTERVAL.as_micros() as u64))
 }
 
 /// Returns the progress under the size that the hit of `circuit` claims.

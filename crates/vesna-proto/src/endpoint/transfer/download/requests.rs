@@ -29,13 +29,14 @@ impl Download {
         index: usize,
     ) {
         loop {
-            let is_probe = self.circuits[index].is_probe_due(context.now, self.advanced_at);
+            let is_probe = self.circuits[index].is_probe_due(context.now, self.get_wait_start());
             let allowance = self.circuits[index].get_allowance(context).max(is_probe.into());
             let channel = &self.circuits[index].channel;
             let is_opening = channel.heard_at.is_none();
             let is_throttled =
                 is_opening && !table.can_repeat_open(context) && channel.liveness.has_sent();
-            let allowance = if self.is_disk_congested || is_throttled { 0 } else { allowance };
+            let is_paused = self.is_disk_congested || is_throttled || self.is_deferred(context.now);
+            let allowance = if is_paused { 0 } else { allowance };
             let (runs, is_duplicated) = self.assign_chunks(context.now, index, allowance);
             let is_done = runs.is_empty();
             let weight = self.owner.get_weight() * self.compute_share(index).max(MIN_SHARE);
@@ -57,7 +58,7 @@ impl Download {
 
     /// Chooses up to `allowance` chunks for a circuit, and whether others have requested them too.
     fn assign_chunks(&mut self, now: Time, index: usize, mut allowance: u32) -> (Vec<Run>, bool) {
-        let mut runs = Vec::new();
+        let (mut runs, wait_start) = (Vec::new(), self.get_wait_start());
         let size = self.circuits[index].source.file.size;
         let Some(progress) = self.progress_by_size.get_mut(&size).filter(|_| allowance > 0) else {
             return (Vec::new(), false);
@@ -65,7 +66,7 @@ impl Download {
         let last_index = progress.get_last_index();
         let circuit = &self.circuits[index];
         if !progress.is_size_proved
-            && (!circuit.is_pending(last_index) || circuit.is_probe_due(now, self.advanced_at))
+            && (!circuit.is_pending(last_index) || circuit.is_probe_due(now, wait_start))
         {
             progress.claim(last_index);
             runs.push(last_index..last_index + 1);

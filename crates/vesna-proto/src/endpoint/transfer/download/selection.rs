@@ -31,7 +31,7 @@ const MAX_TRIAL_COUNT: usize = 256;
 
 /// Below this rate, in chunks per second, a circuit's window is at its minimum. Its weight then
 /// cannot limit it, and several such circuits would take several shares.
-const MIN_EXTRA_RATE: f64 = 2.0;
+pub(super) const MIN_EXTRA_RATE: f64 = 2.0;
 
 /// The rate that a hit's mark must promise for each circuit that is already open.
 const RATE_PER_CIRCUIT: f64 = 2.0 * MIN_EXTRA_RATE;
@@ -125,6 +125,7 @@ impl Download {
             }
             table.insert(circuit.channel.label(), (self.owner, self.hash));
             self.circuits.push(circuit);
+            self.end_deferral(context.now);
         }
     }
 

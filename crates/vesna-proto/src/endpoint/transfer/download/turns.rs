@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use super::{CircuitTable, Download};
+use super::{CircuitTable, Download, DownloadKey};
 use crate::endpoint::Context;
 use crate::{StallReason, Time};
 
@@ -16,7 +16,7 @@ pub(crate) const TURN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The time in which a download must find a source and open a circuit, and the age of the circuit
 /// from which it may have to give way.
-const TURN_DURATION: Duration = Duration::from_secs(8);
+pub(super) const TURN_DURATION: Duration = Duration::from_secs(8);
 
 /// The turn of a download whose circuit has failed after a chunk, in which it awaits a restart.
 const RECOVERY_TURN_DURATION: Duration = Duration::from_secs(120);
@@ -31,11 +31,13 @@ const FAST_RATE_FACTOR: f64 = 2.0;
 const MAX_SILENCE: Duration = Duration::from_secs(1);
 
 /// Grants the next turns, and closes the circuits that earlier ones have added beyond the limit.
+///
+/// Returns the downloads that have got a turn.
 pub(in super::super) fn rotate_circuits<'a>(
     context: &mut Context<'_>,
     table: &mut CircuitTable,
     downloads: impl Iterator<Item = &'a mut Download>,
-) {
+) -> Vec<DownloadKey> {
     let now = context.now;
     let (mut queued, mut running): (Vec<_>, Vec<_>) =
         downloads.partition(|download| download.circuits.is_empty());
@@ -43,7 +45,7 @@ pub(in super::super) fn rotate_circuits<'a>(
         !download.has_turn(now) && download.get_status().stall == Some(StallReason::Queued)
     });
     if queued.is_empty() {
-        return;
+        return Vec::new();
     }
 
     running.sort_by(|left, right| left.get_delivered_rate().total_cmp(&right.get_delivered_rate()));
@@ -61,6 +63,7 @@ pub(in super::super) fn rotate_circuits<'a>(
         download.turn_end = download.turn_end.min(now);
     }
 
+    let mut granted_keys = Vec::new();
     // Downloads that no holder answers must not use up the turns of those that have a source.
     for has_source in [true, false] {
         let next = (queued.iter_mut())
@@ -68,8 +71,10 @@ pub(in super::super) fn rotate_circuits<'a>(
             .min_by_key(|download| (download.turn_end, Reverse(download.serial)));
         if let Some(download) = next.filter(|_| table.count_excess(context) < MAX_EXCESS_COUNT) {
             download.turn_end = now + TURN_DURATION;
+            granted_keys.push((download.owner, download.hash));
         }
     }
+    granted_keys
 }
 
 impl Download {

@@ -1,0 +1,107 @@
+//! A node's downloads, of which only a bounded number are polled at each timeout.
+//!
+//! Thousands may wait for a circuit or a locator, and only the first of them can get one soon. The
+//! others are *parked* until the next *review*, which polls all. Reviews are rarer the more are
+//! parked, so waiting downloads cost a constant share of the CPU.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use super::download::{BatchId, Download, DownloadKey, round_up_to_poll};
+use crate::Time;
+
+/// The idle downloads that are not parked: the oldest of each batch, and as many that are next for
+/// a locator. That is more than start on one route at once, or get a locator between two reviews.
+pub(super) const SHORTLIST_LEN: usize = 192;
+
+/// What each parked download adds to the interval between reviews, and the longest interval.
+const REVIEW_DELAY: Duration = Duration::from_micros(200);
+const MAX_REVIEW_INTERVAL: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub(super) struct DownloadSet {
+    polled: BTreeMap<DownloadKey, Box<Download>>,
+    parked: BTreeMap<DownloadKey, Box<Download>>,
+    /// The downloads of each batch that the last review parked, oldest first.
+    queues: BTreeMap<Option<BatchId>, VecDeque<DownloadKey>>,
+    review_at: Time,
+}
+
+impl DownloadSet {
+    pub(super) fn insert(&mut self, key: DownloadKey, download: Download) {
+        self.polled.insert(key, Box::new(download));
+    }
+
+    pub(super) fn get(&self, key: &DownloadKey) -> Option<&Download> {
+        self.polled.get(key).or_else(|| self.parked.get(key)).map(Box::as_ref)
+    }
+
+    /// Returns a download for a change, after which it is not parked.
+    pub(super) fn get_mut(&mut self, key: &DownloadKey) -> Option<&mut Download> {
+        self.unpark(key);
+        self.polled.get_mut(key).map(Box::as_mut)
+    }
+
+    /// Removes a download. The oldest parked one of its batch replaces it on the shortlist.
+    pub(super) fn remove(&mut self, key: &DownloadKey) -> Option<Box<Download>> {
+        let Some(download) = self.polled.remove(key) else { return self.parked.remove(key) };
+        let batch_id = download.get_batch_id();
+        while let Some(next) = self.queues.get_mut(&batch_id).and_then(VecDeque::pop_front)
+            && !self.unpark(&next)
+        {}
+        Some(download)
+    }
+
+    pub(super) fn iter_all(&mut self) -> impl Iterator<Item = &mut Download> {
+        self.polled.values_mut().chain(self.parked.values_mut()).map(Box::as_mut)
+    }
+
+    pub(super) fn iter_polled(&mut self) -> impl Iterator<Item = &mut Download> {
+        self.polled.values_mut().map(Box::as_mut)
+    }
+
+    /// Makes the next timeout a review.
+    pub(super) fn request_review(&mut self) {
+        self.review_at = Time::ZERO;
+    }
+
+    /// Ends the parking of all downloads if a review is due, and returns whether it is.
+    pub(super) fn start_review(&mut self, now: Time) -> bool {
+        let is_due = now >= self.review_at;
+        if is_due {
+            self.polled.append(&mut self.parked);
+            self.queues.clear();
+        }
+        is_due
+    }
+
+    /// Parks the idle downloads that are neither the oldest of their batch nor among `searching_keys`.
+    pub(super) fn finish_review(&mut self, now: Time, searching_keys: &BTreeSet<DownloadKey>) {
+        let idle = self.polled.iter().filter(|(_, download)| download.is_idle(now));
+        let mut idle = Vec::from_iter(idle.map(|(&key, it)| (it.serial, it.get_batch_id(), key)));
+        idle.sort_unstable_by_key(|&(serial, ..)| serial);
+        let mut ranks: BTreeMap<_, usize> = BTreeMap::new();
+        for (_, batch_id, key) in idle {
+            let rank = ranks.entry(batch_id).or_default();
+            *rank += 1;
+            if *rank > SHORTLIST_LEN && !searching_keys.contains(&key) {
+                self.parked.extend(self.polled.remove_entry(&key));
+                self.queues.entry(batch_id).or_default().push_back(key);
+            }
+        }
+        let interval = (REVIEW_DELAY * self.parked.len() as u32).min(MAX_REVIEW_INTERVAL);
+        self.review_at = round_up_to_poll(now + interval);
+    }
+
+    /// Returns when a download or a review is next due.
+    pub(super) fn poll_timeout(&self) -> Option<Time> {
+        let review_at = Some(self.review_at).filter(|_| !self.parked.is_empty());
+        self.polled.values().map(|download| download.poll_at).chain(review_at).min()
+    }
+
+    /// Ends the parking of a download, and returns whether it was parked.
+    pub(super) fn unpark(&mut self, key: &DownloadKey) -> bool {
+        let entry = self.parked.remove_entry(key);
+        entry.map(|(key, download)| self.polled.insert(key, download)).is_some()
+    }
+}
