@@ -1,8 +1,9 @@
 //! A node's access line: the paced uplink and the downlink that all of its links share.
 //!
-//! Neither schedules an event per packet. Bulk messages share the uplink as a fluid, which is what
-//! round-robin packets amount to, and the other lanes suspend that fluid while they are sent.
+//! Neither schedules an event per packet. Like a real node's, the uplink sends one Bulk message at a
+//! time, so the protocol's order decides each link's share. The other lanes suspend that message.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use vesna_link::timing::MAX_PRIORITY_BACKLOG;
@@ -18,7 +19,8 @@ pub(crate) struct Uplink<T> {
     bytes_per_s: f64,
     priority_until: Duration,
     updated_at: Duration,
-    transfers: Vec<Transfer<T>>,
+    /// Only injected messages wait behind the first.
+    transfers: VecDeque<Transfer<T>>,
 }
 
 struct Transfer<T> {
@@ -32,7 +34,7 @@ impl<T> Uplink<T> {
             bytes_per_s: 0.0,
             priority_until: Duration::ZERO,
             updated_at: Duration::ZERO,
-            transfers: Vec::new(),
+            transfers: VecDeque::new(),
         };
         uplink.set_line_rate(line_kbit);
         uplink
@@ -46,12 +48,11 @@ impl<T> Uplink<T> {
         (self.bytes_per_s * 8.0) as u64
     }
 
-    /// Serves the Bulk messages up to `now`. Must precede every other call that takes `now`.
+    /// Serves the Bulk message up to `now`. Must precede every other call that takes `now`.
     pub(crate) fn advance(&mut self, now: Duration) {
         let elapsed = now.saturating_sub(self.updated_at.max(self.priority_until));
-        let share = elapsed.as_secs_f64() * self.bytes_per_s / self.transfers.len().max(1) as f64;
-        for transfer in &mut self.transfers {
-            transfer.remaining_bytes -= share;
+        if let Some(transfer) = self.transfers.front_mut() {
+            transfer.remaining_bytes -= elapsed.as_secs_f64() * self.bytes_per_s;
         }
         self.updated_at = now;
     }
@@ -68,25 +69,26 @@ impl<T> Uplink<T> {
         self.priority_until
     }
 
-    pub(crate) fn start_bulk(&mut self, wire_len: usize, item: T) {
-        self.transfers.push(Transfer { remaining_bytes: wire_len as f64, item });
+    pub(crate) fn is_sending_bulk(&self) -> bool {
+        !self.transfers.is_empty()
     }
 
-    /// Returns a Bulk message whose last packet has left.
+    pub(crate) fn start_bulk(&mut self, wire_len: usize, item: T) {
+        self.transfers.push_back(Transfer { remaining_bytes: wire_len as f64, item });
+    }
+
+    /// Returns the Bulk message, if its last packet has left.
     pub(crate) fn pop_finished_bulk(&mut self) -> Option<T> {
-        let index = self.transfers.iter().position(|transfer| transfer.remaining_bytes < 1.0)?;
-        Some(self.transfers.remove(index).item)
+        self.transfers.pop_front_if(|transfer| transfer.remaining_bytes < 1.0).map(|it| it.item)
     }
 
     pub(crate) fn retain_bulk(&mut self, keep: impl Fn(&T) -> bool) {
         self.transfers.retain(|transfer| keep(&transfer.item));
     }
 
-    /// Returns when the next Bulk message finishes, if nothing else is sent before then.
+    /// Returns when the Bulk message finishes, if nothing else is sent before then.
     pub(crate) fn get_next_finish_time(&self) -> Option<Duration> {
-        let least_bytes =
-            self.transfers.iter().map(|transfer| transfer.remaining_bytes).reduce(f64::min)?;
-        let seconds = least_bytes.max(0.0) * self.transfers.len() as f64 / self.bytes_per_s;
+        let seconds = self.transfers.front()?.remaining_bytes.max(0.0) / self.bytes_per_s;
         let rounding = Duration::from_nanos(1);
         Some(self.updated_at.max(self.priority_until) + Duration::from_secs_f64(seconds) + rounding)
     }
@@ -143,15 +145,15 @@ mod tests {
     }
 
     #[test]
-    fn bulk_messages_share_the_uplink_and_yield_to_priority() {
+    fn bulk_message_yields_to_priority() {
         let mut uplink = Uplink::new(LINE_KBIT);
-        uplink.start_bulk(10_000, "short");
-        uplink.start_bulk(30_000, "long");
+        uplink.start_bulk(10_000, "first");
         let now = Duration::from_millis(5);
         uplink.advance(now);
         assert_eq!(uplink.send_priority(now, 3000).as_millis(), 8);
-        assert_eq!(finish_next(&mut uplink), (23, "short"));
-        assert_eq!(finish_next(&mut uplink), (43, "long"));
+        assert_eq!(finish_next(&mut uplink), (13, "first"));
+        uplink.start_bulk(30_000, "second");
+        assert_eq!(finish_next(&mut uplink), (43, "second"));
     }
 
     #[test]

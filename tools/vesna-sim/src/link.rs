@@ -187,24 +187,21 @@ pub(crate) struct Window {
     limit: f64,
     in_flight: f64,
     is_in_slow_start: bool,
-    /// Whether a Bulk message of this link is still on the uplink.
-    pub(crate) is_sending: bool,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { limit: INITIAL_WINDOW, in_flight: 0.0, is_in_slow_start: true, is_sending: false }
+        Self { limit: INITIAL_WINDOW, in_flight: 0.0, is_in_slow_start: true }
     }
 }
 
 impl Window {
     pub(crate) fn is_open(&self) -> bool {
-        !self.is_sending && self.in_flight < self.limit
+        self.in_flight < self.limit
     }
 
     pub(crate) fn handle_sent(&mut self, wire_len: usize) {
         self.in_flight += wire_len as f64;
-        self.is_sending = true;
     }
 
     pub(crate) fn handle_ack(&mut self, wire_len: usize, round_trip: Duration, wait: Duration) {

@@ -31,13 +31,12 @@ impl Node {
     /// Sends what the line allows, and returns when it allows more.
     pub(super) fn send_messages(&mut self) -> Duration {
         self.links.iter_mut().for_each(|link| link.packet_free_len = 0);
-        while let Some(transfer) = self.uplink.pop_finished_bulk() {
+        if let Some(transfer) = self.uplink.pop_finished_bulk() {
             let BulkTransfer { link_index, message, wire_len, started_at } = transfer;
-            self.links[link_index].window.is_sending = false;
             self.transmit_message(link_index, message, wire_len, started_at, self.now);
         }
         for lane in Lane::ALL {
-            while lane == Lane::Bulk || self.uplink.get_priority_ready_time() <= self.now {
+            while self.is_uplink_ready(lane) {
                 let Some((link_index, mut message)) = self.poll_message(lane) else { break };
                 let friend = self.links[link_index].friend;
                 let verdict =
@@ -65,9 +64,16 @@ impl Node {
     /// jitter, and the wait for a Bulk packet that is on the wire.
     pub(crate) fn draw_packet_delay_s(&self, rng: &mut impl rand::Rng) -> f64 {
         let packet_s = (PACKET_PAYLOAD_LEN + PACKET_OVERHEAD) as f64 / (self.line.up_kbit * 125.0);
-        let is_sending_bulk = self.uplink.get_next_finish_time().is_some();
-        let wait_s = if is_sending_bulk { packet_s * rng.random::<f64>() } else { 0.0 };
+        let wait_s =
+            if self.uplink.is_sending_bulk() { packet_s * rng.random::<f64>() } else { 0.0 };
         wait_s + (self.line.jitter_ms + FRIEND_JITTER_MS) / 1000.0 * rng.random::<f64>()
+    }
+
+    fn is_uplink_ready(&self, lane: Lane) -> bool {
+        match lane {
+            Lane::Control | Lane::Search => self.uplink.get_priority_ready_time() <= self.now,
+            Lane::Bulk => !self.uplink.is_sending_bulk(),
+        }
     }
 
     fn poll_message(&mut self, lane: Lane) -> Option<(usize, Message)> {
