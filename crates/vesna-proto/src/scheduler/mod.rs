@@ -431,6 +431,31 @@ impl Scheduler {
         queues.map(FairQueue::get_weight).sum::<f64>().max(1.0)
     }
 
+    /// Returns the links for which data waits, with the weights of its circuits.
+    pub(crate) fn iter_bulk_weights(&self) -> impl Iterator<Item = (LinkId, f64)> {
+        let queues = self.links.iter().map(|link| (link.id, &link.queues[Class::Bulk as usize]));
+        queues.filter(|(_, queue)| !queue.is_empty()).map(|(id, queue)| (id, queue.get_weight()))
+    }
+
+    /// Returns the longest time for which data has waited for a link that `is_ready` accepts.
+    pub(crate) fn measure_bulk_delay(
+        &self,
+        now: Time,
+        is_ready: &dyn Fn(LinkId) -> bool,
+    ) -> Duration {
+        let delays = self.links.iter().filter_map(|link| {
+            let queued_at = link.queues[Class::Bulk as usize].find_oldest_time()?;
+            is_ready(link.id).then(|| now - queued_at)
+        });
+        delays.max().unwrap_or_default()
+    }
+
+    /// Counts a data cell of `len` bytes that the node's other part has sent while this one's waited.
+    pub(crate) fn record_displacement(&mut self, now: Time, label: Label, len: usize) {
+        self.usage.record_bytes(now, len);
+        self.usage.record_circuit(label);
+    }
+
     pub(crate) fn get_dropped_count(&self) -> u64 {
         self.dropped_count
     }

@@ -124,6 +124,11 @@ impl FairQueue {
         self.queued_bytes
     }
 
+    /// Returns when the oldest cell was queued.
+    pub(super) fn find_oldest_time(&self) -> Option<Time> {
+        self.flows.iter().filter_map(|flow| Some(flow.cells.front()?.0)).min()
+    }
+
     pub(super) fn count_flows(&self) -> usize {
         self.flows.len()
     }

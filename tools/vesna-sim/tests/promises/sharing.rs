@@ -202,3 +202,33 @@ fn source_that_sheds_a_circuit_tells_its_downloader_why() {
         assert_eq!(Vec::from_iter(reasons), ["congested"]);
     });
 }
+
+#[test]
+fn own_cells_do_not_starve_relayed_ones_on_a_slow_link() {
+    check_seeds(4, |rng| {
+        // Node 1 is the holder's entry and fetches too, so its data crosses that link twice.
+        let mut scenario = build_star(rng, 4, &[0], 1);
+        for node in 1..=4 {
+            scenario.lines[node as usize].down_kbit = 1500.0;
+            let (id, title) = (Id::Number(node.into()), format!("lecture {}", 1000 + node));
+            let name = format!("{title}.mp3");
+            scenario.files.push(File { id: id.clone(), name, size: 9_000_000, holders: vec![0] });
+            scenario.actions.push(Action::Fetch(Fetch::new(id.clone(), 2.0, node, title, id)));
+        }
+        let mut network = start_network(rng, &scenario);
+        network.node_mut(0).set_entries(&[1]);
+        network.run_for(to_duration(60.0));
+        let verified_bytes = [1, 2, 3, 4].map(|node: NodeId| {
+            let hash = network.catalog().get_info(&Id::Number(node.into())).hash;
+            network
+                .node(node)
+                .protocol()
+                .unwrap()
+                .get_download_status(&hash)
+                .unwrap()
+                .verified_bytes
+        });
+        // With equal shares of the link, each gets 2 MB.
+        assert!(verified_bytes.iter().all(|&bytes| bytes > 1_000_000), "{verified_bytes:?}");
+    });
+}

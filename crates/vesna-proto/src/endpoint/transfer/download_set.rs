@@ -105,3 +105,33 @@ impl DownloadSet {
         entry.map(|(key, download)| self.polled.insert(key, download)).is_some()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ContentHash;
+    use crate::endpoint::transfer::Owner;
+    use crate::endpoint::transfer::tests::testbed::Node;
+
+    #[test]
+    fn only_the_shortlist_is_polled_between_reviews() {
+        let (mut node, mut set) = (Node::new(1), DownloadSet::default());
+        let create_key =
+            |serial: u64| (Owner::User, ContentHash::from_content(&serial.to_be_bytes()));
+        for serial in 0..20_000 {
+            let key @ (owner, hash) = create_key(serial);
+            set.insert(key, Download::new(&mut node.borrow_context(), hash, serial, owner, None));
+        }
+        let list_polled =
+            |set: &mut DownloadSet| BTreeSet::from_iter(set.iter_polled().map(|it| it.serial));
+        set.finish_review(Time::ZERO, &[create_key(9000)].into());
+        assert_eq!(list_polled(&mut set), (0..192).chain([9000]).collect());
+
+        set.get_mut(&create_key(192));
+        set.remove(&create_key(0));
+        assert_eq!(list_polled(&mut set), (1..194).chain([9000]).collect());
+        assert!(!set.start_review(Time::from_micros(3_900_000)));
+        assert!(set.start_review(Time::from_micros(4_000_000)));
+        assert_eq!(set.iter_polled().count(), 19_999);
+    }
+}

@@ -191,6 +191,7 @@ impl Download {
             Reply::Closed(reason) => self.break_circuit(context, table, index, reason),
             Reply::Chunk { index: chunk_index, padded_chunk } => {
                 self.handle_chunk(context, table, index, chunk_index, padded_chunk);
+                self.close_excess_circuits(context, table);
             }
         }
         Ok(())

@@ -113,7 +113,6 @@ impl Download {
 
     /// Closes a circuit that adds little, and opens those by which the download gains.
     pub(super) fn update_circuits(&mut self, context: &mut Context<'_>, table: &mut CircuitTable) {
-        self.close_excess_circuits(context, table);
         self.close_negligible_circuit(context, table);
         while let Some((index, rate)) = self.choose_source(context, table) {
             let mut circuit = Circuit::new(context, self.sources.remove(index), rate);
@@ -195,7 +194,11 @@ impl Download {
     }
 
     /// Closes the slowest circuits if more trials have delivered than `max_circuit_count`.
-    fn close_excess_circuits(&mut self, context: &mut Context<'_>, table: &mut CircuitTable) {
+    pub(super) fn close_excess_circuits(
+        &mut self,
+        context: &mut Context<'_>,
+        table: &mut CircuitTable,
+    ) {
         while self.count_proven_circuits() > context.tuning.max_circuit_count
             && let Some((index, _)) =
                 (self.circuits.iter().enumerate()).filter(|(_, circuit)| circuit.is_proven).min_by(

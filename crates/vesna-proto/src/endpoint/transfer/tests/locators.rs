@@ -97,3 +97,53 @@ fn retries_of_many_broken_routes_do_not_postpone_the_locator() {
         assert_eq!(testbed.locators[0].0.as_micros() % 250_000, 0, "seed {seed}");
     }
 }
+
+#[test]
+fn parked_downloads_search_in_order_at_the_full_rate() {
+    let mut testbed = Testbed::new(1);
+    let hashes =
+        Vec::from_iter((0..20_000u32).map(|id| ContentHash::from_content(&id.to_be_bytes())));
+    hashes.iter().for_each(|&hash| testbed.start_download(hash));
+    testbed.run_for(30.0);
+    let searched = Vec::from_iter(testbed.locators.iter().map(|&(_, hash)| hash));
+    // The burst, and 40 a second.
+    assert!(searched.len() >= 128 + 1180, "{} locators", searched.len());
+    assert!(searched == hashes[..searched.len()]);
+}
+
+#[test]
+fn zz_cpu() {
+    for count in [2000u32, 20000] {
+        let mut testbed = Testbed::new(1);
+        let files = Vec::from_iter((0..count).map(|id| testbed.share_file(id, 2000)));
+        let by_hash: std::collections::BTreeMap<_, _> = files.iter().map(|f| (f.hash, f)).collect();
+        let cpu = || {
+            std::fs::read_to_string("/proc/thread-self/schedstat")
+                .unwrap()
+                .split(' ')
+                .next()
+                .unwrap()
+                .parse::<f64>()
+                .unwrap()
+                / 1e9
+        };
+        let start = cpu();
+        files.iter().for_each(|file| testbed.start_download(file.hash));
+        let mut done = 0;
+        while done < count as usize {
+            testbed.run_for(0.05);
+            for (_, hash) in std::mem::take(&mut testbed.locators) {
+                let source = testbed.create_source(by_hash[&hash], 1e7);
+                testbed.downloads.add_source(source);
+            }
+            done += testbed
+                .downloader
+                .resources
+                .events
+                .drain(..)
+                .filter(|e| matches!(e, crate::Event::DownloadVerified { .. }))
+                .count();
+        }
+        eprintln!("CPU {count} {:.2} s at {:?}", cpu() - start, testbed.now());
+    }
+}

@@ -101,15 +101,27 @@ mod tests {
     use super::*;
     use crate::endpoint::transfer::tests::testbed::Node;
 
-    #[test]
-    fn contended_file_goes_to_a_fast_uplink_before_older_slow_ones() {
-        let mut node = Node::new(1);
+    /// Decides on a new download, beside `older_count` open ones, at an uplink of 20 Mbit/s.
+    fn decide(is_fast_holder: bool, older_count: usize, are_fast_holders: bool) -> Service {
         let age = Some(Duration::from_secs(10));
-        let older = CircuitLoad { weight: 1.0, is_fast_holder: false, age, rate: 1e4 };
-        let services = [true, false].map(|is_fast_holder| {
-            let candidate = CircuitLoad { is_fast_holder, age: None, ..older };
-            decide_service(&node.borrow_context(), candidate, &[older; 3], 3)
-        });
-        assert_eq!(services, [1.0, 1.0 / 64.0].map(|factor| Service::Queued { factor }));
+        let older = CircuitLoad { weight: 1.0, is_fast_holder: are_fast_holders, age, rate: 1e4 };
+        let candidate = CircuitLoad { is_fast_holder, age: None, ..older };
+        let others = vec![older; older_count];
+        decide_service(&Node::new(1).borrow_context(), candidate, &others, older_count)
+    }
+
+    #[test]
+    fn contended_file_goes_to_fast_holders_first_and_to_the_others_equally() {
+        let services = [(true, true), (false, true), (true, false), (false, false)]
+            .map(|(is_fast_holder, are_fast_holders)| decide(is_fast_holder, 3, are_fast_holders));
+        let factors = [1.0 / 64.0, 1.0 / 64.0, 1.0, 1.0];
+        assert_eq!(services, factors.map(|factor| Service::Queued { factor }));
+    }
+
+    #[test]
+    fn download_beyond_the_uplink_is_refused_unless_it_is_a_fast_holder() {
+        assert_eq!(decide(false, 90, false), Service::Queued { factor: 1.0 });
+        assert_eq!(decide(false, 100, false), Service::Refused);
+        assert_eq!(decide(true, 100, false), Service::Queued { factor: 1.0 });
     }
 }
