@@ -11,7 +11,7 @@ use self::hit_budget::{HitBudget, LinkHitBudget};
 pub(crate) use self::hit_filter::MIN_NARROW_HIT_COUNT;
 use self::hit_filter::{Classification, HitFilter};
 use self::hit_queue::HitQueue;
-use self::queue::FairQueue;
+use self::queue::{FairQueue, MAX_GROUP_WEIGHT};
 use self::shedder::Shedder;
 use self::usage::Usage;
 use crate::rate::{RateMeter, TokenBucket};
@@ -36,6 +36,10 @@ const MAX_QUEUED_BYTES: usize = 6 << 20;
 
 /// The same for an endpoint. Both can be full at once, and must fit the node's bound on memory.
 const MAX_ENDPOINT_QUEUED_BYTES: usize = 3 << 20;
+
+/// The most weight that an endpoint's circuits on one link have against the node's relay. They have
+/// no other route, and one link carries all of them.
+const MAX_ENDPOINT_WEIGHT: f64 = 32.0;
 
 /// Of those bytes, data takes what the uplink sends in this time, but at least
 /// [`MAX_ENDPOINT_QUEUED_BYTES`].
@@ -106,6 +110,7 @@ struct LinkQueues {
 pub(crate) struct Scheduler {
     links: Vec<LinkQueues>,
     max_queued_bytes: usize,
+    max_link_weight: f64,
     virtual_times: [f64; 2],
     uplink_rate: f64,
     usage: Usage,
@@ -125,6 +130,7 @@ impl Scheduler {
         Self {
             links: Vec::new(),
             max_queued_bytes: MAX_QUEUED_BYTES,
+            max_link_weight: MAX_GROUP_WEIGHT,
             virtual_times: [0.0; 2],
             uplink_rate: 0.0,
             usage: Usage::new(),
@@ -139,7 +145,11 @@ impl Scheduler {
     }
 
     pub(crate) fn for_endpoint() -> Self {
-        Self { max_queued_bytes: MAX_ENDPOINT_QUEUED_BYTES, ..Self::new() }
+        Self {
+            max_queued_bytes: MAX_ENDPOINT_QUEUED_BYTES,
+            max_link_weight: MAX_ENDPOINT_WEIGHT,
+            ..Self::new()
+        }
     }
 
     pub(crate) fn add_link(&mut self, id: LinkId, key: u128) {
@@ -428,13 +438,15 @@ impl Scheduler {
     /// Returns the weight of the circuits that wait on `lane`, and at least that of one.
     pub(crate) fn get_weight(&self, lane: Lane) -> f64 {
         let queues = self.links.iter().map(|link| &link.queues[Class::from_lane(lane) as usize]);
-        queues.map(FairQueue::get_weight).sum::<f64>().max(1.0)
+        queues.map(|queue| queue.get_weight(self.max_link_weight)).sum::<f64>().max(1.0)
     }
 
     /// Returns the links for which data waits, with the weights of its circuits.
     pub(crate) fn iter_bulk_weights(&self) -> impl Iterator<Item = (LinkId, f64)> {
         let queues = self.links.iter().map(|link| (link.id, &link.queues[Class::Bulk as usize]));
-        queues.filter(|(_, queue)| !queue.is_empty()).map(|(id, queue)| (id, queue.get_weight()))
+        queues
+            .filter(|(_, queue)| !queue.is_empty())
+            .map(|(id, queue)| (id, queue.get_weight(self.max_link_weight)))
     }
 
     /// Returns the longest time for which data has waited for a link that `is_ready` accepts.
@@ -520,7 +532,7 @@ impl Scheduler {
         let max_bulk_bytes = self.get_max_bulk_bytes();
 
         let link = &mut self.links[link_index];
-        let weight = link.queues[index].get_weight();
+        let weight = link.queues[index].get_weight(self.max_link_weight);
         let (queue_delay, arrival, mut cell) = link.queues[index].pop(now)?;
         // A link that was idle or blocked gains no credit for that time.
         self.virtual_times[index] = self.virtual_times[index].max(link.start_tags[index]);

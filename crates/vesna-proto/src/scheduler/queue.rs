@@ -8,7 +8,7 @@ use crate::{LinkId, MAX_QUEUE_DELAY, Time};
 
 /// The most weight that the flows from one arrival link, or to one link, have together. It bounds
 /// what a friend gains by using many labels.
-const MAX_GROUP_WEIGHT: f64 = 4.0;
+pub(super) const MAX_GROUP_WEIGHT: f64 = 4.0;
 
 /// The queued cells with one label from one arrival link. Never empty.
 struct Flow {
@@ -137,9 +137,9 @@ impl FairQueue {
         self.flows.iter().filter(|flow| flow.label == label).map(|flow| flow.cells.len()).sum()
     }
 
-    /// Returns the weight of this queue against those of other links.
-    pub(super) fn get_weight(&self) -> f64 {
-        self.flows.iter().map(|flow| flow.weight).sum::<f64>().min(MAX_GROUP_WEIGHT)
+    /// Returns the weight of this queue against others, which is at most `max_weight`.
+    pub(super) fn get_weight(&self, max_weight: f64) -> f64 {
+        self.flows.iter().map(|flow| flow.weight).sum::<f64>().min(max_weight)
     }
 
     fn find_flow(&self, label: Label, arrival: LinkId) -> Option<usize> {
