@@ -14,8 +14,7 @@ use crate::endpoint::transfer::AccessToken;
 use crate::endpoint::{Context, Path, Payload};
 use crate::rate::TokenBucket;
 use crate::scheduler::Scheduler;
-use crate::terms::prepend_matched_words;
-use crate::wire::hit::{Hit, HitClass, HitFlags, compute_file_tag, compute_max_text_lens};
+use crate::wire::hit::{Description, Hit, HitClass, HitFlags, compute_file_tag};
 use crate::wire::page::PageRequest;
 use crate::wire::{Kind, Query, Scope, Summary, Target};
 use crate::{FileInfo, LinkId, Locator, Matches, Time};
@@ -150,7 +149,7 @@ impl Responder {
         }
         let class = match (is_truncated, is_common) {
             // A common word has few matches in a small library, and is broad all the same.
-            (false, _) if is_common_word(target, repeat_count) => HitClass::Redundant,
+            (false, _) if is_common_word(target, repeat_count) => HitClass::Background,
             (false, _) if scope == Scope::PAGE => HitClass::Page,
             (false, _) => HitClass::Narrow,
             // A page query has been charged above.
@@ -160,7 +159,13 @@ impl Responder {
         };
         let spread = if scope == Scope::PAGE { PAGE_SPREAD } else { Duration::ZERO };
         let flags = HitFlags { has_more: is_truncated, is_common, is_end: false, is_throttled };
-        for file in files {
+        for (index, file) in files.into_iter().enumerate() {
+            // A searcher that gets none of the background hits would take its empty list for complete.
+            let is_broad = class == HitClass::Background
+                && !is_truncated
+                && index == 0
+                && self.broad_budget.try_take(now, 1, repeat_count);
+            let class = if is_broad { HitClass::Broad } else { class };
             let delivery =
                 Delivery { class, is_prioritized, delay: spread.mul_f64(context.rng.random()) };
             send_hit(context, (link, query), file, flags, &delivery);
@@ -214,17 +219,14 @@ fn is_common_word(target: Target, repeat_count: u32) -> bool {
 pub(super) fn send_hit(
     context: &mut Context<'_>,
     (link, query): (LinkId, &Query),
-    mut file: FileInfo,
+    file: FileInfo,
     flags: HitFlags,
     delivery: &Delivery,
 ) -> Option<()> {
-    if query.body.scope != Scope::LOCATOR {
-        let max_lens = compute_max_text_lens(&file);
-        prepend_matched_words(&mut file, &query.body.target.to_terms(), max_lens);
-    }
     let (hash, public_key) = (file.hash, &query.body.public_key);
     let group = context.find_group(&file);
-    let hit = Hit { token: AccessToken::issue(context, group), file, flags };
+    let token = AccessToken::issue(context, group);
+    let hit = Hit { description: Description::Inline(file), token, flags };
     let payload = Payload {
         kind: Kind::Hit,
         label: query.body.compute_id(),
