@@ -19,6 +19,7 @@ mod friends;
 mod guard;
 mod login;
 mod mirror;
+mod playback;
 mod proof;
 mod routes;
 mod search;
