@@ -61,7 +61,6 @@ impl Arbiter {
         }
         if lane == Lane::Bulk
             && !is_relay
-            && std::env::var_os("NO_DISPLACE").is_none()
             && relay.measure_bulk_delay(now, is_ready) >= FULL_LINE_DELAY
             && let Ok(header) = CellHeader::decode(&message)
         {

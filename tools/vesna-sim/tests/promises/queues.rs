@@ -72,6 +72,7 @@ fn downloads_from_a_slow_holder_do_not_block_one_from_a_fast_holder() {
         wait_until(&mut network, 220.0, "25 slow downloads end", |network| {
             hashes.iter().filter(|&&hash| get_status(network, hash).is_none()).count() >= 25
         });
+        eprintln!("DBG {:?}", network.now());
         assert_eq!(Recorder::get(&network, 0).breaks, []);
     });
 }

@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use super::selection::MIN_EXTRA_RATE;
-use super::turns::TURN_DURATION;
 use super::{Download, Owner};
 use crate::Time;
 
@@ -53,7 +52,7 @@ impl Download {
         let rates = self.circuits.iter().map(|circuit| circuit.controller.get_attainable_rate());
         self.owner == Owner::User
             && self.count_proven_circuits() > 0
-            && self.circuits.iter().all(|circuit| now - circuit.opened_at >= TURN_DURATION)
+            && !self.has_new_circuit(now)
             && rates.sum::<f64>() < MIN_EXTRA_RATE
     }
 }

@@ -352,10 +352,6 @@ impl Download {
         self.circuits.is_empty() && !self.has_turn(now) && !self.is_complete()
     }
 
-    fn is_streamed(&self) -> bool {
-        false
-    }
-
     fn is_complete(&self) -> bool {
         self.find_proved_progress().is_some_and(ChunkProgress::is_complete)
     }
@@ -420,7 +416,7 @@ impl Download {
                 slow_share * context.tuning.slow_download_mbit * MBIT / CHUNK_LEN as f64;
             let rate = self.get_expected_rate(context.now);
             let remaining_s = (f64::from(progress.count_unclaimed()) / rate) as f32;
-            return match rate < slow_rate {
+            return match rate < slow_rate && !self.is_deferred(context.now) {
                 true => SourceState::Slow { rate: rate as f32, remaining_s },
                 false => SourceState::Sufficient,
             };

@@ -16,13 +16,17 @@ pub(crate) const TURN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The time in which a download must find a source and open a circuit, and the age of the circuit
 /// from which it may have to give way.
-pub(super) const TURN_DURATION: Duration = Duration::from_secs(8);
+const TURN_DURATION: Duration = Duration::from_secs(8);
 
 /// The turn of a download whose circuit has failed after a chunk, in which it awaits a restart.
 const RECOVERY_TURN_DURATION: Duration = Duration::from_secs(120);
 
 /// No turn is granted while this many circuits exceed the limit.
 const MAX_EXCESS_COUNT: usize = 12;
+
+/// While downloads are deferred, no turn is granted beside this many new ones, which take as much
+/// of the bottleneck as those that are to finish first.
+const MAX_OVERLOAD_TURN_COUNT: usize = 3;
 
 /// A download is fast from this multiple of the median rate.
 const FAST_RATE_FACTOR: f64 = 2.0;
@@ -48,9 +52,13 @@ pub(in super::super) fn rotate_circuits<'a>(
         return Vec::new();
     }
 
-    running.sort_by(|left, right| left.get_delivered_rate().total_cmp(&right.get_delivered_rate()));
-    let median_rate =
-        running.get(running.len() / 2).map_or(0.0, |median| median.get_delivered_rate());
+    let new_count = running.iter().filter(|download| download.has_new_circuit(now)).count();
+    let is_overloaded = new_count >= MAX_OVERLOAD_TURN_COUNT
+        && running.iter().any(|download| download.is_deferred(now));
+    let undeferred = running.iter().filter(|download| !download.is_deferred(now));
+    let mut rates = Vec::from_iter(undeferred.map(|download| download.get_delivered_rate()));
+    rates.sort_by(f64::total_cmp);
+    let median_rate = rates.get(rates.len() / 2).copied().unwrap_or(0.0);
     running.retain(|download| {
         download.get_delivered_rate() <= FAST_RATE_FACTOR * median_rate
             && !download.is_streamed()
@@ -65,12 +73,13 @@ pub(in super::super) fn rotate_circuits<'a>(
     }
 
     let mut granted_keys = Vec::new();
+    let can_grant = !is_overloaded && table.count_excess(context) < MAX_EXCESS_COUNT;
     // Downloads that no holder answers must not use up the turns of those that have a source.
     for has_source in [true, false] {
         let next = (queued.iter_mut())
             .filter(|download| download.sources.is_empty() != has_source)
             .min_by_key(|download| (download.turn_end, Reverse(download.serial)));
-        if let Some(download) = next.filter(|_| table.count_excess(context) < MAX_EXCESS_COUNT) {
+        if let Some(download) = next.filter(|_| can_grant) {
             download.turn_end = now + TURN_DURATION;
             granted_keys.push((download.owner, download.hash));
         }
@@ -91,10 +100,15 @@ impl Download {
         }
     }
 
+    /// Returns whether a circuit has not shown its rate yet.
+    pub(super) fn has_new_circuit(&self, now: Time) -> bool {
+        self.circuits.iter().any(|circuit| now - circuit.opened_at < TURN_DURATION)
+    }
+
     fn can_give_way(&self, now: Time) -> bool {
-        self.circuits.iter().all(|circuit| {
-            now - circuit.opened_at >= TURN_DURATION
-                && circuit.channel.heard_at.is_some_and(|heard_at| now - heard_at <= MAX_SILENCE)
-        })
+        !self.has_new_circuit(now)
+            && self.circuits.iter().all(|circuit| {
+                circuit.channel.heard_at.is_some_and(|heard_at| now - heard_at <= MAX_SILENCE)
+            })
     }
 }
