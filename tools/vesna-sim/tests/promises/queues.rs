@@ -72,7 +72,6 @@ fn downloads_from_a_slow_holder_do_not_block_one_from_a_fast_holder() {
         wait_until(&mut network, 220.0, "25 slow downloads end", |network| {
             hashes.iter().filter(|&&hash| get_status(network, hash).is_none()).count() >= 25
         });
-        eprintln!("DBG {:?}", network.now());
         assert_eq!(Recorder::get(&network, 0).breaks, []);
     });
 }
@@ -242,7 +241,6 @@ fn list_overload_times(rng: &mut StdRng) -> Vec<f64> {
 fn downloads_behind_one_bottleneck_finish_one_after_another() {
     check_seeds(4, |rng| {
         let times = list_overload_times(rng);
-        eprintln!("TIMES {:?}", times.iter().map(|t| *t as u32).collect::<Vec<_>>());
         assert_eq!(times.len(), 24);
         assert!(times[3] < 100.0 && times[11] < 170.0 && times[23] < 250.0, "{times:?}");
     });

@@ -253,12 +253,6 @@ impl DownloadTable {
                 if hash == download.hash {
                     download.record_locator(now, locator);
                 }
-                eprintln!(
-                    "DBG {now:?} {} {:?} {:?}",
-                    download.serial,
-                    locator.priority,
-                    download.get_status()
-                );
                 locators.push(hash);
                 self.searched_copies
                     .extend((download.owner == Owner::Mirror).then_some(download.hash));

@@ -96,6 +96,8 @@ struct Batch {
     /// The collection or the shard, whose locator finds the tickets for all members.
     list: Option<ContentHash>,
     member_count: usize,
+    /// Whether it has had more than [`MAX_UNPACED_COUNT`] members.
+    is_paced: bool,
     routes: Vec<SharedRoute>,
     gate: Gate,
 }
@@ -159,13 +161,20 @@ impl Batches {
     }
 
     fn add_member(&mut self, id: BatchId, owner: Owner, list: Option<ContentHash>) {
-        let create_batch =
-            || Batch { owner, list, member_count: 0, routes: Vec::new(), gate: Gate::default() };
+        let create_batch = || Batch {
+            owner,
+            list,
+            member_count: 0,
+            is_paced: false,
+            routes: Vec::new(),
+            gate: Gate::default(),
+        };
         let batch = self.batches.entry(id).or_insert_with(create_batch);
         if batch.member_count == 0 {
             self.idle_ids.retain(|&other| other != id);
         }
         batch.member_count += 1;
+        batch.is_paced |= batch.member_count > MAX_UNPACED_COUNT;
     }
 
     fn remove_member(&mut self, id: BatchId) {
@@ -221,8 +230,7 @@ impl Batches {
         };
         if is_probe {
             let batch = self.batches.get_mut(&widest_id)?;
-            let is_paced = batch.member_count > MAX_UNPACED_COUNT;
-            if (is_paced && !batch.gate.can_probe(now)) || !try_charge() {
+            if (batch.is_paced && !batch.gate.can_probe(now)) || !try_charge() {
                 return None;
             }
             batch.gate.record_probe(now);
