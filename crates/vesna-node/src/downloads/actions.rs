@@ -29,6 +29,7 @@ impl DownloadDriver {
             Action::StartTransfer { hash, resume } => {
                 self.discard_member_hits(context, hash);
                 context.protocol.start_download(context.time, hash, resume);
+                self.set_initial_weight(context, hash);
                 if let Some(entry) = self.find_list_entry(hash) {
                     context.protocol.set_download_collection(context.time, hash, &entry);
                 }

@@ -96,7 +96,7 @@ impl RequestStorage {
             if !(ids.is_empty()
                 && changes.completion_ids.is_empty()
                 && changes.playbacks.is_empty())
-                && let Err(cause) = directory.commit(directory.encode_request_changes(changes))
+                && let Err(cause) = directory.commit_request_changes(changes)
             {
                 tracing::warn!(cause = ?cause.kind(), "cannot store the download requests");
                 let mut error = Error::from(cause);

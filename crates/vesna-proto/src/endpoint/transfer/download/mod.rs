@@ -74,14 +74,6 @@ impl Owner {
             context.events.push_back(event);
         }
     }
-
-    /// Returns the weight in queues that a download's circuits share. Zero is the lowest class.
-    fn get_weight(self) -> f64 {
-        match self {
-            Self::User | Self::Memory => 1.0,
-            Self::Mirror => 0.0,
-        }
-    }
 }
 
 pub(super) struct Download {
@@ -89,6 +81,8 @@ pub(super) struct Download {
     pub(super) serial: u64,
     pub(super) poll_at: Time,
     pub(super) owner: Owner,
+    /// Whether nobody waits for the file, so that its circuits have the lowest weight class.
+    pub(super) is_background: bool,
     /// Its position in a collection, a shard or a series.
     membership: Option<Box<Membership>>,
     /// The verified chunks of [`Owner::Memory`].
@@ -135,6 +129,7 @@ impl Download {
             hash,
             serial,
             owner,
+            is_background: owner == Owner::Mirror,
             membership: None,
             content: Box::default(),
             poll_at: context.now,
