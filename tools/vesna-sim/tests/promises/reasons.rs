@@ -195,6 +195,8 @@ fn count_busy_breaks(rng: &mut StdRng, download_count: NodeId) -> (usize, usize)
         (line.up_kbit, line.down_kbit) = (100_000.0, 100_000.0);
     }
     scenario.lines[1].up_kbit = 4000.0;
+    // Only a downloader that will share the file makes the source refuse others.
+    scenario.download_sharers.extend(2..2 + download_count);
     let mut network = start_network(rng, &scenario);
     network.run_for(to_duration(2.0));
     let downloaders = 2..2 + download_count;

@@ -75,7 +75,9 @@ impl DownloadTable {
     }
 
     pub(crate) fn set_background(&mut self, key: DownloadKey, is_background: bool) {
-        self.downloads.entry(key).and_modify(|download| download.is_background = is_background);
+        if let Some(download) = self.downloads.get_mut(&key) {
+            download.is_background = is_background;
+        }
     }
 
     /// Lets a download share its routes with the other files of its collection or shard.

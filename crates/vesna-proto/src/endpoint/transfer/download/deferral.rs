@@ -51,6 +51,7 @@ impl Download {
     fn is_slow(&self, now: Time) -> bool {
         let rates = self.circuits.iter().map(|circuit| circuit.controller.get_attainable_rate());
         self.owner == Owner::User
+            && !self.is_background
             && self.count_proven_circuits() > 0
             && !self.has_new_circuit(now)
             && rates.sum::<f64>() < MIN_EXTRA_RATE

@@ -10,8 +10,8 @@ use crate::endpoint::Context;
 use crate::rate::MBIT;
 
 /// The downloads, served or recently refused, from which a file is contended.
-/// Weights are rounded, so three downloads with two circuits each can count as 3.75.
-const MIN_COMPETITOR_COUNT: f64 = 4.0;
+/// Weights are rounded, so three downloads with several circuits each can count as 4.24.
+const MIN_COMPETITOR_COUNT: f64 = 4.5;
 
 /// The uplink that each served download needs, in bytes per second: the bit rate of a recording,
 /// with the overhead of cells and searches.
@@ -113,8 +113,8 @@ mod tests {
     #[test]
     fn contended_file_goes_to_fast_holders_first_and_to_the_others_equally() {
         let services = [(true, true), (false, true), (true, false), (false, false)]
-            .map(|(is_fast_holder, are_fast_holders)| decide(is_fast_holder, 3, are_fast_holders));
-        let factors = [1.0 / 64.0, 1.0 / 64.0, 1.0, 1.0];
+            .map(|(is_fast_holder, are_fast_holders)| decide(is_fast_holder, 4, are_fast_holders));
+        let factors = [1.0 / 256.0, 1.0 / 256.0, 1.0, 1.0];
         assert_eq!(services, factors.map(|factor| Service::Queued { factor }));
     }
 

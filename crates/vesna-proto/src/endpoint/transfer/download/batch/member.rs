@@ -5,6 +5,7 @@ use super::{BatchId, Batches, ListEntry, MAX_ROUTE_COUNT, Membership};
 use crate::endpoint::Context;
 use crate::endpoint::transfer::download::circuit::Circuit;
 use crate::endpoint::transfer::download::discovery::{DueLocator, SourceState};
+use crate::endpoint::transfer::download::selection::MIN_EXTRA_RATE;
 use crate::endpoint::transfer::download::{CircuitTable, Download, Source};
 use crate::{BreakReason, ContentHash, FileInfo, Time};
 
@@ -173,7 +174,10 @@ impl Download {
             batches.record_chunk(now, membership, circuit);
         }
         let has_own_route = self.circuits.iter().any(|it| it.is_proven && !it.source.is_borrowed());
-        let is_gain = |probed: &mut f32| has_own_route && rate >= USEFUL_GAIN * f64::from(*probed);
+        // Below that floor, a rate also doubles when other downloads are deferred.
+        let is_gain = |probed: &mut f32| {
+            has_own_route && rate >= USEFUL_GAIN * MIN_EXTRA_RATE.max(f64::from(*probed))
+        };
         if membership.probed_rate.take_if(is_gain).is_some()
             && let Some(batch) = self.get_batch_id().and_then(|id| batches.batches.get_mut(&id))
         {
