@@ -34,6 +34,12 @@ impl Links {
                 batch_count += 1;
                 len += batch.contents.len();
                 self.handle_batch(batch);
+                if self.context.packet_pool.is_read_due() {
+                    for peer in iter_unpaused(&mut self.peers, &self.paused_links) {
+                        peer.read_lanes(now, &mut self.context);
+                    }
+                    self.context.packet_pool.rewind();
+                }
             })?;
             if !self.context.is_iteration_due || len >= MAX_ITERATION_LEN {
                 break;

@@ -55,6 +55,15 @@ impl Peer {
         reception
     }
 
+    /// Delivers the messages that have arrived so far in this iteration.
+    pub(crate) fn read_lanes(&mut self, now: Instant, context: &mut Context) {
+        if let Some(connection) = self.connection.as_mut().filter(|connection| connection.has_input)
+            && let Err(reason) = connection.read_lanes(now, context)
+        {
+            self.disconnect(now, reason, context);
+        }
+    }
+
     /// Takes `stream` if it has a new token of this friend: that of a dial, or of a further
     /// connection of the link. Otherwise returns it.
     pub(crate) fn claim_stream(

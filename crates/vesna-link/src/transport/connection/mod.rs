@@ -58,7 +58,8 @@ pub(crate) struct Connection {
     unacked_time: Option<Instant>,
     /// The message bytes that we have not acknowledged.
     unacked_len: usize,
-    has_input: bool,
+    /// Whether a packet has arrived, or a timer has run, since [`Self::advance`].
+    pub(crate) has_input: bool,
     liveness: Liveness,
     throttling: ThrottleDetector,
     /// The friend's last [`Signal::UdpThrottled`].
@@ -377,7 +378,8 @@ impl Connection {
         }
     }
 
-    fn read_lanes(&mut self, now: Instant, context: &mut Context) -> Result<(), OfflineReason> {
+    /// Delivers the messages that are complete.
+    pub(crate) fn read_lanes(&mut self, now: Instant, context: &mut Context) -> Result<(), OfflineReason> {
         let Session { quic, streams, .. } = &mut self.session;
         let Some(connection) = &mut quic.connection else { return Ok(()) };
         for lane in Lane::ALL {

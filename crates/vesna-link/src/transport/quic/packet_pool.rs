@@ -12,8 +12,11 @@ const BUFFER_LEN: usize = 1452;
 /// quinn bounds its memory by the packets' lengths, so a short packet must not hold a whole buffer.
 const POOLED_LENS: RangeInclusive<usize> = 1024..=BUFFER_LEN;
 
-/// The packets of one tick at 100 Mbit/s.
-const MAX_BUFFER_COUNT: usize = 192;
+/// The buffers that fit the processor's first cache. More packets should be read before the next batch.
+const CACHED_BUFFER_COUNT: usize = 24;
+
+/// Those, and the longest batch that receive offload produces.
+const MAX_BUFFER_COUNT: usize = CACHED_BUFFER_COUNT + 64;
 
 #[derive(Default)]
 pub(crate) struct PacketPool {
@@ -26,6 +29,11 @@ impl PacketPool {
     /// Starts again at the first buffer. Call it when most packets have been read.
     pub(crate) fn rewind(&mut self) {
         self.next_index = 0;
+    }
+
+    /// Returns whether the packets should be read now, so that their buffers are reused while cached.
+    pub(crate) fn is_read_due(&self) -> bool {
+        self.next_index >= CACHED_BUFFER_COUNT
     }
 
     pub(crate) fn copy_packet(&mut self, packet: &[u8]) -> BytesMut {
