@@ -16,6 +16,8 @@ pub(super) enum Role {
     Holder,
     /// It downloads a file from the observer.
     InducedDownloader,
+    /// It waits for a file that nobody has.
+    WaitingDownloader,
     /// It searches for a file that the observer holds, and acts on the hit.
     InducedSearcher,
     /// It has deposited a file that the observer asks for.

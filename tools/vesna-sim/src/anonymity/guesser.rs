@@ -1,9 +1,7 @@
 //! The guessers: which role each one attributes, and from which features.
 
 use super::case::Feature::{self, *};
-use super::case::Role::{
-    self, Depositor, Downloader, Holder, InducedDownloader, InducedSearcher, Searcher, Source,
-};
+use super::case::Role::{self, *};
 
 pub(super) struct Guesser {
     pub(super) role: Role,
@@ -52,6 +50,8 @@ pub(super) const GUESSERS: &[Guesser] = &[
     define(Searcher, "offers", &[OFFERS]),
     define(Searcher, "all", &[OFFERS, SUMMARIES]),
     grant_entry(Searcher, &[]),
+    define(WaitingDownloader, "all", &[OFFERS, SUMMARIES]),
+    grant_entry(WaitingDownloader, &[]),
     define(InducedSearcher, "altered slots", &[&[UsedSlots]]),
     define(Downloader, "slots", &[SLOTS]),
     define(Downloader, "timing", &[TIMING]),

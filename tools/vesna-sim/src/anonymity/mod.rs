@@ -47,6 +47,8 @@ use self::testbed::Testbed;
 pub enum Experiment {
     /// Observers withhold every query, and time its offers and summaries from all their friends.
     Searches,
+    /// The same, while users wait for missing files, and so flood one locator again and again.
+    Waiting,
     /// Observers answer a search with hits whose routes are altered, and so count its slots.
     AlteredSlots,
     /// Every node logs the circuits that it carries.
@@ -122,6 +124,7 @@ impl Benchmark {
         }
         let (evidence, notes) = match experiment {
             Experiment::Searches => searches::run(&mut testbed),
+            Experiment::Waiting => searches::run_waiting(&mut testbed),
             Experiment::AlteredSlots => altered_slots::run(&mut testbed),
             Experiment::Circuits => circuits::run(&mut testbed),
             Experiment::Holders => holders::run(&mut testbed),

@@ -65,9 +65,9 @@ impl ScriptedRelay {
         self.add_step(time, friend, Step::Offer(id, offer));
     }
 
-    /// Becomes a client of `friend` at `time`, and asks for summaries of keyword searches.
+    /// Becomes a client of `friend` at `time`, and asks for summaries of samples and locators.
     pub fn attach(&mut self, time: Duration, friend: NodeId) {
-        let message = SearchMessage::Attach([Scope::SAMPLE].into_iter().collect());
+        let message = SearchMessage::Attach([Scope::SAMPLE, Scope::LOCATOR].into_iter().collect());
         self.send_message(time, friend, Channel::ToEntry, &message);
     }
 

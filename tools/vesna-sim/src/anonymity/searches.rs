@@ -1,4 +1,4 @@
-//! The experiment in which observers time the searches of others.
+//! The experiments in which observers time the queries of others.
 //!
 //! An observer forwards nothing, so every friend offers it every query. It also attaches to all its
 //! friends as a client, whose summaries pass no hold.
@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use rand::RngExt;
+use rand::seq::SliceRandom;
+use vesna_proto::ContentHash;
 use vesna_proto::wire::Target;
 use vesna_scenario::{Action, Search};
 
@@ -16,7 +18,7 @@ use super::case::{Act, Case, Evidence, Feature, Role, Samples};
 use super::fields::{format_word, to_target};
 use super::scripted_relay::Log;
 use super::testbed::{START_TIME, Testbed};
-use crate::NodeId;
+use crate::{Network, NodeId};
 
 const OBSERVER_SHARE: f64 = 0.05;
 const SEARCH_COUNT: usize = 2000;
@@ -24,6 +26,14 @@ const SEARCH_COUNT: usize = 2000;
 /// The reference peak, at which weak relays leave the flood.
 const SEARCHES_PER_S: f64 = 400.0;
 const DRAIN_TIME: Duration = Duration::from_secs(8);
+
+const WAITING_USER_COUNT: usize = 500;
+
+/// A few minutes of waiting. A day has hundreds.
+const LOCATORS_PER_USER: u64 = 12;
+
+/// Longer than one flood takes to pass an observer, and shorter than the time to its repeat.
+const MIN_REPEAT_INTERVAL: Duration = Duration::from_secs(3);
 
 /// The distance from an observer up to which all searches are cases.
 const MAX_NEAR_DISTANCE: u16 = 3;
@@ -64,36 +74,91 @@ pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
         ))
     }));
 
-    let mut network = testbed.create_network(&observers);
-    for &observer in &observers {
+    let mut network = start_observers(testbed, &observers);
+    network.run_until(Duration::from_secs_f64(get_time_s(SEARCH_COUNT)) + DRAIN_TIME);
+    let acts = Vec::from_iter(acts.iter().map(|&act| (to_target(&format_word(act.index)), act)));
+    let evidence = collect_evidence(testbed, &network, &observers, &acts, Role::Searcher);
+    (vec![evidence], format!("{SEARCH_COUNT} searches, {} observers.", observers.len()))
+}
+
+/// Runs the experiment in which users wait for files that nobody has, and so repeat their locators.
+pub(super) fn run_waiting(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
+    let node_count = testbed.node_count();
+    let observers = testbed.draw_observers((2.0 * OBSERVER_SHARE * f64::from(node_count)) as usize);
+    let mut users = Vec::from_iter((0..node_count).filter(|user| !observers.contains(user)));
+    users.shuffle(&mut testbed.rng);
+    users.truncate(WAITING_USER_COUNT);
+    let mut network = start_observers(testbed, &observers);
+    let mut acts = Vec::new();
+    for (index, &user) in users.iter().enumerate() {
+        network.run_for(MIN_REPEAT_INTERVAL / users.len() as u32);
+        let hash = ContentHash(testbed.rng.random());
+        let (protocol, uptime) = network.node_mut(user).protocol_mut().expect("it runs");
+        protocol.start_download(uptime, hash, None);
+        acts.push((Target(hash.to_locator().0), Act { index, user }));
+    }
+    let count_locators = |network: &Network| {
+        let protocols = users.iter().filter_map(|&user| network.node(user).protocol());
+        protocols.map(|protocol| protocol.get_stats().own_locator_count).sum::<u64>()
+    };
+    while count_locators(&network) < LOCATORS_PER_USER * users.len() as u64 {
+        network.run_for(MIN_REPEAT_INTERVAL);
+    }
+    let evidence = collect_evidence(testbed, &network, &observers, &acts, Role::WaitingDownloader);
+    let (user_count, elapsed_s) = (users.len(), network.now().as_secs());
+    let notes = format!("{user_count} users, {LOCATORS_PER_USER} locators each in {elapsed_s} s.");
+    (vec![evidence], notes)
+}
+
+fn start_observers(testbed: &mut Testbed, observers: &[NodeId]) -> Network {
+    let mut network = testbed.create_network(observers);
+    for &observer in observers {
         let mut relay = ScriptedRelay::default();
         relay.requests_queries = true;
-        testbed
-            .graph
-            .friends(observer)
-            .iter()
-            .for_each(|&friend| relay.attach(START_TIME / 2, friend));
+        for &friend in testbed.graph.friends(observer) {
+            relay.attach(START_TIME / 2, friend);
+        }
         network.node_mut(observer).set_interceptor(relay);
     }
     testbed.start_network(&mut network);
-    network.run_until(Duration::from_secs_f64(get_time_s(SEARCH_COUNT)) + DRAIN_TIME);
+    network
+}
 
-    let testbed = &*testbed;
-    let acts_by_target = acts.iter().map(|&act| (to_target(&format_word(act.index)).0, act));
-    let acts_by_target: HashMap<_, _> = acts_by_target.collect();
+/// Turns the logs of `observers` into the cases of `acts`, each of which has its own target.
+fn collect_evidence(
+    testbed: &Testbed,
+    network: &Network,
+    observers: &[NodeId],
+    acts: &[(Target, Act)],
+    role: Role,
+) -> Evidence {
+    let acts_by_target: HashMap<_, _> = acts.iter().map(|&(target, act)| (target.0, act)).collect();
     let find_act = |target: &Target| acts_by_target.get(&target.0).copied();
     let cases = observers.iter().flat_map(|&observer| {
         let relay = network.node(observer).get_interceptor::<ScriptedRelay>();
-        build_cases(testbed, observer, &relay.expect("it was set above").log, find_act)
+        build_cases(testbed, observer, &relay.expect("every observer has one").log, find_act)
     });
-    let watchers = acts.iter().flat_map(|&act| testbed.list_watchers(act));
-    let evidence = Evidence {
-        role: Role::Searcher,
+    let watchers = acts.iter().flat_map(|&(_, act)| testbed.list_watchers(act));
+    Evidence {
+        role,
         cases: cases.collect(),
         watched_acts: watchers.filter(|(_, friend)| observers.contains(friend)).collect(),
-        coverage: (acts.len() * observers.len()) as f64 / f64::from(node_count),
-    };
-    (vec![evidence], format!("{SEARCH_COUNT} searches, {} observers.", observers.len()))
+        coverage: (acts.len() * observers.len()) as f64 / f64::from(testbed.node_count()),
+    }
+}
+
+/// Returns each friend's mean lag behind the others, over the floods of one target.
+fn average_floods(floods: &[(Duration, SendTimes)]) -> SendTimes {
+    let mut lags = BTreeMap::<NodeId, Vec<f32>>::new();
+    for (_, times) in floods {
+        let mean_s = Samples::from_iter(times.values().copied()).compute_mean();
+        times
+            .iter()
+            .for_each(|(&friend, sent_s)| lags.entry(friend).or_default().push(sent_s - mean_s));
+    }
+    lags.into_iter()
+        .map(|(friend, lags)| (friend, Samples::from_iter(lags).compute_mean()))
+        .collect()
 }
 
 /// Returns a case for each search and each friend that was first with its offer or its summary.
@@ -110,16 +175,21 @@ fn build_cases(
         (log.offers.iter()).map(|(at, friend, id)| (0, at, friend, acts_by_id.get(id).copied()));
     let summaries =
         log.summaries.iter().map(|(at, friend, target)| (1, at, friend, find_act(target)));
-    let mut times_by_act = BTreeMap::<Act, [SendTimes; 2]>::new();
+    let mut floods_by_act = BTreeMap::<Act, [Vec<(Duration, SendTimes)>; 2]>::new();
     for (kind, at, &friend, act) in offers.chain(summaries) {
         let Some(act) = act else { continue };
         let sent_s = at.as_secs_f32() - testbed.get_delay_s(observer, friend);
-        times_by_act.entry(act).or_default()[kind].entry(friend).or_insert(sent_s);
+        let floods = &mut floods_by_act.entry(act).or_default()[kind];
+        match floods.last_mut().filter(|(started_at, _)| *at - *started_at < MIN_REPEAT_INTERVAL) {
+            Some((_, times)) => _ = times.entry(friend).or_insert(sent_s),
+            None => floods.push((*at, SendTimes::from([(friend, sent_s)]))),
+        }
     }
 
     let distances = testbed.graph.compute_distances(observer);
     let mut cases = Vec::new();
-    for (act, times) in times_by_act {
+    for (act, floods) in floods_by_act {
+        let times = floods.map(|floods| average_floods(&floods));
         let is_near = distances[act.user as usize] <= MAX_NEAR_DISTANCE;
         if !is_near && !(act.index + observer as usize).is_multiple_of(FAR_INTERVAL) {
             continue;

@@ -379,7 +379,11 @@ impl Connection {
     }
 
     /// Delivers the messages that are complete.
-    pub(crate) fn read_lanes(&mut self, now: Instant, context: &mut Context) -> Result<(), OfflineReason> {
+    pub(crate) fn read_lanes(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+    ) -> Result<(), OfflineReason> {
         let Session { quic, streams, .. } = &mut self.session;
         let Some(connection) = &mut quic.connection else { return Ok(()) };
         for lane in Lane::ALL {
