@@ -18,7 +18,8 @@ A probe can only start a full lookup. It stores nothing and verifies nothing, so
 replays an old edition is outranked by the stored one. A forged one fails its signature. Links are ranked by the time since their last lookup, divided by the age
 of their edition, so that repeated visits reach the quiet ones too. With 1,000 simulated delays, the median is between 45 and 65 s and the 95th percentile between 180 and 260 s.
 On two real nodes, in one run, seven of eight new episodes showed 35 to 115 s after the page had opened, and the eighth not within 5 minutes. The first version
-skipped a link that had been looked up in the last 10 minutes, as that one had. Such a probe is now postponed, by 2 minutes at most.
+skipped a link that had been looked up in the last 10 minutes, as that one had. Such a probe is now postponed, by 2 minutes at most. With all eight links
+just looked up, one run then took 135 to 336 s.
 
 ## What polling shows
 

@@ -194,7 +194,7 @@ impl Downloads {
         let choices = Choices::for_edition(listing, earlier.as_ref(), &selections);
 
         let mut directory = edition.vacant_directory.clone();
-        let former_paths = earlier_id.map(|id| self.list_former_paths(id, listing));
+        let mut former_paths = earlier_id.map(|id| self.list_former_paths(id, listing));
         let replaced_ids = earlier_id.map(|id| self.list_replaced_ids(id));
         if let Some(earlier) = earlier_id.and_then(|id| self.get_collection(id)) {
             directory = earlier.directory.clone();
@@ -204,6 +204,7 @@ impl Downloads {
             }
         } else if let Some(found) = self.check_found_directory(edition) {
             directory = found.to_owned();
+            former_paths = Some(self.list_dropped_paths(found, listing));
             if directory.parent() != edition.vacant_directory.parent() {
                 request.output_path = directory.parent().map(|parent| parent.join(""));
             }

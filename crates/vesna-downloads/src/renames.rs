@@ -51,16 +51,16 @@ impl Collection {
     pub(crate) fn is_signed(&self) -> bool {
         self.listing.publisher_key.is_some()
     }
+}
 
-    /// Returns the path of the file of `entry` in the directory, with and without its number.
-    fn get_relative_paths(&self, entry: &Entry) -> Option<[String; 2]> {
-        let path = entry.get_saved_path()?.strip_prefix(&self.directory).ok()?;
-        let mut names: Vec<&str> = path.iter().map(|name| name.to_str()).collect::<Option<_>>()?;
-        let numbered_path = names.join("/");
-        let name = remove_name_number(names.pop()?);
-        names.push(&name);
-        Some([numbered_path, names.join("/")])
-    }
+/// Returns the path of the file of `entry` in `directory`, with and without its number.
+fn get_relative_paths(directory: &Path, entry: &Entry) -> Option<[String; 2]> {
+    let path = entry.get_saved_path()?.strip_prefix(directory).ok()?;
+    let mut names: Vec<&str> = path.iter().map(|name| name.to_str()).collect::<Option<_>>()?;
+    let numbered_path = names.join("/");
+    let name = remove_name_number(names.pop()?);
+    names.push(&name);
+    Some([numbered_path, names.join("/")])
 }
 
 impl Downloads {
@@ -91,7 +91,7 @@ impl Downloads {
         if let Some(collection) = self.get_collection(id) {
             let members = self.entries.iter_members(id);
             let used_paths: HashSet<String> = members
-                .filter_map(|member| collection.get_relative_paths(member))
+                .filter_map(|member| get_relative_paths(&collection.directory, member))
                 .flatten()
                 .collect();
             let has_former_paths = !collection.former_paths.is_empty();
@@ -129,11 +129,25 @@ impl Downloads {
             if !kept_files.contains(&(file.get_saved_path(), file.hash)) {
                 paths.insert(file.get_saved_path().to_owned());
                 let member = self.entries.get(collection.get_member_id(index));
-                let saved_paths = member.and_then(|member| collection.get_relative_paths(member));
+                let saved_paths =
+                    member.and_then(|member| get_relative_paths(&collection.directory, member));
                 paths.extend(saved_paths.map(|[path, _]| path));
             }
         }
         paths
+    }
+
+    /// Returns the former paths for `listing`, which takes `directory` from no collection: those
+    /// of the downloads there that it does not list.
+    pub(crate) fn list_dropped_paths(
+        &self,
+        directory: &Path,
+        listing: &Listing,
+    ) -> BTreeSet<String> {
+        let hashes: HashSet<ContentHash> = listing.files.iter().map(|file| file.hash).collect();
+        let dropped = (self.entries.iter_below(directory))
+            .filter(|entry| listing.publisher_key.is_some() && !hashes.contains(&entry.hash));
+        dropped.filter_map(|entry| Some(get_relative_paths(directory, entry)?[0].clone())).collect()
     }
 
     /// Has the names of the collection `id` corrected and checked, if it is signed and listed.
@@ -203,7 +217,7 @@ impl Downloads {
                 continue;
             }
             let is_retracted = matches!(member.role, Role::Retracted(_));
-            let needs_rename = match collection.get_relative_paths(member) {
+            let needs_rename = match get_relative_paths(&collection.directory, member) {
                 Some(paths) => {
                     !listed_files.contains(&(paths[0].as_str(), member.hash))
                         && paths.iter().any(|path| chosen_paths.contains(path.as_str()))

@@ -555,3 +555,20 @@ fn output_directory_with_a_moved_or_copied_episode_does_not_become_the_collectio
     assert!(printed.trim_end().ends_with("Music/News"), "{printed}");
     assert_directory(listener, &FIRST_EDITION[..2]);
 }
+
+#[test]
+fn next_edition_after_a_restore_retracts_the_episode_that_it_drops() {
+    let [publisher, mut listener] = start_line();
+    let output = listener.resolve_path("usb/");
+    let options = ["--wait", "-o", output.to_str().unwrap()];
+    let link = publish_edition(&publisher, FIRST_EDITION);
+    listener.expect_success(&[&["get", &link][..], &options].concat());
+    let mut restored = export_to_new_home(&listener);
+    listener.stop_process();
+    import_and_run(&mut restored);
+    restored.expect_success(&["friend", "restore", "previous"]);
+    let link = publish_edition(&publisher, &FIRST_EDITION[1..]);
+    restored.expect_success(&[&["get", &link][..], &options].concat());
+    assert_eq!(read_directory(output.join("News")), to_map(&FIRST_EDITION[1..]));
+    assert_eq!(read_directory(output.join("News (retracted)")), to_map(&FIRST_EDITION[..1]));
+}
