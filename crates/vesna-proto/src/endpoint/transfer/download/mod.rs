@@ -49,6 +49,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The shortest interval between two checks whether the first or the last chunks are written.
 const MIN_WRITE_WAIT: Duration = Duration::from_millis(2);
 
+/// The time after a query's first hit in which most others arrive. A locator for more speed waits
+/// for them, or its hits would fill the circuits with second routes to the quickest holders.
+const HIT_SPREAD: Duration = Duration::from_secs(2);
+
 /// The share of the slow rate that remains when the network's locators are at their budget. Without
 /// it, one member's locators would stop every download from searching for further routes.
 const MIN_SLOW_SHARE: f64 = 0.1;
@@ -411,7 +415,9 @@ impl Download {
                 slow_share * context.tuning.slow_download_mbit * MBIT / CHUNK_LEN as f64;
             let rate = self.get_expected_rate(context.now);
             let remaining_s = (f64::from(progress.count_unclaimed()) / rate) as f32;
-            return match rate < slow_rate && !self.is_deferred(context.now) {
+            let is_starting =
+                self.circuits.iter().all(|it| context.now - it.opened_at < HIT_SPREAD);
+            return match rate < slow_rate && !is_starting && !self.is_deferred(context.now) {
                 true => SourceState::Slow { rate: rate as f32, remaining_s },
                 false => SourceState::Sufficient,
             };
