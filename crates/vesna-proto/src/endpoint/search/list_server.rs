@@ -2,6 +2,8 @@
 //!
 //! A request has all that is needed to build its list again, so nothing is kept about it.
 
+use std::task::Poll;
+
 use rand::RngExt;
 
 use crate::endpoint::transfer::{AccessToken, DropReason};
@@ -12,7 +14,7 @@ use crate::wire::frame::{CircuitId, CircuitNonce, FrameKey, Ticket};
 use crate::wire::list::{List, ListRequest};
 use crate::wire::page::MAX_LISTED_COUNT;
 use crate::wire::{Body, Cell, Marks, Reader};
-use crate::{ContentHash, FileInfo, LinkId, Role};
+use crate::{FileInfo, GroupClaim, GroupId, LinkId};
 
 /// The share of the uplink that pages take at most.
 const UPLINK_SHARE: f64 = 0.2;
@@ -52,7 +54,7 @@ impl ListServer {
         if CircuitId::derive(&ticket, &nonce).label != label {
             return Err(DropReason::UnknownCircuit);
         }
-        let (token, hash) =
+        let (token, grant) =
             AccessToken::redeem(context, ticket).ok_or(DropReason::InvalidTicket)?;
         if !context.router.is_issued_for(origin, token.ticket()) {
             return Err(DropReason::WrongRoute);
@@ -67,7 +69,7 @@ impl ListServer {
         if self.byte_budget.refill(context.now) <= 0.0 {
             return Err(DropReason::OverLimit);
         }
-        let Some(list) = self.find_list(context, hash, &request) else { return Ok(()) };
+        let Some(list) = self.find_list(context, grant.group, &request) else { return Ok(()) };
 
         // A replayed request gets a new nonce, and so never repeats a key.
         let own_nonce: CircuitNonce = context.rng.random();
@@ -80,7 +82,7 @@ impl ListServer {
         key.seal(kind, counter, &mut body, own_nonce.len());
         self.byte_budget.take(body.as_output().len() as f64);
 
-        let hops = context.router.derive_hops(Role::Source, &hash.0, context.tuning);
+        let hops = context.derive_source_hops(grant.group);
         let path = Path::from_reverse(link, cell.reverse, hops, context.rng);
         let payload = Payload { kind, label, counter, marks: Marks::new(1.0), body };
         let delay = hops.draw_round_trip(context.rng);
@@ -88,18 +90,24 @@ impl ListServer {
         Ok(())
     }
 
-    /// Returns the requested description of the file with `hash`, which may have several.
+    /// Returns the requested description of a file in `group`. The file may have several.
     fn find_list(
         &mut self,
         context: &mut Context<'_>,
-        hash: ContentHash,
+        group: GroupId,
         request: &ListRequest,
     ) -> Option<List> {
-        let to_requested_list = |file: FileInfo| {
-            Some(List::encode(&[file]).0).filter(|list| list.compute_id() == request.id)
+        let hash = request.hash;
+        if context.poll_membership(&GroupClaim { group, anchor: hash, hash }) != Poll::Ready(true) {
+            return None;
+        }
+        // A description from another store would link that store to the ticket's.
+        let to_requested_list = |context: &mut Context<'_>, file: FileInfo| {
+            let list = (context.find_group(&file) == group).then(|| List::encode(&[file]).0);
+            list.filter(|list| list.compute_id() == request.id)
         };
-        if let Some(list) = to_requested_list(context.storage.find_by_locator(&hash.to_locator())?)
-        {
+        let file = context.storage.find_by_locator(&hash.to_locator())?;
+        if let Some(list) = to_requested_list(context, file) {
             return Some(list);
         }
         let terms = request.terms.to_terms();
@@ -109,6 +117,7 @@ impl ListServer {
         let files =
             context.storage.find_by_terms(&terms, MAX_LISTED_COUNT, context.rng.random()).files;
         self.listing_budget.take(files.len() as f64);
-        files.into_iter().filter(|file| file.hash == hash).find_map(to_requested_list)
+        let mut files = files.into_iter().filter(|file| file.hash == hash);
+        files.find_map(|file| to_requested_list(context, file))
     }
 }

@@ -18,8 +18,8 @@ mod locator_budget;
 mod tests;
 mod upload;
 
-pub(crate) use access_token::AccessToken;
-pub use download::Resume;
+pub(crate) use access_token::{AccessToken, Grant};
+pub use download::{ListEntry, Resume};
 pub(crate) use download::{Owner, Source};
 pub(crate) use downloads::DownloadTable;
 pub use drops::DropCounts;

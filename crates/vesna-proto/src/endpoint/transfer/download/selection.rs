@@ -116,7 +116,8 @@ impl Download {
         self.close_excess_circuits(context, table);
         self.close_negligible_circuit(context, table);
         while let Some((index, rate)) = self.choose_source(context, table) {
-            let circuit = Circuit::new(context, self.sources.remove(index), rate);
+            let mut circuit = Circuit::new(context, self.sources.remove(index), rate);
+            table.batches.record_open(&mut circuit.source);
             get_progress(&mut self.progress_by_size, &circuit);
             if self.is_new() {
                 let chunk_count = count_chunks(circuit.source.file.size);
@@ -188,7 +189,7 @@ impl Download {
     }
 
     /// Returns whether the download has had no circuit yet.
-    fn is_new(&self) -> bool {
+    pub(super) fn is_new(&self) -> bool {
         self.circuits.is_empty() && self.received_chunk_count == 0 && self.last_break.is_none()
     }
 
