@@ -22,8 +22,9 @@ use crate::{FileInfo, LinkId, Locator, Matches, Time};
 /// The most matches that a holder sends for a sample. If it has more, it sends one.
 pub(super) const MAX_SAMPLE_LEN: usize = 8;
 
-/// The most hits that a node seals per second for targets with few matches.
-const MAX_NARROW_HIT_RATE: f64 = 500.0;
+/// The most hits that a node seals per second for targets with few matches. In breaking news, one
+/// holder must answer most searches of the network.
+const MAX_NARROW_HIT_RATE: f64 = 2500.0;
 
 /// The rate of hits that retries get first, relative to that of narrow hits. Anyone can claim a retry.
 const RETRY_SHARE: f64 = 0.2;
@@ -166,12 +167,14 @@ impl Responder {
         };
         let spread = if scope == Scope::PAGE { PAGE_SPREAD } else { Duration::ZERO };
         let flags = HitFlags { has_more: is_truncated, is_common, is_end: false, is_throttled };
+        let is_only_match = files.len() == 1;
         for (index, file) in files.into_iter().enumerate() {
             // A searcher that gets none of the background hits would take its empty list for complete.
+            // An only match may be the news that makes the word common. Relays pass one such hit.
             let is_broad = class == HitClass::Background
                 && !is_truncated
                 && index == 0
-                && self.broad_budget.try_take(now, 1, repeat_count);
+                && (is_only_match || self.broad_budget.try_take(now, 1, repeat_count));
             let class = if is_broad { HitClass::Broad } else { class };
             let delivery =
                 Delivery { class, is_prioritized, delay: spread.mul_f64(context.rng.random()) };
