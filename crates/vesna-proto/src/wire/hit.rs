@@ -1,9 +1,9 @@
-//! Hits: one file's description and ticket, sealed with HPKE to the query's key.
+//! Hits: a ticket, with one file's description or the ID of a list, sealed with HPKE to the query's key.
 //!
 //! ```text
 //! body:      encapsulated key (32) | masked length (2) | sealed plaintext | random padding
 //! plaintext: token | flags (1) | list of one description
-//!            token | flags (1) | hash (32) | ID of that list
+//!            token | flags (1) | hash of one of its files (32) | ID of a list
 //! ```
 //!
 //! No text is cut: a hit that has no room for its [list](super::list) names it. The flags are *more*
@@ -107,7 +107,8 @@ pub(crate) struct Hit {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Description {
     Inline(FileInfo),
-    /// The searcher requests the description from the holder.
+    /// The searcher requests a list from the holder: the description of that file, or those of all
+    /// matches in its directory.
     Listed(ContentHash, ListId),
 }
 
@@ -116,6 +117,15 @@ impl Description {
         match self {
             Self::Inline(file) => file.hash,
             Self::Listed(hash, _) => *hash,
+        }
+    }
+
+    /// Returns what stands for the hit in tags and filters: its file's hash, or a hash of its
+    /// directory's list.
+    pub(crate) fn to_key(&self) -> ContentHash {
+        match self {
+            Self::Inline(file) => file.hash,
+            Self::Listed(hash, id) => id.to_key(*hash),
         }
     }
 }
@@ -232,7 +242,7 @@ impl Hit {
                     output.extend(list.0);
                     return output;
                 }
-                list.compute_id()
+                list.compute_id(1)
             }
             Description::Listed(_, id) => *id,
         };

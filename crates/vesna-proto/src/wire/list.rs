@@ -3,14 +3,14 @@
 //! ```text
 //! list:         one LZ4 block of descriptions
 //! description:  hash (32) | size (5) | duration (4) | name | directory | title | artist | album | date
-//! list ID:      digest (16) | length (3)
+//! list ID:      digest (16) | length (3) | file count (2)
 //! request body: ticket | searcher's nonce (16) | sealed request | tag (16)
-//! request:      list ID (19) | hash of the hit's file (32) | terms (24) | page index (1)
+//! request:      list ID (21) | hash of the hit's file (32) | terms (24) | page index (1)
 //! page body:    source's nonce (16) | sealed part of the list and padding | tag (16)
 //! ```
 //!
 //! Keys and labels are derived as for a circuit. A page repeats the counter of its request. A short
-//! list is one short page, and the pages of any other have the length of data cells.
+//! list has up to four short pages, and the pages of any other have the length of data cells.
 
 use std::ops::Range;
 
@@ -20,6 +20,9 @@ use super::{Cell, DecodeError, Kind, Reader, Target};
 use crate::terms::list_fields;
 use crate::{ContentHash, FileInfo, MAX_FILE_SIZE, Tags};
 
+/// The most descriptions of a list.
+pub(crate) const MAX_FILE_COUNT: usize = 1000;
+
 /// The most bytes of a list's descriptions before compression.
 pub(crate) const MAX_DECOMPRESSED_LEN: usize = 256 << 10;
 
@@ -27,6 +30,7 @@ pub(crate) const MAX_DECOMPRESSED_LEN: usize = 256 << 10;
 const PAGE_OVERHEAD: usize = size_of::<CircuitNonce>() + 16;
 
 const SHORT_PAGE_LEN: usize = 1024 - Cell::HEADER_LEN - PAGE_OVERHEAD;
+const MAX_SHORT_PAGE_COUNT: usize = 4;
 const LONG_PAGE_LEN: usize = DATA_OVERHEAD + SHORT_CHUNK_LEN - PAGE_OVERHEAD;
 
 const SIZE_LEN: usize = 5;
@@ -63,9 +67,9 @@ impl List {
         Ok(files)
     }
 
-    pub(crate) fn compute_id(&self) -> ListId {
+    pub(crate) fn compute_id(&self, file_count: usize) -> ListId {
         let digest = blake3::derive_key("vesna 3 list", &self.0);
-        ListId { digest: std::array::from_fn(|index| digest[index]), len: self.0.len() }
+        ListId { digest: std::array::from_fn(|index| digest[index]), len: self.0.len(), file_count }
     }
 }
 
@@ -92,26 +96,46 @@ fn read_description(reader: &mut Reader<'_>) -> Result<FileInfo, DecodeError> {
 pub(crate) struct ListId {
     digest: [u8; 16],
     len: usize,
+    pub(crate) file_count: usize,
 }
 
 impl ListId {
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
         output.extend(self.digest);
         output.extend(&(self.len as u32).to_be_bytes()[1..]);
+        output.extend((self.file_count as u16).to_be_bytes());
     }
 
     pub(crate) fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let digest = reader.read_array()?;
         let len = usize::from(reader.read_u8()?) << u16::BITS | usize::from(reader.read_u16()?);
-        match (1..=2 * MAX_DECOMPRESSED_LEN).contains(&len) {
-            true => Ok(Self { digest, len }),
+        let file_count = reader.read_u16()?.into();
+        match (1..=2 * MAX_DECOMPRESSED_LEN).contains(&len)
+            && (1..=MAX_FILE_COUNT).contains(&file_count)
+        {
+            true => Ok(Self { digest, len, file_count }),
             false => Err(DecodeError::InvalidField("list_len")),
         }
     }
 
+    /// Returns whether the list has the matches of a directory, and not one file's description.
+    pub(crate) fn is_directory(&self) -> bool {
+        self.file_count > 1
+    }
+
+    /// Returns what stands for a hit with this list and the file `hash` in tags and filters.
+    pub(crate) fn to_key(self, hash: ContentHash) -> ContentHash {
+        if !self.is_directory() {
+            return hash;
+        }
+        let mut encoded = Vec::new();
+        self.encode(&mut encoded);
+        ContentHash(blake3::derive_key("vesna 3 list key", &encoded))
+    }
+
     /// Returns the kind of the list's pages, and the length to which each part is padded.
     pub(crate) fn get_page_format(&self) -> (Kind, usize) {
-        match self.len <= SHORT_PAGE_LEN {
+        match self.len <= MAX_SHORT_PAGE_COUNT * SHORT_PAGE_LEN {
             true => (Kind::ShortListPage, SHORT_PAGE_LEN),
             false => (Kind::ListPage, LONG_PAGE_LEN),
         }

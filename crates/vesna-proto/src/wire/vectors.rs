@@ -122,10 +122,10 @@ fn hit_plaintext() {
         &lz4_flex::block::decompress(&list.0, 100).unwrap(),
         "aa*32 0000000002 00000003 6eff 64ff 74ff ff ff 31393638ff",
     );
-    let description = Description::Listed(HASH, list::List(vec![7; 300]).compute_id());
+    let description = Description::Listed(HASH, list::List(vec![7; 300]).compute_id(2));
     check(
         &Hit { description, ..hit }.encode(),
-        "11*44 03 aa*32 4f8ddc66197f7d62171f627e5fb74f8e 00012c",
+        "11*44 03 aa*32 4f8ddc66197f7d62171f627e5fb74f8e 00012c 0002",
     );
 }
 

@@ -10,6 +10,7 @@ mod batches;
 mod breaks;
 mod completeness;
 mod deposits;
+mod directories;
 mod engine;
 mod entries;
 mod flood;

@@ -6,6 +6,7 @@ use std::task::Poll;
 
 use rand::RngExt;
 
+use super::replies::ReplyFinder;
 use crate::endpoint::transfer::{AccessToken, DropReason};
 use crate::endpoint::{Context, Path, Payload};
 use crate::rate::TokenBucket;
@@ -22,20 +23,14 @@ const UPLINK_SHARE: f64 = 0.2;
 /// The least burst of pages, in bytes. Otherwise a burst is one second of their rate.
 const MIN_BURST: f64 = 64_000.0;
 
-/// The matches that are listed per second, about 5% of a core, and in a burst.
-const LISTED_FILE_RATE: f64 = 15_000.0;
-
 pub(crate) struct ListServer {
     byte_budget: TokenBucket,
-    listing_budget: TokenBucket,
+    finder: ReplyFinder,
 }
 
 impl ListServer {
     pub(crate) fn new() -> Self {
-        Self {
-            byte_budget: TokenBucket::new(MIN_BURST, MIN_BURST),
-            listing_budget: TokenBucket::new(LISTED_FILE_RATE, LISTED_FILE_RATE),
-        }
+        Self { byte_budget: TokenBucket::new(MIN_BURST, MIN_BURST), finder: ReplyFinder::new() }
     }
 
     /// Answers a request with one page, unless the list has changed or the budget is spent.
@@ -90,7 +85,7 @@ impl ListServer {
         Ok(())
     }
 
-    /// Returns the requested description of a file in `group`. The file may have several.
+    /// Returns the requested list of a directory, or description of a file, which may have several.
     fn find_list(
         &mut self,
         context: &mut Context<'_>,
@@ -101,22 +96,24 @@ impl ListServer {
         if context.poll_membership(&GroupClaim { group, anchor: hash, hash }) != Poll::Ready(true) {
             return None;
         }
+        let terms = request.terms.to_terms();
+        let has_budget = !terms.is_empty() && self.finder.has_budget(context);
+        if request.id.is_directory() {
+            has_budget.then_some(())?;
+            let (files, list) = self.finder.build_list(context, (group, hash), &terms)?;
+            return (list.compute_id(files.len()) == request.id).then_some(list);
+        }
         // A description from another store would link that store to the ticket's.
         let to_requested_list = |context: &mut Context<'_>, file: FileInfo| {
             let list = (context.find_group(&file) == group).then(|| List::encode(&[file]).0);
-            list.filter(|list| list.compute_id() == request.id)
+            list.filter(|list| list.compute_id(1) == request.id)
         };
         let file = context.storage.find_by_locator(&hash.to_locator())?;
         if let Some(list) = to_requested_list(context, file) {
             return Some(list);
         }
-        let terms = request.terms.to_terms();
-        if terms.is_empty() || self.listing_budget.refill(context.now) <= 0.0 {
-            return None;
-        }
-        let files =
-            context.storage.find_by_terms(&terms, MAX_LISTED_COUNT, context.rng.random()).files;
-        self.listing_budget.take(files.len() as f64);
+        has_budget.then_some(())?;
+        let files = self.finder.find_matches(context, &terms, MAX_LISTED_COUNT).files;
         let mut files = files.into_iter().filter(|file| file.hash == hash);
         files.find_map(|file| to_requested_list(context, file))
     }

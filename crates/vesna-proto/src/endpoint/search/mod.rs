@@ -3,10 +3,12 @@
 mod holder_count;
 mod list_client;
 mod list_server;
+mod lists;
 mod pages;
 mod paging;
 mod probes;
 mod recent;
+mod replies;
 mod responder;
 mod searcher;
 

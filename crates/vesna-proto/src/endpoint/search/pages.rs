@@ -13,13 +13,14 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use super::replies::{Replies, Reply};
 use super::responder::{Delivery, send_hit};
 use crate::endpoint::Context;
 use crate::rate::TokenBucket;
 use crate::wire::Query;
 use crate::wire::hit::{HitClass, HitFlags};
-use crate::wire::page::{MAX_LISTED_COUNT, PageRequest};
-use crate::{FileInfo, LinkId, Matches, Time};
+use crate::wire::page::PageRequest;
+use crate::{LinkId, Time};
 
 /// The time over which a page's hits are spread, so that those of many holders fit into one queue.
 pub(super) const PAGE_SPREAD: Duration = Duration::from_millis(2000);
@@ -38,19 +39,13 @@ const MAX_HIT_RATE: f64 = 300.0;
 /// The hits that leave together.
 const HIT_BURST: f64 = 16.0;
 
-/// The matches that are listed per second, about 5% of a core, and in a burst.
-const LISTED_FILE_RATE: f64 = 15_000.0;
-
-/// The matches that are listed while that budget is spent.
-const MIN_LISTED_COUNT: usize = 64;
-
 struct Page {
     /// A digest of the matching files, equal for all queries that match the same ones.
     match_digest: u64,
     link: LinkId,
     query: Query,
-    files: Vec<FileInfo>,
-    last_hit: Option<(FileInfo, HitFlags)>,
+    replies: Vec<Reply>,
+    last_hit: Option<(Reply, HitFlags)>,
     is_common: bool,
     expires_at: Time,
 }
@@ -59,16 +54,11 @@ pub(super) struct Pages {
     /// The first one sends the next hit.
     pages: VecDeque<Page>,
     hit_budget: TokenBucket,
-    listing_budget: TokenBucket,
 }
 
 impl Pages {
     pub(super) fn new() -> Self {
-        Self {
-            pages: VecDeque::new(),
-            hit_budget: TokenBucket::new(MAX_HIT_RATE, HIT_BURST),
-            listing_budget: TokenBucket::new(LISTED_FILE_RATE, LISTED_FILE_RATE),
-        }
+        Self { pages: VecDeque::new(), hit_budget: TokenBucket::new(MAX_HIT_RATE, HIT_BURST) }
     }
 
     pub(super) fn set_hit_rate(&mut self, rate: f64) {
@@ -81,34 +71,27 @@ impl Pages {
         context: &mut Context<'_>,
         (link, query): (LinkId, &Query),
         request: &PageRequest<'_>,
+        Replies { mut replies, is_truncated }: Replies,
         is_common: bool,
     ) -> bool {
-        let limit = match self.listing_budget.refill(context.now) > 0.0 {
-            true => MAX_LISTED_COUNT + MAX_PAGE_LEN,
-            false => MIN_LISTED_COUNT,
-        };
-        let Matches { mut files, is_truncated } = context.storage.find_by_terms(
-            &query.body.target.to_terms(),
-            limit,
-            context.rng.random(),
-        );
-        self.listing_budget.take(files.len() as f64);
-        let digests = files.iter().map(|file| u64::from_be_bytes(file.hash.0.as_chunks().0[0]));
+        let digests = replies
+            .iter()
+            .map(|reply| u64::from_be_bytes(reply.description.to_key().0.as_chunks().0[0]));
         let match_digest = if is_truncated { 0 } else { digests.fold(0, u64::wrapping_add) };
-        let last_file = files.choose(context.rng).cloned();
+        let last_reply = replies.choose(context.rng).cloned();
 
-        select_page_files(context, request, &mut files);
-        let has_more = is_truncated || files.len() > MAX_PAGE_LEN;
+        select_page_replies(context, request, &mut replies);
+        let has_more = is_truncated || replies.len() > MAX_PAGE_LEN;
         let is_end = !has_more;
         let flags = HitFlags { has_more, is_common, is_end, is_throttled: false };
-        let last_hit = last_file.map(|file| (file, flags));
-        if !self.try_reserve(match_digest, files.len()) {
+        let last_hit = last_reply.map(|reply| (reply, flags));
+        if !self.try_reserve(match_digest, replies.len()) {
             return false;
         }
-        files.truncate(MAX_PAGE_LEN);
-        files.shrink_to_fit();
+        replies.truncate(MAX_PAGE_LEN);
+        replies.shrink_to_fit();
         let (query, expires_at) = (query.clone(), context.now + PAGE_TIMEOUT);
-        let page = Page { match_digest, link, query, files, last_hit, is_common, expires_at };
+        let page = Page { match_digest, link, query, replies, last_hit, is_common, expires_at };
         self.pages.push_back(page);
         true
     }
@@ -121,18 +104,18 @@ impl Pages {
             && let Some(mut page) = self.pages.pop_front()
         {
             let class = if page.is_common { HitClass::Redundant } else { HitClass::Page };
-            if let Some(file) = page.files.pop() {
+            if let Some(reply) = page.replies.pop() {
                 let flags = HitFlags { is_common: page.is_common, ..HitFlags::default() };
                 let delivery = Delivery {
                     is_prioritized: false,
                     class,
                     delay: PAGE_SPREAD.mul_f64(context.rng.random()),
                 };
-                send_hit(context, (page.link, &page.query), file, flags, &delivery);
+                send_hit(context, (page.link, &page.query), reply, flags, &delivery);
                 self.pages.push_back(page);
-            } else if let Some((file, flags)) = page.last_hit {
+            } else if let Some((reply, flags)) = page.last_hit {
                 let delivery = Delivery { is_prioritized: false, class, delay: PAGE_SPREAD };
-                send_hit(context, (page.link, &page.query), file, flags, &delivery);
+                send_hit(context, (page.link, &page.query), reply, flags, &delivery);
             }
         }
     }
@@ -150,8 +133,8 @@ impl Pages {
         }
         if self.pages.len() == MAX_PAGE_COUNT
             && let Some((index, longest)) =
-                self.pages.iter().enumerate().max_by_key(|(_, page)| page.files.len())
-            && longest.files.len() > len
+                self.pages.iter().enumerate().max_by_key(|(_, page)| page.replies.len())
+            && longest.replies.len() > len
         {
             self.pages.remove(index);
         }
@@ -159,11 +142,13 @@ impl Pages {
     }
 }
 
-/// Keeps those of the matching `files` that are on the page for `request`.
-pub(super) fn select_page_files(
+/// Keeps those of `replies` that are on the page for `request`.
+pub(super) fn select_page_replies(
     context: &mut Context<'_>,
     request: &PageRequest<'_>,
-    files: &mut Vec<FileInfo>,
+    replies: &mut Vec<Reply>,
 ) {
-    files.retain(|file| context.rng.random_bool(request.share) && !request.excludes(&file.hash));
+    replies.retain(|reply| {
+        context.rng.random_bool(request.share) && !request.excludes(&reply.description.to_key())
+    });
 }

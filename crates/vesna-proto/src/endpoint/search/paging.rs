@@ -7,6 +7,8 @@
 //! that had more must each say that they have no more, and in the second the
 //! [`Probes`] must return.
 //!
+//! The list of a directory counts as one file here, under a key of its own.
+//!
 //! Lost hits must not look like few matches, which would raise the share and so the load. So the
 //! share rises only as far as the holders' end hits arrive, and while no holder has said that it has
 //! more, a round is only a *check* of the holders of few matches.
@@ -17,12 +19,13 @@ use std::time::Duration;
 use super::holder_count::estimate_holder_count;
 use super::pages::PAGE_SPREAD;
 use super::probes::Probes;
-use super::responder::MAX_SAMPLE_LEN;
+use super::replies::MAX_SAMPLE_LEN;
 use crate::scheduler::MIN_NARROW_HIT_COUNT;
 use crate::wire::QueryId;
 use crate::wire::hit::HitFlags;
+use crate::wire::list::ListId;
 use crate::wire::page::{MAX_LISTED_COUNT, PageRequest, compute_false_positive_rate};
-use crate::{ContentHash, SearchState, Time};
+use crate::{ContentHash, FileInfo, SearchState, Time};
 
 /// The hits that all holders together send for one page.
 const PAGE_LEN: usize = 600;
@@ -217,6 +220,19 @@ impl Paging {
     /// Records that hits of the round may be lost, so that a page must confirm a sample.
     pub(super) fn mark_unreliable(&mut self) {
         self.round.is_unreliable = true;
+    }
+
+    /// Records that the holders of a directory's list answer with it in place of its `files`.
+    pub(super) fn record_list(&mut self, id: ListId, files: &[FileInfo]) {
+        let Some(key) = files.first().map(|file| id.to_key(file.hash)) else { return };
+        files.iter().for_each(|file| self.probes.add_listed_file(file.hash, key));
+    }
+
+    /// Lets the next page ask for `keys` again.
+    pub(super) fn forget_keys(&mut self, keys: &[ContentHash]) {
+        for key in keys {
+            self.found_hashes.remove(key);
+        }
     }
 
     pub(super) fn is_empty(&self) -> bool {

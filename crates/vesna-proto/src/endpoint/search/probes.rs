@@ -4,7 +4,7 @@
 //! file that the round's filter does not exclude, so a holder sends it like an unknown one. A probe
 //! that does not return shows that hits are lost, or that its holder no longer answers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::ContentHash;
 
@@ -21,6 +21,8 @@ pub(super) struct Probes {
     holder_hashes: BTreeSet<ContentHash>,
     /// The files that were first found on a page.
     page_hashes: BTreeSet<ContentHash>,
+    /// The key of the list in which a file returns, if it is in one.
+    list_keys: BTreeMap<ContentHash, ContentHash>,
 }
 
 impl Probes {
@@ -30,6 +32,10 @@ impl Probes {
 
     pub(super) fn add_page_file(&mut self, hash: ContentHash) {
         insert_bounded(&mut self.page_hashes, hash, MIN_PROBE_COUNT);
+    }
+
+    pub(super) fn add_listed_file(&mut self, hash: ContentHash, list_key: ContentHash) {
+        self.list_keys.entry(hash).or_insert(list_key);
     }
 
     /// Returns whether no holder had more, and no page has brought a file.
@@ -42,7 +48,8 @@ impl Probes {
         let max_count = MAX_PROBE_HIT_COUNT.div_ceil(holder_count.max(1));
         let count = self.holder_hashes.len().max(MIN_PROBE_COUNT).min(max_count);
         let page_hashes = self.page_hashes.difference(&self.holder_hashes);
-        self.holder_hashes.iter().chain(page_hashes).take(count).copied().collect()
+        let hashes = self.holder_hashes.iter().chain(page_hashes).take(count);
+        hashes.map(|hash| *self.list_keys.get(hash).unwrap_or(hash)).collect()
     }
 }
 

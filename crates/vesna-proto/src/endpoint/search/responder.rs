@@ -1,26 +1,24 @@
 //! Answering queries from the node's library.
 //!
-//! A hit names one file, and has no count or other field by which to recognize its holder.
+//! A hit names one file or one directory, and has no field by which to recognize its holder.
 
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use super::pages::{PAGE_SPREAD, Pages, select_page_files};
+use super::pages::{PAGE_SPREAD, Pages, select_page_replies};
 use super::recent::RecentTargets;
+use super::replies::{MAX_SAMPLE_LEN, Replies, Reply, ReplyFinder};
 use crate::endpoint::context::Transit;
 use crate::endpoint::transfer::AccessToken;
 use crate::endpoint::{Context, Path, Payload};
 use crate::rate::TokenBucket;
 use crate::scheduler::Scheduler;
-use crate::wire::hit::{Description, Hit, HitClass, HitFlags, compute_file_tag};
+use crate::wire::hit::{Hit, HitClass, HitFlags, compute_file_tag};
 use crate::wire::page::PageRequest;
 use crate::wire::{Kind, Query, Scope, Summary, Target};
-use crate::{FileInfo, LinkId, Locator, Matches, Time};
-
-/// The most matches that a holder sends for a sample. If it has more, it sends one.
-pub(super) const MAX_SAMPLE_LEN: usize = 8;
+use crate::{LinkId, Locator, Matches, Time};
 
 /// The most hits that a node seals per second for targets with few matches. In breaking news, one
 /// holder must answer most searches of the network.
@@ -53,6 +51,7 @@ pub(crate) struct Responder {
     truncated_sample_budget: AnswerBudget,
     broad_budget: AnswerBudget,
     recent_targets: RecentTargets,
+    finder: ReplyFinder,
     pages: Pages,
 }
 
@@ -81,6 +80,7 @@ impl Responder {
             truncated_sample_budget: AnswerBudget::new(),
             broad_budget: AnswerBudget::new(),
             recent_targets: RecentTargets::default(),
+            finder: ReplyFinder::new(),
             pages: Pages::new(),
         }
     }
@@ -120,7 +120,18 @@ impl Responder {
         let (now, scope, target) = (context.now, query.body.scope, query.body.target);
         let repeat_count = self.recent_targets.count_repeats(target);
         let is_common = repeat_count >= COMMON_COUNT;
-        let Matches { mut files, is_truncated } = find_matches(context, scope, target);
+        let terms = target.to_terms();
+        let Replies { mut replies, is_truncated } = match scope {
+            Scope::LOCATOR => {
+                let files = Vec::from_iter(context.storage.find_by_locator(&Locator(target.0)));
+                Replies::from_matches(context, Matches { files, is_truncated: false })
+            }
+            Scope::SAMPLE | Scope::PAGE if !terms.is_empty() => {
+                let allows_lists = !is_common_word(target, repeat_count);
+                self.finder.find_sample(context, &terms, allows_lists)
+            }
+            _ => return,
+        };
         let mut is_refused_page = false;
         if scope == Scope::PAGE {
             let Some(request) = PageRequest::decode(&query.body.extension, &query.body.public_key)
@@ -128,32 +139,34 @@ impl Responder {
                 return;
             };
             if !is_truncated {
-                select_page_files(context, &request, &mut files);
+                select_page_replies(context, &request, &mut replies);
                 // Queues drop a query's last hits first, and a probe must have the same risk as any file.
-                files.shuffle(context.rng);
+                replies.shuffle(context.rng);
             } else if request.is_check {
                 if !self.truncated_sample_budget.try_take(now, 1, repeat_count) {
                     return;
                 }
-            } else if self.pages.start_page(context, (link, query), &request, is_common)
-                || !self.broad_budget.try_take(now, 1, repeat_count)
-            {
-                return;
             } else {
+                let all_replies = self.finder.find_all(context, &terms);
+                if self.pages.start_page(context, (link, query), &request, all_replies, is_common)
+                    || !self.broad_budget.try_take(now, 1, repeat_count)
+                {
+                    return;
+                }
                 is_refused_page = true;
             }
         }
         let is_prioritized = !is_truncated
             && self.retry_budget.has_room_for_retry(now, query.body.get_retry_count())
-            && self.retry_budget.try_take(now, files.len(), repeat_count);
+            && self.retry_budget.try_take(now, replies.len(), repeat_count);
         let is_throttled = !is_truncated
             && !is_prioritized
-            && !self.narrow_budget.try_take(now, files.len(), repeat_count);
+            && !self.narrow_budget.try_take(now, replies.len(), repeat_count);
         if is_throttled && !self.narrow_budget.try_take(now, 1, repeat_count) {
             return;
         }
         if is_truncated || is_throttled {
-            files.truncate(1);
+            replies.truncate(1);
         }
         let class = match (is_truncated, is_common) {
             // A common word has few matches in a small library, and is broad all the same.
@@ -167,8 +180,8 @@ impl Responder {
         };
         let spread = if scope == Scope::PAGE { PAGE_SPREAD } else { Duration::ZERO };
         let flags = HitFlags { has_more: is_truncated, is_common, is_end: false, is_throttled };
-        let is_only_match = files.len() == 1;
-        for (index, file) in files.into_iter().enumerate() {
+        let is_only_match = replies.len() == 1;
+        for (index, reply) in replies.into_iter().enumerate() {
             // A searcher that gets none of the background hits would take its empty list for complete.
             // An only match may be the news that makes the word common. Relays pass one such hit.
             let is_broad = class == HitClass::Background
@@ -178,7 +191,7 @@ impl Responder {
             let class = if is_broad { HitClass::Broad } else { class };
             let delivery =
                 Delivery { class, is_prioritized, delay: spread.mul_f64(context.rng.random()) };
-            send_hit(context, (link, query), file, flags, &delivery);
+            send_hit(context, (link, query), reply, flags, &delivery);
         }
     }
 
@@ -229,18 +242,17 @@ fn is_common_word(target: Target, repeat_count: u32) -> bool {
 pub(super) fn send_hit(
     context: &mut Context<'_>,
     (link, query): (LinkId, &Query),
-    file: FileInfo,
+    Reply { description, group }: Reply,
     flags: HitFlags,
     delivery: &Delivery,
 ) -> Option<()> {
-    let (hash, public_key) = (file.hash, &query.body.public_key);
-    let group = context.find_group(&file);
-    let token = AccessToken::issue(context, group);
-    let hit = Hit { description: Description::Inline(file), token, flags };
+    let public_key = &query.body.public_key;
+    let tag = compute_file_tag(public_key, &description.to_key());
+    let hit = Hit { description, token: AccessToken::issue(context, group), flags };
     let payload = Payload {
         kind: Kind::Hit,
         label: query.body.compute_id(),
-        counter: compute_file_tag(public_key, &hash),
+        counter: tag,
         marks: delivery.class.to_marks(),
         body: hit.seal(public_key, context.rng)?,
     };
@@ -256,28 +268,10 @@ pub(super) fn send_hit(
 /// Returns the number of matches, up to one more than [`MAX_SAMPLE_LEN`].
 fn count_matches(context: &mut Context<'_>, scope: Scope, target: Target) -> usize {
     match (scope, &target.to_terms()[..]) {
+        (Scope::LOCATOR, _) => context.storage.find_by_locator(&Locator(target.0)).is_some().into(),
         (Scope::SAMPLE | Scope::PAGE, terms @ [_, ..]) => {
             context.storage.count_by_terms(terms, MAX_SAMPLE_LEN + 1)
         }
-        _ => find_matches(context, scope, target).files.len(),
-    }
-}
-
-/// Returns all matches, or one if there are more than [`MAX_SAMPLE_LEN`].
-fn find_matches(context: &mut Context<'_>, scope: Scope, target: Target) -> Matches {
-    match scope {
-        Scope::LOCATOR => {
-            let file = context.storage.find_by_locator(&Locator(target.0));
-            Matches { files: Vec::from_iter(file), is_truncated: false }
-        }
-        Scope::SAMPLE | Scope::PAGE => match &target.to_terms()[..] {
-            [] => Matches::default(),
-            terms => {
-                let match_count = context.storage.count_by_terms(terms, MAX_SAMPLE_LEN + 1);
-                let limit = if match_count > MAX_SAMPLE_LEN { 1 } else { MAX_SAMPLE_LEN };
-                context.storage.find_by_terms(terms, limit, context.rng.random())
-            }
-        },
-        _ => Matches::default(),
+        _ => 0,
     }
 }

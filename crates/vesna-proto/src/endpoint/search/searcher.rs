@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::list_client::{Delivery, Holder, ListClient, ListOwner, ListStatus};
+use super::list_client::{ListClient, ListOwner};
+use super::lists::{Delivery, Holder, ListStatus};
 use super::paging::{MIN_CHECKED_COUNT, Paging};
 use crate::endpoint::transfer::{DropReason, Source};
 use crate::endpoint::{Context, Path};
@@ -96,7 +97,7 @@ struct OwnQuery {
     key: QueryKey,
     hops: VirtualHops,
     entry: LinkId,
-    /// The first bytes of the hash and of the ticket of each hit that was opened.
+    /// The first bytes of the key and of the ticket of each hit that was opened.
     hits: BTreeSet<([u8; 8], [u8; 8])>,
 }
 
@@ -204,14 +205,22 @@ impl Searcher {
     pub(crate) fn continue_search(&mut self, context: &mut Context<'_>, id: SearchId) -> bool {
         let Some(search) = self.searches.get_mut(&id) else { return false };
         search.is_paused = false;
-        if search.state == Some(SearchState::Incomplete) && search.paging.renew_allowances() {
-            search.set_state(context, id, SearchState::Paging);
+        let owner = ListOwner::Search(id);
+        if search.reported_state == Some(SearchState::Incomplete) {
+            // Another holder may have a list that has failed, or its holder another route.
+            let failed_keys = self.lists.renew_allowance(owner);
+            search.paging.forget_keys(&failed_keys);
+            search.list_status = self.lists.get_status(owner);
+            if (search.state == Some(SearchState::Incomplete) || !failed_keys.is_empty())
+                && !self.lists.is_exhausted(owner)
+                && search.paging.renew_allowances()
+            {
+                search.set_state(context, id, SearchState::Paging);
+            }
+            search.report_change(context, id);
         }
-        let is_running = search.phase != Phase::Idle || search.state == Some(SearchState::Paging);
-        self.lists.retry_failed(ListOwner::Search(id));
-        self.update_list_status(context, ListOwner::Search(id));
         let is_running =
-            is_running || self.lists.get_status(ListOwner::Search(id)) == ListStatus::Pending;
+            search.phase != Phase::Idle || search.reported_state == Some(SearchState::Paging);
         self.advance_search(context, id);
         is_running
     }
@@ -275,14 +284,14 @@ impl Searcher {
         let query =
             self.queries.get_mut(&cell.label).filter(|query| query.hits.len() < MAX_HIT_COUNT)?;
         let Hit { description, token, flags } = Hit::open(cell.body.as_mut_slice(), &query.key)?;
-        let hash = description.get_hash();
-        let file_key = *hash.0.first_chunk()?;
+        let (hash, key) = (description.get_hash(), description.to_key());
+        let (file_key, is_directory) = (*key.0.first_chunk()?, key != hash);
         // Any relay can repeat a hit.
         if !query.hits.insert((file_key, *token.ticket.first_chunk()?)) {
             return None;
         }
         let (owner, terms) = match &query.purpose {
-            QueryPurpose::File(expected) if *expected != hash => return None,
+            QueryPurpose::File(expected) if *expected != key => return None,
             QueryPurpose::File(_) => (ListOwner::Locator(hash), &[][..]),
             QueryPurpose::Terms { search, terms, .. } => (ListOwner::Search(*search), &terms[..]),
         };
@@ -292,13 +301,14 @@ impl Searcher {
             if let Some(search) = self.searches.get_mut(&id) {
                 // The next round's query must not show the true round trip to the hit's sender.
                 let arrived_at = context.now + query.hops.draw_hit_delay(context.rng);
-                search.paging.record_hit(arrived_at, (cell.label, cell.counter), hash, flags);
+                search.paging.record_hit(arrived_at, (cell.label, cell.counter), key, flags);
                 // Among many copies, relays drop a rare file whose tag equals a popular one's.
                 let may_lack_hits = cell.marks.get_spare_rate() == 0.0
                     || query.hits.len() >= MIN_CHECKED_COUNT
                     || flags.is_throttled
                     || search.paging.has_reached_narrow_limit();
-                if may_lack_hits && has_spare_capacity(context) {
+                // A lost list is a lost series, so other holders are asked again also in a busy network.
+                if is_directory || (may_lack_hits && has_spare_capacity(context)) {
                     search.paging.mark_unreliable();
                 }
                 search.reopen_list(context, id);
@@ -316,7 +326,7 @@ impl Searcher {
         };
         let delivery = match description {
             Description::Inline(file) => {
-                Some(Delivery { files: vec![file], holders: vec![holder] })
+                Some(Delivery { directory_list: None, files: vec![file], holders: vec![holder] })
             }
             Description::Listed(..) if !is_expected => None,
             Description::Listed(_, id) => {
@@ -342,7 +352,10 @@ impl Searcher {
             return Ok(());
         };
         if let Some(delivery) = delivery {
-            let search = owner.to_search().and_then(|id| self.searches.get(&id));
+            let mut search = owner.to_search().and_then(|id| self.searches.get_mut(&id));
+            if let Some((search, id)) = search.as_mut().zip(delivery.directory_list) {
+                search.paging.record_list(id, &delivery.files);
+            }
             let terms = search.map_or(&[][..], |search| &search.terms);
             report_files(context, (owner, true), terms, delivery, sources);
         }
@@ -422,7 +435,10 @@ impl Searcher {
             if now >= search.expires_at.min(search.paging.get_round_end() + MAX_TIMER_DELAY) {
                 search.paging.mark_unreliable();
             }
-            let state = search.paging.end_round(!has_spare_capacity(context));
+            let mut state = search.paging.end_round(!has_spare_capacity(context));
+            if state == SearchState::Paging && self.lists.is_exhausted(ListOwner::Search(id)) {
+                state = SearchState::Incomplete;
+            }
             if state == SearchState::Complete
                 && search.retry_at.is_some()
                 && search.paging.is_empty()
@@ -565,7 +581,7 @@ fn report_files(
     context: &mut Context<'_>,
     (owner, is_running): (ListOwner, bool),
     terms: &[Term],
-    Delivery { files, holders }: Delivery,
+    Delivery { directory_list, files, holders }: Delivery,
     sources: &mut Vec<Source>,
 ) {
     for file in files {
@@ -574,7 +590,9 @@ fn report_files(
         if !is_cut(&file) && !terms.iter().all(|term| file_terms.contains(term)) {
             continue;
         }
-        for holder in holders.iter().filter(|holder| holder.hash == file.hash) {
+        for holder in
+            holders.iter().filter(|holder| directory_list.is_some() || holder.hash == file.hash)
+        {
             let Holder { token, path, marks, arrived_at, source_count, .. } = holder.clone();
             let to_event =
                 |search| Event::SearchResult { search, file: file.clone(), source_count };

@@ -1,0 +1,249 @@
+//! The lists that the hits of one search or locator have named, and which of them to fetch.
+//!
+//! The description of one file is always fetched. The lists of directories have an allowance, like
+//! the rounds of a search, and those beyond it are *deferred* until the user asks for more.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use crate::endpoint::Path;
+use crate::endpoint::transfer::AccessToken;
+use crate::terms::list_fields;
+use crate::wire::list::ListId;
+use crate::wire::page::MAX_LISTED_COUNT;
+use crate::wire::{Marks, Target};
+use crate::{ContentHash, FileInfo, Time};
+
+/// The lists of directories and their distinct files that a search gets by itself, and again
+/// whenever the user asks for more.
+const LIST_ALLOWANCE: usize = 32;
+const FILE_ALLOWANCE: usize = 1000;
+
+/// The attempts that a list gets beyond one for each of its holders.
+const EXTRA_ATTEMPT_COUNT: usize = 3;
+
+/// The most holders that wait for one list. A download keeps no more.
+const MAX_HOLDER_COUNT: usize = 16;
+
+/// The most holders that become sources for each file of a directory.
+const MAX_DIRECTORY_SOURCE_COUNT: usize = 4;
+
+/// The most lists, and the most bytes of text that they deliver, each counted for each source.
+const MAX_LIST_COUNT: usize = 8192;
+const MAX_TEXT_LEN: usize = 4 << 20;
+
+/// What a hit provides besides its descriptions.
+#[derive(Clone)]
+pub(super) struct Holder {
+    /// The file of the hit.
+    pub(super) hash: ContentHash,
+    pub(super) token: AccessToken,
+    pub(super) path: Path,
+    pub(super) marks: Marks,
+    pub(super) arrived_at: Time,
+    /// The distinct hits for that file or list that the query has had.
+    pub(super) source_count: u32,
+}
+
+/// Some files, and the holders for which they have not been delivered before.
+pub(super) struct Delivery {
+    /// The list of a directory that has the files. Otherwise each holder has only that of its hit.
+    pub(super) directory_list: Option<ListId>,
+    pub(super) files: Vec<FileInfo>,
+    pub(super) holders: Vec<Holder>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ListStatus {
+    Pending,
+    Complete,
+    /// Some list is deferred, or no holder has sent it, or a limit was reached.
+    Incomplete,
+}
+
+/// A list that needs an attempt. Earlier attempts go first, and then the earlier lists.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct DueList {
+    attempt_count: usize,
+    index: usize,
+    pub(super) id: ListId,
+}
+
+pub(super) struct Lists {
+    /// The terms of the query. A locator has none.
+    pub(super) terms: Target,
+    fetches: BTreeMap<ListId, Fetch>,
+    /// The lists that have become due since they were last taken.
+    pub(super) due: Vec<DueList>,
+    deferred: VecDeque<ListId>,
+    pending_count: usize,
+    failed: BTreeSet<ListId>,
+    /// The files of the fetched directories, and the number that the pending ones claim.
+    listed_hashes: BTreeSet<ContentHash>,
+    pending_file_count: usize,
+    max_file_count: usize,
+    list_allowance: usize,
+    text_len: usize,
+    is_over_limit: bool,
+}
+
+struct Fetch {
+    /// The number of lists that were named earlier.
+    index: usize,
+    /// The first one is asked next.
+    holders: VecDeque<Holder>,
+    attempt_count: usize,
+    files: Option<Vec<FileInfo>>,
+    source_count: usize,
+}
+
+impl Lists {
+    pub(super) fn new(terms: Target) -> Self {
+        Self {
+            terms,
+            fetches: BTreeMap::new(),
+            due: Vec::new(),
+            deferred: VecDeque::new(),
+            pending_count: 0,
+            failed: BTreeSet::new(),
+            listed_hashes: BTreeSet::new(),
+            pending_file_count: 0,
+            max_file_count: FILE_ALLOWANCE,
+            list_allowance: LIST_ALLOWANCE,
+            text_len: 0,
+            is_over_limit: false,
+        }
+    }
+
+    /// Records that `holder` has a list. Returns its files if they are known.
+    pub(super) fn add_holder(&mut self, id: ListId, holder: Holder) -> Option<Delivery> {
+        let index = self.fetches.len();
+        if let Some(fetch) = self.fetches.get_mut(&id) {
+            if self.failed.remove(&id) {
+                fetch.holders = [holder].into();
+                self.start_fetch(id);
+                return None;
+            }
+            fetch.holders.truncate(MAX_HOLDER_COUNT - 1);
+            fetch.holders.push_back(holder);
+            return self.take_delivery(id);
+        }
+        if index == MAX_LIST_COUNT {
+            self.is_over_limit = true;
+            return None;
+        }
+        let holders = [holder].into();
+        let fetch = Fetch { index, holders, attempt_count: 0, files: None, source_count: 0 };
+        self.fetches.insert(id, fetch);
+        match id.is_directory() {
+            true => self.deferred.push_back(id),
+            false => self.start_fetch(id),
+        }
+        self.start_deferred();
+        None
+    }
+
+    /// Renews the allowance, and asks again for the lists that have failed. Returns the keys of those.
+    pub(super) fn renew_allowance(&mut self) -> Vec<ContentHash> {
+        self.list_allowance = LIST_ALLOWANCE;
+        self.max_file_count = (self.listed_hashes.len() + FILE_ALLOWANCE).min(MAX_LISTED_COUNT);
+        self.start_deferred();
+        let failed = std::mem::take(&mut self.failed);
+        failed.iter().for_each(|&id| self.start_fetch(id));
+        let get_key = |id: &ListId| Some(id.to_key(self.fetches.get(id)?.holders.front()?.hash));
+        failed.iter().filter_map(get_key).collect()
+    }
+
+    pub(super) fn get_status(&self) -> ListStatus {
+        if self.pending_count > 0 {
+            ListStatus::Pending
+        } else if self.failed.is_empty() && self.deferred.is_empty() && !self.is_over_limit {
+            ListStatus::Complete
+        } else {
+            ListStatus::Incomplete
+        }
+    }
+
+    /// Returns whether no further list would be fetched before the user asks for more.
+    pub(super) fn is_exhausted(&self) -> bool {
+        let is_spent = self.list_allowance == 0 || self.listed_hashes.len() >= self.max_file_count;
+        self.is_over_limit || (is_spent && !self.deferred.is_empty())
+    }
+
+    /// Returns the holder for the next attempt at a due list.
+    pub(super) fn start_attempt(&mut self, id: ListId) -> Option<Holder> {
+        let fetch = self.fetches.get_mut(&id)?;
+        let holder = fetch.holders.front()?.clone();
+        fetch.holders.rotate_left(1);
+        fetch.attempt_count += 1;
+        Some(holder)
+    }
+
+    /// Records the `files` that an attempt has fetched, or its failure.
+    pub(super) fn end_attempt(
+        &mut self,
+        id: ListId,
+        files: Option<Vec<FileInfo>>,
+    ) -> Option<Delivery> {
+        let fetch = self.fetches.get_mut(&id)?;
+        let Fetch { attempt_count, index, .. } = *fetch;
+        if files.is_none() && attempt_count < fetch.holders.len() + EXTRA_ATTEMPT_COUNT {
+            self.due.push(DueList { attempt_count, index, id });
+            return None;
+        }
+        self.pending_count -= 1;
+        if id.is_directory() {
+            self.pending_file_count -= id.file_count;
+            self.listed_hashes.extend(files.iter().flatten().map(|file| file.hash));
+        }
+        self.failed.extend(files.is_none().then_some(id));
+        fetch.files = files;
+        let delivery = self.take_delivery(id);
+        self.start_deferred();
+        delivery
+    }
+
+    fn start_deferred(&mut self) {
+        while self.list_allowance > 0
+            && !self.is_over_limit
+            && self.listed_hashes.len() + self.pending_file_count < self.max_file_count
+            && let Some(id) = self.deferred.pop_front()
+        {
+            self.list_allowance -= 1;
+            self.start_fetch(id);
+        }
+    }
+
+    fn start_fetch(&mut self, id: ListId) {
+        let Some(fetch) = self.fetches.get_mut(&id) else { return };
+        fetch.attempt_count = 0;
+        self.pending_count += 1;
+        self.pending_file_count += if id.is_directory() { id.file_count } else { 0 };
+        self.due.push(DueList { attempt_count: 0, index: fetch.index, id });
+    }
+
+    /// Returns a fetched list for the holders that wait for it, within the limits.
+    fn take_delivery(&mut self, id: ListId) -> Option<Delivery> {
+        let fetch = self.fetches.get_mut(&id)?;
+        let files = fetch.files.as_mut()?;
+        let mut holders = Vec::from(std::mem::take(&mut fetch.holders));
+        if id.is_directory() {
+            let source_count = holders.iter().map(|holder| holder.source_count).max()?;
+            holders.sort_by(|a, b| b.marks.get_spare_rate().total_cmp(&a.marks.get_spare_rate()));
+            holders.truncate(MAX_DIRECTORY_SOURCE_COUNT - fetch.source_count);
+            holders.first_mut()?.source_count = source_count;
+        }
+        let text_len: usize = files.iter().flat_map(list_fields).map(str::len).sum();
+        if self.text_len + text_len * holders.len() > MAX_TEXT_LEN {
+            self.is_over_limit = true;
+            *files = Vec::new();
+            return None;
+        }
+        self.text_len += text_len * holders.len();
+        fetch.source_count += holders.len();
+        Some(Delivery {
+            directory_list: id.is_directory().then_some(id),
+            files: files.clone(),
+            holders,
+        })
+    }
+}

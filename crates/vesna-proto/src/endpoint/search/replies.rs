@@ -1,0 +1,204 @@
+//! What a holder answers a query with: one reply for each match, but one for all the matches of a
+//! directory that has many.
+//!
+//! Such a reply names their list. It links only files that their visible directory already links.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::RngExt;
+
+use crate::endpoint::Context;
+use crate::rate::TokenBucket;
+use crate::wire::hit::Description;
+use crate::wire::list::{List, MAX_DECOMPRESSED_LEN, MAX_FILE_COUNT};
+use crate::wire::page::MAX_LISTED_COUNT;
+use crate::{ContentHash, FileInfo, GroupId, GroupKind, Matches, Term};
+
+/// The most replies that a holder sends for a sample. If it has more, it sends one.
+pub(super) const MAX_SAMPLE_LEN: usize = 8;
+
+/// The most lists of one answer. Each costs a pass over its directory.
+const MAX_LIST_COUNT: usize = 64;
+
+/// The matches that are listed per second, about 5% of a core, and in a burst.
+const LISTED_FILE_RATE: f64 = 15_000.0;
+
+/// The most matches that a page is drawn from, and as many while that budget is spent.
+const MAX_PAGE_MATCH_COUNT: usize = MAX_LISTED_COUNT + 600;
+const MIN_PAGE_MATCH_COUNT: usize = 64;
+
+/// The content of one hit.
+#[derive(Clone)]
+pub(super) struct Reply {
+    pub(super) description: Description,
+    /// What its ticket opens.
+    pub(super) group: GroupId,
+}
+
+#[derive(Default)]
+pub(super) struct Replies {
+    pub(super) replies: Vec<Reply>,
+    /// Whether there are matches that none of them covers.
+    pub(super) is_truncated: bool,
+}
+
+/// Finds replies within a budget for the files that it lists.
+pub(super) struct ReplyFinder(TokenBucket);
+
+impl Reply {
+    pub(super) fn from_file(context: &mut Context<'_>, file: FileInfo) -> Self {
+        Self { group: context.find_group(&file), description: Description::Inline(file) }
+    }
+}
+
+impl Replies {
+    pub(super) fn from_matches(context: &mut Context<'_>, matches: Matches) -> Self {
+        let replies = matches.files.into_iter().map(|file| Reply::from_file(context, file));
+        Self { replies: replies.collect(), is_truncated: matches.is_truncated }
+    }
+}
+
+impl ReplyFinder {
+    pub(super) fn new() -> Self {
+        Self(TokenBucket::new(LISTED_FILE_RATE, LISTED_FILE_RATE))
+    }
+
+    /// Returns replies for all matches, or for one if those would be more than [`MAX_SAMPLE_LEN`].
+    pub(super) fn find_sample(
+        &mut self,
+        context: &mut Context<'_>,
+        terms: &[Term],
+        allows_lists: bool,
+    ) -> Replies {
+        let seed = context.rng.random();
+        let match_count = context.storage.count_by_terms(terms, MAX_SAMPLE_LEN + 1);
+        if match_count > MAX_SAMPLE_LEN
+            && allows_lists
+            && let Some(replies) = self.find_listed_sample(context, terms, seed)
+        {
+            return replies;
+        }
+        let limit = if match_count > MAX_SAMPLE_LEN { 1 } else { MAX_SAMPLE_LEN };
+        let matches = context.storage.find_by_terms(terms, limit, seed);
+        Replies::from_matches(context, matches)
+    }
+
+    /// Returns the replies that a page is drawn from.
+    pub(super) fn find_all(&mut self, context: &mut Context<'_>, terms: &[Term]) -> Replies {
+        let limit =
+            if self.has_budget(context) { MAX_PAGE_MATCH_COUNT } else { MIN_PAGE_MATCH_COUNT };
+        let matches = self.find_matches(context, terms, limit);
+        let groups = count_directory_matches(context, &matches.files);
+        self.replace_by_lists(context, terms, matches, groups)
+    }
+
+    /// Returns up to `limit` matches, and charges them to the budget.
+    pub(super) fn find_matches(
+        &mut self,
+        context: &mut Context<'_>,
+        terms: &[Term],
+        limit: usize,
+    ) -> Matches {
+        let matches = context.storage.find_by_terms(terms, limit, context.rng.random());
+        self.0.take(matches.files.len() as f64);
+        matches
+    }
+
+    /// Returns the matches in the directory `group`, which has the file `anchor`, and their list.
+    /// There is none if it would be too long.
+    pub(super) fn build_list(
+        &mut self,
+        context: &mut Context<'_>,
+        (group, anchor): (GroupId, ContentHash),
+        terms: &[Term],
+    ) -> Option<(Vec<FileInfo>, List)> {
+        let Matches { mut files, is_truncated } =
+            context.storage.find_in_group(group, &anchor, terms, MAX_FILE_COUNT);
+        self.0.take(files.len() as f64);
+        if is_truncated {
+            return None;
+        }
+        // The list must not depend on its holder's store, so that equal directories give equal ones.
+        files.sort_unstable_by(|left, right| {
+            (&left.name, left.hash).cmp(&(&right.name, right.hash))
+        });
+        let (list, decompressed_len) = List::encode(&files);
+        (decompressed_len <= MAX_DECOMPRESSED_LEN).then_some((files, list))
+    }
+
+    pub(super) fn has_budget(&mut self, context: &Context<'_>) -> bool {
+        self.0.refill(context.now) > 0.0
+    }
+
+    /// Returns replies for more matches than a sample has, if lists make them few enough.
+    fn find_listed_sample(
+        &mut self,
+        context: &mut Context<'_>,
+        terms: &[Term],
+        seed: u64,
+    ) -> Option<Replies> {
+        // Samples leave half of the budget to pages.
+        if self.0.refill(context.now) < LISTED_FILE_RATE / 2.0 {
+            return None;
+        }
+        // At most `MAX_SAMPLE_LEN - 1` of the matches may be outside the lists.
+        let files = context.storage.find_by_terms(terms, MAX_SAMPLE_LEN, seed).files;
+        self.0.take(files.len() as f64);
+        if files.iter().all(|file| file.directory.is_empty())
+            || context.storage.count_by_terms(terms, MAX_FILE_COUNT + 1) > MAX_FILE_COUNT
+        {
+            return None;
+        }
+        let matches = self.find_matches(context, terms, MAX_FILE_COUNT);
+        let groups = count_directory_matches(context, &matches.files);
+        let listed_count: usize = groups.iter().map(|&(count, ..)| count).sum();
+        if groups.len() + matches.files.len() - listed_count > MAX_SAMPLE_LEN {
+            return None;
+        }
+        Some(self.replace_by_lists(context, terms, matches, groups))
+            .filter(|found| !found.is_truncated && found.replies.len() <= MAX_SAMPLE_LEN)
+    }
+
+    fn replace_by_lists(
+        &mut self,
+        context: &mut Context<'_>,
+        terms: &[Term],
+        mut matches: Matches,
+        groups: Vec<(usize, GroupId, ContentHash)>,
+    ) -> Replies {
+        let (mut list_replies, mut listed_hashes) = (Vec::new(), BTreeSet::new());
+        for (_, group, anchor) in groups {
+            if let Some((files, list)) = self.build_list(context, (group, anchor), terms)
+                && files.len() > 1
+            {
+                let description = Description::Listed(anchor, list.compute_id(files.len()));
+                list_replies.push(Reply { description, group });
+                listed_hashes.extend(files.iter().map(|file| file.hash));
+            }
+        }
+        matches.files.retain(|file| !listed_hashes.contains(&file.hash));
+        let mut found = Replies::from_matches(context, matches);
+        found.replies.append(&mut list_replies);
+        found
+    }
+}
+
+/// Returns the directories with more of `files` than a sample has, the fullest first: for each, the
+/// number of those files, its group, and one of them.
+fn count_directory_matches(
+    context: &mut Context<'_>,
+    files: &[FileInfo],
+) -> Vec<(usize, GroupId, ContentHash)> {
+    let mut counts = BTreeMap::new();
+    for file in files.iter().filter(|file| GroupKind::from_file(file) == Some(GroupKind::Directory))
+    {
+        if let Some(group) = context.storage.find_group(file) {
+            counts.entry(group).or_insert((0, group, file.hash)).0 += 1;
+        }
+    }
+    let mut groups =
+        Vec::from_iter(counts.into_values().filter(|&(count, ..)| count > MAX_SAMPLE_LEN));
+    groups.sort_unstable_by(|left, right| right.cmp(left));
+    groups.truncate(MAX_LIST_COUNT);
+    groups
+}
