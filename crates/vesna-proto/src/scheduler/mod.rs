@@ -139,7 +139,11 @@ impl Scheduler {
     }
 
     pub(crate) fn for_endpoint() -> Self {
-        Self { max_queued_bytes: MAX_ENDPOINT_QUEUED_BYTES, ..Self::new() }
+        Self {
+            max_queued_bytes: MAX_ENDPOINT_QUEUED_BYTES,
+            hit_budget: HitBudget::for_endpoint(),
+            ..Self::new()
+        }
     }
 
     pub(crate) fn add_link(&mut self, id: LinkId, key: u128) {
@@ -180,7 +184,18 @@ impl Scheduler {
 
     /// Returns the bytes per second that hits of `class` get while there are no others.
     pub(crate) fn get_hit_capacity(&self, class: HitClass) -> f64 {
-        self.uplink_rate * hit_budget::get_share(class)
+        self.uplink_rate * self.hit_budget.get_share(class, true)
+    }
+
+    /// Returns the bytes of that capacity that a byte of a hit of `class` takes now.
+    pub(crate) fn get_hit_cost(&self, class: HitClass) -> f64 {
+        self.hit_budget.get_share(class, true)
+            / self.hit_budget.get_share(class, self.is_line_idle())
+    }
+
+    /// Returns whether no data waits for the uplink.
+    fn is_line_idle(&self) -> bool {
+        self.links.iter().all(|link| link.queues[Class::Bulk as usize].is_empty())
     }
 
     pub(crate) fn count_hit_fingerprints(&self) -> usize {
@@ -467,7 +482,7 @@ impl Scheduler {
         if self.hit_budget.find_blocked_class(now).is_some_and(|blocked| class >= blocked) {
             return None;
         }
-        let is_idle = self.links.iter().all(|link| link.queues[Class::Bulk as usize].is_empty());
+        let is_idle = self.is_line_idle();
         let link = &mut self.links[index];
         let mut cell = link.hits.pop()?;
         self.hit_budget.charge_hit(class, cell.get_encoded_len() as f64, is_idle);

@@ -1,7 +1,7 @@
 //! Hits: a ticket, with one file's description or the ID of a list, sealed with HPKE to the query's key.
 //!
 //! ```text
-//! body:      encapsulated key (32) | masked length (2) | sealed plaintext | random padding
+//! body:      encapsulated key (32) | masked length (1) | sealed plaintext | random padding
 //! plaintext: token | flags (1) | list of one description
 //!            token | flags (1) | hash of one of its files (32) | ID of a list
 //! ```
@@ -28,7 +28,7 @@ use crate::{ContentHash, FileInfo, LinkId};
 const KEY_LEN: usize = 32;
 const TAG_LEN: usize = 16;
 const PADDED_BODY_LEN: usize = 289;
-const MAX_PLAINTEXT_LEN: usize = PADDED_BODY_LEN - KEY_LEN - size_of::<u16>() - TAG_LEN;
+const MAX_PLAINTEXT_LEN: usize = PADDED_BODY_LEN - KEY_LEN - size_of::<u8>() - TAG_LEN;
 
 /// The most bytes that the list in a hit has before compression. It bounds a forged hit's memory.
 const MAX_INLINE_LEN: usize = 512;
@@ -174,9 +174,9 @@ impl Hit {
         let plaintext = self.encode();
         let mut body = Body::with_capacity(PADDED_BODY_LEN);
         body.as_output().extend(encapsulated_key.to_bytes());
-        let mut mask = [0; size_of::<u16>()];
+        let mut mask = [0];
         sender.export(LENGTH_MASK_INFO, &mut mask).ok()?;
-        body.as_output().extend((plaintext.len() as u16 ^ u16::from_be_bytes(mask)).to_be_bytes());
+        body.as_output().push(plaintext.len() as u8 ^ mask[0]);
         body.as_output().extend(sender.seal(&plaintext, &[]).ok()?);
         Some(body)
     }
@@ -191,10 +191,15 @@ impl Hit {
             INFO,
         )
         .ok()?;
-        let mut mask = [0; size_of::<u16>()];
+        let mut mask = [0];
         receiver.export(LENGTH_MASK_INFO, &mut mask).ok()?;
-        let len = usize::from(reader.read_u16().ok()? ^ u16::from_be_bytes(mask));
+        let len = usize::from(reader.read_u8().ok()? ^ mask[0]);
         Self::decode(&receiver.open(reader.read_slice(len + TAG_LEN).ok()?, &[]).ok()?).ok()
+    }
+
+    /// Returns the bytes of a packed hit whose cell has `encoded_len` before packing.
+    pub(crate) fn get_packed_len(encoded_len: usize) -> usize {
+        encoded_len - PACKED_LEN
     }
 
     /// Returns whether `body` is at least as long as the longest.

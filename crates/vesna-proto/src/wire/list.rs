@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! list:         one LZ4 block of descriptions
-//! description:  hash (32) | size (5) | duration (4) | name | directory | title | artist | album | date
+//! description:  hash (32) | text count (3 bits) and size (37 bits) | duration (4) | texts
+//! texts:        name | directory | title | artist | album | date, up to the last that is not empty
 //! list ID:      digest (16) | length (3) | file count (2)
 //! request body: ticket | searcher's nonce (16) | sealed request | tag (16)
 //! request:      list ID (21) | hash of the hit's file (32) | terms (24) | page index (1)
@@ -33,7 +34,7 @@ const SHORT_PAGE_LEN: usize = 1024 - Cell::HEADER_LEN - PAGE_OVERHEAD;
 const MAX_SHORT_PAGE_COUNT: usize = 4;
 const LONG_PAGE_LEN: usize = DATA_OVERHEAD + SHORT_CHUNK_LEN - PAGE_OVERHEAD;
 
-const SIZE_LEN: usize = 5;
+const SIZE_BIT_COUNT: u32 = 37;
 
 /// The encoded descriptions of some files.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,9 +46,13 @@ impl List {
         let mut output = Vec::new();
         for file in files {
             output.extend(file.hash.0);
-            output.extend(&file.size.to_be_bytes()[size_of::<u64>() - SIZE_LEN..]);
+            let texts = list_fields(file);
+            let text_count =
+                texts.iter().rposition(|text| !text.is_empty()).map_or(0, |last| last + 1);
+            let size = file.size.min((1 << SIZE_BIT_COUNT) - 1);
+            output.extend(&((text_count as u64) << SIZE_BIT_COUNT | size).to_be_bytes()[3..]);
             output.extend(file.tags.duration_s.to_be_bytes());
-            list_fields(file).into_iter().for_each(|text| write_text(text, &mut output));
+            texts[..text_count].iter().for_each(|text| write_text(text, &mut output));
         }
         (Self(lz4_flex::block::compress(&output)), output.len())
     }
@@ -75,19 +80,18 @@ impl List {
 
 fn read_description(reader: &mut Reader<'_>) -> Result<FileInfo, DecodeError> {
     let hash = ContentHash(reader.read_array()?);
-    let size = u64::from(reader.read_u8()?) << u32::BITS | u64::from(reader.read_u32()?);
+    let bits = u64::from(reader.read_u8()?) << u32::BITS | u64::from(reader.read_u32()?);
+    let (text_count, size) = (bits >> SIZE_BIT_COUNT, bits % (1 << SIZE_BIT_COUNT));
     if size > MAX_FILE_SIZE {
         return Err(DecodeError::InvalidField("size"));
     }
     let duration_s = reader.read_u32()?;
-    let (name, directory) = (read_text(reader)?, read_text(reader)?);
-    let tags = Tags {
-        title: read_text(reader)?,
-        artist: read_text(reader)?,
-        album: read_text(reader)?,
-        date: read_text(reader)?,
-        duration_s,
-    };
+    let mut texts: [String; 6] = Default::default();
+    for text in texts.iter_mut().take(text_count as usize) {
+        *text = read_text(reader)?;
+    }
+    let [name, directory, title, artist, album, date] = texts;
+    let tags = Tags { title, artist, album, date, duration_s };
     Ok(FileInfo { hash, name, directory, size, tags })
 }
 

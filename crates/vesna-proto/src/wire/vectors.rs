@@ -120,7 +120,7 @@ fn hit_plaintext() {
     assert_eq!(hit.encode(), [&[0x11; 44][..], &[1], &list.0].concat());
     check(
         &lz4_flex::block::decompress(&list.0, 100).unwrap(),
-        "aa*32 0000000002 00000003 6eff 64ff 74ff ff ff 31393638ff",
+        "aa*32 c000000002 00000003 6eff 64ff 74ff ff ff 31393638ff",
     );
     let description = Description::Listed(HASH, list::List(vec![7; 300]).compute_id(2));
     check(

@@ -58,6 +58,7 @@ pub(crate) struct Responder {
 /// Limits the hits that are sealed. Frequent targets yield to rare ones.
 struct AnswerBudget {
     bucket: TokenBucket,
+    rate: f64,
     max_reserve: f64,
 }
 
@@ -191,7 +192,11 @@ impl Responder {
             let class = if is_broad { HitClass::Broad } else { class };
             let delivery =
                 Delivery { class, is_prioritized, delay: spread.mul_f64(context.rng.random()) };
-            send_hit(context, (link, query), reply, flags, &delivery);
+            let hit_len = send_hit(context, (link, query), reply, flags, &delivery);
+            // A hit beyond the line's capacity would be dropped from the queue, without a sign for its searcher.
+            if let Some(hit_len) = hit_len.filter(|_| !is_truncated && !is_prioritized) {
+                self.narrow_budget.correct_charge(context.scheduler, hit_len);
+            }
         }
     }
 
@@ -208,13 +213,21 @@ impl Responder {
 
 impl AnswerBudget {
     fn new() -> Self {
-        Self { bucket: TokenBucket::new(0.0, MAX_NARROW_HIT_RATE), max_reserve: 0.0 }
+        Self { bucket: TokenBucket::new(0.0, MAX_NARROW_HIT_RATE), rate: 0.0, max_reserve: 0.0 }
     }
 
     fn set_rate(&mut self, rate: f64) {
         let burst = rate.max(MIN_HIT_BURST);
         self.bucket.set_rate(rate, burst);
-        self.max_reserve = burst / 2.0;
+        (self.rate, self.max_reserve) = (rate, burst / 2.0);
+    }
+
+    /// Replaces the charge for a typical narrow hit by what one of `hit_len` bytes takes of the
+    /// line now, or of [`MAX_NARROW_HIT_RATE`] if that is more.
+    fn correct_charge(&mut self, scheduler: &Scheduler, hit_len: usize) {
+        let line_time_s = hit_len as f64 * scheduler.get_hit_cost(HitClass::Narrow)
+            / scheduler.get_hit_capacity(HitClass::Narrow).max(1.0);
+        self.bucket.take(self.rate * line_time_s.max(1.0 / MAX_NARROW_HIT_RATE) - 1.0);
     }
 
     /// Returns whether the balance exceeds what a retry with `retry_count` leaves to later retries.
@@ -238,14 +251,14 @@ fn is_common_word(target: Target, repeat_count: u32) -> bool {
     repeat_count >= COMMON_COUNT && target.to_terms().len() == 1
 }
 
-/// Sends one hit back along the route of a query from the entry `link`.
+/// Sends one hit back along the route of a query from the entry `link`, and returns its length there.
 pub(super) fn send_hit(
     context: &mut Context<'_>,
     (link, query): (LinkId, &Query),
     Reply { description, group }: Reply,
     flags: HitFlags,
     delivery: &Delivery,
-) -> Option<()> {
+) -> Option<usize> {
     let public_key = &query.body.public_key;
     let tag = compute_file_tag(public_key, &description.to_key());
     let hit = Hit { description, token: AccessToken::issue(context, group), flags };
@@ -261,8 +274,9 @@ pub(super) fn send_hit(
     let delay = hops.draw_hit_delay(context.rng) + delivery.delay;
     let transit = context.create_transit(&path, hit.token.ticket(), payload);
     let transit = Transit { is_prioritized: delivery.is_prioritized, ..transit };
+    let hit_len = Hit::get_packed_len(transit.cell.get_encoded_len());
     context.outbox.push(context.now + delay, transit);
-    Some(())
+    Some(hit_len)
 }
 
 /// Returns the number of matches, up to one more than [`MAX_SAMPLE_LEN`].
