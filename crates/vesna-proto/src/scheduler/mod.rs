@@ -139,11 +139,7 @@ impl Scheduler {
     }
 
     pub(crate) fn for_endpoint() -> Self {
-        Self {
-            max_queued_bytes: MAX_ENDPOINT_QUEUED_BYTES,
-            hit_budget: HitBudget::for_endpoint(),
-            ..Self::new()
-        }
+        Self { max_queued_bytes: MAX_ENDPOINT_QUEUED_BYTES, ..Self::new() }
     }
 
     pub(crate) fn add_link(&mut self, id: LinkId, key: u128) {
@@ -184,13 +180,12 @@ impl Scheduler {
 
     /// Returns the bytes per second that hits of `class` get while there are no others.
     pub(crate) fn get_hit_capacity(&self, class: HitClass) -> f64 {
-        self.uplink_rate * self.hit_budget.get_share(class, true)
+        self.uplink_rate * hit_budget::get_share(class, true)
     }
 
     /// Returns the bytes of that capacity that a byte of a hit of `class` takes now.
     pub(crate) fn get_hit_cost(&self, class: HitClass) -> f64 {
-        self.hit_budget.get_share(class, true)
-            / self.hit_budget.get_share(class, self.is_line_idle())
+        hit_budget::get_share(class, true) / hit_budget::get_share(class, self.is_line_idle())
     }
 
     /// Returns whether no data waits for the uplink.

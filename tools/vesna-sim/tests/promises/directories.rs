@@ -46,14 +46,14 @@ impl Interceptor for Observer {
     }
 }
 
-/// Returns 40 nodes on lines of at least 8 Mbit/s, with `file_count` matches. `place_file` gives
+/// Returns 60 nodes on lines of at least 8 Mbit/s, with `file_count` matches. `place_file` gives
 /// the directory and the holders of each.
 fn build_library(
     rng: &mut StdRng,
     file_count: usize,
     place_file: impl Fn(usize) -> (String, Range<NodeId>),
 ) -> Scenario {
-    let mut scenario = build_mesh(rng, 40, &[1], 1);
+    let mut scenario = build_mesh(rng, 60, &[1], 1);
     scenario.lines.iter_mut().for_each(|line| line.up_kbit = line.up_kbit.max(8000.0));
     scenario.files.extend((1..=file_count).map(|index| {
         let (directory, holders) = place_file(index);
@@ -99,11 +99,12 @@ fn continue_search(network: &mut Network) -> bool {
 #[test]
 fn series_in_directories_is_listed_within_5_s_by_one_hit_for_each() {
     type Layout = fn(usize) -> (String, Range<NodeId>);
-    let layouts: [(Layout, usize); 5] = [
+    let layouts: [(Layout, usize); 6] = [
         (|_| ("A/".into(), 10..11), 1),
         (|_| ("A/".into(), 10..30), 20),
         (|index| (format!("A/Season {}/", index % 3), 10..11), 3),
         (|index| ("A/".into(), 10 + index as NodeId % 9..11 + index as NodeId % 9), 9),
+        (|index| ("A/".into(), 10 + index as NodeId % 50..11 + index as NodeId % 50), 50),
         (|index| (if index > 2 { "A/" } else { "" }.into(), 10..11), 3),
     ];
     for (layout_index, (place_file, max_hit_count)) in layouts.into_iter().enumerate() {
@@ -144,7 +145,7 @@ fn pages_of_a_large_library_name_its_directories_and_its_other_files() {
 #[test]
 fn lists_beyond_the_allowance_wait_for_the_user() {
     for (file_count, directory_count, expected) in [
-        (500, 50, (500, SearchState::Complete)),
+        (900, 100, (900, SearchState::Complete)),
         (2400, 12, (2400, SearchState::Complete)),
         (6000, 12, (5000, SearchState::Incomplete)),
     ] {

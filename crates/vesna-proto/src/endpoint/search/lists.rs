@@ -15,7 +15,7 @@ use crate::{ContentHash, FileInfo, Time};
 
 /// The lists of directories and their distinct files that a search gets by itself, and again
 /// whenever the user asks for more.
-const LIST_ALLOWANCE: usize = 32;
+const LIST_ALLOWANCE: usize = 64;
 const FILE_ALLOWANCE: usize = 1000;
 
 /// The attempts that a list gets beyond one for each of its holders.

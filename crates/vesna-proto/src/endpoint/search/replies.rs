@@ -17,6 +17,9 @@ use crate::{ContentHash, FileInfo, GroupId, GroupKind, Matches, Term};
 /// The most replies that a holder sends for a sample. If it has more, it sends one.
 pub(super) const MAX_SAMPLE_LEN: usize = 8;
 
+/// The matches in a directory from which their list takes fewer bytes than their hits.
+const MIN_LIST_LEN: usize = 5;
+
 /// The most lists of one answer. Each costs a pass over its directory.
 const MAX_LIST_COUNT: usize = 64;
 
@@ -80,7 +83,14 @@ impl ReplyFinder {
         }
         let limit = if match_count > MAX_SAMPLE_LEN { 1 } else { MAX_SAMPLE_LEN };
         let matches = context.storage.find_by_terms(terms, limit, seed);
-        Replies::from_matches(context, matches)
+        let allows_lists =
+            allows_lists && matches.files.len() >= MIN_LIST_LEN && self.has_budget(context);
+        let groups = if allows_lists {
+            count_directory_matches(context, &matches.files)
+        } else {
+            Vec::new()
+        };
+        self.replace_by_lists(context, terms, matches, groups)
     }
 
     /// Returns the replies that a page is drawn from.
@@ -183,7 +193,7 @@ impl ReplyFinder {
     }
 }
 
-/// Returns the directories with more of `files` than a sample has, the fullest first: for each, the
+/// Returns the directories with at least [`MIN_LIST_LEN`] of `files`, the fullest first: for each, the
 /// number of those files, its group, and one of them.
 fn count_directory_matches(
     context: &mut Context<'_>,
@@ -197,7 +207,7 @@ fn count_directory_matches(
         }
     }
     let mut groups =
-        Vec::from_iter(counts.into_values().filter(|&(count, ..)| count > MAX_SAMPLE_LEN));
+        Vec::from_iter(counts.into_values().filter(|&(count, ..)| count >= MIN_LIST_LEN));
     groups.sort_unstable_by(|left, right| right.cmp(left));
     groups.truncate(MAX_LIST_COUNT);
     groups

@@ -9,6 +9,7 @@ use rand::RngExt;
 use super::list_client::{ListClient, ListOwner};
 use super::lists::{Delivery, Holder, ListStatus};
 use super::paging::{MIN_CHECKED_COUNT, Paging};
+use super::replies::MAX_SAMPLE_LEN;
 use crate::endpoint::transfer::{DropReason, Source};
 use crate::endpoint::{Context, Path};
 use crate::rate::TokenBucket;
@@ -285,7 +286,7 @@ impl Searcher {
             self.queries.get_mut(&cell.label).filter(|query| query.hits.len() < MAX_HIT_COUNT)?;
         let Hit { description, token, flags } = Hit::open(cell.body.as_mut_slice(), &query.key)?;
         let (hash, key) = (description.get_hash(), description.to_key());
-        let (file_key, is_directory) = (*key.0.first_chunk()?, key != hash);
+        let file_key = *key.0.first_chunk()?;
         // Any relay can repeat a hit.
         if !query.hits.insert((file_key, *token.ticket.first_chunk()?)) {
             return None;
@@ -307,8 +308,9 @@ impl Searcher {
                     || query.hits.len() >= MIN_CHECKED_COUNT
                     || flags.is_throttled
                     || search.paging.has_reached_narrow_limit();
-                // A lost list is a lost series, so other holders are asked again also in a busy network.
-                if is_directory || (may_lack_hits && has_spare_capacity(context)) {
+                // A lost list may be a lost series, so a long one is checked in a busy network too.
+                let has_long_list = matches!(description, Description::Listed(_, list) if list.file_count > MAX_SAMPLE_LEN);
+                if has_long_list || (may_lack_hits && has_spare_capacity(context)) {
                     search.paging.mark_unreliable();
                 }
                 search.reopen_list(context, id);
