@@ -94,6 +94,7 @@ impl Downloads {
         if self.find_playable_entry(hash).is_none() {
             return false;
         }
+        self.claim_prefetched(hash);
         let last_serial = self.entries.playbacks.by_hash.values().map(|own| own.serial).max();
         let playback = Playback { serial: last_serial.unwrap_or(0) + 1, ..playback };
         let is_kept = playback.position_s > 0 || playback.is_played;

@@ -29,8 +29,15 @@ impl DownloadDriver {
             Action::StartTransfer { hash, resume } => {
                 self.discard_member_hits(context, hash);
                 context.protocol.start_download(context.time, hash, resume);
+<<<<<<< HEAD
                 if let Some(entry) = self.find_list_entry(hash) {
                     context.protocol.set_download_collection(context.time, hash, &entry);
+=======
+                self.set_initial_weight(context, hash);
+                let downloads = self.machine.list_by_hash(hash);
+                if let Some(membership) = downloads.iter().find_map(|download| download.member_of) {
+                    context.protocol.set_download_collection(hash, membership.id);
+>>>>>>> main
                 }
                 self.copy_status(context, hash);
                 // The library may have gained the file since the recovery has looked there.

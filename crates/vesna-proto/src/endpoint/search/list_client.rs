@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
+use rand::rngs::StdRng;
 
 use super::lists::{Delivery, DueList, Holder, ListStatus, Lists};
 use crate::endpoint::transfer::DropReason;
@@ -89,9 +90,10 @@ impl ListClient {
         (owner, id): FetchKey,
         terms: Target,
         holder: Holder,
+        rng: &mut StdRng,
     ) -> Option<Delivery> {
         self.owners.entry(owner).or_insert_with(|| Lists::new(terms));
-        self.update_lists(owner, |lists| lists.add_holder(id, holder))?
+        self.update_lists(owner, |lists| lists.add_holder(id, holder, rng))?
     }
 
     /// Calls [`Lists::renew_allowance`] for `owner`.

@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use rand::Rng;
+
 use crate::endpoint::Path;
 use crate::endpoint::transfer::AccessToken;
 use crate::terms::list_fields;
@@ -17,6 +19,10 @@ use crate::{ContentHash, FileInfo, Time};
 /// whenever the user asks for more.
 const LIST_ALLOWANCE: usize = 64;
 const FILE_ALLOWANCE: usize = 1000;
+
+/// The most files of the allowance that a list holds, and only during its first attempt. Anyone can
+/// name a long list and never send it.
+const MAX_RESERVED_COUNT: usize = 250;
 
 /// The attempts that a list gets beyond one for each of its holders.
 const EXTRA_ATTEMPT_COUNT: usize = 3;
@@ -74,12 +80,13 @@ pub(super) struct Lists {
     fetches: BTreeMap<ListId, Fetch>,
     /// The lists that have become due since they were last taken.
     pub(super) due: Vec<DueList>,
-    deferred: VecDeque<ListId>,
+    /// In a random order, since a forger's hits may arrive first.
+    deferred: BTreeSet<(u64, ListId)>,
     pending_count: usize,
     failed: BTreeSet<ListId>,
-    /// The files of the fetched directories, and the number that the pending ones claim.
+    /// The files of the fetched directories, and the number that first attempts hold.
     listed_hashes: BTreeSet<ContentHash>,
-    pending_file_count: usize,
+    reserved_count: usize,
     max_file_count: usize,
     list_allowance: usize,
     text_len: usize,
@@ -102,11 +109,11 @@ impl Lists {
             terms,
             fetches: BTreeMap::new(),
             due: Vec::new(),
-            deferred: VecDeque::new(),
+            deferred: BTreeSet::new(),
             pending_count: 0,
             failed: BTreeSet::new(),
             listed_hashes: BTreeSet::new(),
-            pending_file_count: 0,
+            reserved_count: 0,
             max_file_count: FILE_ALLOWANCE,
             list_allowance: LIST_ALLOWANCE,
             text_len: 0,
@@ -115,7 +122,7 @@ impl Lists {
     }
 
     /// Records that `holder` has a list. Returns its files if they are known.
-    pub(super) fn add_holder(&mut self, id: ListId, holder: Holder) -> Option<Delivery> {
+    pub(super) fn add_holder(&mut self, id: ListId, holder: Holder, rng: &mut impl Rng) -> Option<Delivery> {
         let index = self.fetches.len();
         if let Some(fetch) = self.fetches.get_mut(&id) {
             if self.failed.remove(&id) {
@@ -134,9 +141,10 @@ impl Lists {
         let holders = [holder].into();
         let fetch = Fetch { index, holders, attempt_count: 0, files: None, source_count: 0 };
         self.fetches.insert(id, fetch);
-        match id.is_directory() {
-            true => self.deferred.push_back(id),
-            false => self.start_fetch(id),
+        if id.is_directory() {
+            self.deferred.insert((rng.next_u64(), id));
+        } else {
+            self.start_fetch(id);
         }
         self.start_deferred();
         None
@@ -186,13 +194,16 @@ impl Lists {
     ) -> Option<Delivery> {
         let fetch = self.fetches.get_mut(&id)?;
         let Fetch { attempt_count, index, .. } = *fetch;
+        if attempt_count == 1 {
+            self.reserved_count -= count_reserved_files(id);
+        }
         if files.is_none() && attempt_count < fetch.holders.len() + EXTRA_ATTEMPT_COUNT {
             self.due.push(DueList { attempt_count, index, id });
+            self.start_deferred();
             return None;
         }
         self.pending_count -= 1;
         if id.is_directory() {
-            self.pending_file_count -= id.file_count;
             self.listed_hashes.extend(files.iter().flatten().map(|file| file.hash));
         }
         self.failed.extend(files.is_none().then_some(id));
@@ -205,8 +216,8 @@ impl Lists {
     fn start_deferred(&mut self) {
         while self.list_allowance > 0
             && !self.is_over_limit
-            && self.listed_hashes.len() + self.pending_file_count < self.max_file_count
-            && let Some(id) = self.deferred.pop_front()
+            && self.listed_hashes.len() + self.reserved_count < self.max_file_count
+            && let Some((_, id)) = self.deferred.pop_first()
         {
             self.list_allowance -= 1;
             self.start_fetch(id);
@@ -217,7 +228,7 @@ impl Lists {
         let Some(fetch) = self.fetches.get_mut(&id) else { return };
         fetch.attempt_count = 0;
         self.pending_count += 1;
-        self.pending_file_count += if id.is_directory() { id.file_count } else { 0 };
+        self.reserved_count += count_reserved_files(id);
         self.due.push(DueList { attempt_count: 0, index: fetch.index, id });
     }
 
@@ -245,5 +256,63 @@ impl Lists {
             files: files.clone(),
             holders,
         })
+    }
+}
+
+fn count_reserved_files(id: ListId) -> usize {
+    if id.is_directory() { id.file_count.min(MAX_RESERVED_COUNT) } else { 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+    use crate::route::{Route, VirtualHops};
+    use crate::wire::Reader;
+    use crate::wire::list::{List, MAX_FILE_COUNT};
+    use crate::{LinkId, Tags};
+
+    /// Names a list of `file_count` files, which differs for each `index`.
+    fn add_list(lists: &mut Lists, index: u8, file_count: usize) -> ListId {
+        let (link, route) = (LinkId::from_bytes([2; 6]), Route([0; Route::LEN]).into());
+        let holder = Holder {
+            hash: ContentHash([index; 32]),
+            token: AccessToken::decode(&mut Reader::new(&[0; AccessToken::LEN])).unwrap(),
+            path: Path { link, route, hops: VirtualHops::default() },
+            marks: Marks::new(1.0),
+            arrived_at: Time::ZERO,
+            source_count: 1,
+        };
+        let id = List(vec![index]).compute_id(file_count);
+        lists.add_holder(id, holder, &mut StdRng::seed_from_u64(index.into()));
+        id
+    }
+
+    #[test]
+    fn long_lists_that_are_never_sent_delay_a_true_one_by_one_attempt() {
+        let lists = &mut Lists::new(Target::from_terms(&[]));
+        (0..7).for_each(|index| _ = add_list(lists, index, MAX_FILE_COUNT));
+        let true_id = add_list(lists, 7, 300);
+        for DueList { id, .. } in std::mem::take(&mut lists.due) {
+            assert!(id != true_id && lists.start_attempt(id).is_some());
+            lists.end_attempt(id, None);
+        }
+        assert!(lists.due.iter().any(|due| due.id == true_id));
+    }
+
+    #[test]
+    fn text_beyond_the_limit_is_left_out_of_an_incomplete_list() {
+        let lists = &mut Lists::new(Target::from_terms(&[]));
+        let delivered = (0..40).filter(|&index| {
+            let id = add_list(lists, index, 1);
+            let tags = Tags { title: "x".repeat(MAX_TEXT_LEN / 32), ..Tags::default() };
+            let file = FileInfo { tags, ..FileInfo::new_unnamed(ContentHash([index; 32]), 1) };
+            lists.start_attempt(id);
+            lists.end_attempt(id, Some(vec![file])).is_some()
+        });
+        assert_eq!(delivered.count(), 32);
+        assert!(lists.get_status() == ListStatus::Incomplete && lists.is_exhausted());
     }
 }

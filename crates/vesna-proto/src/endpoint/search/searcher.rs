@@ -332,7 +332,7 @@ impl Searcher {
             }
             Description::Listed(..) if !is_expected => None,
             Description::Listed(_, id) => {
-                self.lists.add_holder((owner, id), Target::from_terms(terms), holder)
+                self.lists.add_holder((owner, id), Target::from_terms(terms), holder, context.rng)
             }
         };
         if let Some(delivery) = delivery {

@@ -70,6 +70,7 @@ impl DownloadTable {
         self.poll_at = Some(context.now);
     }
 
+<<<<<<< HEAD
     /// Lets a download share its routes with the other files of its collection or shard.
     pub(crate) fn join_list(&mut self, now: Time, key: DownloadKey, entry: &ListEntry) {
         let Some(download) = self.downloads.get_mut(&key) else { return };
@@ -89,6 +90,16 @@ impl DownloadTable {
     /// Returns the mirror's copies for which a locator was flooded since the last call.
     pub(crate) fn take_searched_copies(&mut self) -> Vec<ContentHash> {
         std::mem::take(&mut self.searched_copies)
+=======
+    pub(crate) fn set_background(&mut self, key: DownloadKey, is_background: bool) {
+        self.downloads.entry(key).and_modify(|download| download.is_background = is_background);
+    }
+
+    pub(crate) fn set_collection(&mut self, key: DownloadKey, collection_id: u64) {
+        self.downloads
+            .entry(key)
+            .and_modify(|download| download.collection_id = Some(collection_id));
+>>>>>>> main
     }
 
     pub(crate) fn set_read_offsets(&mut self, now: Time, key: DownloadKey, offsets: &[u64]) {

@@ -71,14 +71,6 @@ impl Owner {
             context.events.push_back(event);
         }
     }
-
-    /// Returns the weight in queues that a download's circuits share. Zero is the lowest class.
-    fn get_weight(self) -> f64 {
-        match self {
-            Self::User | Self::Memory => 1.0,
-            Self::Mirror => 0.0,
-        }
-    }
 }
 
 pub(super) struct Download {
@@ -86,8 +78,15 @@ pub(super) struct Download {
     pub(super) serial: u64,
     pub(super) poll_at: Time,
     pub(super) owner: Owner,
+<<<<<<< HEAD
     /// Its position in a collection, a shard or a series.
     membership: Option<Box<Membership>>,
+=======
+    /// Whether nobody waits for the file, so that its circuits have the lowest weight class.
+    pub(super) is_background: bool,
+    /// The number of the collection that lists the file, or of the series that a search found it in.
+    pub(super) collection_id: Option<u64>,
+>>>>>>> main
     /// The verified chunks of [`Owner::Memory`].
     pub(super) content: Box<[u8]>,
     /// For each size that a circuit's hit claims. Only the true one remains once it is proved.
@@ -130,7 +129,12 @@ impl Download {
             hash,
             serial,
             owner,
+<<<<<<< HEAD
             membership: None,
+=======
+            is_background: owner == Owner::Mirror,
+            collection_id: None,
+>>>>>>> main
             content: Box::default(),
             poll_at: context.now,
             discovery,
