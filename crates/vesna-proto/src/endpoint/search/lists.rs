@@ -122,7 +122,12 @@ impl Lists {
     }
 
     /// Records that `holder` has a list. Returns its files if they are known.
-    pub(super) fn add_holder(&mut self, id: ListId, holder: Holder, rng: &mut impl Rng) -> Option<Delivery> {
+    pub(super) fn add_holder(
+        &mut self,
+        id: ListId,
+        holder: Holder,
+        rng: &mut impl Rng,
+    ) -> Option<Delivery> {
         let index = self.fetches.len();
         if let Some(fetch) = self.fetches.get_mut(&id) {
             if self.failed.remove(&id) {

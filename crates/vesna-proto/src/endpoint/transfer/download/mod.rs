@@ -78,15 +78,10 @@ pub(super) struct Download {
     pub(super) serial: u64,
     pub(super) poll_at: Time,
     pub(super) owner: Owner,
-<<<<<<< HEAD
-    /// Its position in a collection, a shard or a series.
-    membership: Option<Box<Membership>>,
-=======
     /// Whether nobody waits for the file, so that its circuits have the lowest weight class.
     pub(super) is_background: bool,
-    /// The number of the collection that lists the file, or of the series that a search found it in.
-    pub(super) collection_id: Option<u64>,
->>>>>>> main
+    /// Its position in a collection, a shard or a series.
+    membership: Option<Box<Membership>>,
     /// The verified chunks of [`Owner::Memory`].
     pub(super) content: Box<[u8]>,
     /// For each size that a circuit's hit claims. Only the true one remains once it is proved.
@@ -129,12 +124,8 @@ impl Download {
             hash,
             serial,
             owner,
-<<<<<<< HEAD
-            membership: None,
-=======
             is_background: owner == Owner::Mirror,
-            collection_id: None,
->>>>>>> main
+            membership: None,
             content: Box::default(),
             poll_at: context.now,
             discovery,
@@ -193,6 +184,7 @@ impl Download {
             Reply::Closed(reason) => self.break_circuit(context, table, index, reason),
             Reply::Chunk { index: chunk_index, padded_chunk } => {
                 self.handle_chunk(context, table, index, chunk_index, padded_chunk);
+                self.close_excess_circuits(context, table);
             }
         }
         Ok(())
