@@ -35,6 +35,8 @@ pub struct FriendInfo {
 pub(crate) struct NetworkLoad {
     pub(crate) query_rate: f64,
     pub(crate) locator_rate: f64,
+    /// The uplink that the entry announces, in bytes per second.
+    pub(crate) entry_rate: f64,
 }
 
 struct Friend {
@@ -165,6 +167,7 @@ impl Entries {
         active.map_or_else(NetworkLoad::default, |Friend { status, .. }| NetworkLoad {
             query_rate: status.query_rate.into(),
             locator_rate: status.locator_rate.into(),
+            entry_rate: f64::from(status.uplink_kbit) * crate::rate::MBIT / 1000.0,
         })
     }
 

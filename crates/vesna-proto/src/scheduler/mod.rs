@@ -15,7 +15,7 @@ use self::queue::FairQueue;
 use self::shedder::Shedder;
 use self::usage::Usage;
 use crate::rate::{RateMeter, TokenBucket};
-use crate::wire::hit::HitClass;
+use crate::wire::hit::{Hit, HitClass};
 use crate::wire::{Cell, Kind, Label, RouteError};
 use crate::{BreakReason, CHUNK_LEN, Lane, LinkId, MAX_MESSAGE_LEN, MAX_QUEUE_DELAY, Time};
 
@@ -183,9 +183,16 @@ impl Scheduler {
         self.uplink_rate * hit_budget::get_share(class, true)
     }
 
-    /// Returns the bytes of that capacity that a byte of a hit of `class` takes now.
-    pub(crate) fn get_hit_cost(&self, class: HitClass) -> f64 {
-        hit_budget::get_share(class, true) / hit_budget::get_share(class, self.is_line_idle())
+    /// Returns the seconds of their share that a narrow hit of `len` bytes takes now: on this node's
+    /// uplink, or padded on that of its entry, whose rate is `entry_rate`, if that is longer.
+    pub(crate) fn compute_hit_time(&self, len: usize, entry_rate: f64) -> f64 {
+        let compute_time = |len: usize, rate: f64, is_idle| {
+            len as f64 / (rate * hit_budget::get_share(HitClass::Narrow, is_idle)).max(1.0)
+        };
+        // Data that leaves a faster line at once waits at the entry.
+        let entry_time =
+            compute_time(Hit::PADDED_LEN, entry_rate * PAYLOAD_SHARE, self.usage.is_empty());
+        compute_time(len, self.uplink_rate, self.is_line_idle()).max(entry_time)
     }
 
     /// Returns whether no data waits for the uplink.

@@ -162,6 +162,9 @@ impl HitFlags {
 }
 
 impl Hit {
+    /// The length of a hit between relays.
+    pub(crate) const PADDED_LEN: usize = 512;
+
     /// Returns `None` if `public_key` is not a usable key.
     pub(crate) fn seal(&self, public_key: &[u8; 32], rng: &mut StdRng) -> Option<Body> {
         let public_key = Deserializable::from_bytes(public_key).ok()?;

@@ -284,7 +284,7 @@ mod tests {
         let (link, route) = (LinkId::from_bytes([2; 6]), Route([0; Route::LEN]).into());
         let holder = Holder {
             hash: ContentHash([index; 32]),
-            token: AccessToken::decode(&mut Reader::new(&[0; AccessToken::LEN])).unwrap(),
+            token: AccessToken::decode(&mut Reader::new(&[0; 64])).unwrap(),
             path: Path { link, route, hops: VirtualHops::default() },
             marks: Marks::new(1.0),
             arrived_at: Time::ZERO,

@@ -193,9 +193,12 @@ impl Responder {
             let delivery =
                 Delivery { class, is_prioritized, delay: spread.mul_f64(context.rng.random()) };
             let hit_len = send_hit(context, (link, query), reply, flags, &delivery);
-            // A hit beyond the line's capacity would be dropped from the queue, without a sign for its searcher.
+            // A hit beyond the capacity of this line or the entry's would be dropped from a queue,
+            // without a sign for its searcher.
             if let Some(hit_len) = hit_len.filter(|_| !is_truncated && !is_prioritized) {
-                self.narrow_budget.correct_charge(context.scheduler, hit_len);
+                self.narrow_budget.correct_charge(
+                    context.scheduler.compute_hit_time(hit_len, context.network.entry_rate),
+                );
             }
         }
     }
@@ -222,11 +225,8 @@ impl AnswerBudget {
         (self.rate, self.max_reserve) = (rate, burst / 2.0);
     }
 
-    /// Replaces the charge for a typical narrow hit by what one of `hit_len` bytes takes of the
-    /// line now, or of [`MAX_NARROW_HIT_RATE`] if that is more.
-    fn correct_charge(&mut self, scheduler: &Scheduler, hit_len: usize) {
-        let line_time_s = hit_len as f64 * scheduler.get_hit_cost(HitClass::Narrow)
-            / scheduler.get_hit_capacity(HitClass::Narrow).max(1.0);
+    /// Replaces the charge for a typical hit by that for one which takes `line_time_s` of its line.
+    fn correct_charge(&mut self, line_time_s: f64) {
         self.bucket.take(self.rate * line_time_s.max(1.0 / MAX_NARROW_HIT_RATE) - 1.0);
     }
 
