@@ -11,7 +11,7 @@ pub struct SearchId(pub u64);
 /// Something that happened to this node's own searches, downloads or uploads.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
-    /// A hit arrived. A file with several holders is reported once for each hit.
+    /// A hit arrived. A file with several holders is reported again as further hits arrive.
     SearchResult {
         /// The search that the hit answers.
         search: SearchId,

@@ -16,6 +16,7 @@ struct ListObserver {
     drop_count: usize,
     alteration_count: usize,
     request_count: usize,
+    source_count: u32,
     names: Vec<String>,
     states: Vec<SearchState>,
     search: Option<SearchId>,
@@ -43,9 +44,11 @@ impl Interceptor for ListObserver {
 
     fn on_event(&mut self, _: &mut Context, event: &Event) {
         match event {
-            Event::SearchResult { file, .. } | Event::DownloadStarted { file } => {
+            Event::SearchResult { file, source_count, .. } => {
+                self.source_count = self.source_count.max(*source_count);
                 self.names.push(file.name.clone());
             }
+            Event::DownloadStarted { file } => self.names.push(file.name.clone()),
             Event::SearchProgress { search, state } => {
                 self.search = Some(*search);
                 self.states.push(*state);
@@ -123,7 +126,7 @@ fn equal_descriptions_of_many_holders_are_requested_once() {
         rename_file(rng, &mut scenario, 550);
         let network = run_search(rng, scenario, ListObserver::default());
         let observer = get_observer(&network);
-        assert!(observer.names.len() >= 6, "{} results", observer.names.len());
+        assert_eq!(observer.source_count, 6);
         assert_eq!(observer.request_count, 1);
     });
 }

@@ -4,7 +4,7 @@
 //! a hit, so a list that is never sent must not delay the others: requests are paced, but none
 //! waits for the answer to another list's.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -34,6 +34,11 @@ const ATTEMPT_BURST: f64 = 24.0;
 
 /// The bytes that a request takes of an uplink.
 const REQUEST_LEN: f64 = 500.0;
+
+/// The files that are delivered at a time, and the interval between those times. Each is parsed and
+/// ranked on the event loop, in about 0.2 ms.
+const MAX_DELIVERY_LEN: usize = 64;
+const DELIVERY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What the hits of a list answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,6 +76,8 @@ pub(super) struct ListClient {
     attempts: BTreeMap<Label, Attempt>,
     expiry_times: BTreeSet<(Time, Label)>,
     attempt_budget: TokenBucket,
+    deliveries: VecDeque<(ListOwner, Delivery)>,
+    deliver_at: Time,
 }
 
 impl ListClient {
@@ -81,19 +88,38 @@ impl ListClient {
             attempts: BTreeMap::new(),
             expiry_times: BTreeSet::new(),
             attempt_budget: TokenBucket::new(MAX_ATTEMPT_RATE, ATTEMPT_BURST),
+            deliveries: VecDeque::new(),
+            deliver_at: Time::ZERO,
         }
     }
 
-    /// Records that `holder` has a list for a query with `terms`. Returns its files if they are known.
+    /// Records that `holder` has a list for a query with `terms`.
     pub(super) fn add_holder(
         &mut self,
         (owner, id): FetchKey,
         terms: Target,
         holder: Holder,
         rng: &mut StdRng,
-    ) -> Option<Delivery> {
+    ) {
         self.owners.entry(owner).or_insert_with(|| Lists::new(terms));
-        self.update_lists(owner, |lists| lists.add_holder(id, holder, rng))?
+        let delivery = self.update_lists(owner, |lists| lists.add_holder(id, holder, rng));
+        self.deliveries.extend(delivery.flatten().map(|delivery| (owner, delivery)));
+    }
+
+    /// Returns the next files that are due to be reported.
+    pub(super) fn poll_delivery(&mut self, now: Time) -> Option<(ListOwner, Delivery)> {
+        let (owner, first) = self.deliveries.front_mut().filter(|_| self.deliver_at <= now)?;
+        let len = first.files.len().min(MAX_DELIVERY_LEN);
+        // Short deliveries follow each other at once, until they add up to a long one.
+        let earliest = self.deliver_at.max(Time::from_micros(
+            now.as_micros().saturating_sub(DELIVERY_INTERVAL.as_micros() as u64),
+        ));
+        self.deliver_at = earliest + DELIVERY_INTERVAL * len as u32 / MAX_DELIVERY_LEN as u32;
+        if len == first.files.len() {
+            return self.deliveries.pop_front();
+        }
+        let (files, holders) = (first.files.drain(..len).collect(), first.holders.clone());
+        Some((*owner, Delivery { directory_list: first.directory_list, files, holders }))
     }
 
     /// Calls [`Lists::renew_allowance`] for `owner`.
@@ -102,7 +128,12 @@ impl ListClient {
     }
 
     pub(super) fn get_status(&self, owner: ListOwner) -> ListStatus {
-        self.owners.get(&owner).map_or(ListStatus::Complete, Lists::get_status)
+        match self.owners.get(&owner) {
+            Some(_) if self.deliveries.iter().any(|(other, _)| *other == owner) => {
+                ListStatus::Pending
+            }
+            lists => lists.map_or(ListStatus::Complete, Lists::get_status),
+        }
     }
 
     pub(super) fn is_exhausted(&self, owner: ListOwner) -> bool {
@@ -115,6 +146,7 @@ impl ListClient {
 
     /// Forgets the lists of `owner`.
     pub(super) fn remove_owner(&mut self, owner: ListOwner) {
+        self.deliveries.retain(|(other, _)| *other != owner);
         if self.owners.remove(&owner).is_some_and(|lists| lists.get_status() == ListStatus::Pending)
         {
             self.queue.retain(|&(_, other)| other != owner);
@@ -123,13 +155,13 @@ impl ListClient {
         }
     }
 
-    /// Handles a page. If that ends an attempt, returns its owner and what it delivers.
+    /// Handles a page. If that ends an attempt, returns its owner.
     pub(super) fn handle_page(
         &mut self,
         context: &mut Context<'_>,
         origin: &Origin,
         mut cell: Cell,
-    ) -> Result<Option<(ListOwner, Option<Delivery>)>, DropReason> {
+    ) -> Result<Option<ListOwner>, DropReason> {
         let Cell { kind, label, counter, .. } = cell;
         if !context.router.is_issued_for(origin, &label.to_be_bytes()) {
             return Err(DropReason::WrongRoute);
@@ -157,7 +189,9 @@ impl ListClient {
         self.attempts.remove(&label);
         let files = List::decode(&list.0, MAX_DECOMPRESSED_LEN).ok();
         let files = files.filter(|files| list.compute_id(files.len()) == id);
-        Ok(self.update_lists(owner, |lists| (owner, lists.end_attempt(id, files))))
+        let delivery = self.update_lists(owner, |lists| lists.end_attempt(id, files));
+        self.deliveries.extend(delivery.flatten().map(|delivery| (owner, delivery)));
+        Ok(Some(owner))
     }
 
     /// Ends the attempts that have timed out and starts new ones. Returns the owners of the former.
@@ -184,7 +218,9 @@ impl ListClient {
 
     pub(super) fn poll_timeout(&self) -> Option<Time> {
         let start_time = (!self.queue.is_empty()).then(|| self.attempt_budget.get_ready_time(1.01));
-        self.expiry_times.first().map(|&(at, _)| at).into_iter().chain(start_time).min()
+        let delivery_time = (!self.deliveries.is_empty()).then_some(self.deliver_at);
+        let expiry_time = self.expiry_times.first().map(|&(at, _)| at);
+        [expiry_time, start_time, delivery_time].into_iter().flatten().min()
     }
 
     pub(super) fn count_records(&self) -> usize {

@@ -326,43 +326,46 @@ impl Searcher {
             arrived_at: context.now,
             source_count: file_hits.take(MAX_COUNTED_SOURCES).count() as u32,
         };
-        let delivery = match description {
+        match description {
             Description::Inline(file) => {
-                Some(Delivery { directory_list: None, files: vec![file], holders: vec![holder] })
+                let (files, holders) = (vec![file], vec![holder]);
+                let delivery = Delivery { directory_list: None, files, holders };
+                report_files(context, (owner, is_expected), terms, delivery, sources);
             }
-            Description::Listed(..) if !is_expected => None,
+            Description::Listed(..) if !is_expected => {}
             Description::Listed(_, id) => {
-                self.lists.add_holder((owner, id), Target::from_terms(terms), holder, context.rng)
+                self.lists.add_holder((owner, id), Target::from_terms(terms), holder, context.rng);
             }
-        };
-        if let Some(delivery) = delivery {
-            report_files(context, (owner, is_expected), terms, delivery, sources);
         }
         self.update_list_status(context, owner);
         Some(())
     }
 
-    /// Handles a page. If it completes a list, reports that, and adds its holders to `sources`.
     pub(crate) fn handle_list_page(
         &mut self,
         context: &mut Context<'_>,
         origin: &Origin,
         cell: Cell,
-        sources: &mut Vec<Source>,
     ) -> Result<(), DropReason> {
-        let Some((owner, delivery)) = self.lists.handle_page(context, origin, cell)? else {
-            return Ok(());
-        };
-        if let Some(delivery) = delivery {
+        if let Some(owner) = self.lists.handle_page(context, origin, cell)? {
+            self.update_list_status(context, owner);
+        }
+        Ok(())
+    }
+
+    /// Reports the files of fetched lists that are due, and returns the ways to their holders.
+    pub(crate) fn deliver_lists(&mut self, context: &mut Context<'_>) -> Vec<Source> {
+        let mut sources = Vec::new();
+        while let Some((owner, delivery)) = self.lists.poll_delivery(context.now) {
             let mut search = owner.to_search().and_then(|id| self.searches.get_mut(&id));
             if let Some((search, id)) = search.as_mut().zip(delivery.directory_list) {
                 search.paging.record_list(id, &delivery.files);
             }
             let terms = search.map_or(&[][..], |search| &search.terms);
-            report_files(context, (owner, true), terms, delivery, sources);
+            report_files(context, (owner, true), terms, delivery, &mut sources);
+            self.update_list_status(context, owner);
         }
-        self.update_list_status(context, owner);
-        Ok(())
+        sources
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context<'_>) {
@@ -592,13 +595,19 @@ fn report_files(
         if !is_cut(&file) && !terms.iter().all(|term| file_terms.contains(term)) {
             continue;
         }
-        for holder in
-            holders.iter().filter(|holder| directory_list.is_some() || holder.hash == file.hash)
+        let holders =
+            holders.iter().filter(|holder| directory_list.is_some() || holder.hash == file.hash);
+        let source_count = holders.clone().map(|holder| holder.source_count).max();
+        if let Some((search, source_count)) =
+            owner.to_search().filter(|_| is_running).zip(source_count)
         {
-            let Holder { token, path, marks, arrived_at, source_count, .. } = holder.clone();
-            let to_event =
-                |search| Event::SearchResult { search, file: file.clone(), source_count };
-            context.events.extend(owner.to_search().filter(|_| is_running).map(to_event));
+            context.events.push_back(Event::SearchResult {
+                search,
+                file: file.clone(),
+                source_count,
+            });
+        }
+        for Holder { token, path, marks, arrived_at, .. } in holders.cloned() {
             let source = Source::new(arrived_at, file.clone(), token, path, marks);
             sources.push(source.with_search(owner.to_search()));
         }
