@@ -1,18 +1,23 @@
 //! Whom a source serves when many downloads compete for one file.
 //!
-//! Serving one download at a time creates new holders early. Serving everyone at once would create
-//! none until the very end. Downloaders that will serve the file on a fast uplink come first,
-//! and among equals the oldest. Others get what those leave.
+//! Downloaders that will serve the file on a fast uplink come first, one at a time, which creates
+//! new holders early. The others share what those leave: the oldest, as many as can listen while
+//! they download.
 
 use std::time::Duration;
 
 use crate::endpoint::Context;
+use crate::rate::MBIT;
 
 /// The downloads, served or recently refused, from which a file is contended.
-/// Weights are rounded, so three downloads with two circuits each can count as 3.75.
-const MIN_COMPETITOR_COUNT: f64 = 4.0;
+/// Weights are rounded, so three downloads with several circuits each can count as 4.24.
+const MIN_COMPETITOR_COUNT: f64 = 4.5;
 
-/// The factor by which each preceding download lowers a circuit's weight.
+/// The uplink that each served download needs, in bytes per second: the bit rate of a recording,
+/// with the overhead of cells and searches.
+const MIN_SERVED_RATE: f64 = 0.2 * MBIT;
+
+/// The factor by which each preceding fast holder lowers a circuit's weight.
 const RANK_FACTOR: f64 = 0.25;
 
 /// The downloads that may be ramping up at a time.
@@ -64,9 +69,13 @@ pub(super) fn decide_service(
         return Service::Shared;
     }
     let get_rank = |load: &CircuitLoad| (load.is_fast_holder, load.age);
-    let preceding_count =
-        sum_weights(&|other| other.age.is_some() && get_rank(other) > get_rank(&candidate));
+    let is_preceding =
+        |other: &CircuitLoad| other.age.is_some() && get_rank(other) > get_rank(&candidate);
     let uplink_rate = context.scheduler.get_uplink_rate();
+    if candidate.age.is_none() && sum_weights(&is_preceding) > uplink_rate / MIN_SERVED_RATE {
+        return Service::Refused;
+    }
+    let preceding_count = sum_weights(&|other| other.is_fast_holder && is_preceding(other));
     let is_full = context.scheduler.get_spare_rate(context.now) < uplink_rate / 4.0;
     let is_refused = match candidate.age {
         // Weights are rounded to powers of two, so one download may count for a little less than 1.
@@ -92,15 +101,27 @@ mod tests {
     use super::*;
     use crate::endpoint::transfer::tests::testbed::Node;
 
-    #[test]
-    fn contended_file_goes_to_a_fast_uplink_before_older_slow_ones() {
-        let mut node = Node::new(1);
+    /// Decides on a new download, beside `older_count` open ones, at an uplink of 20 Mbit/s.
+    fn decide(is_fast_holder: bool, older_count: usize, are_fast_holders: bool) -> Service {
         let age = Some(Duration::from_secs(10));
-        let older = CircuitLoad { weight: 1.0, is_fast_holder: false, age, rate: 1e4 };
-        let services = [true, false].map(|is_fast_holder| {
-            let candidate = CircuitLoad { is_fast_holder, age: None, ..older };
-            decide_service(&node.borrow_context(), candidate, &[older; 3], 3)
-        });
-        assert_eq!(services, [1.0, 1.0 / 64.0].map(|factor| Service::Queued { factor }));
+        let older = CircuitLoad { weight: 1.0, is_fast_holder: are_fast_holders, age, rate: 1e4 };
+        let candidate = CircuitLoad { is_fast_holder, age: None, ..older };
+        let others = vec![older; older_count];
+        decide_service(&Node::new(1).borrow_context(), candidate, &others, older_count)
+    }
+
+    #[test]
+    fn contended_file_goes_to_fast_holders_first_and_to_the_others_equally() {
+        let services = [(true, true), (false, true), (true, false), (false, false)]
+            .map(|(is_fast_holder, are_fast_holders)| decide(is_fast_holder, 4, are_fast_holders));
+        let factors = [1.0 / 256.0, 1.0 / 256.0, 1.0, 1.0];
+        assert_eq!(services, factors.map(|factor| Service::Queued { factor }));
+    }
+
+    #[test]
+    fn download_beyond_the_uplink_is_refused_unless_it_is_a_fast_holder() {
+        assert_eq!(decide(false, 90, false), Service::Queued { factor: 1.0 });
+        assert_eq!(decide(false, 100, false), Service::Refused);
+        assert_eq!(decide(true, 100, false), Service::Queued { factor: 1.0 });
     }
 }
