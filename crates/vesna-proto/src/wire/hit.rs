@@ -1,9 +1,9 @@
-//! Hits: one file's description and ticket, sealed with HPKE to the query's key.
+//! Hits: a ticket, with one file's description or the ID of a list, sealed with HPKE to the query's key.
 //!
 //! ```text
-//! body:      encapsulated key (32) | masked length (2) | sealed plaintext | random padding
+//! body:      encapsulated key (32) | masked length (1) | sealed plaintext | random padding
 //! plaintext: token | flags (1) | list of one description
-//!            token | flags (1) | hash (32) | ID of that list
+//!            token | flags (1) | hash of one of its files (32) | ID of a list
 //! ```
 //!
 //! No text is cut: a hit that has no room for its [list](super::list) names it. The flags are *more*
@@ -28,7 +28,7 @@ use crate::{ContentHash, FileInfo, LinkId};
 const KEY_LEN: usize = 32;
 const TAG_LEN: usize = 16;
 const PADDED_BODY_LEN: usize = 289;
-const MAX_PLAINTEXT_LEN: usize = PADDED_BODY_LEN - KEY_LEN - size_of::<u16>() - TAG_LEN;
+const MAX_PLAINTEXT_LEN: usize = PADDED_BODY_LEN - KEY_LEN - size_of::<u8>() - TAG_LEN;
 
 /// The most bytes that the list in a hit has before compression. It bounds a forged hit's memory.
 const MAX_INLINE_LEN: usize = 512;
@@ -107,7 +107,8 @@ pub(crate) struct Hit {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Description {
     Inline(FileInfo),
-    /// The searcher requests the description from the holder.
+    /// The searcher requests a list from the holder: the description of that file, or those of all
+    /// matches in its directory.
     Listed(ContentHash, ListId),
 }
 
@@ -116,6 +117,15 @@ impl Description {
         match self {
             Self::Inline(file) => file.hash,
             Self::Listed(hash, _) => *hash,
+        }
+    }
+
+    /// Returns what stands for the hit in tags and filters: its file's hash, or a hash of its
+    /// directory's list.
+    pub(crate) fn to_key(&self) -> ContentHash {
+        match self {
+            Self::Inline(file) => file.hash,
+            Self::Listed(hash, id) => id.to_key(*hash),
         }
     }
 }
@@ -152,6 +162,9 @@ impl HitFlags {
 }
 
 impl Hit {
+    /// The length of a hit between relays.
+    pub(crate) const PADDED_LEN: usize = 512;
+
     /// Returns `None` if `public_key` is not a usable key.
     pub(crate) fn seal(&self, public_key: &[u8; 32], rng: &mut StdRng) -> Option<Body> {
         let public_key = Deserializable::from_bytes(public_key).ok()?;
@@ -164,9 +177,9 @@ impl Hit {
         let plaintext = self.encode();
         let mut body = Body::with_capacity(PADDED_BODY_LEN);
         body.as_output().extend(encapsulated_key.to_bytes());
-        let mut mask = [0; size_of::<u16>()];
+        let mut mask = [0];
         sender.export(LENGTH_MASK_INFO, &mut mask).ok()?;
-        body.as_output().extend((plaintext.len() as u16 ^ u16::from_be_bytes(mask)).to_be_bytes());
+        body.as_output().push(plaintext.len() as u8 ^ mask[0]);
         body.as_output().extend(sender.seal(&plaintext, &[]).ok()?);
         Some(body)
     }
@@ -181,10 +194,15 @@ impl Hit {
             INFO,
         )
         .ok()?;
-        let mut mask = [0; size_of::<u16>()];
+        let mut mask = [0];
         receiver.export(LENGTH_MASK_INFO, &mut mask).ok()?;
-        let len = usize::from(reader.read_u16().ok()? ^ u16::from_be_bytes(mask));
+        let len = usize::from(reader.read_u8().ok()? ^ mask[0]);
         Self::decode(&receiver.open(reader.read_slice(len + TAG_LEN).ok()?, &[]).ok()?).ok()
+    }
+
+    /// Returns the bytes of a packed hit whose cell has `encoded_len` before packing.
+    pub(crate) fn get_packed_len(encoded_len: usize) -> usize {
+        encoded_len - PACKED_LEN
     }
 
     /// Returns whether `body` is at least as long as the longest.
@@ -232,7 +250,7 @@ impl Hit {
                     output.extend(list.0);
                     return output;
                 }
-                list.compute_id()
+                list.compute_id(1)
             }
             Description::Listed(_, id) => *id,
         };
