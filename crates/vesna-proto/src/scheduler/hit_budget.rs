@@ -28,8 +28,9 @@ pub(super) struct HitBudget([TokenBucket; LIMITS.len()]);
 pub(super) struct LinkHitBudget(TokenBucket);
 
 /// Returns the share of the uplink that hits of `class` get while there are no others.
-pub(super) fn get_share(class: HitClass) -> f64 {
-    LIMITS[count_limits(class) - 1].1
+pub(super) fn get_share(class: HitClass, is_line_idle: bool) -> f64 {
+    let (_, idle_share, busy_share) = LIMITS[count_limits(class) - 1];
+    if is_line_idle { idle_share } else { busy_share }
 }
 
 fn count_limits(class: HitClass) -> usize {
@@ -83,7 +84,7 @@ impl LinkHitBudget {
 
     /// Returns whether a hit of `class` may leave on a link that carries `link_rate` bytes a second.
     pub(super) fn allows_hit(&mut self, now: Time, class: HitClass, link_rate: f64) -> bool {
-        set_limit(&mut self.0, link_rate * get_share(HitClass::Redundant));
+        set_limit(&mut self.0, link_rate * get_share(HitClass::Redundant, true));
         class < HitClass::Redundant || self.0.refill(now) >= 0.0
     }
 

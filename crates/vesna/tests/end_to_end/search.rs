@@ -57,6 +57,22 @@ fn list_names(results: &[Value]) -> Vec<&str> {
 }
 
 #[test]
+fn directories_are_listed_whole_beside_their_collection_and_other_files() {
+    let [anna, boris] = start_line();
+    let get_path = |index: usize| format!("Кругозор/Сезон {}/Кругозор {index:03}.mp3", index % 2);
+    let others = ["Кругозор 0.mp3", "Кругозор/Сезон 0/Другое 1.mp3", "Разное/Другое 2.mp3"];
+    share_files(&boris, (1..=120).map(get_path).chain(others.map(str::to_owned)));
+    boris.expect_success(&["collection", "create", "radio/Кругозор"]);
+    let results = anna.query_json(&["search", "кругозор"]);
+    let hashes: HashSet<_> =
+        results.iter().map(|result| result["hash"].as_str().unwrap()).collect();
+    let has_file = |path: &str| hashes.contains(blake3::hash(path.as_bytes()).to_hex().as_str());
+    assert!((1..=120).all(|index| has_file(&get_path(index))), "{} results", hashes.len());
+    assert_eq!(others.map(has_file), [true, true, false]);
+    assert_eq!(results.iter().filter(|result| !result["collection"].is_null()).count(), 1);
+}
+
+#[test]
 fn series_is_listed_whole_and_in_order() {
     let [anna, boris, vera] = start_line();
     let names: Vec<String> = (1..=300).map(|number| format!("{number}.mp3")).collect();
