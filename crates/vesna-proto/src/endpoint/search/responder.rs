@@ -1,29 +1,28 @@
 //! Answering queries from the node's library.
 //!
-//! A hit names one file, and has no count or other field by which to recognize its holder.
+//! A hit names one file or one directory, and has no field by which to recognize its holder.
 
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use super::pages::{PAGE_SPREAD, Pages, select_page_files};
+use super::pages::{PAGE_SPREAD, Pages, select_page_replies};
 use super::recent::RecentTargets;
+use super::replies::{MAX_SAMPLE_LEN, Replies, Reply, ReplyFinder};
 use crate::endpoint::context::Transit;
 use crate::endpoint::transfer::AccessToken;
 use crate::endpoint::{Context, Path, Payload};
 use crate::rate::TokenBucket;
 use crate::scheduler::Scheduler;
-use crate::wire::hit::{Description, Hit, HitClass, HitFlags, compute_file_tag};
+use crate::wire::hit::{Hit, HitClass, HitFlags, compute_file_tag};
 use crate::wire::page::PageRequest;
 use crate::wire::{Kind, Query, Scope, Summary, Target};
-use crate::{FileInfo, LinkId, Locator, Matches, Time};
+use crate::{LinkId, Locator, Matches, Time};
 
-/// The most matches that a holder sends for a sample. If it has more, it sends one.
-pub(super) const MAX_SAMPLE_LEN: usize = 8;
-
-/// The most hits that a node seals per second for targets with few matches.
-const MAX_NARROW_HIT_RATE: f64 = 500.0;
+/// The most hits that a node seals per second for targets with few matches. In breaking news, one
+/// holder must answer most searches of the network.
+const MAX_NARROW_HIT_RATE: f64 = 2500.0;
 
 /// The rate of hits that retries get first, relative to that of narrow hits. Anyone can claim a retry.
 const RETRY_SHARE: f64 = 0.2;
@@ -52,12 +51,14 @@ pub(crate) struct Responder {
     truncated_sample_budget: AnswerBudget,
     broad_budget: AnswerBudget,
     recent_targets: RecentTargets,
+    finder: ReplyFinder,
     pages: Pages,
 }
 
 /// Limits the hits that are sealed. Frequent targets yield to rare ones.
 struct AnswerBudget {
     bucket: TokenBucket,
+    rate: f64,
     max_reserve: f64,
 }
 
@@ -80,6 +81,7 @@ impl Responder {
             truncated_sample_budget: AnswerBudget::new(),
             broad_budget: AnswerBudget::new(),
             recent_targets: RecentTargets::default(),
+            finder: ReplyFinder::new(),
             pages: Pages::new(),
         }
     }
@@ -119,7 +121,18 @@ impl Responder {
         let (now, scope, target) = (context.now, query.body.scope, query.body.target);
         let repeat_count = self.recent_targets.count_repeats(target);
         let is_common = repeat_count >= COMMON_COUNT;
-        let Matches { mut files, is_truncated } = find_matches(context, scope, target);
+        let terms = target.to_terms();
+        let Replies { mut replies, is_truncated } = match scope {
+            Scope::LOCATOR => {
+                let files = Vec::from_iter(context.storage.find_by_locator(&Locator(target.0)));
+                Replies::from_matches(context, Matches { files, is_truncated: false })
+            }
+            Scope::SAMPLE | Scope::PAGE if !terms.is_empty() => {
+                let allows_lists = !is_common_word(target, repeat_count);
+                self.finder.find_sample(context, &terms, allows_lists)
+            }
+            _ => return,
+        };
         let mut is_refused_page = false;
         if scope == Scope::PAGE {
             let Some(request) = PageRequest::decode(&query.body.extension, &query.body.public_key)
@@ -127,32 +140,34 @@ impl Responder {
                 return;
             };
             if !is_truncated {
-                select_page_files(context, &request, &mut files);
+                select_page_replies(context, &request, &mut replies);
                 // Queues drop a query's last hits first, and a probe must have the same risk as any file.
-                files.shuffle(context.rng);
+                replies.shuffle(context.rng);
             } else if request.is_check {
                 if !self.truncated_sample_budget.try_take(now, 1, repeat_count) {
                     return;
                 }
-            } else if self.pages.start_page(context, (link, query), &request, is_common)
-                || !self.broad_budget.try_take(now, 1, repeat_count)
-            {
-                return;
             } else {
+                let all_replies = self.finder.find_all(context, &terms);
+                if self.pages.start_page(context, (link, query), &request, all_replies, is_common)
+                    || !self.broad_budget.try_take(now, 1, repeat_count)
+                {
+                    return;
+                }
                 is_refused_page = true;
             }
         }
         let is_prioritized = !is_truncated
             && self.retry_budget.has_room_for_retry(now, query.body.get_retry_count())
-            && self.retry_budget.try_take(now, files.len(), repeat_count);
+            && self.retry_budget.try_take(now, replies.len(), repeat_count);
         let is_throttled = !is_truncated
             && !is_prioritized
-            && !self.narrow_budget.try_take(now, files.len(), repeat_count);
+            && !self.narrow_budget.try_take(now, replies.len(), repeat_count);
         if is_throttled && !self.narrow_budget.try_take(now, 1, repeat_count) {
             return;
         }
         if is_truncated || is_throttled {
-            files.truncate(1);
+            replies.truncate(1);
         }
         let class = match (is_truncated, is_common) {
             // A common word has few matches in a small library, and is broad all the same.
@@ -166,16 +181,25 @@ impl Responder {
         };
         let spread = if scope == Scope::PAGE { PAGE_SPREAD } else { Duration::ZERO };
         let flags = HitFlags { has_more: is_truncated, is_common, is_end: false, is_throttled };
-        for (index, file) in files.into_iter().enumerate() {
+        let is_only_match = replies.len() == 1;
+        for (index, reply) in replies.into_iter().enumerate() {
             // A searcher that gets none of the background hits would take its empty list for complete.
+            // An only match may be the news that makes the word common. Relays pass one such hit.
             let is_broad = class == HitClass::Background
                 && !is_truncated
                 && index == 0
-                && self.broad_budget.try_take(now, 1, repeat_count);
+                && (is_only_match || self.broad_budget.try_take(now, 1, repeat_count));
             let class = if is_broad { HitClass::Broad } else { class };
             let delivery =
                 Delivery { class, is_prioritized, delay: spread.mul_f64(context.rng.random()) };
-            send_hit(context, (link, query), file, flags, &delivery);
+            let hit_len = send_hit(context, (link, query), reply, flags, &delivery);
+            // A hit beyond the capacity of this line or the entry's would be dropped from a queue,
+            // without a sign for its searcher.
+            if let Some(hit_len) = hit_len.filter(|_| !is_truncated && !is_prioritized) {
+                self.narrow_budget.correct_charge(
+                    context.scheduler.compute_hit_time(hit_len, context.network.entry_rate),
+                );
+            }
         }
     }
 
@@ -192,13 +216,18 @@ impl Responder {
 
 impl AnswerBudget {
     fn new() -> Self {
-        Self { bucket: TokenBucket::new(0.0, MAX_NARROW_HIT_RATE), max_reserve: 0.0 }
+        Self { bucket: TokenBucket::new(0.0, MAX_NARROW_HIT_RATE), rate: 0.0, max_reserve: 0.0 }
     }
 
     fn set_rate(&mut self, rate: f64) {
         let burst = rate.max(MIN_HIT_BURST);
         self.bucket.set_rate(rate, burst);
-        self.max_reserve = burst / 2.0;
+        (self.rate, self.max_reserve) = (rate, burst / 2.0);
+    }
+
+    /// Replaces the charge for a typical hit by that for one which takes `line_time_s` of its line.
+    fn correct_charge(&mut self, line_time_s: f64) {
+        self.bucket.take(self.rate * line_time_s.max(1.0 / MAX_NARROW_HIT_RATE) - 1.0);
     }
 
     /// Returns whether the balance exceeds what a retry with `retry_count` leaves to later retries.
@@ -222,22 +251,21 @@ fn is_common_word(target: Target, repeat_count: u32) -> bool {
     repeat_count >= COMMON_COUNT && target.to_terms().len() == 1
 }
 
-/// Sends one hit back along the route of a query from the entry `link`.
+/// Sends one hit back along the route of a query from the entry `link`, and returns its length there.
 pub(super) fn send_hit(
     context: &mut Context<'_>,
     (link, query): (LinkId, &Query),
-    file: FileInfo,
+    Reply { description, group }: Reply,
     flags: HitFlags,
     delivery: &Delivery,
-) -> Option<()> {
-    let (hash, public_key) = (file.hash, &query.body.public_key);
-    let group = context.find_group(&file);
-    let token = AccessToken::issue(context, group);
-    let hit = Hit { description: Description::Inline(file), token, flags };
+) -> Option<usize> {
+    let public_key = &query.body.public_key;
+    let tag = compute_file_tag(public_key, &description.to_key());
+    let hit = Hit { description, token: AccessToken::issue(context, group), flags };
     let payload = Payload {
         kind: Kind::Hit,
         label: query.body.compute_id(),
-        counter: compute_file_tag(public_key, &hash),
+        counter: tag,
         marks: delivery.class.to_marks(),
         body: hit.seal(public_key, context.rng)?,
     };
@@ -246,35 +274,18 @@ pub(super) fn send_hit(
     let delay = hops.draw_hit_delay(context.rng) + delivery.delay;
     let transit = context.create_transit(&path, hit.token.ticket(), payload);
     let transit = Transit { is_prioritized: delivery.is_prioritized, ..transit };
+    let hit_len = Hit::get_packed_len(transit.cell.get_encoded_len());
     context.outbox.push(context.now + delay, transit);
-    Some(())
+    Some(hit_len)
 }
 
 /// Returns the number of matches, up to one more than [`MAX_SAMPLE_LEN`].
 fn count_matches(context: &mut Context<'_>, scope: Scope, target: Target) -> usize {
     match (scope, &target.to_terms()[..]) {
+        (Scope::LOCATOR, _) => context.storage.find_by_locator(&Locator(target.0)).is_some().into(),
         (Scope::SAMPLE | Scope::PAGE, terms @ [_, ..]) => {
             context.storage.count_by_terms(terms, MAX_SAMPLE_LEN + 1)
         }
-        _ => find_matches(context, scope, target).files.len(),
-    }
-}
-
-/// Returns all matches, or one if there are more than [`MAX_SAMPLE_LEN`].
-fn find_matches(context: &mut Context<'_>, scope: Scope, target: Target) -> Matches {
-    match scope {
-        Scope::LOCATOR => {
-            let file = context.storage.find_by_locator(&Locator(target.0));
-            Matches { files: Vec::from_iter(file), is_truncated: false }
-        }
-        Scope::SAMPLE | Scope::PAGE => match &target.to_terms()[..] {
-            [] => Matches::default(),
-            terms => {
-                let match_count = context.storage.count_by_terms(terms, MAX_SAMPLE_LEN + 1);
-                let limit = if match_count > MAX_SAMPLE_LEN { 1 } else { MAX_SAMPLE_LEN };
-                context.storage.find_by_terms(terms, limit, context.rng.random())
-            }
-        },
-        _ => Matches::default(),
+        _ => 0,
     }
 }
