@@ -18,6 +18,9 @@ use crate::editions::ResolutionId;
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_hours(6);
 
+/// The greatest mean for a mirror that would take the catalog's next priority file.
+const MAX_WATCH_INTERVAL: Duration = Duration::from_mins(4);
+
 const MAX_FIRST_POLL_DELAY: Duration = Duration::from_hours(1);
 
 /// The interval is at least the time since the last change or the start, divided by this.
@@ -93,9 +96,10 @@ impl PollTimer {
     /// The interval grows with the square of the network's queries, which include the polls. So a
     /// few mirrors see a new edition within a minute, and thousands cost a few floods a second.
     /// `query_rate` is the current one, so that a burst delays the poll only while it lasts.
-    fn compute_deadline(&self, query_rate: f64) -> Time {
+    fn compute_deadline(&self, query_rate: f64, is_watching: bool) -> Time {
         let interval = MIN_POLL_INTERVAL.mul_f64((1.0 + query_rate).powi(2));
         let interval = interval.max(self.min_interval).min(self.max_interval);
+        let interval = if is_watching { interval.min(MAX_WATCH_INTERVAL) } else { interval };
         self.started_at + interval.mul_f64(self.random_factor)
     }
 }
@@ -170,9 +174,12 @@ impl Mirror {
     pub(crate) fn poll_timeout(&self, Context { protocol, .. }: &Context) -> Option<Time> {
         let can_poll =
             protocol.storage().mirror_quota() > 0 && protocol.get_active_entry().is_some();
+        let query_rate = protocol.get_network_query_rate();
+        let is_watching =
+            protocol.mirror_policy().is_some_and(|policy| policy.is_watching(query_rate));
         (self.timer.as_ref())
             .filter(|_| can_poll && self.subscription.is_some() && self.running_poll.is_none())
-            .map(|timer| timer.compute_deadline(protocol.get_network_query_rate()))
+            .map(|timer| timer.compute_deadline(query_rate, is_watching))
     }
 
     pub(crate) fn get_status(&self, context: &Context) -> MirrorStatus {
@@ -235,4 +242,21 @@ impl Mirror {
 /// Returns the newest edition of `resolution`, if that is a catalog.
 pub(crate) fn find_catalog(resolution: &Resolution) -> Option<&Announcement> {
     resolution.edition.as_ref().filter(|edition| edition.kind == EditionKind::Catalog)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn watching_mirror_polls_every_4_minutes_at_the_peak_and_others_every_6_hours() {
+        let timer = PollTimer {
+            started_at: Time::ZERO,
+            min_interval: Duration::from_hours(3),
+            max_interval: MAX_POLL_INTERVAL,
+            random_factor: 1.0,
+        };
+        let delays = [true, false].map(|it| timer.compute_deadline(400.0, it) - Time::ZERO);
+        assert_eq!(delays, [Duration::from_mins(4), Duration::from_hours(6)]);
+    }
 }

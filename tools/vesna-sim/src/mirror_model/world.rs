@@ -206,6 +206,7 @@ impl World {
                         mirror.flows.insert(hash, source);
                     }
                 }
+                Action::ExpediteCopy(_) => {}
                 Action::StopCopy(hash) => {
                     if let Some(Some(node)) = mirror.flows.remove(&hash) {
                         self.hosts[node as usize].upload_count -= 1;

@@ -20,6 +20,7 @@ mod mirrors;
 mod omissions;
 mod overload;
 mod participation;
+mod priority;
 mod probes;
 mod queues;
 mod reasons;

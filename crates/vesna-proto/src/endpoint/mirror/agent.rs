@@ -80,6 +80,9 @@ impl Agent {
                         downloads.join_list(now, (Owner::Mirror, hash), &entry);
                     }
                 }
+                Action::ExpediteCopy(hash) => {
+                    downloads.set_background((Owner::Mirror, hash), false)
+                }
                 Action::StopCopy(hash) => downloads.stop(context, (Owner::Mirror, hash)),
                 Action::Probe(hash) => probes.push(hash),
             }

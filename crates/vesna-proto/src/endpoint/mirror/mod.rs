@@ -27,6 +27,7 @@ mod state;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod urgent;
 
 pub(crate) use agent::Agent;
 pub use catalog::{Catalog, Shard};

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use super::Catalog;
 use super::catalog::{ShardEntry, ShardIndex};
 use super::queue::RESERVE_DIVISOR;
+use crate::ContentHash;
 
 /// The shares of the quota for shards by weight, and for priority shards. Repair gets the rest.
 const BASE_SHARE: f64 = 0.6;
@@ -34,6 +35,9 @@ const LISTING_DIVISOR: u64 = 256;
 const MIN_LISTING_LIMIT: u64 = 32 << 20;
 const MAX_LISTING_LIMIT: u64 = 2 << 30;
 
+/// The slots after the last that the next priority file may get: it can open an ordinary shard first.
+const NEXT_SLOT_COUNT: usize = 2;
+
 /// The part of a catalog that one mirror stores.
 #[derive(Default)]
 pub(super) struct Placement {
@@ -42,6 +46,10 @@ pub(super) struct Placement {
     /// The number of shards at the end of `shards` that are only retained.
     retained_count: usize,
     pub(super) offers_catalog: bool,
+    /// The hash of the shard to which priority files are being added, if the catalog has one.
+    pub(super) newest_priority_shard: Option<ContentHash>,
+    /// The least weight for which this mirror would take the next priority file, or offers the catalog.
+    pub(super) watch_weight: Option<f64>,
     /// The shards that the quota would hold, and `max_listing_size` does not.
     pub(super) skipped_shards: BTreeSet<ShardIndex>,
     selected_bytes: u64,
@@ -64,7 +72,7 @@ impl Placement {
         quota_bytes: u64,
         repaired: &BTreeSet<ShardIndex>,
     ) -> Self {
-        let mut weights = derive_weights(secret, 2 + catalog.slots.len());
+        let mut weights = derive_weights(secret, 2 + catalog.slots.len() + NEXT_SLOT_COUNT);
         let shard_weights = weights.split_off(2);
         let nominal_bytes = catalog.compute_nominal_bytes();
         let quota_share = quota_bytes as f64 / nominal_bytes as f64;
@@ -84,6 +92,16 @@ impl Placement {
                 .clamp(MIN_LISTING_LIMIT, MAX_LISTING_LIMIT),
             ..Self::default()
         };
+        let priority_entries =
+            catalog.iter_entries().filter(|(_, it)| it.is_priority && !it.is_withdrawal_list());
+        if let Some((index, entry)) = priority_entries.last() {
+            let next_weights = &shard_weights[catalog.slots.len()..];
+            let watched = next_weights.iter().chain([&shard_weights[index as usize]]).copied();
+            placement.newest_priority_shard = Some(entry.hash);
+            placement.watch_weight = (watched.filter(|&weight| weight < priority_threshold))
+                .chain(placement.offers_catalog.then_some(weights[0]))
+                .reduce(f64::min);
+        }
         let list_lightest = |is_priority: bool, threshold: f64| {
             let get_weight = |index: ShardIndex| shard_weights[index as usize];
             let mut entries: Vec<_> = (catalog.iter_entries())
@@ -180,7 +198,30 @@ fn derive_weights(secret: &[u8; 32], count: usize) -> Vec<f64> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ContentHash;
+
+    #[test]
+    fn mirrors_that_take_the_next_priority_file_watch_the_catalog_and_few_others_do() {
+        let hash = ContentHash([1; 32]);
+        let entry = ShardEntry { hash, size: 10_000, footprint: 2 << 30, is_priority: false };
+        let priority = Some(ShardEntry { is_priority: true, ..entry });
+        let create_catalog =
+            |slots: &[_]| Catalog { planned_bytes: 130 << 40, slots: slots.into() };
+        let slots = [priority, Some(entry), priority, Some(entry), Some(entry), priority];
+        let (mut watcher_count, mut taker_count) = (0, 0);
+        for index in 0..5400u32 {
+            let secret = blake3::hash(&index.to_be_bytes()).into();
+            let create_placement =
+                |slots| Placement::new(&create_catalog(slots), &secret, 100 << 30, &[].into());
+            let is_watching = create_placement(&slots[..4]).watch_weight.is_some();
+            let is_taker =
+                create_placement(&slots).shards.iter().any(|&(index, _)| index == 2 || index == 5);
+            assert!(is_watching || !is_taker);
+            assert_eq!(create_placement(&slots[3..5]).watch_weight, None);
+            watcher_count += usize::from(is_watching);
+            taker_count += usize::from(is_taker);
+        }
+        assert!(taker_count > 100 && watcher_count < 260, "{taker_count} of {watcher_count}");
+    }
 
     #[test]
     fn shards_beyond_the_listing_limit_are_counted() {

@@ -38,6 +38,11 @@ const MAX_INLINE_DROP_COUNT: u32 = 1 << 14;
 const SAVE_INTERVAL: Duration = Duration::from_mins(10);
 const SHARDS_PER_SAVE_INTERVAL: usize = 2048;
 
+/// At most this share of the mirrors watches each slot, or more while the network has few queries
+/// per second. Where every mirror takes every priority shard, all would poll otherwise.
+const MIN_WATCHING_SHARE: f64 = 0.015;
+const MAX_UNLIMITED_QUERY_RATE: f64 = 4.0;
+
 /// What the signatures behind the followed link say. The default is that there is no catalog.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Publication {
@@ -100,6 +105,8 @@ pub enum Action {
     /// Download the missing chunks into the storage, and then call [`Policy::handle_verified`].
     /// With an entry, the download shares its routes with the other files of that shard.
     StartCopy(ContentHash, Resume, Option<ListEntry>),
+    /// Give that download the weight of a user's, and precedence at its source.
+    ExpediteCopy(ContentHash),
     /// End that download, if it is running.
     StopCopy(ContentHash),
     /// Flood a locator, and pass each of its hits to [`Policy::handle_hit`].
@@ -194,6 +201,13 @@ impl Policy {
             Some(review) => review.searched_hashes.push(*hash),
             None => self.workspace.queue.handle_locator(hash, rng),
         }
+    }
+
+    /// Returns whether this mirror should learn of each edition within minutes, since it would take
+    /// or announce the next priority file. `query_rate` is that of the network, per second.
+    pub fn is_watching(&self, query_rate: f64) -> bool {
+        let max_weight = (MAX_UNLIMITED_QUERY_RATE / query_rate).max(MIN_WATCHING_SHARE);
+        self.listing.placement.watch_weight.is_some_and(|weight| weight < max_weight)
     }
 
     /// Counts a hit for `hash`, if it answers a probe.

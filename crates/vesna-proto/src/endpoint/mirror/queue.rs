@@ -9,6 +9,7 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 
 use super::pace::{LONG_COPY_WEIGHT, Pace, compute_weight};
+use super::urgent::UrgentCopies;
 use super::{Action, CopyState, Environment};
 use crate::FileKind;
 use crate::{ContentHash, FileInfo, ListEntry, Time};
@@ -44,6 +45,9 @@ pub(super) const WINDOW_LEN: usize = if cfg!(test) { 512 } else { 16_384 };
 /// The most jobs that one check starts, or delays for lack of space.
 const MAX_START_COUNT: usize = 1024;
 
+/// The urgent copies that run beside the others.
+const MAX_URGENT_COUNT: usize = 2;
+
 /// What is copied, the most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum CopyClass {
@@ -78,7 +82,7 @@ impl Job {
 }
 
 struct Attempt {
-    /// Its share of the limit on running copies.
+    /// Its share of the limit on running copies, or 0 if it is urgent.
     weight: usize,
     /// Whether the pace has been charged for its locator.
     is_charged: bool,
@@ -111,6 +115,9 @@ pub(super) struct CopyQueue {
     delayed: BTreeSet<(Time, ContentHash)>,
     running: BTreeMap<ContentHash, Attempt>,
     pace: Pace,
+    urgent: UrgentCopies,
+    /// Whether an edition has been replaced since the start, so that what is missing may be news.
+    has_seen_update: bool,
     /// The unavailable files that have given way to the backlog, until the next review.
     dropped_count: usize,
     /// Whether a catalog, a shard or a collection has arrived since this was last reset.
@@ -133,6 +140,25 @@ impl CopyQueue {
         self.delayed.retain(|(_, hash)| self.jobs.contains_key(hash));
         let stopped = self.running.extract_if(.., |hash, _| !self.jobs.contains_key(hash));
         stopped.map(|(hash, _)| hash).collect()
+    }
+
+    /// Makes those of the `missing` copies urgent that have just become an edition,
+    /// `priority_shard` or a priority file. A mirror without an edition has no news.
+    pub(super) fn mark_urgent<'a>(
+        &mut self,
+        missing: impl Iterator<Item = (&'a FileInfo, CopyClass)> + Clone,
+        has_edition: bool,
+        priority_shard: Option<ContentHash>,
+    ) {
+        self.has_seen_update |=
+            has_edition && missing.clone().any(|(_, kind)| kind == CopyClass::Catalog);
+        for (FileInfo { hash, .. }, kind) in missing.filter(|_| self.has_seen_update) {
+            let is_news = matches!(kind, CopyClass::Catalog | CopyClass::PriorityFile)
+                || Some(*hash) == priority_shard;
+            if is_news && self.jobs.get(hash).is_none_or(|job| job.kind > kind) {
+                self.urgent.push(*hash);
+            }
+        }
     }
 
     /// Adds jobs for `missing`, which are the files of further shards.
@@ -234,6 +260,7 @@ impl CopyQueue {
         let limit = environment.load.get_running_limit() * LONG_COPY_WEIGHT;
         self.yield_attempts(environment);
         self.pace.add_credit(elapsed, environment.load);
+        self.start_urgent_attempt(environment);
         for _ in 0..MAX_START_COUNT {
             let Some(&(.., hash)) = self.ready.first().filter(|_| environment.is_online) else {
                 break;
@@ -299,6 +326,25 @@ impl CopyQueue {
         counts
     }
 
+    fn start_urgent_attempt(&mut self, environment: &mut Environment<'_>) -> Option<()> {
+        let running_count = self.running.values().filter(|attempt| attempt.weight == 0).count();
+        if !environment.is_online
+            || environment.load.is_user_downloading
+            || running_count >= MAX_URGENT_COUNT
+        {
+            return None;
+        }
+        self.urgent.retain_missing(|hash| self.jobs.contains_key(hash));
+        let hash = self.urgent.take_due(environment.now, |hash| self.running.contains_key(hash))?;
+        self.ready.retain(|(.., other)| *other != hash);
+        self.delayed.retain(|(_, other)| *other != hash);
+        self.start_attempt(environment, hash, 0, false);
+        let attempt = self.running.get_mut(&hash)?;
+        (attempt.is_charged, attempt.has_started_at_peak) = (true, true);
+        environment.actions.push(Action::ExpediteCopy(hash));
+        Some(())
+    }
+
     /// Interrupts the attempts that the load no longer allows. They are the first to start again.
     fn yield_attempts(&mut self, environment: &mut Environment<'_>) {
         // The margin keeps a load that varies from stopping and starting the same copy.
@@ -308,7 +354,7 @@ impl CopyQueue {
             // One copy left in every mirror would still outnumber the users' downloads.
             if environment.load.is_peak() && !attempt.has_started_at_peak {
                 self.pace.postpone_start(environment.rng);
-            } else if free_weight >= attempt.weight {
+            } else if free_weight >= attempt.weight && !environment.load.is_user_downloading {
                 free_weight -= attempt.weight;
                 return true;
             }
@@ -332,7 +378,8 @@ impl CopyQueue {
         if is_charged {
             self.pace.record_start(environment.rng);
         }
-        let entry = job.to_list_entry();
+        // An urgent copy waits for no search for its shard.
+        let entry = job.to_list_entry().filter(|_| weight > 0);
         let resume = environment.storage.start_copy(hash, job.file.size);
         let attempt = Attempt {
             weight,

@@ -117,6 +117,11 @@ impl Review {
                 && !state.is_purged(&file.hash)
                 && !deferred.contains(&file.hash)
         });
+        queue.mark_urgent(
+            missing.clone(),
+            edition.is_some(),
+            listing.placement.newest_priority_shard,
+        );
         let missing =
             missing.map(|(file, kind)| (file.clone(), kind, listing.find_shard(&file.hash)));
         self.stopped_hashes = queue.set_missing(rng, missing);

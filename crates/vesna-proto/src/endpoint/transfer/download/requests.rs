@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{CircuitTable, Download};
+use super::{CircuitTable, Download, Owner};
 use crate::Time;
 use crate::endpoint::Context;
 use crate::rate::MBIT;
@@ -40,10 +40,11 @@ impl Download {
             let is_done = runs.is_empty();
             let weight =
                 if self.is_background { 0.0 } else { self.compute_share(index).max(MIN_SHARE) };
+            let is_urgent_copy = self.owner == Owner::Mirror && !self.is_background;
             let request = Request {
                 runs,
                 halving_count: self.count_halvings(),
-                is_fast_holder: context.storage.shares_downloads()
+                is_fast_holder: (is_urgent_copy || context.storage.shares_downloads())
                     && context.scheduler.get_uplink_rate() >= FAST_UPLINK_RATE,
             };
             self.circuits[index].send_request(context, request, is_duplicated, weight);
