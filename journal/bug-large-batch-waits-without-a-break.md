@@ -11,4 +11,7 @@ others show `queued`.
 would move the limit, and each wastes a window of chunks. Reporting `congested` for a download that has no circuit would satisfy the
 checker with a false reason.
 
+The members of a collection or a shard [take turns on one route](groups.md), at most 16 long files at a time, so they now wait from the 17th on. That was chosen:
+they finish one after another, and the line carries fewer errors.
+
 **Test.** `known_issue_large_batch_from_one_holder_stalls_without_a_break`.

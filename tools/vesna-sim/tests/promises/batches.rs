@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::rngs::StdRng;
 use vesna_proto::mirror::{CatalogEditor, MemoryCatalog};
 use vesna_proto::{FileInfo, ListEntry, StallReason, Tuning};
-use vesna_scenario::{FaultAction, File, Scenario};
+use vesna_scenario::{FaultAction, File, HistoryEvent, Link, Scenario};
 use vesna_sim::{Network, NodeId};
 
 use crate::recorder::Recorder;
@@ -280,5 +280,27 @@ fn mirror_shares_the_route_to_a_directory_whose_holder_lacks_the_shard() {
     check_seeds(1, |rng| {
         let scenario = build_archive(rng, (200, 50_000), 1e4, |n| format!("talks/{n}.mp3"));
         assert!(copy_shard(rng, scenario, OTHER_HOLDER).1 <= 12);
+    });
+}
+
+#[test]
+fn large_collection_on_a_slow_downlink_receives_at_most_1_25_times_its_bytes() {
+    check_seeds(3, |rng| {
+        let mut scenario = build_archive(rng, (100, 1_000_000), 1e5, get_root_path);
+        scenario.links = [(USER, 1), (1, HOLDER)].map(|(a, b)| Link { a, b }).into();
+        scenario.lines[USER as usize].down_kbit = 256.0;
+        let (mut network, members) = start_collection(rng, &scenario);
+        network.run_for(to_duration(110.0));
+        let protocol = network.node(USER).protocol().unwrap();
+        let get_verified_bytes = |file: &FileInfo| {
+            protocol.get_download_status(&file.hash).map_or(file.size, |it| it.verified_bytes)
+        };
+        let verified_bytes: u64 = members.iter().map(get_verified_bytes).sum();
+        let received_bytes = network.collect_history().into_iter().find_map(|event| match event {
+            HistoryEvent::NodeStats(stats) if stats.node == USER => Some(stats.received_bytes),
+            _ => None,
+        });
+        let ratio = received_bytes.unwrap() as f64 / verified_bytes as f64;
+        assert!(verified_bytes > 2_000_000 && ratio <= 1.25, "{verified_bytes} bytes, {ratio}");
     });
 }
