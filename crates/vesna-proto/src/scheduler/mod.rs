@@ -11,11 +11,11 @@ use self::hit_budget::{HitBudget, LinkHitBudget};
 pub(crate) use self::hit_filter::MIN_NARROW_HIT_COUNT;
 use self::hit_filter::{Classification, HitFilter};
 use self::hit_queue::HitQueue;
-use self::queue::FairQueue;
+use self::queue::{FairQueue, MAX_GROUP_WEIGHT};
 use self::shedder::Shedder;
 use self::usage::Usage;
 use crate::rate::{RateMeter, TokenBucket};
-use crate::wire::hit::HitClass;
+use crate::wire::hit::{Hit, HitClass};
 use crate::wire::{Cell, Kind, Label, RouteError};
 use crate::{BreakReason, CHUNK_LEN, Lane, LinkId, MAX_MESSAGE_LEN, MAX_QUEUE_DELAY, Time};
 
@@ -36,6 +36,10 @@ const MAX_QUEUED_BYTES: usize = 6 << 20;
 
 /// The same for an endpoint. Both can be full at once, and must fit the node's bound on memory.
 const MAX_ENDPOINT_QUEUED_BYTES: usize = 3 << 20;
+
+/// The most weight that an endpoint's circuits on one link have against the node's relay. They have
+/// no other route, and one link carries all of them.
+const MAX_ENDPOINT_WEIGHT: f64 = 32.0;
 
 /// Of those bytes, data takes what the uplink sends in this time, but at least
 /// [`MAX_ENDPOINT_QUEUED_BYTES`].
@@ -106,6 +110,7 @@ struct LinkQueues {
 pub(crate) struct Scheduler {
     links: Vec<LinkQueues>,
     max_queued_bytes: usize,
+    max_link_weight: f64,
     virtual_times: [f64; 2],
     uplink_rate: f64,
     usage: Usage,
@@ -125,6 +130,7 @@ impl Scheduler {
         Self {
             links: Vec::new(),
             max_queued_bytes: MAX_QUEUED_BYTES,
+            max_link_weight: MAX_GROUP_WEIGHT,
             virtual_times: [0.0; 2],
             uplink_rate: 0.0,
             usage: Usage::new(),
@@ -139,7 +145,11 @@ impl Scheduler {
     }
 
     pub(crate) fn for_endpoint() -> Self {
-        Self { max_queued_bytes: MAX_ENDPOINT_QUEUED_BYTES, ..Self::new() }
+        Self {
+            max_queued_bytes: MAX_ENDPOINT_QUEUED_BYTES,
+            max_link_weight: MAX_ENDPOINT_WEIGHT,
+            ..Self::new()
+        }
     }
 
     pub(crate) fn add_link(&mut self, id: LinkId, key: u128) {
@@ -180,7 +190,24 @@ impl Scheduler {
 
     /// Returns the bytes per second that hits of `class` get while there are no others.
     pub(crate) fn get_hit_capacity(&self, class: HitClass) -> f64 {
-        self.uplink_rate * hit_budget::get_share(class)
+        self.uplink_rate * hit_budget::get_share(class, true)
+    }
+
+    /// Returns the seconds of their share that a narrow hit of `len` bytes takes now: on this node's
+    /// uplink, or padded on that of its entry, whose rate is `entry_rate`, if that is longer.
+    pub(crate) fn compute_hit_time(&self, len: usize, entry_rate: f64) -> f64 {
+        let compute_time = |len: usize, rate: f64, is_idle| {
+            len as f64 / (rate * hit_budget::get_share(HitClass::Narrow, is_idle)).max(1.0)
+        };
+        // Data that leaves a faster line at once waits at the entry.
+        let entry_time =
+            compute_time(Hit::PADDED_LEN, entry_rate * PAYLOAD_SHARE, self.usage.is_empty());
+        compute_time(len, self.uplink_rate, self.is_line_idle()).max(entry_time)
+    }
+
+    /// Returns whether no data waits for the uplink.
+    fn is_line_idle(&self) -> bool {
+        self.links.iter().all(|link| link.queues[Class::Bulk as usize].is_empty())
     }
 
     pub(crate) fn count_hit_fingerprints(&self) -> usize {
@@ -428,7 +455,34 @@ impl Scheduler {
     /// Returns the weight of the circuits that wait on `lane`, and at least that of one.
     pub(crate) fn get_weight(&self, lane: Lane) -> f64 {
         let queues = self.links.iter().map(|link| &link.queues[Class::from_lane(lane) as usize]);
-        queues.map(FairQueue::get_weight).sum::<f64>().max(1.0)
+        queues.map(|queue| queue.get_weight(self.max_link_weight)).sum::<f64>().max(1.0)
+    }
+
+    /// Returns the links for which data waits, with the weights of its circuits.
+    pub(crate) fn iter_bulk_weights(&self) -> impl Iterator<Item = (LinkId, f64)> {
+        let queues = self.links.iter().map(|link| (link.id, &link.queues[Class::Bulk as usize]));
+        queues
+            .filter(|(_, queue)| !queue.is_empty())
+            .map(|(id, queue)| (id, queue.get_weight(self.max_link_weight)))
+    }
+
+    /// Returns the longest time for which data has waited for a link that `is_ready` accepts.
+    pub(crate) fn measure_bulk_delay(
+        &self,
+        now: Time,
+        is_ready: &dyn Fn(LinkId) -> bool,
+    ) -> Duration {
+        let delays = self.links.iter().filter_map(|link| {
+            let queued_at = link.queues[Class::Bulk as usize].find_oldest_time()?;
+            is_ready(link.id).then(|| now - queued_at)
+        });
+        delays.max().unwrap_or_default()
+    }
+
+    /// Counts a data cell of `len` bytes that the node's other part has sent while this one's waited.
+    pub(crate) fn record_displacement(&mut self, now: Time, label: Label, len: usize) {
+        self.usage.record_bytes(now, len);
+        self.usage.record_circuit(label);
     }
 
     pub(crate) fn get_dropped_count(&self) -> u64 {
@@ -467,7 +521,7 @@ impl Scheduler {
         if self.hit_budget.find_blocked_class(now).is_some_and(|blocked| class >= blocked) {
             return None;
         }
-        let is_idle = self.links.iter().all(|link| link.queues[Class::Bulk as usize].is_empty());
+        let is_idle = self.is_line_idle();
         let link = &mut self.links[index];
         let mut cell = link.hits.pop()?;
         self.hit_budget.charge_hit(class, cell.get_encoded_len() as f64, is_idle);
@@ -495,7 +549,7 @@ impl Scheduler {
         let max_bulk_bytes = self.get_max_bulk_bytes();
 
         let link = &mut self.links[link_index];
-        let weight = link.queues[index].get_weight();
+        let weight = link.queues[index].get_weight(self.max_link_weight);
         let (queue_delay, arrival, mut cell) = link.queues[index].pop(now)?;
         // A link that was idle or blocked gains no credit for that time.
         self.virtual_times[index] = self.virtual_times[index].max(link.start_tags[index]);

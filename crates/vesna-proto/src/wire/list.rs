@@ -2,15 +2,16 @@
 //!
 //! ```text
 //! list:         one LZ4 block of descriptions
-//! description:  hash (32) | size (5) | duration (4) | name | directory | title | artist | album | date
-//! list ID:      digest (16) | length (3)
+//! description:  hash (32) | text count (3 bits) and size (37 bits) | duration (4) | texts
+//! texts:        name | directory | title | artist | album | date, up to the last that is not empty
+//! list ID:      digest (16) | length (3) | file count (2)
 //! request body: ticket | searcher's nonce (16) | sealed request | tag (16)
-//! request:      list ID (19) | hash of the hit's file (32) | terms (24) | page index (1)
+//! request:      list ID (21) | hash of the hit's file (32) | terms (24) | page index (1)
 //! page body:    source's nonce (16) | sealed part of the list and padding | tag (16)
 //! ```
 //!
 //! Keys and labels are derived as for a circuit. A page repeats the counter of its request. A short
-//! list is one short page, and the pages of any other have the length of data cells.
+//! list has up to four short pages, and the pages of any other have the length of data cells.
 
 use std::ops::Range;
 
@@ -20,6 +21,9 @@ use super::{Cell, DecodeError, Kind, Reader, Target};
 use crate::terms::list_fields;
 use crate::{ContentHash, FileInfo, MAX_FILE_SIZE, Tags};
 
+/// The most descriptions of a list.
+pub(crate) const MAX_FILE_COUNT: usize = 1000;
+
 /// The most bytes of a list's descriptions before compression.
 pub(crate) const MAX_DECOMPRESSED_LEN: usize = 256 << 10;
 
@@ -27,9 +31,10 @@ pub(crate) const MAX_DECOMPRESSED_LEN: usize = 256 << 10;
 const PAGE_OVERHEAD: usize = size_of::<CircuitNonce>() + 16;
 
 const SHORT_PAGE_LEN: usize = 1024 - Cell::HEADER_LEN - PAGE_OVERHEAD;
+const MAX_SHORT_PAGE_COUNT: usize = 4;
 const LONG_PAGE_LEN: usize = DATA_OVERHEAD + SHORT_CHUNK_LEN - PAGE_OVERHEAD;
 
-const SIZE_LEN: usize = 5;
+const SIZE_BIT_COUNT: u32 = 37;
 
 /// The encoded descriptions of some files.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,9 +46,13 @@ impl List {
         let mut output = Vec::new();
         for file in files {
             output.extend(file.hash.0);
-            output.extend(&file.size.to_be_bytes()[size_of::<u64>() - SIZE_LEN..]);
+            let texts = list_fields(file);
+            let text_count =
+                texts.iter().rposition(|text| !text.is_empty()).map_or(0, |last| last + 1);
+            let size = file.size.min((1 << SIZE_BIT_COUNT) - 1);
+            output.extend(&((text_count as u64) << SIZE_BIT_COUNT | size).to_be_bytes()[3..]);
             output.extend(file.tags.duration_s.to_be_bytes());
-            list_fields(file).into_iter().for_each(|text| write_text(text, &mut output));
+            texts[..text_count].iter().for_each(|text| write_text(text, &mut output));
         }
         (Self(lz4_flex::block::compress(&output)), output.len())
     }
@@ -63,27 +72,26 @@ impl List {
         Ok(files)
     }
 
-    pub(crate) fn compute_id(&self) -> ListId {
+    pub(crate) fn compute_id(&self, file_count: usize) -> ListId {
         let digest = blake3::derive_key("vesna 3 list", &self.0);
-        ListId { digest: std::array::from_fn(|index| digest[index]), len: self.0.len() }
+        ListId { digest: std::array::from_fn(|index| digest[index]), len: self.0.len(), file_count }
     }
 }
 
 fn read_description(reader: &mut Reader<'_>) -> Result<FileInfo, DecodeError> {
     let hash = ContentHash(reader.read_array()?);
-    let size = u64::from(reader.read_u8()?) << u32::BITS | u64::from(reader.read_u32()?);
+    let bits = u64::from(reader.read_u8()?) << u32::BITS | u64::from(reader.read_u32()?);
+    let (text_count, size) = (bits >> SIZE_BIT_COUNT, bits % (1 << SIZE_BIT_COUNT));
     if size > MAX_FILE_SIZE {
         return Err(DecodeError::InvalidField("size"));
     }
     let duration_s = reader.read_u32()?;
-    let (name, directory) = (read_text(reader)?, read_text(reader)?);
-    let tags = Tags {
-        title: read_text(reader)?,
-        artist: read_text(reader)?,
-        album: read_text(reader)?,
-        date: read_text(reader)?,
-        duration_s,
-    };
+    let mut texts: [String; 6] = Default::default();
+    for text in texts.iter_mut().take(text_count as usize) {
+        *text = read_text(reader)?;
+    }
+    let [name, directory, title, artist, album, date] = texts;
+    let tags = Tags { title, artist, album, date, duration_s };
     Ok(FileInfo { hash, name, directory, size, tags })
 }
 
@@ -92,26 +100,46 @@ fn read_description(reader: &mut Reader<'_>) -> Result<FileInfo, DecodeError> {
 pub(crate) struct ListId {
     digest: [u8; 16],
     len: usize,
+    pub(crate) file_count: usize,
 }
 
 impl ListId {
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
         output.extend(self.digest);
         output.extend(&(self.len as u32).to_be_bytes()[1..]);
+        output.extend((self.file_count as u16).to_be_bytes());
     }
 
     pub(crate) fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let digest = reader.read_array()?;
         let len = usize::from(reader.read_u8()?) << u16::BITS | usize::from(reader.read_u16()?);
-        match (1..=2 * MAX_DECOMPRESSED_LEN).contains(&len) {
-            true => Ok(Self { digest, len }),
+        let file_count = reader.read_u16()?.into();
+        match (1..=2 * MAX_DECOMPRESSED_LEN).contains(&len)
+            && (1..=MAX_FILE_COUNT).contains(&file_count)
+        {
+            true => Ok(Self { digest, len, file_count }),
             false => Err(DecodeError::InvalidField("list_len")),
         }
     }
 
+    /// Returns whether the list has the matches of a directory, and not one file's description.
+    pub(crate) fn is_directory(&self) -> bool {
+        self.file_count > 1
+    }
+
+    /// Returns what stands for a hit with this list and the file `hash` in tags and filters.
+    pub(crate) fn to_key(self, hash: ContentHash) -> ContentHash {
+        if !self.is_directory() {
+            return hash;
+        }
+        let mut encoded = Vec::new();
+        self.encode(&mut encoded);
+        ContentHash(blake3::derive_key("vesna 3 list key", &encoded))
+    }
+
     /// Returns the kind of the list's pages, and the length to which each part is padded.
     pub(crate) fn get_page_format(&self) -> (Kind, usize) {
-        match self.len <= SHORT_PAGE_LEN {
+        match self.len <= MAX_SHORT_PAGE_COUNT * SHORT_PAGE_LEN {
             true => (Kind::ShortListPage, SHORT_PAGE_LEN),
             false => (Kind::ListPage, LONG_PAGE_LEN),
         }

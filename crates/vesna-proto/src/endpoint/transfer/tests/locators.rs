@@ -97,3 +97,16 @@ fn retries_of_many_broken_routes_do_not_postpone_the_locator() {
         assert_eq!(testbed.locators[0].0.as_micros() % 250_000, 0, "seed {seed}");
     }
 }
+
+#[test]
+fn parked_downloads_search_in_order_at_the_full_rate() {
+    let mut testbed = Testbed::new(1);
+    let hashes =
+        Vec::from_iter((0..20_000u32).map(|id| ContentHash::from_content(&id.to_be_bytes())));
+    hashes.iter().for_each(|&hash| testbed.start_download(hash));
+    testbed.run_for(30.0);
+    let searched = Vec::from_iter(testbed.locators.iter().map(|&(_, hash)| hash));
+    // The burst, and 40 a second.
+    assert!(searched.len() >= 128 + 1180, "{} locators", searched.len());
+    assert!(searched == hashes[..searched.len()]);
+}
