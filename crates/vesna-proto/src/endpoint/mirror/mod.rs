@@ -28,6 +28,7 @@ mod storage;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod urgent;
 
 pub(crate) use agent::{Agent, measure_load};
 pub use catalog::{Catalog, Shard};

@@ -120,6 +120,11 @@ impl Review {
                 && !state.is_purged(&file.hash)
                 && !deferred.contains(&file.hash)
         });
+        queue.mark_urgent(
+            missing.clone().map(|(file, kind)| (file.hash, kind)),
+            edition.is_some(),
+            listing.placement.newest_priority_shard,
+        );
         let missing = missing.map(|(file, kind)| {
             let shard = listing.find_shard(&file.hash);
             (file.into_owned(), kind, shard)
