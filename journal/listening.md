@@ -34,6 +34,11 @@ that has delivered, if their own circuit has not, or would deliver them later.
 | --- | --- | --- | --- | --- |
 | No mirrors, no searches but the fetches', uplinks 0.2 Mbit/s lower, seeds 1 to 3, 327 fetches: order only | 3.45 s; 12.2 s | 6.2% | 0.65% | 5.28; 0.48 |
 | The same with second requests | 3.45 s; 8.1 s | 2.2% | 0.55% | 5.04; 0.46 |
+| Placed copies, 400 searches a second, seeds 1 to 3, 338 fetches: order only | 2.85 s; 7.4 s | 1.8% | 0.35% | 6.75; 0.76 |
+
+The last row is the target's scenario: a median of 4 s, a p95 of 7 s and 0.3%. Its seeds had a p95 of 8.9, 6.4 and 5.7 s, and stalled
+for 0.25, 0.85 and 0% of the time. Six of its playbacks never started, and count until the end of the run. It was not run to the end
+with second requests. All rows are simulated, with the long queries of version 2.
 
 The benchmark's reader has an unlimited buffer, so it always waits at the frontier, and causes more second requests than a browser.
 
