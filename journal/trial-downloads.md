@@ -61,7 +61,7 @@ These held:
 
 ## What remains
 
-Each has a [known issue](../docs/known-issues.md#downloads).
+Each became a [known issue](../docs/known-issues.md).
 
 | Defect | Why it is not fixed |
 | --- | --- |
