@@ -8,10 +8,11 @@ import {
   clickButton,
   findRow,
   openView,
+  setHidden,
   submitSearch,
   useBrowser,
 } from "./support/browser.js";
-import { waitUntil } from "./support/network.js";
+import { createWave, waitUntil } from "./support/network.js";
 import { DURATION_SECONDS, seekTo, useSlowNetwork, waitForAudio } from "./support/streams.js";
 
 const NAME = "Concert.mp3";
@@ -153,4 +154,26 @@ test("cancelling a download closes its player", async () => {
   await clickButton(page.getByRole("dialog"), "Cancel download");
   await page.getByText(NAME).first().waitFor({ state: "detached" });
   assert.ok(await findPlayer().isHidden());
+});
+
+test("a deletion in a terminal closes the player", async () => {
+  await submitSearch(page, "concert");
+  await clickButton(findRow(page, NAME), "Play");
+  await waitForAudio(page, 0);
+  await clickButton(findPlayer(), "Pause");
+  await network.listeners.mp3.runCommand("download", "delete", String((await getDownload()).id));
+  await findPlayer().waitFor({ state: "hidden" });
+  assert.equal(await getMediaProperty("src"), "");
+});
+
+test("a hidden tab drops what it has buffered when the node stops, as in a wipe", async () => {
+  const listener = network.listeners.mp3;
+  await listener.shareFiles({ "Tone.wav": createWave(300) });
+  await openView(page, "library");
+  await clickButton(findRow(page, "Tone.wav"), "Play");
+  await waitForAudio(page, 0);
+  await clickButton(findPlayer(), "Pause");
+  await setHidden(page, true);
+  await listener.stop();
+  await waitUntil("the media has no source", async () => (await getMediaProperty("src")) === "");
 });

@@ -124,6 +124,7 @@ impl Downloads {
     }
 
     fn start_request(&mut self, now: Time, new: NewRequest) -> u64 {
+        self.claim_prefetched(new.hash);
         let id = match self.find_same_request(&new) {
             Some(same) => same.id,
             None => self.add_request(&new),
@@ -289,7 +290,10 @@ impl Downloads {
             entries.filter(|entry| entry.state.is_finished() && entry.get_collection().is_some());
         let finished_ids = BTreeSet::from_iter(finished.map(|entry| entry.id));
         self.check_capacity(finished_ids.iter().map(|&id| self.count_unrequested_files(id)).sum())?;
-        ids.iter().for_each(|&id| self.schedule_renames(id));
+        for &id in ids {
+            self.claim_member(id);
+            self.schedule_renames(id);
+        }
         finished_ids.into_iter().for_each(|id| self.select_remaining_files(now, id));
         for id in resumed_ids {
             self.claim_member(id);

@@ -92,7 +92,7 @@ fn command_fetches_what_a_prefetch_has_skipped_or_discarded_and_keeps_the_rest()
 
 #[test]
 fn requested_played_edited_and_renamed_files_are_not_discarded() {
-    let changes: [fn(&mut Harness, u64); 4] = [
+    let changes: [fn(&mut Harness, u64); 6] = [
         |harness, _| {
             for position_s in [60, 0] {
                 let playback = Playback { position_s, ..Playback::default() };
@@ -100,6 +100,8 @@ fn requested_played_edited_and_renamed_files_are_not_discarded() {
             }
         },
         |harness, _| _ = start_selection(harness, 1000, select_path("2.mp3")),
+        |harness, _| _ = harness.start(create_request(2, "copy.mp3")),
+        |harness, id| harness.downloads.resume_requests(harness.now, &[id]).unwrap(),
         |harness, id| harness.set_presence(id, Presence::Altered),
         |harness, id| {
             let old_path = harness.get(id).path.unwrap();

@@ -20,6 +20,10 @@ use crate::{Download, DownloadState, Error, Playback};
 /// The longest wait of one read.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// How long after a timeout a read of the same byte does not wait. A client repeats its request to
+/// learn why a response was cut short, and must not wait [`READ_TIMEOUT`] again for that.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
+
 /// How often a read asks the store while the protocol cannot tell what that has.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -40,6 +44,8 @@ pub(super) struct Streams {
     waiting_reads: Vec<WaitingRead>,
     /// The streams that have had to wait, each with the offset at which it last did.
     offsets_by_hash: BTreeMap<ContentHash, Vec<(Weak<StreamToken>, u64)>>,
+    /// The hash and offset of each read that has timed out, with the end of its [`REPEAT_INTERVAL`].
+    timeouts: BTreeMap<(ContentHash, u64), Instant>,
 }
 
 struct WaitingRead {
@@ -54,13 +60,29 @@ impl Streams {
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
         self.waiting_reads.iter().map(|read| read.retry_time.unwrap_or(read.deadline)).min()
     }
+
+    /// Returns until when a read of `hash` at `offset` that begins at `now` waits.
+    fn compute_deadline(&self, now: Instant, hash: ContentHash, offset: u64) -> Instant {
+        let is_repeated = self.timeouts.get(&(hash, offset)).is_some_and(|&end| now < end);
+        if is_repeated { now } else { now + READ_TIMEOUT }
+    }
+
+    /// A repeated read does not extend the interval, so a client that retries waits again after it.
+    fn record_timeout(&mut self, now: Instant, hash: ContentHash, offset: u64) {
+        self.erase_old_timeouts(now);
+        self.timeouts.entry((hash, offset)).or_insert(now + REPEAT_INTERVAL);
+    }
+
+    fn erase_old_timeouts(&mut self, now: Instant) {
+        self.timeouts.retain(|_, end| now < *end);
+    }
 }
 
 impl DownloadDriver {
     pub(crate) fn read_stream(&mut self, context: &mut Context, read: StreamRead) {
         let Some(token) = read.token.upgrade() else { return };
         self.machine.claim_prefetched(token.hash);
-        let deadline = context.now + READ_TIMEOUT;
+        let deadline = self.streams.compute_deadline(context.now, token.hash, read.offset);
         self.start_read(
             context,
             WaitingRead { read, hash: token.hash, deadline, retry_time: None },
@@ -69,6 +91,7 @@ impl DownloadDriver {
 
     /// Repeats the reads that may now succeed, and tells the protocol where streams wait.
     pub(crate) fn advance_streams(&mut self, context: &mut Context) {
+        self.streams.erase_old_timeouts(context.now);
         let mut streamed_hashes = BTreeSet::new();
         for waiting in std::mem::take(&mut self.streams.waiting_reads) {
             let is_due = match waiting.retry_time {
@@ -109,7 +132,12 @@ impl DownloadDriver {
                 let retry_time = (!was_in_transit).then_some(context.now + RETRY_INTERVAL);
                 downloads.defer_read(WaitingRead { retry_time, ..waiting });
             }
-            None => waiting.read.responder.send(Err(downloads.explain_failed_read(context, hash))),
+            None => {
+                if waiting.deadline <= context.now {
+                    downloads.streams.record_timeout(context.now, hash, offset);
+                }
+                waiting.read.responder.send(Err(downloads.explain_failed_read(context, hash)));
+            }
         });
         context.protocol.storage_mut().read_stream_block(hash, offset, max_len, send_block);
     }
@@ -155,17 +183,29 @@ impl DownloadDriver {
         context: &mut Context,
         hash: ContentHash,
     ) -> Result<Option<Download>, Error> {
+        self.streams.timeouts.retain(|&(own_hash, _), _| own_hash != hash);
         let id = self.machine.resume_for_playback(context.time, hash)?;
         self.run_actions(context);
         id.map(|id| self.get_download(context, id)).transpose()
     }
 
-    pub(crate) fn find_playable_download(
-        &self,
-        context: &Context,
+    /// Sends the download of the held file `hash`, once no crash can leave that prefetched.
+    pub(crate) fn claim_for_playback(
+        &mut self,
+        context: &mut Context,
         hash: ContentHash,
-    ) -> Option<Download> {
-        Some(self.annotate_download(context, self.machine.find_playable_download(hash)?))
+        responder: Responder<Option<Download>>,
+    ) {
+        let was_prefetched = self.machine.list_by_hash(hash).iter().any(|own| own.is_prefetched);
+        self.machine.claim_prefetched(hash);
+        self.run_actions(context);
+        let download = self.machine.find_playable_download(hash);
+        let result = Ok(download.map(|download| self.annotate_download(context, download)));
+        if was_prefetched {
+            self.reply_after_commit(context, responder, result);
+        } else {
+            responder.send(result);
+        }
     }
 
     pub(crate) fn list_begun_downloads(
@@ -203,4 +243,23 @@ fn is_in_transit(context: &Context, waiting: &WaitingRead) -> bool {
         Some(size) if max_len == 0 || offset >= size => false,
         Some(_) => context.protocol.count_readable_bytes(hash, offset, 1) == Some(0),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_prompt_repetition_of_a_read_that_timed_out_does_not_wait() {
+        let (mut streams, start, hash) = (Streams::default(), Instant::now(), ContentHash([1; 32]));
+        streams.record_timeout(start, hash, 100);
+        let now = start + REPEAT_INTERVAL / 2;
+        assert_eq!(streams.compute_deadline(now, hash, 100), now);
+        assert_eq!(streams.compute_deadline(now, hash, 200), now + READ_TIMEOUT);
+        assert_eq!(streams.compute_deadline(now, ContentHash([2; 32]), 100), now + READ_TIMEOUT);
+
+        streams.record_timeout(now, hash, 100);
+        let now = start + REPEAT_INTERVAL;
+        assert_eq!(streams.compute_deadline(now, hash, 100), now + READ_TIMEOUT);
+    }
 }

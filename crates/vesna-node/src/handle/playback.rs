@@ -42,8 +42,10 @@ impl Handle {
     pub async fn start_playback(&self, request: NewRequest) -> Result<Option<Download>, Error> {
         let hash = request.hash;
         if self.open_content(hash).await.is_ok() {
-            let reply = self.call(Command::Downloads, move |downloads, context| {
-                Ok(downloads.find_playable_download(context, hash))
+            let reply = self.request(|responder| {
+                Command::Downloads(Box::new(move |downloads, context| {
+                    downloads.claim_for_playback(context, hash, responder);
+                }))
             });
             return reply.await;
         }

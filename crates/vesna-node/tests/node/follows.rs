@@ -74,6 +74,20 @@ fn probe_finds_a_new_episode_and_prefetching_replaces_the_old_one() {
 }
 
 #[test]
+fn start_of_a_playback_makes_a_prefetched_episode_an_ordinary_download() {
+    let (listener, _publisher, link) = start_programme(&["1.mp3"]);
+    listener.add_follow(link.clone(), Some(1)).wait().unwrap();
+    probe_until(&listener, &link, 1);
+    prefetch_until(&listener, &link, &["1.mp3"]);
+    wait_until(|| list_files(&listener)[0].state == DownloadState::Completed);
+    let file = list_files(&listener).remove(0);
+    assert!(file.is_prefetched);
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let download = runtime.block_on(listener.start_playback(file.hash.into())).unwrap().unwrap();
+    assert!(download.id == file.id && !download.is_prefetched, "{download:?}");
+}
+
+#[test]
 fn redirect_stops_prefetching_until_the_user_chooses_it_again() {
     let (listener, publisher, link) = start_programme(&["1.mp3"]);
     listener.add_follow(link.clone(), Some(3)).wait().unwrap();

@@ -267,8 +267,16 @@ export function getStreamUrl(hash) {
  * @param {string} hash
  */
 export async function isContentAbsent(hash) {
+  return (await fetchHeadStatus(getContentUrl(hash))) === 404;
+}
+
+/**
+ * Resolves to the status of a `HEAD` request for `url`, or to `null` if the node does not answer.
+ * @param {string} url
+ */
+export async function fetchHeadStatus(url) {
   const options = /** @type {const} */ ({ method: "HEAD", cache: "no-store" });
-  return (await fetch(getContentUrl(hash), options).catch(() => null))?.status === 404;
+  return (await fetch(url, options).catch(() => null))?.status ?? null;
 }
 
 /**

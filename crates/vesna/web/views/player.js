@@ -1,6 +1,12 @@
 // The player bar. It plays the stream of a file, which has only verified bytes.
 
-import { ApiError, getStreamUrl, isContentAbsent, sendRequest } from "../lib/api.js";
+import {
+  ApiError,
+  fetchHeadStatus,
+  getStreamUrl,
+  isContentAbsent,
+  sendRequest,
+} from "../lib/api.js";
 import { createBox, createElement, setChildren, setText } from "../lib/dom.js";
 import { formatClock } from "../lib/format.js";
 import { LANGUAGE, translate, translateCode } from "../lib/i18n.js";
@@ -11,6 +17,7 @@ import {
   createInput,
   describeError,
   setButtonLabel,
+  showToast,
 } from "../lib/widgets.js";
 import { formatName } from "./file.js";
 import { createPlayback, refreshPlaybacks, savePlayback, waitForSaves } from "./playback.js";
@@ -36,6 +43,7 @@ import { createPlayback, refreshPlaybacks, savePlayback, waitForSaves } from "./
 const SKIP_SECONDS = 15;
 const SAVE_INTERVAL_MS = 10_000;
 const STALL_POLL_INTERVAL_MS = 1000;
+const ACCESS_CHECK_INTERVAL_MS = 5000;
 const PLAYBACK_RATES = [0.75, 1, 1.25, 1.5, 2];
 /** The extensions that the node serves with a media type. */
 const PLAYABLE_NAME = /\.(aac|flac|m4a|m4b|m4v|mp3|mp4|oga|ogg|opus|wav|weba|webm)$/i;
@@ -85,6 +93,11 @@ let stallTimer = 0;
 
 media.ontimeupdate = media.onseeking = () => {
   renderPosition();
+  // Firefox has no `waiting` event if the data ends during playback.
+  if (!media.paused && !media.seeking && media.currentTime !== track?.positionSeconds) {
+    clearStall();
+    scheduleStallNotice();
+  }
   if (track && media.readyState > 0 && !media.error) track.positionSeconds = media.currentTime;
   if (performance.now() - savedAt >= SAVE_INTERVAL_MS) void savePosition();
 };
@@ -93,12 +106,10 @@ media.onloadedmetadata = () => (media.hidden = media.videoWidth === 0);
 media.onplay = () => renderToggle(false);
 media.onpause = () => {
   renderToggle(true);
+  clearStall();
   void savePosition().then(refreshPlaybacks);
 };
-media.onwaiting = () => {
-  clearTimeout(stallTimer);
-  stallTimer = setTimeout(showStall, STALL_POLL_INTERVAL_MS);
-};
+media.onwaiting = scheduleStallNotice;
 media.onplaying = media.oncanplay = clearStall;
 media.onended = playNextEpisode;
 media.onerror = explainFailure;
@@ -211,6 +222,10 @@ async function loadTrack(file, prepare, startSeconds) {
   }
   media.playbackRate = Number(rate.value);
   if (!own.isPaused) togglePlayback();
+  const accessTimer = setInterval(() => {
+    if (media.readyState > 0) void checkAccess(own);
+  }, ACCESS_CHECK_INTERVAL_MS);
+  controller.signal.addEventListener("abort", () => clearInterval(accessTimer));
   if (await findNextEpisode()) next.hidden = false;
 }
 
@@ -220,8 +235,30 @@ function unloadTrack() {
   track = undefined;
   clearStall();
   setChildren(alert);
+  discardMedia();
+}
+
+/** Makes the browser drop the bytes that it has buffered. */
+function discardMedia() {
   media.removeAttribute("src");
   media.load();
+}
+
+/**
+ * Ends the playback of `own` if its file is deleted, or the node is locked or gone. The browser would
+ * go on with what it has buffered, which may be the whole recording, and Firefox has that on disk.
+ * @param {Track} own
+ */
+async function checkAccess(own) {
+  const status = await fetchHeadStatus(getStreamUrl(own.file.hash));
+  if (own !== track) return;
+  if (status === 404) {
+    closePlayer();
+    showToast(translate("error.stream_absent"));
+  } else if (status === null || status === 401) {
+    showFailure(own, ...describeError(new ApiError("stopped")));
+    discardMedia();
+  }
 }
 
 function closePlayer() {
@@ -253,13 +290,18 @@ async function queryDownload(path = "") {
   return own === track ? answer : null;
 }
 
+function scheduleStallNotice() {
+  clearTimeout(stallTimer);
+  stallTimer = setTimeout(showStall, STALL_POLL_INTERVAL_MS);
+}
+
 async function showStall() {
   const timer = stallTimer;
   /** @type {Download | null} */
   const download = document.hidden ? null : await queryDownload();
   if (timer !== stallTimer) return;
   setText(stall, translateCode("stall", download?.stall ?? null) || translate("player.waiting"));
-  stallTimer = setTimeout(showStall, STALL_POLL_INTERVAL_MS);
+  scheduleStallNotice();
 }
 
 function clearStall() {
@@ -274,7 +316,8 @@ async function explainFailure() {
   const isNetworkError = media.error?.code === MediaError.MEDIA_ERR_NETWORK;
   /** @type {Download | null} */
   const download = await queryDownload();
-  if (!own || own !== track) return;
+  if (own?.downloadId !== undefined && !download) await checkAccess(own);
+  if (!own || own !== track || !media.src) return;
   if (download?.state === "paused" || download?.state === "failed") {
     showFailure(own, translate("player.stopped"));
   } else if (download?.state === "running" && (download.stall || isNetworkError)) {
