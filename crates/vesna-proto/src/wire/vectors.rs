@@ -32,7 +32,12 @@ fn create_query() -> Query {
 fn search_messages() {
     let query = "01 0102 11*32 18 22*24 03040506 02 0708 33*41";
     let answers = vec![Answer::Send, Answer::Drop, Answer::Later];
-    let batch = Batch { offers: vec![0x0102030405], answers, queries: vec![create_query()] };
+    let batch = Batch {
+        offers: vec![0x0102030405],
+        answers,
+        queries: vec![create_query()],
+        requests: vec![6],
+    };
     let target = Target(std::array::from_fn(|index| u8::from(index < 3)));
     let relay_status = RelayStatus { unix_s: 1, sample_bits: 4, attainable_kbit: 2 };
     let entry_status = EntryStatus {
@@ -49,7 +54,7 @@ fn search_messages() {
         (
             SearchMessage::Batch(batch),
             Channel::Relay,
-            &*format!("00 01 0102030405 03 21 01 {query}"),
+            &*format!("00 01 0102030405 03 21 01 {query} 01 0000000006"),
         ),
         (SearchMessage::RelayStatus(relay_status), Channel::Relay, "01 0000000001 04 00000002"),
         (

@@ -53,8 +53,9 @@ pub(super) enum Feature {
     MeanHitDelay,
     /// The share of the repeats of a query whose hit arrived from the neighbour.
     LinkShare,
-    /// The share of the queries that the neighbour got last whose hit still arrived from it.
-    LateLinkShare,
+    /// The queries that the neighbour got late whose hit still arrived from it, and their longest delay.
+    LateHitCount,
+    MaxLateDelay,
     LateHitDelay,
 
     MinRoundTrip,

@@ -33,7 +33,7 @@ const SLOTS: &[Feature] = &[ErasedSlots];
 const TIMING: &[Feature] =
     &[MinHitDelay, MeanHitDelay, MinRoundTrip, MedianJitter, HighJitter, ExcessRoundTrip];
 const REPEATS: &[Feature] = &[LinkShare, ErasedSlots, MinHitDelay, MeanHitDelay];
-const LATE_DELIVERY: &[Feature] = &[LateLinkShare, LateHitDelay];
+const LATE_DELIVERY: &[Feature] = &[LateHitCount, MaxLateDelay, LateHitDelay];
 const MARKS: &[Feature] = &[MaxSpareRate, MeanQueueDelay, SpareRateOverUplink];
 const RATES: &[Feature] = &[PeakRate, PeakRateOverUplink, PeakRateOverDownlink];
 const ANSWERS: &[Feature] = &[AnswerDelayRise];

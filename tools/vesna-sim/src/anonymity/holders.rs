@@ -1,7 +1,7 @@
 //! The experiment in which observers look for the sole holder of a file.
 //!
-//! An observer repeats a query through all its friends at once, and then once for each friend with
-//! that friend served last. Every node near the observer, and a sample of the others, has a file
+//! An observer repeats a query through all its friends at once, and then for each friend with
+//! that friend served late, by several delays. Every node near the observer, and a sample of the others, has a file
 //! that matches, so that one flood probes for all of them. Then the observer exchanges a file with
 //! each client of its friends, in both directions.
 
@@ -30,8 +30,8 @@ const REPEAT_COUNT: u32 = 4;
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 const DRAIN_TIME: Duration = Duration::from_secs(8);
 
-/// A friend that has requested a query asks nobody else for at least 750 ms.
-const LATE_DELAY: Duration = Duration::from_millis(650);
+/// The longest delay after which a friend still takes the query shows the most.
+const LATE_DELAYS_MS: [u64; 3] = [250, 400, 650];
 
 /// The size of a file that may be downloaded, in bytes.
 pub(super) const FILE_SIZE: u64 = 5_000_000;
@@ -41,14 +41,14 @@ struct Plan {
     observer: NodeId,
     /// The act of each holder, whose index is that of its file, and its weight.
     holders: BTreeMap<NodeId, (Act, f64)>,
-    /// Each query, when it is offered, and the friend that gets it late.
-    probes: Vec<(Query, Duration, Option<NodeId>)>,
+    /// Each query, when it is offered, and the friend that gets it late with its delay.
+    probes: Vec<(Query, Duration, Option<(NodeId, Duration)>)>,
 }
 
 /// What an observer reads from one hit.
 struct Hit {
-    /// Whether the friend that delivered it got the query late.
-    is_late: bool,
+    /// How late the friend that delivered it got the query.
+    late_delay: Option<Duration>,
     delay_s: f32,
     erased_slot_count: f32,
     spare_mbit: f32,
@@ -118,7 +118,9 @@ impl Plan {
             holders.insert(user, (Act { index, user }, weight));
         }
 
-        let late_friends = testbed.graph.friends(observer).iter().copied().map(Some);
+        let late_friends = testbed.graph.friends(observer).iter().flat_map(|&friend| {
+            LATE_DELAYS_MS.map(|delay_ms| Some((friend, Duration::from_millis(delay_ms))))
+        });
         let start = START_TIME + PROBE_INTERVAL.mul_f64(testbed.rng.random());
         let probes =
             (0..).zip((0..REPEAT_COUNT).map(|_| None).chain(late_friends)).map(|(round, late)| {
@@ -130,9 +132,10 @@ impl Plan {
 
     fn script_relay(&self, testbed: &Testbed) -> ScriptedRelay {
         let mut relay = ScriptedRelay::default();
-        for (query, time, late_friend) in &self.probes {
+        for (query, time, late) in &self.probes {
             for &friend in testbed.graph.friends(self.observer) {
-                let delay = if *late_friend == Some(friend) { LATE_DELAY } else { Duration::ZERO };
+                let late = late.filter(|&(late_friend, _)| late_friend == friend);
+                let delay = late.map_or(Duration::ZERO, |(_, delay)| delay);
                 relay.offer_query(*time, friend, query, delay);
             }
         }
@@ -151,7 +154,8 @@ impl Plan {
             use Feature::*;
             let &(act, weight) = self.holders.get(&holder).filter(|_| !hits.is_empty())?;
             let mut case = Case { weight, ..testbed.create_case(act, self.observer, friend) };
-            let (late, repeats): (Vec<&Hit>, Vec<_>) = hits.iter().partition(|hit| hit.is_late);
+            let (late, repeats): (Vec<&Hit>, Vec<_>) =
+                hits.iter().partition(|hit| hit.late_delay.is_some());
             let delays: Samples = repeats.iter().map(|hit| hit.delay_s).collect();
             let features = &mut case.features;
             features[LinkShare] = repeats.len() as f32 / REPEAT_COUNT as f32;
@@ -160,9 +164,12 @@ impl Plan {
             features[ErasedSlots] =
                 Samples::from_iter(hits.iter().map(|hit| hit.erased_slot_count)).get_min();
             features[MaxSpareRate] = hits.iter().map(|hit| hit.spare_mbit).fold(0.0, f32::max);
-            features[LateLinkShare] = late.len() as f32;
+            features[LateHitCount] = late.len() as f32;
+            let latest = late.iter().max_by_key(|hit| hit.late_delay);
+            features[MaxLateDelay] =
+                latest.and_then(|hit| hit.late_delay).unwrap_or_default().as_secs_f32();
             features[LateHitDelay] =
-                late.first().map_or(f32::NAN, |hit| hit.delay_s - delays.compute_mean());
+                latest.map_or(f32::NAN, |hit| hit.delay_s - delays.compute_mean());
             Some(case)
         };
         hits.into_iter().filter_map(build_case).collect()
@@ -171,10 +178,10 @@ impl Plan {
     /// Returns `None` for a query that another friend than `friend` got late.
     fn read_hit(&self, time: Duration, friend: NodeId, message: &Message) -> Option<Hit> {
         let cell = message.parse_header()?;
-        let (query, sent_at, late_friend) =
+        let (query, sent_at, late) =
             self.probes.iter().find(|(query, ..)| is_same_route(&query.route.0, cell.forward))?;
-        late_friend.is_none_or(|late_friend| late_friend == friend).then_some(Hit {
-            is_late: late_friend.is_some(),
+        late.is_none_or(|(late_friend, _)| late_friend == friend).then_some(Hit {
+            late_delay: late.map(|(_, delay)| delay),
             delay_s: (time - *sent_at).as_secs_f32(),
             erased_slot_count: count_erased_slots(&query.route.0, cell.forward),
             spare_mbit: cell.read_rest().ok()?.1.get_spare_rate() as f32 * 8e-6,

@@ -65,12 +65,16 @@ impl Filter {
 
     /// Marks a query as requested, unless it has been before: repeating an offer and withholding
     /// the query must not keep other friends from delivering it.
-    pub(super) fn mark_requested(&mut self, now: Time, id: QueryId) {
-        let Some((index, fingerprint)) = self.find_entry(now, id) else { return };
+    ///
+    /// Returns whether it has marked it.
+    pub(super) fn mark_requested(&mut self, now: Time, id: QueryId) -> bool {
+        let Some((index, fingerprint)) = self.find_entry(now, id) else { return false };
         let entry = &mut self.buckets.as_flattened_mut()[index];
-        if *entry & FINGERPRINT_MASK != fingerprint {
+        let is_new = *entry & FINGERPRINT_MASK != fingerprint;
+        if is_new {
             *entry = fingerprint | to_step(now) as u32 & STEP_MASK;
         }
+        is_new
     }
 
     /// Marks a query whose route has `carry` as seen, and returns whether it is new.

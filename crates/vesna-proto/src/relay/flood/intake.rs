@@ -1,6 +1,7 @@
 //! One link's offers, from their arrival to that of their queries. Nothing stays for more than 2 s.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use super::Allowance;
 use crate::wire::{Answer, DecodeError, MAX_LIST_LEN, Query, QueryId};
@@ -15,6 +16,9 @@ const MAX_WAITING_COUNT: usize = 4096;
 /// The share of undelivered requests above which other friends are asked too.
 const MAX_UNDELIVERED_SHARE: f64 = 0.2;
 
+/// The assumed time from a request to its query, on a link that has delivered none.
+const INITIAL_DELIVERY_TIME: Duration = Duration::from_millis(200);
+
 struct Request {
     sent_at: Time,
     id: QueryId,
@@ -28,6 +32,10 @@ pub(super) struct Intake {
     /// In the order in which the friend sends the queries.
     requested: VecDeque<Request>,
     undelivered_share: f64,
+    /// The recent mean time from a request to its query.
+    pub(super) delivery_time: Duration,
+    /// The queries to request because another friend has not delivered them in time.
+    backup_ids: Vec<QueryId>,
     /// The offers beyond the allowance, which wait for another friend to offer the same.
     deferred: VecDeque<(Time, QueryId)>,
     deferred_ids: BTreeSet<QueryId>,
@@ -40,6 +48,8 @@ impl Intake {
             answers: VecDeque::new(),
             requested: VecDeque::new(),
             undelivered_share: 0.0,
+            delivery_time: INITIAL_DELIVERY_TIME,
+            backup_ids: Vec::new(),
             deferred: VecDeque::new(),
             deferred_ids: BTreeSet::new(),
         }
@@ -56,6 +66,23 @@ impl Intake {
 
     pub(super) fn take_answers(&mut self) -> Vec<Answer> {
         self.answers.drain(..self.answers.len().min(MAX_LIST_LEN)).collect()
+    }
+
+    /// Queues the request for a query that was answered with [`Answer::Later`].
+    pub(super) fn push_backup(&mut self, id: QueryId) {
+        self.backup_ids.extend((self.backup_ids.len() < MAX_LIST_LEN).then_some(id));
+    }
+
+    /// Drops those requests. One that has missed its tick is not needed any more.
+    pub(super) fn clear_backups(&mut self) {
+        self.backup_ids.clear();
+    }
+
+    /// Takes those requests, unless answers wait: the friend delivers in the order of `requested`.
+    pub(super) fn take_backups(&mut self, now: Time) -> Vec<QueryId> {
+        let mut ids = std::mem::take(&mut self.backup_ids);
+        ids.retain(|&id| self.answers.is_empty() && self.request(now, id, true) == Answer::Send);
+        ids
     }
 
     /// Records that `id` is requested, and returns the answer to its offer.
@@ -84,7 +111,8 @@ impl Intake {
         let Some(index) = self.requested.iter().position(|request| request.id == id) else {
             return false;
         };
-        let is_corroborated = self.requested[index].is_corroborated;
+        let Request { sent_at, is_corroborated, .. } = self.requested[index];
+        self.delivery_time = (self.delivery_time * 15 + (now - sent_at)) / 16;
         self.requested.drain(..=index);
         (0..=index).for_each(|position| self.record_outcome(position == index));
         is_corroborated || self.allowance.try_take_extension(now, query)
@@ -106,7 +134,7 @@ impl Intake {
     }
 
     pub(super) fn count_records(&self) -> usize {
-        self.answers.len() + self.requested.len() + self.deferred.len()
+        self.answers.len() + self.requested.len() + self.deferred.len() + self.backup_ids.len()
     }
 
     fn record_outcome(&mut self, is_delivered: bool) {
