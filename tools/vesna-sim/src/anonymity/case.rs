@@ -56,6 +56,7 @@ pub(super) enum Feature {
     /// The queries that the neighbour got late whose hit still arrived from it, and their longest delay.
     LateHitCount,
     MaxLateDelay,
+    /// How much later the holder's hits arrive, on any link, if the neighbour gets the query late.
     LateHitDelay,
 
     MinRoundTrip,

@@ -5,14 +5,14 @@
 //! that matches, so that one flood probes for all of them. Then the observer exchanges a file with
 //! each client of its friends, in both directions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
 use vesna_proto::wire::Query;
 use vesna_scenario::generate::UNFETCHED_SIZE;
 
-use super::case::{Act, Case, Evidence, Feature, Role, Samples};
+use super::case::{Act, Case, Evidence, Feature, Features, Role, Samples};
 use super::circuit_log::CircuitLog;
 use super::fields::{count_erased_slots, format_word, is_same_route};
 use super::testbed::{START_TIME, Testbed};
@@ -31,7 +31,7 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 const DRAIN_TIME: Duration = Duration::from_secs(8);
 
 /// The longest delay after which a friend still takes the query shows the most.
-const LATE_DELAYS_MS: [u64; 3] = [250, 400, 650];
+const LATE_DELAYS_MS: [u64; 4] = [120, 220, 350, 650];
 
 /// The size of a file that may be downloaded, in bytes.
 pub(super) const FILE_SIZE: u64 = 5_000_000;
@@ -47,8 +47,10 @@ struct Plan {
 
 /// What an observer reads from one hit.
 struct Hit {
-    /// How late the friend that delivered it got the query.
-    late_delay: Option<Duration>,
+    /// The friend that delivered it.
+    friend: NodeId,
+    /// The friend that got the query late, and its delay.
+    late: Option<(NodeId, Duration)>,
     delay_s: f32,
     erased_slot_count: f32,
     spare_mbit: f32,
@@ -145,48 +147,68 @@ impl Plan {
     /// Returns a case for each holder and each friend that delivered one of its hits.
     fn build_cases(&self, testbed: &Testbed, network: &mut Network) -> Vec<Case> {
         let log = std::mem::take(&mut get_observer(network, self.observer).relay.log);
-        let mut hits = BTreeMap::<_, Vec<Hit>>::new();
+        let mut hits = BTreeMap::<NodeId, Vec<Hit>>::new();
         for (time, friend, message) in &log.cells {
-            let hit = self.read_hit(*time, *friend, message);
-            hits.entry((message.origin, *friend)).or_default().extend(hit);
+            hits.entry(message.origin).or_default().extend(self.read_hit(*time, *friend, message));
         }
-        let build_case = |((holder, friend), hits): (_, Vec<Hit>)| {
-            use Feature::*;
-            let &(act, weight) = self.holders.get(&holder).filter(|_| !hits.is_empty())?;
-            let mut case = Case { weight, ..testbed.create_case(act, self.observer, friend) };
-            let (late, repeats): (Vec<&Hit>, Vec<_>) =
-                hits.iter().partition(|hit| hit.late_delay.is_some());
-            let delays: Samples = repeats.iter().map(|hit| hit.delay_s).collect();
-            let features = &mut case.features;
-            features[LinkShare] = repeats.len() as f32 / REPEAT_COUNT as f32;
-            features[MinHitDelay] = delays.get_min();
-            features[MeanHitDelay] = delays.compute_mean();
-            features[ErasedSlots] =
-                Samples::from_iter(hits.iter().map(|hit| hit.erased_slot_count)).get_min();
-            features[MaxSpareRate] = hits.iter().map(|hit| hit.spare_mbit).fold(0.0, f32::max);
-            features[LateHitCount] = late.len() as f32;
-            let latest = late.iter().max_by_key(|hit| hit.late_delay);
-            features[MaxLateDelay] =
-                latest.and_then(|hit| hit.late_delay).unwrap_or_default().as_secs_f32();
-            features[LateHitDelay] =
-                latest.map_or(f32::NAN, |hit| hit.delay_s - delays.compute_mean());
-            Some(case)
-        };
-        hits.into_iter().filter_map(build_case).collect()
+        let mut cases = Vec::new();
+        for (holder, hits) in &hits {
+            let Some(&(act, weight)) = self.holders.get(holder) else { continue };
+            let own_hits =
+                hits.iter().filter(|hit| hit.late.is_none() || hit.is_late_at(hit.friend));
+            for friend in BTreeSet::from_iter(own_hits.map(|hit| hit.friend)) {
+                let mut case = Case { weight, ..testbed.create_case(act, self.observer, friend) };
+                write_features(hits, friend, &mut case.features);
+                cases.push(case);
+            }
+        }
+        cases
     }
 
-    /// Returns `None` for a query that another friend than `friend` got late.
     fn read_hit(&self, time: Duration, friend: NodeId, message: &Message) -> Option<Hit> {
         let cell = message.parse_header()?;
         let (query, sent_at, late) =
             self.probes.iter().find(|(query, ..)| is_same_route(&query.route.0, cell.forward))?;
-        late.is_none_or(|(late_friend, _)| late_friend == friend).then_some(Hit {
-            late_delay: late.map(|(_, delay)| delay),
+        Some(Hit {
+            friend,
+            late: *late,
             delay_s: (time - *sent_at).as_secs_f32(),
             erased_slot_count: count_erased_slots(&query.route.0, cell.forward),
             spare_mbit: cell.read_rest().ok()?.1.get_spare_rate() as f32 * 8e-6,
         })
     }
+}
+
+impl Hit {
+    fn is_late_at(&self, friend: NodeId) -> bool {
+        self.late.is_some_and(|(late_friend, _)| late_friend == friend)
+    }
+}
+
+/// Writes what all `hits` of one holder say about `friend`.
+fn write_features(hits: &[Hit], friend: NodeId, features: &mut Features) {
+    use Feature::*;
+    let collect = |is_selected: &dyn Fn(&Hit) -> bool, get: fn(&Hit) -> f32| -> Samples {
+        hits.iter().filter(|hit| is_selected(hit)).map(get).collect()
+    };
+    let is_repeat = |hit: &Hit| hit.friend == friend && hit.late.is_none();
+    let is_late = |hit: &Hit| hit.friend == friend && hit.is_late_at(friend);
+    let is_either = |hit: &Hit| is_repeat(hit) || is_late(hit);
+    let delays = collect(&is_repeat, |hit| hit.delay_s);
+    features[LinkShare] =
+        hits.iter().filter(|hit| is_repeat(hit)).count() as f32 / REPEAT_COUNT as f32;
+    features[MinHitDelay] = delays.get_min();
+    features[MeanHitDelay] = delays.compute_mean();
+    features[ErasedSlots] = collect(&is_either, |hit| hit.erased_slot_count).get_min();
+    features[MaxSpareRate] = collect(&is_either, |hit| hit.spare_mbit).get_quantile(1.0);
+
+    let late_delays = hits.iter().filter(|hit| is_late(hit)).filter_map(|hit| Some(hit.late?.1));
+    features[LateHitCount] = late_delays.clone().count() as f32;
+    features[MaxLateDelay] = late_delays.max().unwrap_or_default().as_secs_f32();
+    let [delayed, usual] = [true, false].map(|is_delayed| {
+        collect(&|hit| hit.is_late_at(friend) == is_delayed, |hit| hit.delay_s).compute_mean()
+    });
+    features[LateHitDelay] = delayed - usual;
 }
 
 /// Returns the word that all files for `observer` have. No file has such an index.
