@@ -4,6 +4,7 @@
 //! fifth of the other nodes hold the file, and the user's hit must be like theirs.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -64,6 +65,28 @@ fn repeated_offers_keep_no_query_from_a_holder() {
         assert_eq!(log.answers.last().unwrap().2, Answer::Drop);
         assert!(list_hits(&log, &replace_route(&query), 14.0).is_empty());
     });
+}
+
+/// The hits that passed a friend which gets the query last would be those of its clients.
+#[test]
+fn late_delivery_does_not_single_out_the_clients_of_a_relay() {
+    let count_hits_from_target = |request_timeout_factor| {
+        let hit_count = AtomicUsize::new(0);
+        check_seeds(8, |rng| {
+            let mut setup = set_up_holders(rng, Position::FriendOfEntry);
+            let query = build_query(rng, QUERY);
+            setup.flood_elsewhere(START_S, &query);
+            setup.relay.offer_query(to_duration(START_S), setup.target, &query, to_duration(0.65));
+            let tuning = Tuning { request_timeout_factor, ..build_tuning() };
+            let log = run_script(rng, &mut setup, &tuning, 8.0);
+            check_all_answered(&setup, &log, &query, 8.0);
+            let hits = log.cells.iter().filter(|(_, friend, _)| *friend == setup.target);
+            hit_count.fetch_add(hits.count().min(1), Ordering::Relaxed);
+        });
+        hit_count.into_inner()
+    };
+    assert!(count_hits_from_target(100.0) >= 7);
+    assert!(count_hits_from_target(Tuning::default().request_timeout_factor) <= 1);
 }
 
 #[test]
