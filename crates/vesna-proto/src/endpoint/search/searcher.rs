@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::list_client::{Delivery, Holder, ListClient, ListOwner, ListStatus};
+use super::list_client::{ListClient, ListOwner};
+use super::lists::{Delivery, Holder, ListStatus};
 use super::paging::{MIN_CHECKED_COUNT, Paging};
+use super::replies::MAX_SAMPLE_LEN;
 use crate::endpoint::transfer::{DropReason, Source};
 use crate::endpoint::{Context, Path};
 use crate::rate::TokenBucket;
@@ -96,7 +98,7 @@ struct OwnQuery {
     key: QueryKey,
     hops: VirtualHops,
     entry: LinkId,
-    /// The first bytes of the hash and of the ticket of each hit that was opened.
+    /// The first bytes of the key and of the ticket of each hit that was opened.
     hits: BTreeSet<([u8; 8], [u8; 8])>,
 }
 
@@ -204,14 +206,22 @@ impl Searcher {
     pub(crate) fn continue_search(&mut self, context: &mut Context<'_>, id: SearchId) -> bool {
         let Some(search) = self.searches.get_mut(&id) else { return false };
         search.is_paused = false;
-        if search.state == Some(SearchState::Incomplete) && search.paging.renew_allowances() {
-            search.set_state(context, id, SearchState::Paging);
+        let owner = ListOwner::Search(id);
+        if search.reported_state == Some(SearchState::Incomplete) {
+            // Another holder may have a list that has failed, or its holder another route.
+            let failed_keys = self.lists.renew_allowance(owner);
+            search.paging.forget_keys(&failed_keys);
+            search.list_status = self.lists.get_status(owner);
+            if (search.state == Some(SearchState::Incomplete) || !failed_keys.is_empty())
+                && !self.lists.is_exhausted(owner)
+                && search.paging.renew_allowances()
+            {
+                search.set_state(context, id, SearchState::Paging);
+            }
+            search.report_change(context, id);
         }
-        let is_running = search.phase != Phase::Idle || search.state == Some(SearchState::Paging);
-        self.lists.retry_failed(ListOwner::Search(id));
-        self.update_list_status(context, ListOwner::Search(id));
         let is_running =
-            is_running || self.lists.get_status(ListOwner::Search(id)) == ListStatus::Pending;
+            search.phase != Phase::Idle || search.reported_state == Some(SearchState::Paging);
         self.advance_search(context, id);
         is_running
     }
@@ -275,14 +285,14 @@ impl Searcher {
         let query =
             self.queries.get_mut(&cell.label).filter(|query| query.hits.len() < MAX_HIT_COUNT)?;
         let Hit { description, token, flags } = Hit::open(cell.body.as_mut_slice(), &query.key)?;
-        let hash = description.get_hash();
-        let file_key = *hash.0.first_chunk()?;
+        let (hash, key) = (description.get_hash(), description.to_key());
+        let file_key = *key.0.first_chunk()?;
         // Any relay can repeat a hit.
         if !query.hits.insert((file_key, *token.ticket.first_chunk()?)) {
             return None;
         }
         let (owner, terms) = match &query.purpose {
-            QueryPurpose::File(expected) if *expected != hash => return None,
+            QueryPurpose::File(expected) if *expected != key => return None,
             QueryPurpose::File(_) => (ListOwner::Locator(hash), &[][..]),
             QueryPurpose::Terms { search, terms, .. } => (ListOwner::Search(*search), &terms[..]),
         };
@@ -292,13 +302,15 @@ impl Searcher {
             if let Some(search) = self.searches.get_mut(&id) {
                 // The next round's query must not show the true round trip to the hit's sender.
                 let arrived_at = context.now + query.hops.draw_hit_delay(context.rng);
-                search.paging.record_hit(arrived_at, (cell.label, cell.counter), hash, flags);
+                search.paging.record_hit(arrived_at, (cell.label, cell.counter), key, flags);
                 // Among many copies, relays drop a rare file whose tag equals a popular one's.
                 let may_lack_hits = cell.marks.get_spare_rate() == 0.0
                     || query.hits.len() >= MIN_CHECKED_COUNT
                     || flags.is_throttled
                     || search.paging.has_reached_narrow_limit();
-                if may_lack_hits && has_spare_capacity(context) {
+                // A lost list may be a lost series, so a long one is checked in a busy network too.
+                let has_long_list = matches!(description, Description::Listed(_, list) if list.file_count > MAX_SAMPLE_LEN);
+                if has_long_list || (may_lack_hits && has_spare_capacity(context)) {
                     search.paging.mark_unreliable();
                 }
                 search.reopen_list(context, id);
@@ -314,40 +326,46 @@ impl Searcher {
             arrived_at: context.now,
             source_count: file_hits.take(MAX_COUNTED_SOURCES).count() as u32,
         };
-        let delivery = match description {
+        match description {
             Description::Inline(file) => {
-                Some(Delivery { files: vec![file], holders: vec![holder] })
+                let (files, holders) = (vec![file], vec![holder]);
+                let delivery = Delivery { directory_list: None, files, holders };
+                report_files(context, (owner, is_expected), terms, delivery, sources);
             }
-            Description::Listed(..) if !is_expected => None,
+            Description::Listed(..) if !is_expected => {}
             Description::Listed(_, id) => {
-                self.lists.add_holder((owner, id), Target::from_terms(terms), holder)
+                self.lists.add_holder((owner, id), Target::from_terms(terms), holder, context.rng);
             }
-        };
-        if let Some(delivery) = delivery {
-            report_files(context, (owner, is_expected), terms, delivery, sources);
         }
         self.update_list_status(context, owner);
         Some(())
     }
 
-    /// Handles a page. If it completes a list, reports that, and adds its holders to `sources`.
     pub(crate) fn handle_list_page(
         &mut self,
         context: &mut Context<'_>,
         origin: &Origin,
         cell: Cell,
-        sources: &mut Vec<Source>,
     ) -> Result<(), DropReason> {
-        let Some((owner, delivery)) = self.lists.handle_page(context, origin, cell)? else {
-            return Ok(());
-        };
-        if let Some(delivery) = delivery {
-            let search = owner.to_search().and_then(|id| self.searches.get(&id));
-            let terms = search.map_or(&[][..], |search| &search.terms);
-            report_files(context, (owner, true), terms, delivery, sources);
+        if let Some(owner) = self.lists.handle_page(context, origin, cell)? {
+            self.update_list_status(context, owner);
         }
-        self.update_list_status(context, owner);
         Ok(())
+    }
+
+    /// Reports the files of fetched lists that are due, and returns the ways to their holders.
+    pub(crate) fn deliver_lists(&mut self, context: &mut Context<'_>) -> Vec<Source> {
+        let mut sources = Vec::new();
+        while let Some((owner, delivery)) = self.lists.poll_delivery(context.now) {
+            let mut search = owner.to_search().and_then(|id| self.searches.get_mut(&id));
+            if let Some((search, id)) = search.as_mut().zip(delivery.directory_list) {
+                search.paging.record_list(id, &delivery.files);
+            }
+            let terms = search.map_or(&[][..], |search| &search.terms);
+            report_files(context, (owner, true), terms, delivery, &mut sources);
+            self.update_list_status(context, owner);
+        }
+        sources
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context<'_>) {
@@ -422,7 +440,10 @@ impl Searcher {
             if now >= search.expires_at.min(search.paging.get_round_end() + MAX_TIMER_DELAY) {
                 search.paging.mark_unreliable();
             }
-            let state = search.paging.end_round(!has_spare_capacity(context));
+            let mut state = search.paging.end_round(!has_spare_capacity(context));
+            if state == SearchState::Paging && self.lists.is_exhausted(ListOwner::Search(id)) {
+                state = SearchState::Incomplete;
+            }
             if state == SearchState::Complete
                 && search.retry_at.is_some()
                 && search.paging.is_empty()
@@ -565,7 +586,7 @@ fn report_files(
     context: &mut Context<'_>,
     (owner, is_running): (ListOwner, bool),
     terms: &[Term],
-    Delivery { files, holders }: Delivery,
+    Delivery { directory_list, files, holders }: Delivery,
     sources: &mut Vec<Source>,
 ) {
     for file in files {
@@ -574,11 +595,19 @@ fn report_files(
         if !is_cut(&file) && !terms.iter().all(|term| file_terms.contains(term)) {
             continue;
         }
-        for holder in holders.iter().filter(|holder| holder.hash == file.hash) {
-            let Holder { token, path, marks, arrived_at, source_count, .. } = holder.clone();
-            let to_event =
-                |search| Event::SearchResult { search, file: file.clone(), source_count };
-            context.events.extend(owner.to_search().filter(|_| is_running).map(to_event));
+        let holders =
+            holders.iter().filter(|holder| directory_list.is_some() || holder.hash == file.hash);
+        let source_count = holders.clone().map(|holder| holder.source_count).max();
+        if let Some((search, source_count)) =
+            owner.to_search().filter(|_| is_running).zip(source_count)
+        {
+            context.events.push_back(Event::SearchResult {
+                search,
+                file: file.clone(),
+                source_count,
+            });
+        }
+        for Holder { token, path, marks, arrived_at, .. } in holders.cloned() {
             let source = Source::new(arrived_at, file.clone(), token, path, marks);
             sources.push(source.with_search(owner.to_search()));
         }

@@ -23,6 +23,7 @@ mod channel;
 mod chunks;
 mod circuit;
 mod controller;
+mod deferral;
 mod discovery;
 mod progress;
 mod proofs;
@@ -33,7 +34,9 @@ mod streaming;
 mod table;
 mod turns;
 
+pub(super) use batch::BatchId;
 pub use batch::ListEntry;
+pub(super) use deferral::defer_slow_downloads;
 pub(super) use discovery::{HIT_TIMEOUT, LocatorLoad};
 pub use progress::Resume;
 pub(crate) use source::Source;
@@ -45,6 +48,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The shortest interval between two checks whether the first or the last chunks are written.
 const MIN_WRITE_WAIT: Duration = Duration::from_millis(2);
+
+/// The time after a query's first hit in which most others arrive. A locator for more speed waits
+/// for them, or its hits would fill the circuits with second routes to the quickest holders.
+const HIT_SPREAD: Duration = Duration::from_secs(2);
 
 /// The share of the slow rate that remains when the network's locators are at their budget. Without
 /// it, one member's locators would stop every download from searching for further routes.
@@ -104,6 +111,8 @@ pub(super) struct Download {
     is_disk_congested: bool,
     /// No circuit opens before this time.
     paused_until: Time,
+    /// No chunk is requested before this time.
+    deferred_until: Time,
     /// The end of the last turn that the download was granted while it was queued.
     turn_end: Time,
     /// The reason if the node lacks the means for a circuit, or no holder answers.
@@ -140,6 +149,7 @@ impl Download {
             unreported_file: None,
             is_disk_congested: false,
             paused_until: context.now,
+            deferred_until: Time::ZERO,
             turn_end: Time::ZERO,
             stall_reason: None,
         }
@@ -253,13 +263,15 @@ impl Download {
         } else {
             self.discovery.reset_answer_timeout(now);
         }
+        if self.is_deferred(now) && !self.circuits.is_empty() {
+            self.stall_reason = Some(StallReason::Queued);
+        }
         for index in 0..self.circuits.len() {
             self.send_requests(context, table, index);
         }
         // A circuit whose request time has passed waits for a chunk to open its window.
         let request_times = self.circuits.iter().map(|c| c.controller.get_request_time());
-        let grid_micros = POLL_INTERVAL.as_micros() as u64;
-        let check_at = Time::from_micros((now.as_micros() + 1).next_multiple_of(grid_micros));
+        let check_at = round_up_to_poll(now);
         let write_time = self.unreported_file.as_ref().map(|_| write_check_at);
         self.poll_at =
             request_times.filter(|&at| at > now).chain(write_time).fold(check_at, Time::min);
@@ -307,6 +319,7 @@ impl Download {
         let stall = match (self.write_error, self.stall_reason, self.last_break) {
             (Some(WriteError::DiskFull), ..) => Some(StallReason::DiskFull),
             (Some(_), ..) => Some(StallReason::WriteFailed),
+            (_, Some(StallReason::Queued), _) if circuit_count > 0 => Some(StallReason::Queued),
             _ if circuit_count > 0 => None,
             (_, Some(StallReason::Offline), Some(reason)) => Some(StallReason::Broken(reason)),
             (_, Some(reason), _) => Some(reason),
@@ -333,12 +346,17 @@ impl Download {
         self.find_proved_progress().is_some_and(ChunkProgress::is_stored)
     }
 
+    /// Returns whether the download only waits for a circuit or a locator, and has no turn.
+    pub(super) fn is_idle(&self, now: Time) -> bool {
+        self.circuits.is_empty() && !self.has_turn(now) && !self.is_complete()
+    }
+
     fn is_complete(&self) -> bool {
         self.find_proved_progress().is_some_and(ChunkProgress::is_complete)
     }
 
     fn check_timers(&mut self, context: &mut Context<'_>, table: &mut CircuitTable) {
-        let now = context.now;
+        let (now, wait_start) = (context.now, self.get_wait_start());
         for index in (0..self.circuits.len()).rev() {
             let circuit = &mut self.circuits[index];
             let progress = get_progress(&mut self.progress_by_size, circuit);
@@ -347,7 +365,7 @@ impl Download {
                 self.close_circuit(context, table, index, None);
             } else if let Err(reason) = circuit.check_timers(context, progress) {
                 self.break_circuit(context, table, index, reason);
-            } else if circuit.is_starved(now, self.advanced_at) {
+            } else if circuit.is_starved(now, wait_start) {
                 // No relay has refused a cell, so the source does not know of this break.
                 circuit.channel.send_frame(
                     context,
@@ -397,7 +415,9 @@ impl Download {
                 slow_share * context.tuning.slow_download_mbit * MBIT / CHUNK_LEN as f64;
             let rate = self.get_expected_rate(context.now);
             let remaining_s = (f64::from(progress.count_unclaimed()) / rate) as f32;
-            return match rate < slow_rate {
+            let is_starting =
+                self.circuits.iter().all(|it| context.now - it.opened_at < HIT_SPREAD);
+            return match rate < slow_rate && !is_starting && !self.is_deferred(context.now) {
                 true => SourceState::Slow { rate: rate as f32, remaining_s },
                 false => SourceState::Sufficient,
             };
@@ -503,6 +523,11 @@ impl Download {
         let expected = self.circuits.iter().filter(|circuit| !circuit.is_overdue(now));
         expected.map(|circuit| circuit.controller.get_rate()).sum()
     }
+}
+
+/// Returns the first periodic poll after `time`. All downloads are polled together.
+pub(super) fn round_up_to_poll(time: Time) -> Time {
+    Time::from_micros((time.as_micros() + 1).next_multiple_of(POLL_INTERVAL.as_micros() as u64))
 }
 
 /// Returns the progress under the size that the hit of `circuit` claims.
