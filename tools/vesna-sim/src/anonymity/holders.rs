@@ -199,7 +199,8 @@ fn write_features(hits: &[Hit], friend: NodeId, features: &mut Features) {
         hits.iter().filter(|hit| is_repeat(hit)).count() as f32 / REPEAT_COUNT as f32;
     features[MinHitDelay] = delays.get_min();
     features[MeanHitDelay] = delays.compute_mean();
-    features[ErasedSlots] = collect(&is_either, |hit| hit.erased_slot_count).get_min();
+    // Not the least: one in 256 erased slots keeps its value.
+    features[ErasedSlots] = collect(&is_either, |hit| hit.erased_slot_count).get_quantile(0.25);
     features[MaxSpareRate] = collect(&is_either, |hit| hit.spare_mbit).get_quantile(1.0);
 
     let late_delays = hits.iter().filter(|hit| is_late(hit)).filter_map(|hit| Some(hit.late?.1));
