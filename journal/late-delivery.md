@@ -32,7 +32,7 @@ reads how much later a holder's hits arrive on any link.
 | --- | --- | --- | --- | --- |
 | No second request | 100 | | 0.446 | 0.359 |
 | 1.5 | 4 | 16 | 0.448 | 0.371 |
-| **1.2** | | 0.7 | P2X | L3X |
+| **1.2** | | 0.7 | 0.452 | 0.376 |
 | 1.0 | 1 | 0 | 0.455 | 0.385 |
 
 Each is one seed. Recall stayed at 100%, and the search latency within 1%. [The threat model](../docs/threat-model.md#small-networks) has three seeds of the result.

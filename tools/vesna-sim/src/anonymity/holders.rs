@@ -36,21 +36,23 @@ const LATE_DELAYS_MS: [u64; 4] = [120, 220, 350, 650];
 /// The size of a file that may be downloaded, in bytes.
 pub(super) const FILE_SIZE: u64 = 5_000_000;
 
+/// The friend that gets a query late, and the delay.
+type LateDelivery = (NodeId, Duration);
+
 /// One observer's plan.
 struct Plan {
     observer: NodeId,
     /// The act of each holder, whose index is that of its file, and its weight.
     holders: BTreeMap<NodeId, (Act, f64)>,
-    /// Each query, when it is offered, and the friend that gets it late with its delay.
-    probes: Vec<(Query, Duration, Option<(NodeId, Duration)>)>,
+    /// Each query, when it is offered, and who gets it late.
+    probes: Vec<(Query, Duration, Option<LateDelivery>)>,
 }
 
 /// What an observer reads from one hit.
 struct Hit {
     /// The friend that delivered it.
     friend: NodeId,
-    /// The friend that got the query late, and its delay.
-    late: Option<(NodeId, Duration)>,
+    late: Option<LateDelivery>,
     delay_s: f32,
     erased_slot_count: f32,
     spare_mbit: f32,
