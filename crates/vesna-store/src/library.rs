@@ -77,7 +77,7 @@ use self::auto::VanishedContents;
 pub use self::backup::LibraryBackup;
 use self::cache::{Record, ScanCache, ScannedFile};
 use self::collections::Collections;
-pub(crate) use self::collections::{CollectionBackup, DepositList, ListState};
+pub(crate) use self::collections::{CollectionBackup, DepositList, ListState, compute_markers};
 pub use self::collections::{CollectionCause, CollectionState, Follow, OwnCollection, Prefetch};
 pub use self::content::ContentReader;
 pub use self::entries::LibraryEntry;

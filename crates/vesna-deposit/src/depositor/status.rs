@@ -277,6 +277,13 @@ impl Depositor {
         BTreeSet::from_iter(hashes).into_iter().collect()
     }
 
+    /// Returns whether the current manifest withdraws `hash`.
+    pub fn has_withdrawal(&self, hash: &ContentHash) -> bool {
+        self.find_current().is_some_and(|Deposit { replica, .. }| {
+            replica.has_withdrawal(&replica.keys.compute_row_key(hash))
+        })
+    }
+
     /// Returns the files that the library offers although the current manifest withdraws them.
     pub fn iter_withdrawn_offers(&self) -> impl Iterator<Item = ContentHash> {
         self.find_current().into_iter().flat_map(|Deposit { replica, .. }| {

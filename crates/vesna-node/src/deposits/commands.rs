@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use vesna_deposit::{ChoiceError, CustodianLink, DepositorHeader, RecoveryError, Schedule};
 use vesna_proto::ContentHash;
@@ -113,8 +113,29 @@ impl DepositWorker {
     }
 
     /// Counts the deposited files from `path` and below of which the library has no entries.
-    pub(crate) fn count_unlisted_files(&self, path: PathBuf) -> usize {
-        self.store.list_unlisted_files(&self.deposits.depositor, &[path]).len()
+    /// Fails if none is known, and the lost manifest may have some.
+    pub(crate) fn count_unlisted_files(&self, path: PathBuf) -> Result<usize, Error> {
+        let paths = std::slice::from_ref(&path);
+        match self.store.list_unlisted_files(&self.deposits.depositor, paths).len() {
+            0 => self.check_manifest(&path).map(|()| 0),
+            count => Ok(count),
+        }
+    }
+
+    /// Removes the collection of `path` that only the custodian has. Returns whether there is one.
+    pub(crate) fn remove_absent_collection(&mut self, path: &Path) -> Result<bool, Error> {
+        self.check_manifest(path)?;
+        let result = self.store.remove_absent_collection(&mut self.deposits.depositor, path);
+        result.or(Err(DepositError::WithdrawalNotSaved.into()))
+    }
+
+    /// Fails if the manifest is lost, so that it is unknown what the custodian serves from `path`.
+    fn check_manifest(&self, path: &Path) -> Result<(), Error> {
+        if self.deposits.depositor.get_progress().is_list_lost {
+            let path = path.display().to_string();
+            return Err(DepositError::RemovalNeedsManifest { path }.into());
+        }
+        Ok(())
     }
 
     pub(crate) fn remove_waiting_catalogs(&mut self, title: &str) -> Result<(), Error> {

@@ -32,6 +32,11 @@ pub(crate) enum DepositError {
     )]
     DepositListLost,
     #[error(
+        "nothing was removed, and the custodian may still serve {path:?}: this node has lost the \
+         list of your deposit; repeat the command when `vesna deposit status` shows it again"
+    )]
+    RemovalNeedsManifest { path: String },
+    #[error(
         "only the custodian has a released edition whose successor still waits; wait for that \
          release, or give the edition up with `vesna deposit withdraw {hash}`"
     )]
@@ -118,6 +123,7 @@ impl Cause for DepositError {
             | Self::CustodianOutdated
             | Self::DepositHasMissingFiles { .. }
             | Self::DepositListLost
+            | Self::RemovalNeedsManifest { .. }
             | Self::DepositHasMissingEdition { .. }
             | Self::DepositHasWithheldEdition { .. }
             | Self::DepositHasWithdrawnFile { .. }

@@ -146,11 +146,18 @@ impl Handle {
     ) -> Result<Option<ShareRemoval>, Error> {
         let path = self.query_library(move |library| Ok(library.resolve_known_path(&path))).await?;
         let deposited_path = path.clone();
-        let count = self.call_deposits(|worker, _| Ok(worker.count_unlisted_files(deposited_path)));
+        let count = self.call_deposits(|worker, _| worker.count_unlisted_files(deposited_path));
         if count.await? == 0 {
             return Ok(None);
         }
         self.query_library(move |library| Ok(Some(library.remove_unknown_path(&path)))).await
+    }
+
+    /// Like [`Self::remove_collection`], for a collection that only the deposit has, as after a
+    /// restore. Returns whether it has one.
+    pub async fn remove_deposited_collection(&self, path: PathBuf) -> Result<bool, Error> {
+        let path = self.query_library(move |library| Ok(library.resolve_known_path(&path))).await?;
+        self.call_deposits(move |worker, _| worker.remove_absent_collection(&path)).await
     }
 
     /// Returns when the manifest has each earlier [`Self::remove_share`] and

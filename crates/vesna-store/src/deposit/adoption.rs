@@ -3,12 +3,15 @@
 //! The manifest authenticates each one's hash and directory, and the library verifies its signature.
 
 use std::collections::HashSet;
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
 
 use vesna_deposit::{AbsentCollection, Depositor, RecoveryError};
 use vesna_proto::ContentHash;
 
 use super::{DepositStore, Location};
+use crate::Announcement;
+use crate::library::compute_markers;
 
 #[derive(Default)]
 pub(super) struct Adoption {
@@ -65,6 +68,29 @@ impl DepositStore {
         }
     }
 
+    /// Removes the collection of `directory` that only the custodian has, as after a restore.
+    /// Returns whether there is one. After an error, that applies but is not saved.
+    pub fn remove_absent_collection(
+        &mut self,
+        depositor: &mut Depositor,
+        directory: &Path,
+    ) -> io::Result<bool> {
+        let library = &self.sources.library;
+        let mut hashes = Vec::new();
+        for AbsentCollection { file, location, .. } in depositor.list_absent_collections() {
+            let has_moved =
+                || library.find_own_title(&file).is_some_and(|it| library.has_own_collection(&it));
+            if Location::decode(&location).is_some_and(|it| it.path == directory) && !has_moved() {
+                hashes.push(file.hash);
+                hashes.extend(compute_markers(directory, Announcement::from_file(&file).as_ref()));
+            }
+        }
+        if hashes.is_empty() {
+            return Ok(false);
+        }
+        self.delete_deposited_files(depositor, &hashes, true).map(|()| true)
+    }
+
     /// Returns the first edition whose collection the library has, or that names a withdrawn file.
     fn select_edition(&mut self, depositor: &mut Depositor) -> Option<AbsentCollection> {
         let library = self.sources.library.clone();
@@ -79,7 +105,10 @@ impl DepositStore {
                 library.is_content_withdrawn(member)
                     || location.is_some_and(|location| library.is_path_withdrawn(&location.path))
             };
-            if edition.is_discarded {
+            if is_removed(depositor, &edition) {
+                // An old disk has removed it under an earlier path. A failed save is repeated.
+                let _ = self.delete_deposited_files(depositor, &[hash], true);
+            } else if edition.is_discarded {
                 // An old disk has deposited it again, behind the successor that was released.
                 let _ = depositor.remove_files(self, &[hash]);
             } else if library.has_own_collection(&title)
@@ -110,4 +139,12 @@ impl DepositStore {
         self.feed.invalidate_lists();
         Some(())
     }
+}
+
+/// Returns whether the manifest withdraws the marker that identifies the collection of `edition`.
+fn is_removed(depositor: &Depositor, edition: &AbsentCollection) -> bool {
+    Location::decode(&edition.location).is_some_and(|Location { path, .. }| {
+        let markers = compute_markers(&path, Announcement::from_file(&edition.file).as_ref());
+        depositor.has_withdrawal(&markers[0])
+    })
 }

@@ -298,6 +298,13 @@ impl DepositStore {
     /// Otherwise every later edition would name that file, and none would be released.
     fn repeat_withdrawals(&self, depositor: &Depositor) {
         let library = &self.sources.library;
+        if self.adoption.needs_selection {
+            // This precedes the files, whose withdrawal would sign such a collection again. A command
+            // in transit may create it. After a failure, the next change tries again.
+            let _ = library.repeat_collection_removals(|marker| {
+                depositor.has_withdrawal(marker) && self.commands.is_empty()
+            });
+        }
         let is_offered = |hash: &ContentHash| {
             library.find_entry(hash).is_some_and(|entry| entry.state == EntryState::Offered)
         };

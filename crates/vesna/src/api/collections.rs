@@ -131,7 +131,13 @@ async fn create_collection(
 }
 
 async fn remove_collection(app: App, Input(request): Input<PathRequest>) -> JsonResult<()> {
-    app.node.remove_collection(resolve_path("path", &request.path)?).await?;
+    let path = resolve_path("path", &request.path)?;
+    match app.node.remove_collection(path.clone()).await {
+        Err(error) if error.reason == "no_collection" => {
+            app.node.remove_deposited_collection(path).await?.then_some(()).ok_or(error)?;
+        }
+        result => result?,
+    }
     Ok(Json(app.node.save_deposit_removals().await?))
 }
 

@@ -241,3 +241,62 @@ fn offline_removal_of_a_collection_on_an_old_disk_image_deletes_its_later_editio
     publisher.expect_success(&CREATE_EDITION);
     wait_for_deposit(&publisher, "complete", [0, 1, 3, 0]);
 }
+
+#[cfg(unix)]
+#[test]
+fn old_disk_image_does_not_restore_a_removed_collection() {
+    let [mut publisher, custodian] = start_line();
+    deposit_series(&publisher, &custodian);
+    undo_on_disk(&mut publisher, |publisher| {
+        release_second_episode(publisher);
+        publisher.expect_success(&["collection", "remove", "radio"]);
+        publisher.expect_success(&WITHDRAW);
+        wait_for_deposit(publisher, "complete", [0, 0, 2, 0]);
+    });
+    publisher.run(&[]);
+    wait_until(|| publisher.query_json(&["collection", "list"]).is_empty());
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 1]);
+    assert_eq!(count_stored_files(&custodian), 2);
+
+    publisher.expect_success(&CREATE_EDITION);
+    wait_for_deposit(&publisher, "complete", [0, 1, 2, 0]);
+}
+
+#[cfg(unix)]
+#[test]
+fn old_disk_image_does_not_replace_a_collection_by_its_removed_title() {
+    let [mut publisher, custodian, stranger] = start_line();
+    deposit_series(&publisher, &custodian);
+    let mut link = String::new();
+    undo_on_disk(&mut publisher, |publisher| {
+        release_second_episode(publisher);
+        publisher.expect_success(&["collection", "remove", "radio"]);
+        let command = ["collection", "create", "radio", "--sign", "--title", "Другое"];
+        link = publisher.query_json(&command)[0]["stable_link"].as_str().unwrap().to_owned();
+        wait_for_deposit(publisher, "complete", [0, 1, 3, 0]);
+        publisher.expect_success(&["deposit", "release"]);
+        wait_for_deposit(publisher, "complete", [0, 0, 4, 0]);
+    });
+    publisher.run(&[]);
+    wait_until(|| publisher.query_json(&["collection", "list"]).is_empty());
+    wait_for_deposit(&publisher, "complete", [0, 0, 4, 2]);
+    wait_for_listing(&stranger, &link, &["Эфир 1.mp3", "Эфир 2.mp3", PRIVATE_NAME]);
+}
+
+#[test]
+fn removal_after_a_restore_reaches_a_collection_that_only_the_custodian_has() {
+    let [mut publisher, mut custodian] = start_line();
+    deposit_series(&publisher, &custodian);
+    let root = publisher.resolve_path("radio");
+    let command = ["collection", "remove", root.to_str().unwrap()];
+    custodian.kill();
+    restore_backup(&mut publisher);
+    publisher.expect_failure(&command, "may still serve");
+    publisher.expect_failure(&["share", "remove", "later.mp3"], "may still serve");
+    custodian.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 3]);
+    publisher.expect_success(&command);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 2]);
+    assert_eq!(count_stored_files(&custodian), 2);
+    publisher.expect_failure(&command, "has no collection");
+}

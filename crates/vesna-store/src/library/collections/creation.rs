@@ -42,7 +42,7 @@ impl Library {
         let title = title.map_or_else(|| self.get_default_title(&root), normalize_title);
         // An earlier edition must not enter the history with a withdrawn file.
         self.prune_collections()?;
-        let created = self.update_offerings(Ending::Replaced, |offerings| {
+        let created = self.update_offerings(Ending::Created, |offerings| {
             let members = self.list_members(&root)?;
             let mut edition = encode_unsigned(&title, &members)?;
             let mut previous =

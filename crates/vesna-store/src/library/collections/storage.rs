@@ -27,8 +27,12 @@ pub(super) struct RecordKey(
 pub(super) enum Ending {
     /// They have a successor.
     Replaced,
+    /// Their successor is the last offering, which the user has created.
+    Created,
     /// Nobody may get them any more.
     Withdrawn,
+    /// The user has removed them on a later disk. Their directory may have another collection by now.
+    RemovedEarlier,
 }
 
 impl Record {
@@ -147,16 +151,26 @@ fn describe_effect(
     effect.accepted.extend(hashes.difference(&old_hashes));
     effect.named.clone_from(&effect.accepted);
     let dropped = old_hashes.difference(&hashes);
-    match ending {
-        Ending::Replaced => effect.replaced.extend(dropped),
-        Ending::Withdrawn => {
-            effect.withdrawn.extend(dropped);
-            effect.intact.clone_from(&effect.withdrawn);
-            let old_paths =
-                old_offerings.iter().filter(|old| old.is_own()).flat_map(|old| old.path());
-            let is_removed = |path: &&Path| offerings.iter().all(|kept| kept.path() != Some(path));
-            effect.removed_collections.extend(old_paths.filter(is_removed).map(Path::to_owned));
-        }
+    if matches!(ending, Ending::Replaced | Ending::Created) {
+        effect.replaced.extend(dropped);
+    } else {
+        effect.withdrawn.extend(dropped);
     }
+    match ending {
+        Ending::Created => {
+            effect.named.extend(offerings.last().into_iter().flat_map(|new| new.list_markers()));
+        }
+        Ending::Withdrawn => {
+            let is_removed = |path: &&Path| offerings.iter().all(|kept| kept.path() != Some(path));
+            for old in old_offerings.iter().filter(|old| old.is_own()) {
+                if let Some(path) = old.path().filter(is_removed) {
+                    effect.removed_collections.push(path.to_owned());
+                    effect.withdrawn.extend(old.list_markers());
+                }
+            }
+        }
+        Ending::Replaced | Ending::RemovedEarlier => {}
+    }
+    effect.intact.clone_from(&effect.withdrawn);
     effect
 }

@@ -134,6 +134,8 @@ export const DEPOSITS = {
   "error.invalid_schedule": "A release needs a time of day and at least one file.",
   "error.deposit_has_missing_files":
     "Your custodian would delete files that are gone from your library ({count}). Put them back or withdraw them first.",
+  "error.removal_needs_manifest":
+    "Nothing was removed, and your custodian may still serve “{path}”. Try again when it has connected and returned the list of your files.",
   "error.deposit_list_lost":
     "The list of your deposited files is lost, so your custodian might delete their only copies. Wait until the custodian connects and has its disk, or withdraw the missing files first.",
   "error.deposit_has_withheld_edition":
