@@ -206,8 +206,15 @@ impl DepositStore {
         self.feed.excluded_hashes.extend(&hashes);
         depositor.update_files(self, &hashes);
         self.feed.excluded_hashes = retracted_hashes;
-        if !depositor.list_collections_naming(&hashes).is_empty() {
-            self.sources.library.exclude_unlisted_contents(&hashes);
+        let library = &self.sources.library;
+        for root in paths {
+            let hashes = self.list_unlisted_files(depositor, std::slice::from_ref(root));
+            let get_size = |hash| Some(depositor.get_file(hash)?.file.size);
+            let files = Vec::from_iter(hashes.iter().filter_map(|it| Some((*it, get_size(it)?))));
+            let is_listed = || !depositor.list_collections_naming(&hashes).is_empty();
+            if !files.is_empty() && (library.is_path_withdrawn(root) || is_listed()) {
+                library.exclude_unlisted_contents(root, &files);
+            }
         }
     }
 

@@ -109,9 +109,14 @@ impl Library {
     }
 
     /// Returns whether the canonical `path` is withdrawn, or a directory between it and its share.
+    /// Without a share, that is any directory above it.
     pub fn is_path_withdrawn(&self, path: &Path) -> bool {
         let rules = self.get_rules();
-        rules.is_withdrawn(path) || rules.classify_path(path).0 == Coverage::BelowWithdrawn
+        match rules.classify_path(path).0 {
+            Coverage::Outside => path.ancestors().any(|ancestor| rules.is_withdrawn(ancestor)),
+            Coverage::Withdrawn | Coverage::BelowWithdrawn => true,
+            Coverage::Shared => rules.is_withdrawn(path),
+        }
     }
 
     /// Returns the path that the library uses for what the user calls `path`.

@@ -188,12 +188,19 @@ impl Library {
         })
     }
 
-    /// Excludes those of `hashes` that have no entry until any command accepts them, and takes them
-    /// out of the collections. An unsaved exclusion applies, and is stored later.
-    pub(crate) fn exclude_unlisted_contents(&self, hashes: &[ContentHash]) {
+    /// Excludes those of `files`, each a hash and a size, that have no entry, as the removal of `root`
+    /// would if they had one. That takes them out of the collections. An unsaved exclusion applies,
+    /// and is stored later.
+    pub(crate) fn exclude_unlisted_contents(&self, root: &Path, files: &[(ContentHash, u64)]) {
         let mut transaction = self.begin_transaction();
-        for hash in hashes.iter().filter(|hash| self.find_entry(hash).is_none()) {
-            transaction.exclude_content(*hash, None, None);
+        let rules = &transaction.rules;
+        let withdrawn_path = rules.is_withdrawn(root).then(|| rules.key.hash_path(root));
+        for &(hash, size) in files {
+            let is_excluded = (transaction.find_exclusion(&hash))
+                .is_some_and(|old| withdrawn_path.is_none_or(|path| old.paths.contains(&path)));
+            if !is_excluded && self.find_entry(&hash).is_none() {
+                transaction.exclude_content(hash, Some(size), withdrawn_path);
+            }
         }
         transaction.commit_withdrawal();
         // After a failure, the collections are withheld until the next maintenance.
@@ -397,13 +404,22 @@ impl Transaction<'_> {
     /// Removes the shares and the entries at and below `paths`, and excludes them and their contents.
     ///
     /// The path of an outermost shared directory only ends its share: see [`Self::remove_entries`].
+    /// That of an offered download outside the shares only ends its offer.
     pub(super) fn withdraw_paths(&mut self, paths: &[PathBuf]) -> WithdrawnFiles {
         let mut files = WithdrawnFiles::default();
         for root in paths {
             let is_shared_file = self.rules.get_share(root).is_some_and(|share| share.is_file);
+            // As after a restore, when only a custodian has it, and its share may be added next.
+            let is_unknown = !self.rules.iter_shares().any(|share| share.path.starts_with(root))
+                && (self.library.iter_slots(Some(root), |slot| slot.facts.held.as_ref().map(drop)))
+                    .next()
+                    .is_none();
             self.rules.remove_shares(|share| share.path.starts_with(root));
             let mut withdrawn_path = None;
-            if is_shared_file || self.rules.iter_enclosing_shares(root).next().is_some() {
+            if is_shared_file
+                || is_unknown
+                || self.rules.iter_enclosing_shares(root).next().is_some()
+            {
                 self.rules.set_withdrawn(root, true);
                 withdrawn_path = Some(self.rules.key.hash_path(root));
             }

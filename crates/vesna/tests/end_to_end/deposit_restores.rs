@@ -300,3 +300,31 @@ fn removal_after_a_restore_reaches_a_collection_that_only_the_custodian_has() {
     assert_eq!(count_stored_files(&custodian), 2);
     publisher.expect_failure(&command, "has no collection");
 }
+
+#[test]
+fn withdrawal_of_a_former_path_outlasts_sharing_its_directory_again() {
+    for is_moved in [false, true] {
+        let [mut publisher, custodian, stranger] = start_line();
+        deposit_series(&publisher, &custodian);
+        let mut root = publisher.resolve_path("radio");
+        let private_path = root.join(PRIVATE_NAME);
+        restore_backup(&mut publisher);
+        if is_moved {
+            root = publisher.resolve_path("radio");
+        }
+        std::fs::create_dir_all(&root).unwrap();
+        std::fs::write(root.join("Эфир 1.mp3"), b"first").unwrap();
+        std::fs::write(root.join(PRIVATE_NAME), b"memo").unwrap();
+        wait_for_deposit(&publisher, "complete", [0, 0, 3, 3]);
+        publisher.expect_success(&["share", "remove", private_path.to_str().unwrap()]);
+        publisher.expect_success(&["share", "add", root.to_str().unwrap()]);
+        let offered_count = publisher.query_json(&["share", "files"]).len();
+        wait_until_complete(&publisher);
+        let names = search_names(&stranger);
+        if !is_moved {
+            std::fs::remove_dir_all(root.parent().unwrap()).unwrap();
+        }
+        assert_eq!(offered_count, 1, "is_moved: {is_moved}");
+        assert!(!names.iter().any(|name| name == PRIVATE_NAME), "is_moved: {is_moved}");
+    }
+}

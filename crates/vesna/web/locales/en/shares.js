@@ -153,6 +153,7 @@ export const SHARES = {
   "error.share_too_large": "“{path}” cannot be shared: it is larger than 64 GiB.",
   "error.unnamed_share_missing":
     "The shared folder “{path}” hides its subfolder names, and is missing. If you have renamed it, share it again with hidden names.",
+  "error.preempted": "A withdrawal has interrupted this. Try again.",
   "error.preview_expired":
     "Another window or command has shown a newer preview, or has stopped sharing this. Check this list again, and then confirm.",
   "error.exclusion_not_in_share": "“{path}” cannot be left out: it is no longer in this folder.",
