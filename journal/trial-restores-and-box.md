@@ -20,6 +20,7 @@ All are fixed. Thirty directed scenarios missed the first one. Three of 14 rando
 
 A path outside every share counted as that of an outermost share, whose removal any later `share add` undoes. Now only the path of a share, of
 a directory above one, or of an offered download is exempt. The deposited contents below it are excluded too, since a restored library often has another path.
+My first form also hashed the files at that path, which made the custodian delete its copies. An existing test refused that.
 
 I considered deriving the former share's root from each file's number of sent directory names. With hidden names that number is zero, so a withdrawn
 subdirectory would count as a root, and leak. The price of not knowing: after `share remove` of a former root, also a repeated one, the same files
@@ -39,6 +40,10 @@ A removal withdrew the editions of its time. An image has an earlier edition, wh
 A marker is a keyed row without content, so the custodian learns no title. One that returns an earlier manifest to a restored node can make that node
 drop a collection, which it could take offline anyway. Until the custodian confirms them, `deposit status` counts the markers as withdrawn files.
 A collection that an old disk creates before it has learned of the removal is removed again, like a file that it shares again.
+
+One of nine later sequences found a case that is still open: remove a collection, withdraw one of its files, create it again, and return to an image
+from before all three while the new edition waits. The image's edition, signed again without that file, is released at once as a replacement.
+So the link returns before its release time, with only files that were released.
 
 ## What held
 

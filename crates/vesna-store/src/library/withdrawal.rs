@@ -228,6 +228,10 @@ impl Library {
     fn remove_paths(&self, targets: Vec<PathBuf>) -> ShareRemoval {
         self.expire_preview(&targets);
         let mut transaction = self.begin_transaction();
+        // No other file is read, so a custodian keeps its copy of one that no share has.
+        let is_shared =
+            |target: &&PathBuf| transaction.rules.iter_enclosing_shares(target).next().is_some();
+        let shared_targets = Vec::from_iter(targets.iter().filter(is_shared));
         let mut files = transaction.withdraw_paths(&targets);
         let mut old_copy_count = self.list_offered_copies(&files.hashes, &targets).len();
         let mut is_saved = transaction.commit_withdrawal();
@@ -238,7 +242,7 @@ impl Library {
         let deadline = Instant::now() + HASHING_TIMEOUT;
         let rules = self.get_rules();
         let mut unread_files = Vec::new();
-        for target in &targets {
+        for target in shared_targets {
             self.list_withdrawn_path(target);
             if rules.is_withdrawn(target) {
                 let paths = self.list_unread_files(target, &mut files.read_states);
