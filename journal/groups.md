@@ -68,3 +68,21 @@ each member still searches, since it may have another. A restart forgets which d
 | A relay | That circuits with one ticket belong together. It saw as much from their times and links. |
 | A forger of hits for a list | Delays each round by 5 s, once. It can also take the place of idle routes, and the members then search one by one. |
 | A friend of the holder's entry | Loses: a series gives one draw of the virtual hops, and not one for each file. |
+
+The anonymity benchmark has no directories, so it only draws each file's hops anew. On 1,000 nodes, the guessers with all inputs name, in %:
+
+| User | Before version 3 | With short queries and groups |
+| --- | --- | --- |
+| Holder, three seeds | 8.0, 7.4, 9.8 | 9.6, 8.3, 10.3 |
+| Source, two seeds | 0.30, 0.40 | 0.20, 0.31 |
+| Downloader, two seeds | 0, 0 | 0.01, 0 |
+
+The holders' figure is higher on each seed, by 0.5 to 1.6 points. One seed's standard error is 1.4. No guesser uses a ticket on other files.
+
+## Mirrors and real nodes
+
+At 150 searches a second, from a holder on 10 Mbit/s, a simulated mirror floods 2 locators for a shard. After its first copy, it takes 18 s for 1,000 files of 10 kB and
+45 s for 20 of 3 MB; their cells need 15 and 49 s. A first version of that test let unanswered searches repeat. The rate then swung between 150 and 260 a second, the limit
+on running copies swung with it, and the same copies took 26 and 82 s.
+
+Real nodes on loopback needed 1 locator for a collection of 200 files, from its publisher, a mirror or a custodian. The mirror needed 3 in all, and a directory at a custodian 4.
