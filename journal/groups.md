@@ -85,4 +85,4 @@ At 150 searches a second, from a holder on 10 Mbit/s, a simulated mirror floods 
 45 s for 20 of 3 MB; their cells need 15 and 49 s. A first version of that test let unanswered searches repeat. The rate then swung between 150 and 260 a second, the limit
 on running copies swung with it, and the same copies took 26 and 82 s.
 
-Real nodes on loopback needed 1 locator for a collection of 200 files, from its publisher, a mirror or a custodian. The mirror needed 3 in all, and a directory at a custodian 4.
+Real nodes on loopback needed 1 locator for a collection of 10,000 files from its publisher, and 1 for 200 files from a mirror or a custodian. The mirror needed 3 in all, and a directory at a custodian 4.
