@@ -10,7 +10,7 @@ use rand::{Rng, RngExt};
 
 use super::pace::{LONG_COPY_WEIGHT, Pace, compute_weight};
 use super::urgent::UrgentCopies;
-use super::{Action, CopyState, Environment};
+use super::{Action, CopyState, Environment, Space};
 use crate::FileKind;
 use crate::{ContentHash, FileInfo, ListEntry, Time};
 
@@ -100,7 +100,7 @@ pub(super) struct MissingCounts {
     pub(super) total_count: usize,
     /// Those that are unavailable or do not fit.
     pub(super) unavailable_count: usize,
-    /// The editions, shards and statements, and those of them that may still arrive soon.
+    /// The editions and shards, and those of them that may still arrive soon.
     pub(super) shard_count: usize,
     pub(super) available_shard_count: usize,
 }
@@ -144,19 +144,19 @@ impl CopyQueue {
 
     /// Makes those of the `missing` copies urgent that have just become an edition,
     /// `priority_shard` or a priority file. A mirror without an edition has no news.
-    pub(super) fn mark_urgent<'a>(
+    pub(super) fn mark_urgent(
         &mut self,
-        missing: impl Iterator<Item = (&'a FileInfo, CopyClass)> + Clone,
+        missing: impl Iterator<Item = (ContentHash, CopyClass)> + Clone,
         has_edition: bool,
         priority_shard: Option<ContentHash>,
     ) {
         self.has_seen_update |=
             has_edition && missing.clone().any(|(_, kind)| kind == CopyClass::Catalog);
-        for (FileInfo { hash, .. }, kind) in missing.filter(|_| self.has_seen_update) {
+        for (hash, kind) in missing.filter(|_| self.has_seen_update) {
             let is_news = matches!(kind, CopyClass::Catalog | CopyClass::PriorityFile)
-                || Some(*hash) == priority_shard;
-            if is_news && self.jobs.get(hash).is_none_or(|job| job.kind > kind) {
-                self.urgent.push(*hash);
+                || Some(hash) == priority_shard;
+            if is_news && self.jobs.get(&hash).is_none_or(|job| job.kind > kind) {
+                self.urgent.push(hash);
             }
         }
     }
@@ -318,7 +318,7 @@ impl CopyQueue {
             ..MissingCounts::default()
         };
         for job in self.jobs.values() {
-            let is_shard = job.kind <= CopyClass::Shard;
+            let is_shard = job.kind <= CopyClass::Shard && job.file.name.is_empty();
             counts.unavailable_count += usize::from(!job.is_available());
             counts.shard_count += usize::from(is_shard);
             counts.available_shard_count += usize::from(is_shard && job.is_available());
@@ -453,13 +453,18 @@ impl CopyQueue {
     }
 }
 
+/// Returns the footprint of all copies up to which a file may be added.
+pub(super) fn compute_file_limit(space: Space) -> u64 {
+    space.capacity_bytes - space.capacity_bytes / RESERVE_DIVISOR
+}
+
 /// A catalog always has space, or one that has filled the mirror could never be replaced.
 fn has_space(environment: &Environment<'_>, job: &Job) -> bool {
     let space = environment.storage.get_space().unwrap_or_default();
     let limit_bytes = match job.kind {
         CopyClass::Catalog => u64::MAX,
         CopyClass::HiddenShard | CopyClass::Shard => space.capacity_bytes,
-        _ => space.capacity_bytes - space.capacity_bytes / RESERVE_DIVISOR,
+        _ => compute_file_limit(space),
     };
     environment.storage.get_state(&job.file.hash).is_some()
         || space.used_bytes + CopyState::Partial.compute_footprint(job.file.size) <= limit_bytes
