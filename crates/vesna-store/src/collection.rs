@@ -60,7 +60,7 @@ pub const MAX_COLLECTION_SIZE: u64 = vesna_proto::MAX_FETCHED_SIZE;
 
 pub(crate) const MAX_MEMBER_COUNT: usize = 10_000;
 
-/// In bytes. A hit has space for a title of this length beside the signature.
+/// In bytes. A catalog has space for a title of this length beside its suffix.
 pub(crate) const MAX_TITLE_LEN: usize = 160;
 
 const MAX_PATH_LEN: usize = 2048;

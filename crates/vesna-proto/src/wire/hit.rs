@@ -21,6 +21,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 
 use crate::endpoint::transfer::AccessToken;
+use crate::wire::frame::{CircuitSecret, Ticket};
 use crate::wire::list::{List, ListId};
 use crate::wire::{Body, Cell, DecodeError, Kind, Marks, Reader, Route};
 use crate::{ContentHash, FileInfo, LinkId};
@@ -29,6 +30,10 @@ const KEY_LEN: usize = 32;
 const TAG_LEN: usize = 16;
 const PADDED_BODY_LEN: usize = 289;
 const MAX_PLAINTEXT_LEN: usize = PADDED_BODY_LEN - KEY_LEN - size_of::<u8>() - TAG_LEN;
+
+/// What the token and the flags leave of that.
+const MAX_INLINE_LIST_LEN: usize =
+    MAX_PLAINTEXT_LEN - size_of::<Ticket>() - size_of::<CircuitSecret>() - 1;
 
 /// The most bytes that the list in a hit has before compression. It bounds a forged hit's memory.
 const MAX_INLINE_LEN: usize = 512;
@@ -242,10 +247,8 @@ impl Hit {
         self.token.encode(&mut output);
         let id = match &self.description {
             Description::Inline(file) => {
-                let (list, decompressed_len) = List::encode(std::slice::from_ref(file));
-                if decompressed_len <= MAX_INLINE_LEN
-                    && output.len() + 1 + list.0.len() <= MAX_PLAINTEXT_LEN
-                {
+                let (list, is_inline) = encode_description(file);
+                if is_inline {
                     output.push(self.flags.encode());
                     output.extend(list.0);
                     return output;
@@ -272,6 +275,18 @@ impl Hit {
         };
         Ok(Self { description, token, flags: HitFlags::decode(flag_bits) })
     }
+}
+
+/// Returns whether a hit has room for the description `file`. If not, its searcher requests that.
+pub fn fits_into_hit(file: &FileInfo) -> bool {
+    encode_description(file).1
+}
+
+/// Returns the list of `file`, and whether a hit has room for it.
+fn encode_description(file: &FileInfo) -> (List, bool) {
+    let (list, decompressed_len) = List::encode(std::slice::from_ref(file));
+    let is_inline = decompressed_len <= MAX_INLINE_LEN && list.0.len() <= MAX_INLINE_LIST_LEN;
+    (list, is_inline)
 }
 
 /// Returns the value by which a relay tells the hits of one query for one file from the others.

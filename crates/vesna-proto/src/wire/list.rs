@@ -4,6 +4,7 @@
 //! list:         one LZ4 block of descriptions
 //! description:  hash (32) | text count (3 bits) and size (37 bits) | duration (4) | texts
 //! texts:        name | directory | title | artist | album | date, up to the last that is not empty
+//!               With a text count of 7, an announcement replaces the duration and the texts.
 //! list ID:      digest (16) | length (3) | file count (2)
 //! request body: ticket | searcher's nonce (16) | sealed request | tag (16)
 //! request:      list ID (21) | hash of the hit's file (32) | terms (24) | page index (1)
@@ -15,6 +16,7 @@
 
 use std::ops::Range;
 
+use super::announcement::{encode_announcement, read_announcement};
 use super::frame::{CircuitNonce, DATA_OVERHEAD, SHORT_CHUNK_LEN};
 use super::text::{read_text, write_text};
 use super::{Cell, DecodeError, Kind, Reader, Target};
@@ -35,6 +37,7 @@ const MAX_SHORT_PAGE_COUNT: usize = 4;
 const LONG_PAGE_LEN: usize = DATA_OVERHEAD + SHORT_CHUNK_LEN - PAGE_OVERHEAD;
 
 const SIZE_BIT_COUNT: u32 = 37;
+const ANNOUNCEMENT_TEXT_COUNT: usize = 7;
 
 /// The encoded descriptions of some files.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,10 +50,17 @@ impl List {
         for file in files {
             output.extend(file.hash.0);
             let texts = list_fields(file);
-            let text_count =
-                texts.iter().rposition(|text| !text.is_empty()).map_or(0, |last| last + 1);
+            let announcement = encode_announcement(file);
+            let text_count = match announcement {
+                Some(_) => ANNOUNCEMENT_TEXT_COUNT,
+                None => texts.iter().rposition(|text| !text.is_empty()).map_or(0, |last| last + 1),
+            };
             let size = file.size.min((1 << SIZE_BIT_COUNT) - 1);
             output.extend(&((text_count as u64) << SIZE_BIT_COUNT | size).to_be_bytes()[3..]);
+            if let Some(announcement) = announcement {
+                output.extend(announcement);
+                continue;
+            }
             output.extend(file.tags.duration_s.to_be_bytes());
             texts[..text_count].iter().for_each(|text| write_text(text, &mut output));
         }
@@ -84,6 +94,9 @@ fn read_description(reader: &mut Reader<'_>) -> Result<FileInfo, DecodeError> {
     let (text_count, size) = (bits >> SIZE_BIT_COUNT, bits % (1 << SIZE_BIT_COUNT));
     if size > MAX_FILE_SIZE {
         return Err(DecodeError::InvalidField("size"));
+    }
+    if text_count as usize == ANNOUNCEMENT_TEXT_COUNT {
+        return read_announcement(reader, hash, size);
     }
     let duration_s = reader.read_u32()?;
     let mut texts: [String; 6] = Default::default();

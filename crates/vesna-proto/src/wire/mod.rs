@@ -6,6 +6,7 @@
 
 use std::ops::RangeInclusive;
 
+mod announcement;
 mod cell;
 mod channel;
 pub(crate) mod frame;
@@ -23,10 +24,12 @@ mod text;
 mod vectors;
 
 pub use crate::route::{QueryRoute, Route};
+pub use announcement::{derive_edition_words, derive_statement_words};
 pub(crate) use cell::{Body, Cell, RouteError, Routed};
 pub use cell::{CellHeader, Kind, Label};
 pub use channel::Channel;
 pub use channel::strip_channel;
+pub use hit::fits_into_hit;
 pub use marks::Marks;
 pub use query::{EPOCH_S, MAX_ID, Query, QueryBody, QueryId, Scope, ScopeSet, Target, to_epoch};
 pub use reader::{DecodeError, Reader};

@@ -4,6 +4,7 @@ use std::fmt;
 
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use vesna_proto::wire::{derive_edition_words, derive_statement_words};
 
 use super::{PublisherKey, check_title, normalize_title};
 use crate::{decode_link_text, encode_link_text};
@@ -50,29 +51,19 @@ impl StableLink {
 
     /// Returns the search text that finds the editions which `self.key` itself has signed.
     pub(super) fn to_search_text(&self) -> String {
-        derive_search_text("vesna 2 stable link", &[&self.key.0, self.title.as_bytes()].concat())
+        derive_edition_words(&self.key.0, &self.title)
     }
 }
 
 impl PublisherKey {
     /// Returns the search text that finds this key's redirects and its revocation.
     pub(super) fn to_search_text(self) -> String {
-        derive_search_text("vesna 2 key statements", &self.0)
+        derive_statement_words(&self.0)
     }
 }
 
 pub(super) fn to_file_stem(title: &str) -> String {
     title.replace('/', "-")
-}
-
-/// Returns two numbers of 19 digits. A long number is a term of its own in every language, and two
-/// terms have 64 bits.
-fn derive_search_text(context: &str, subject: &[u8]) -> String {
-    const MIN_NUMBER: u64 = 10_u64.pow(18);
-    let digest = blake3::derive_key(context, subject);
-    let [first, second] = [0, 1]
-        .map(|index| MIN_NUMBER + u64::from_be_bytes(digest.as_chunks().0[index]) % MIN_NUMBER);
-    format!("{first} {second}")
 }
 
 impl fmt::Display for StableLink {

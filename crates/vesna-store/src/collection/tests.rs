@@ -169,7 +169,16 @@ fn no_change_to_an_announcement_is_accepted() {
 }
 
 #[test]
-fn announcement_fits_into_a_hit_and_has_the_terms_of_its_link() {
+fn statement_and_edition_with_a_title_of_30_letters_fit_into_a_hit() {
+    let edition = sign_edition(1, u64::MAX - 99, "Поверх барьеров с Игорем Помер").announcement;
+    let redirects = (0..50).map(|seed| announce_redirect(seed, 0x0123_4567_89ab_cdef, 99 + seed));
+    for announcement in redirects.chain([announce_revocation(1), edition]) {
+        assert!(vesna_proto::wire::fits_into_hit(&announcement.to_file_info()), "{announcement:?}");
+    }
+}
+
+#[test]
+fn announcement_fits_into_a_catalog_and_has_the_terms_of_its_link() {
     let edition = sign_edition(1, u64::MAX, &"я/".repeat(MAX_TITLE_LEN / 3)).announcement;
     let texts = Resolution::new(edition.to_stable_link()).list_search_texts();
     for (announcement, text) in [(announce_redirect(1, 1, 2), &texts[0]), (edition, &texts[1])] {

@@ -553,7 +553,9 @@ impl Search {
 
     /// Reports the state of the rounds, the lists and the own files together, if it has changed.
     fn report_change(&mut self, context: &mut Context<'_>, id: SearchId) {
-        let Some(state) = self.state else { return };
+        // A caller with a deadline must know of a pending list before the first round has ended.
+        let is_pending = self.list_status == ListStatus::Pending;
+        let Some(state) = self.state.or(is_pending.then_some(SearchState::Paging)) else { return };
         let state = match self.list_status {
             _ if state == SearchState::Paging => state,
             ListStatus::Pending => SearchState::Paging,
