@@ -171,6 +171,28 @@ fn lists_beyond_the_allowance_wait_for_the_user() {
 }
 
 #[test]
+fn broad_search_in_a_busy_network_fetches_few_lists_until_the_user_asks() {
+    check_seeds(2, |rng| {
+        // 20 holders have a directory of 6 matches, and 30 have 8 matches in their roots.
+        let place_file = |index: usize| match index as NodeId {
+            index @ ..=120 => ("A/".into(), 40 + index % 20..41 + index % 20),
+            index => (String::new(), 10 + index % 30..11 + index % 30),
+        };
+        let mut scenario = build_library(rng, 360, place_file);
+        let create_load =
+            |id: usize| create_search(id, 5.0 + id as f64 / 300.0, 1 + id as NodeId % 9, "absent");
+        scenario.actions.extend((1..3000).map(create_load));
+        scenario.actions.sort_by(|left, right| left.at_s().total_cmp(&right.at_s()));
+        let mut network = start_search(rng, &scenario, |_| false);
+        assert_eq!(finish_search(&mut network).1, SearchState::Incomplete);
+        let page_count = get_observer(&network).page_count;
+        assert!(page_count <= 10, "{page_count} of 20 lists were fetched");
+        assert!(continue_search(&mut network));
+        assert_eq!(finish_search(&mut network), (360, SearchState::Complete));
+    });
+}
+
+#[test]
 fn lost_hit_of_one_directory_is_recovered_by_the_check() {
     check_seeds(4, |rng| {
         let place_file = |index| ("A/".into(), 10 + index as NodeId % 2..11 + index as NodeId % 2);

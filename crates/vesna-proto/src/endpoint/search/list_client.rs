@@ -93,15 +93,16 @@ impl ListClient {
         }
     }
 
-    /// Records that `holder` has a list for a query with `terms`.
+    /// Records that `holder` has a list for a query with `terms`. See [`Lists::defer_if`] for `is_broad`.
     pub(super) fn add_holder(
         &mut self,
         (owner, id): FetchKey,
         terms: Target,
         holder: Holder,
+        is_broad: impl FnOnce(usize) -> bool,
         rng: &mut StdRng,
     ) {
-        self.owners.entry(owner).or_insert_with(|| Lists::new(terms));
+        self.owners.entry(owner).or_insert_with(|| Lists::new(terms)).defer_if(is_broad);
         let delivery = self.update_lists(owner, |lists| lists.add_holder(id, holder, rng));
         self.deliveries.extend(delivery.flatten().map(|delivery| (owner, delivery)));
     }

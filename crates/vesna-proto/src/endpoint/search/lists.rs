@@ -82,6 +82,7 @@ pub(super) struct Lists {
     pub(super) due: Vec<DueList>,
     /// In a random order, since a forger's hits may arrive first.
     deferred: BTreeSet<(u64, ListId)>,
+    directory_count: usize,
     pending_count: usize,
     failed: BTreeSet<ListId>,
     /// The files of the fetched directories, and the number that first attempts hold.
@@ -110,6 +111,7 @@ impl Lists {
             fetches: BTreeMap::new(),
             due: Vec::new(),
             deferred: BTreeSet::new(),
+            directory_count: 0,
             pending_count: 0,
             failed: BTreeSet::new(),
             listed_hashes: BTreeSet::new(),
@@ -147,12 +149,20 @@ impl Lists {
         let fetch = Fetch { index, holders, attempt_count: 0, files: None, source_count: 0 };
         self.fetches.insert(id, fetch);
         if id.is_directory() {
+            self.directory_count += 1;
             self.deferred.insert((rng.next_u64(), id));
         } else {
             self.start_fetch(id);
         }
         self.start_deferred();
         None
+    }
+
+    /// Defers the further lists of directories if `is_broad` accepts the number of those so far.
+    pub(super) fn defer_if(&mut self, is_broad: impl FnOnce(usize) -> bool) {
+        if is_broad(self.directory_count) {
+            self.list_allowance = 0;
+        }
     }
 
     /// Renews the allowance, and asks again for the lists that have failed. Returns the keys of those.

@@ -222,6 +222,12 @@ impl Paging {
         self.round.is_unreliable = true;
     }
 
+    /// Returns whether the search has found too much besides its `list_count` lists of directories
+    /// to be for a series, and the user has not asked for more.
+    pub(super) fn is_beyond_series(&self, list_count: usize) -> bool {
+        !self.is_continued && self.found_hashes.len() > list_count + MAX_SERIES_SAMPLE_LEN
+    }
+
     /// Records that the holders of a directory's list answer with it in place of its `files`.
     pub(super) fn record_list(&mut self, id: ListId, files: &[FileInfo]) {
         let Some(key) = files.first().map(|file| id.to_key(file.hash)) else { return };

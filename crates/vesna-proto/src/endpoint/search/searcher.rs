@@ -334,7 +334,13 @@ impl Searcher {
             }
             Description::Listed(..) if !is_expected => {}
             Description::Listed(_, id) => {
-                self.lists.add_holder((owner, id), Target::from_terms(terms), holder, context.rng);
+                let search = owner.to_search().and_then(|id| self.searches.get(&id));
+                let search = search.filter(|_| !has_spare_capacity(context));
+                let is_broad = |list_count| {
+                    search.is_some_and(|search| search.paging.is_beyond_series(list_count))
+                };
+                let terms = Target::from_terms(terms);
+                self.lists.add_holder((owner, id), terms, holder, is_broad, context.rng);
             }
         }
         self.update_list_status(context, owner);
