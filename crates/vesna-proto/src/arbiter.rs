@@ -11,7 +11,8 @@ use crate::relay::Relay;
 use crate::wire::CellHeader;
 use crate::{Lane, LinkId, Storage, Time};
 
-/// A relayed cell that has waited this long for the uplink shows that the line is full.
+/// Data that has waited this long for the uplink shows that the line is full. Only then does one
+/// part count the other's traffic as load, which the delay of its cells shows anyway.
 const FULL_LINE_DELAY: Duration = Duration::from_millis(64);
 
 /// A *lead* is how far the relay is ahead of the endpoint, in bytes per unit of weight.
@@ -59,12 +60,16 @@ impl Arbiter {
             *self.link_leads.entry(link).or_default() +=
                 len / contest.weights[usize::from(is_relay)];
         }
-        if lane == Lane::Bulk
-            && !is_relay
-            && relay.measure_bulk_delay(now, is_ready) >= FULL_LINE_DELAY
-            && let Ok(header) = CellHeader::decode(&message)
-        {
-            relay.scheduler.record_displacement(now, header.label, message.len());
+        let (delay, other_scheduler) = match is_relay {
+            true => {
+                let scheduler = &mut endpoint.resources.scheduler;
+                (scheduler.measure_bulk_delay(now, is_ready), scheduler)
+            }
+            false => (relay.measure_bulk_delay(now, is_ready), &mut relay.scheduler),
+        };
+        if delay >= FULL_LINE_DELAY {
+            let header = CellHeader::decode(&message).ok().filter(|_| lane == Lane::Bulk);
+            other_scheduler.record_displacement(now, message.len(), header.map(|it| it.label));
         }
         Some((link, message))
     }

@@ -479,10 +479,11 @@ impl Scheduler {
         delays.max().unwrap_or_default()
     }
 
-    /// Counts a data cell of `len` bytes that the node's other part has sent while this one's waited.
-    pub(crate) fn record_displacement(&mut self, now: Time, label: Label, len: usize) {
+    /// Counts `len` bytes that the node's other part has sent while this one's data waited. `label` is
+    /// that of a data cell.
+    pub(crate) fn record_displacement(&mut self, now: Time, len: usize, label: Option<Label>) {
         self.usage.record_bytes(now, len);
-        self.usage.record_circuit(label);
+        label.into_iter().for_each(|label| self.usage.record_circuit(label));
     }
 
     pub(crate) fn get_dropped_count(&self) -> u64 {
