@@ -33,6 +33,15 @@ query. And the endpoint's 120 circuits, all on one link, weighed as 4, like any 
 
 The first did little alone, since the relay outweighed the endpoint and so seldom waited.
 
+We had left the endpoint's own marks alone, and only the whole scenario showed why they matter. Its hits promised the share of the line that the
+relay was using. Every further search for the news brought a download another such hit, on which it opened a circuit that the source then shed.
+That also fits the earlier reports of 60 to 98 breaks for a popular file. So the rule now applies to both parts, and to every lane.
+
+| `bench-news`, seed 3, with its searches | The crowd | Breaks |
+| --- | --- | --- |
+| Only the relay counts the other part | 0.19 / 0.06 | 17,379 |
+| **Both do** | **0.33 / 0.27** | 0 |
+
 | Rejected | Why |
 | --- | --- |
 | The relay always counts the endpoint's traffic | A friend could then read uploads in its marks without filling the line. |
@@ -40,7 +49,8 @@ The first did little alone, since the relay outweighed the endpoint and so seldo
 | No limit on the endpoint's weight | One stranger with 1,000 circuits would stop a holder's relay. |
 
 **What a friend learns.** While the line is full and carries relayed data, the relay's status and holds show the load of the node's uploads. A
-friend with a circuit through that relay already saw it in the delay marks, which have the same threshold. A listener sends no data, so
+friend with a circuit through that relay already saw it in the delay marks, which have the same threshold. While the
+endpoint's data waits, its hits show the relay's load, as its data cells' delay does. A listener sends no data, so
 nothing changes for it. A stranger with many circuits can now take 32 shares of a holder's uplink from its relay, not 4.
 
 **A starved link.** The two parts were balanced only on the uplink. Where a friend's downlink was the limit, the endpoint took all of that

@@ -6,7 +6,7 @@ use rand::rngs::StdRng;
 use vesna_proto::Tuning;
 use vesna_proto::tree::count_chunks;
 use vesna_scenario::{Action, FaultAction, Fetch, File, HistoryEvent, Id, Link, Scenario};
-use vesna_sim::{MessageKind, Network, NodeId};
+use vesna_sim::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
 
 use crate::support::*;
 
@@ -230,5 +230,49 @@ fn own_cells_do_not_starve_relayed_ones_on_a_slow_link() {
         });
         // With equal shares of the link, each gets 2 MB.
         assert!(verified_bytes.iter().all(|&bytes| bytes > 1_000_000), "{verified_bytes:?}");
+    });
+}
+
+/// The spare rate with which each hit has arrived, in Mbit/s.
+#[derive(Default)]
+struct HitMarks(Vec<f64>);
+
+impl Interceptor for HitMarks {
+    fn on_receive(&mut self, _: &mut Context, _: NodeId, message: &mut Message) -> Verdict {
+        if let Some(hit) = message.parse_header().filter(|_| message.get_kind() == MessageKind::Hit)
+        {
+            self.0.push(hit.read_rest().unwrap().1.get_spare_rate() * 8e-6);
+        }
+        Verdict::Pass
+    }
+}
+
+#[test]
+fn hits_promise_only_a_fair_share_of_a_line_that_uploads_and_relays() {
+    check_seeds(4, |rng| {
+        // Node 1 serves three downloads, and relays three from node 3. Node 10 searches.
+        let links = [(3, 0), (0, 1), (1, 2)].into_iter().chain((4..=10).map(|node| (2, node)));
+        let mut scenario =
+            build_scenario(rng, links.map(|(a, b)| Link { a, b }).collect(), &[1], 1);
+        scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.down_kbit) = (1e5, 1e5));
+        scenario.lines[1].up_kbit = 8000.0;
+        for node in 4..10 {
+            let (id, title) = (Id::Number(node.into()), format!("lecture {}", 1000 + node));
+            let (name, holders) = (format!("{title}.mp3"), vec![1 + 2 * (node % 2)]);
+            scenario.files.push(File { id: id.clone(), name, size: 8_000_000, holders });
+            scenario.actions.push(Action::Fetch(Fetch::new(id.clone(), 2.0, node, title, id)));
+        }
+        let mut network = start_network(rng, &scenario);
+        network.node_mut(1).set_entries(&[2]);
+        network.node_mut(10).set_interceptor(HitMarks::default());
+        network.run_for(to_duration(20.0));
+        for query in ["lecture 1004", "lecture 1005"] {
+            network.schedule(create_search(100, network.now().as_secs_f64(), 10, query));
+            network.run_for(to_duration(4.0));
+            let HitMarks(marks) = network.node_mut(10).get_interceptor_mut().unwrap();
+            let mark = std::mem::take(marks).into_iter().reduce(f64::max).unwrap();
+            // Each part alone sends half of the line, which would give a mark of 2.8.
+            assert!(mark < 2.5, "{query}: {mark} Mbit/s");
+        }
     });
 }
