@@ -50,9 +50,9 @@ test("the page sets up an encrypted identity, and stops the node", async () => {
   await page.getByRole("button", { name: "Change the passphrase" }).waitFor();
 
   await page.getByLabel("Start Vesna when I log in").check();
-  const [name] = await waitUntil("the entry exists", () =>
+  const name = await waitUntil("the entry exists", () =>
     readdir(autostartDirectory).then(
-      (names) => names.length && names,
+      (names) => names.find((name) => name.endsWith(".desktop")),
       () => undefined,
     ),
   );
