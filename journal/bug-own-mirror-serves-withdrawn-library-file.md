@@ -5,7 +5,7 @@
 **Cause.** Since b57af85 the mirror imported files from the library, and a withdrawal does not affect the mirror's copies.
 
 **Fix.** That import is reverted, so no job of the mirror reads a shared recording either. Cost: a
-[milder bug](bug-mirror-never-copies-own-library.md) is open again.
+[milder bug](bug-mirror-never-copies-own-library.md) returned, until `mirror import`.
 
 A copy that the mirror fetched from another holder stays offered. `share remove` omitted it from the remaining copies, and now reports it,
 in the page and the API too. Purging it unasked was rejected: it may be the archive's last copy, and its disappearance would link the mirror to

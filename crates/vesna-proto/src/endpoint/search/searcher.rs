@@ -236,12 +236,29 @@ impl Searcher {
     }
 
     pub(crate) fn send_locator(&mut self, context: &mut Context<'_>, hash: ContentHash) {
+        if self.try_send_locator(context, hash).is_none() {
+            self.due_locators.push(hash);
+        }
+    }
+
+    /// Floods a locator for `hash`, unless there is no entry.
+    pub(crate) fn try_send_locator(
+        &mut self,
+        context: &mut Context<'_>,
+        hash: ContentHash,
+    ) -> Option<QueryId> {
         let (key, public_key) = QueryKey::generate(context.rng);
         let body = QueryBody::new(Scope::LOCATOR, public_key, Target(hash.to_locator().0));
-        match self.send_query(context, QueryPurpose::File(hash), key, body) {
-            Some(_) => self.sent_locator_count += 1,
-            None => self.due_locators.push(hash),
-        }
+        let id = self.send_query(context, QueryPurpose::File(hash), key, body)?;
+        self.sent_locator_count += 1;
+        Some(id)
+    }
+
+    /// Returns the number of distinct hits for `hash` that the query `id` has had, until it expires.
+    pub(crate) fn count_hits(&self, id: QueryId, hash: &ContentHash) -> Option<usize> {
+        let file_key = *hash.0.first_chunk()?;
+        let hits = &self.queries.get(&id)?.hits;
+        Some(hits.range((file_key, [0; 8])..=(file_key, [u8::MAX; 8])).count())
     }
 
     /// Schedules again the recent queries whose hits would have come through `entry`.
@@ -334,7 +351,13 @@ impl Searcher {
             }
             Description::Listed(..) if !is_expected => {}
             Description::Listed(_, id) => {
-                self.lists.add_holder((owner, id), Target::from_terms(terms), holder, context.rng);
+                let search = owner.to_search().and_then(|id| self.searches.get(&id));
+                let search = search.filter(|_| !has_spare_capacity(context));
+                let is_broad = |list_count| {
+                    search.is_some_and(|search| search.paging.is_beyond_series(list_count))
+                };
+                let terms = Target::from_terms(terms);
+                self.lists.add_holder((owner, id), terms, holder, is_broad, context.rng);
             }
         }
         self.update_list_status(context, owner);
@@ -553,7 +576,9 @@ impl Search {
 
     /// Reports the state of the rounds, the lists and the own files together, if it has changed.
     fn report_change(&mut self, context: &mut Context<'_>, id: SearchId) {
-        let Some(state) = self.state else { return };
+        // A caller with a deadline must know of a pending list before the first round has ended.
+        let is_pending = self.list_status == ListStatus::Pending;
+        let Some(state) = self.state.or(is_pending.then_some(SearchState::Paging)) else { return };
         let state = match self.list_status {
             _ if state == SearchState::Paging => state,
             ListStatus::Pending => SearchState::Paging,
