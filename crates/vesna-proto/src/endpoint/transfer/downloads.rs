@@ -241,9 +241,11 @@ impl DownloadTable {
         let (mut locators, mut next_keys) = (Vec::new(), BTreeSet::new());
         for index in alternating_indexes {
             let (locator, download) = &mut searching[index];
-            // The mirror decides for itself when a copy that found no source is tried again.
-            let is_allowed =
-                download.owner != Owner::Mirror || locator.priority != Priority::Repeat;
+            // The mirror decides for itself when a copy that found no source is tried again. An urgent
+            // one searches on, and so moves from a crowded holder to the first mirror.
+            let is_allowed = download.owner != Owner::Mirror
+                || !download.is_background
+                || locator.priority != Priority::Repeat;
             let key = (download.owner, download.hash);
             let try_charge = || {
                 let is_charged =
