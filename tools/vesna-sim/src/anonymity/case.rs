@@ -53,8 +53,10 @@ pub(super) enum Feature {
     MeanHitDelay,
     /// The share of the repeats of a query whose hit arrived from the neighbour.
     LinkShare,
-    /// The share of the queries that the neighbour got last whose hit still arrived from it.
-    LateLinkShare,
+    /// The queries that the neighbour got late whose hit still arrived from it, and their longest delay.
+    LateHitCount,
+    MaxLateDelay,
+    /// How much later the holder's hits arrive, on any link, if the neighbour gets the query late.
     LateHitDelay,
 
     MinRoundTrip,

@@ -351,7 +351,13 @@ impl Searcher {
             }
             Description::Listed(..) if !is_expected => {}
             Description::Listed(_, id) => {
-                self.lists.add_holder((owner, id), Target::from_terms(terms), holder, context.rng);
+                let search = owner.to_search().and_then(|id| self.searches.get(&id));
+                let search = search.filter(|_| !has_spare_capacity(context));
+                let is_broad = |list_count| {
+                    search.is_some_and(|search| search.paging.is_beyond_series(list_count))
+                };
+                let terms = Target::from_terms(terms);
+                self.lists.add_holder((owner, id), terms, holder, is_broad, context.rng);
             }
         }
         self.update_list_status(context, owner);
@@ -570,7 +576,9 @@ impl Search {
 
     /// Reports the state of the rounds, the lists and the own files together, if it has changed.
     fn report_change(&mut self, context: &mut Context<'_>, id: SearchId) {
-        let Some(state) = self.state else { return };
+        // A caller with a deadline must know of a pending list before the first round has ended.
+        let is_pending = self.list_status == ListStatus::Pending;
+        let Some(state) = self.state.or(is_pending.then_some(SearchState::Paging)) else { return };
         let state = match self.list_status {
             _ if state == SearchState::Paging => state,
             ListStatus::Pending => SearchState::Paging,
