@@ -40,3 +40,11 @@ No hit cuts a text any more: see [the decision](whole-descriptions.md).
 | --- | --- | --- |
 | `many_holders_of_the_same_files_need_not_all_confirm` | Its round without any hit raised the share to 1, which was the defect. That round now has the holders' end hits. | The same test, and `lost_hits_never_raise_the_share` |
 | `filter_excludes_the_known_files_and_few_others`, `derived_values` | A share is in 65,535ths | The same tests |
+
+## Lists of directories
+
+| Test | Change | What covers it now |
+| --- | --- | --- |
+| `hit_plaintext` | A description has a text count, and a list's ID a file count | The same test |
+| `announcement_fits_into_a_hit_and_has_the_terms_of_its_link` | Renamed, with the same assertions: its lengths are now those of a catalog | `announcement_fits_into_a_catalog_and_has_the_terms_of_its_link`, `statement_and_edition_with_a_title_of_30_letters_fit_into_a_hit` |
+| `equal_descriptions_of_many_holders_are_requested_once` | One result stands for the holders that waited, so it checks their count | The same test |

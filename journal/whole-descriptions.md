@@ -13,7 +13,7 @@ about 150 bytes of text, so most tagged files would have been cut.
 | Cut the middle of a name, and keep its last number | Fixes the one test. Words are still lost, and the shorter hit makes that the usual case. Kept only for catalogs, whose stored format has 255 bytes for a name. |
 | Show the cut text, and complete it when a download starts | Series are ordered and named from the results, so each would need a second, corrected state. A search could still misrank. |
 | **A hit has the whole description, or only its digest** | Chosen. The searcher requests the rest before it reports anything, so no later code sees a cut text. It costs a round trip and 1.5 kB for each distinct long description. |
-| A binary form for signed announcements | Its fields take 117 bytes, the search words 16 and the title up to 160, so it would not always fit either. An announcement is a description like any other, and is never cut. |
+| A binary form for signed announcements | First left out, since a title of 160 bytes does not fit even so. That was a mistake: a lookup lasts 8 s, and a revocation that needs a second round trip can come too late. With the form, statements always fit, and so does an edition with a title of 30 letters. Others are requested. |
 
 A Cyrillic letter takes one byte, and LZ4 removes what the tags repeat of the name and the directory. Deflate was not tried: its encoder
 clears a table of several hundred kilobytes for each hit.
