@@ -29,7 +29,7 @@ unused, as after deleting half of them. That will block the event loop at millio
 
 ## The import
 
-An automatic import from the library [had defeated withdrawals](bug-own-mirror-serves-withdrawn-library-file.md), so it is a command, and skips withdrawn hashes.
+An automatic import from the library [had defeated withdrawals](bug-own-mirror-serves-withdrawn-library-file.md), so it is a command, and skips withdrawn hashes, [pending files and downloads](trial-mirrors.md).
 A copy is staged in a file of its own outside the index, and adopted by the writing thread, so it cannot collide with a fetch of the same file or hold up a withdrawal.
 The policy is asked before the write and again at the adoption. A hash cannot tell a damaged file from an unlisted one, so names and sizes decide what is reported, and never what is stored.
 

@@ -67,8 +67,8 @@ pub use library::{
     ContentReader, Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, Library,
     LibraryBackup, LibraryEntry, LocalFile, Offer, Omission, OmissionPage, OmissionReason,
     OwnCollection, Page, Prefetch, Preview, PreviewFile, PreviewItem, RECORDING_EXTENSIONS, Share,
-    ShareOptions, ShareRemoval, ShareRule, Suspension, Totals, is_recording, provision_shares,
-    state as library_state,
+    ShareOptions, ShareRemoval, ShareRule, Suspension, Totals, is_hidden, is_recording,
+    provision_shares, state as library_state,
 };
 pub use link_text::{decode_link_text, encode_link_text};
 pub use mirror::{

@@ -88,7 +88,7 @@ pub(crate) use self::hashing::compute_file_hash;
 pub use self::held_files::DownloadLookup;
 pub use self::listing::{LocalFile, Page};
 use self::log::MAX_BATCH_LEN;
-pub use self::names::{RECORDING_EXTENSIONS, is_recording};
+pub use self::names::{RECORDING_EXTENSIONS, is_hidden, is_recording};
 pub use self::omission::{Omission, OmissionPage, OmissionReason};
 use self::plan::{PlannedFile, PreviewedFiles, SharePlan};
 pub use self::preview::{Preview, PreviewFile, PreviewItem};

@@ -15,7 +15,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
 use vesna_proto::mirror::ImportVerdict;
-use vesna_store::{EntryState, Examination, Library, MirrorImporter, SourceFile, StagedFile};
+use vesna_store::{
+    EntryState, Examination, Library, MirrorImporter, SourceFile, StagedFile, is_hidden,
+};
 use walkdir::WalkDir;
 
 use crate::command::Command;
@@ -43,8 +45,8 @@ pub struct ImportStatus {
     pub imported_bytes: u64,
     /// The files that the catalog does not list for this mirror, or that are stored or purged.
     pub skipped_count: u64,
-    /// The missing files that the user has withdrawn from the library.
-    pub withdrawn_count: u64,
+    /// The missing files that are withdrawn, pending in a share, or unshared downloads.
+    pub withheld_count: u64,
     /// The missing files that do not fit into the quota or the disk.
     pub no_space_count: u64,
     /// The parts of the catalog that have not arrived, and whose files count as skipped.
@@ -205,7 +207,7 @@ fn poll_verdict(context: &Context, hash: &ContentHash, size: u64) -> Poll<Import
 enum Outcome {
     Imported { size: u64 },
     Skipped,
-    Withdrawn,
+    Withheld,
     NoSpace,
     Damaged,
     Unreadable(io::Error),
@@ -228,9 +230,12 @@ struct ImportRun<'a> {
 }
 
 impl ImportRun<'_> {
-    /// Follows no symbolic link below `root`.
+    /// Enters no symbolic link below `root`, and no directory that a share would skip.
     fn import_directory(&self, root: &Path) -> Result<(), Error> {
-        for entry in WalkDir::new(root).into_iter().take_while(|_| !self.importer.is_stopped()) {
+        let entries = WalkDir::new(root).into_iter().filter_entry(|entry| {
+            entry.depth() == 0 || !entry.file_type().is_dir() || !is_hidden(entry.file_name())
+        });
+        for entry in entries.take_while(|_| !self.importer.is_stopped()) {
             match entry {
                 Ok(entry) if entry.file_type().is_file() => self.import_file(root, entry.path())?,
                 Ok(entry) if entry.file_type().is_dir() || entry.depth() == 0 => {}
@@ -262,7 +267,7 @@ impl ImportRun<'_> {
             ImportVerdict::NoSpace => Outcome::NoSpace,
             ImportVerdict::Accepted(shard) => match self.importer.examine_file(path, path) {
                 Ok(Examination { source: Some(source), .. }) if source.hash == hash => {
-                    self.store_source(source, &shard)?
+                    self.store_source(path, source, &shard)?
                 }
                 Ok(_) => Outcome::Damaged,
                 Err(error) => Outcome::Unreadable(error),
@@ -279,7 +284,7 @@ impl ImportRun<'_> {
             Ok(Examination { source: None, .. }) => Outcome::Skipped,
             Ok(Examination { has_listed_name, source: Some(source) }) => {
                 match self.wait_for_verdict(source.hash, source.size)? {
-                    ImportVerdict::Accepted(shard) => self.store_source(source, &shard)?,
+                    ImportVerdict::Accepted(shard) => self.store_source(path, source, &shard)?,
                     ImportVerdict::NoSpace => Outcome::NoSpace,
                     ImportVerdict::Unlisted if has_listed_name => Outcome::Damaged,
                     _ => Outcome::Skipped,
@@ -301,11 +306,16 @@ impl ImportRun<'_> {
         Ok(ImportVerdict::NotMissing)
     }
 
-    fn store_source(&self, source: SourceFile, shard: &ContentHash) -> Result<Outcome, Error> {
+    fn store_source(
+        &self,
+        path: &Path,
+        source: SourceFile,
+        shard: &ContentHash,
+    ) -> Result<Outcome, Error> {
         let (hash, size) = (source.hash, source.size);
-        // The mirror would offer it again, and the user's disk may have the only copy.
-        if self.library.is_content_withdrawn(&hash) {
-            return Ok(Outcome::Withdrawn);
+        // The user's disk may have the only copy, which the mirror would then publish.
+        if self.library.is_file_withheld(path, &hash) {
+            return Ok(Outcome::Withheld);
         }
         let mut staged = match self.importer.stage_file(source, shard)? {
             Ok(staged) => staged,
@@ -332,7 +342,7 @@ impl ImportRun<'_> {
                 let is_withdrawn = context.protocol.storage().library().is_content_withdrawn(&hash);
                 let outcome = match poll_verdict(context, &hash, size) {
                     Poll::Pending => return responder.send(Ok(Adoption::Postponed(staged.into()))),
-                    Poll::Ready(ImportVerdict::Accepted(_)) if is_withdrawn => Outcome::Withdrawn,
+                    Poll::Ready(ImportVerdict::Accepted(_)) if is_withdrawn => Outcome::Withheld,
                     Poll::Ready(ImportVerdict::Accepted(_)) => {
                         return context.protocol.storage_mut().adopt_mirror_copy(
                             staged,
@@ -363,7 +373,7 @@ impl ImportRun<'_> {
             }
             _ if self.importer.is_stopped() => return,
             Outcome::Skipped => return status.skipped_count += 1,
-            Outcome::Withdrawn => return status.withdrawn_count += 1,
+            Outcome::Withheld => return status.withheld_count += 1,
             Outcome::NoSpace => return status.no_space_count += 1,
             Outcome::Damaged => None,
             Outcome::Unreadable(error) => Some(error.to_string()),

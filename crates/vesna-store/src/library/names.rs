@@ -72,7 +72,8 @@ fn has_extension(path: &Path, extensions: &[&str]) -> bool {
     is_listed(path.extension().unwrap_or_default().as_encoded_bytes(), extensions)
 }
 
-pub(super) fn is_hidden(name: &OsStr) -> bool {
+/// Returns whether `name` starts with a dot, or is that of a system directory or a recycle bin.
+pub fn is_hidden(name: &OsStr) -> bool {
     check_name(name.as_encoded_bytes()).is_err()
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use vesna_proto::ContentHash;
 
 use super::paths::{resolve_path, respell_below};
 use super::rules::Coverage;
@@ -117,6 +118,18 @@ impl Library {
             Coverage::Withdrawn | Coverage::BelowWithdrawn => true,
             Coverage::Shared => rules.is_withdrawn(path),
         }
+    }
+
+    /// Returns whether the file at `path`, which has `hash`, is withdrawn, or is unaccepted in a share
+    /// or a download outside the shares. Only a withdrawal applies to the content at other paths.
+    pub fn is_file_withheld(&self, path: &Path, hash: &ContentHash) -> bool {
+        let path = resolve_path(path);
+        self.is_content_withdrawn(hash)
+            || self.is_path_withdrawn(&path)
+            || match self.find_share(&path) {
+                Some(_) => !self.is_accepted(&path, hash),
+                None => self.is_download(&path, None),
+            }
     }
 
     /// Returns the path that the library uses for what the user calls `path`.

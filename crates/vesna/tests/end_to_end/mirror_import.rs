@@ -34,9 +34,14 @@ pub(crate) fn generate_files(count: usize, len: usize) -> Vec<(String, Vec<u8>)>
 
 /// Lets `mirror` follow a catalog of `files`, and puts them on its directory `disk`.
 fn prepare_import(maintainer: &TestNode, mirror: &TestNode, files: &[(String, Vec<u8>)]) {
+    files.iter().for_each(|(name, content)| mirror.write_file(&format!("disk/{name}"), content));
+    follow_catalog(maintainer, mirror, files);
+}
+
+/// Lets `mirror` follow a catalog of `files`.
+fn follow_catalog(maintainer: &TestNode, mirror: &TestNode, files: &[(String, Vec<u8>)]) {
     let link = create_catalog(maintainer);
     list_files(maintainer, files);
-    files.iter().for_each(|(name, content)| mirror.write_file(&format!("disk/{name}"), content));
     start_mirror(mirror, &link);
     wait_until(|| {
         mirror.expect_success(&["mirror", "follow", &link]);
@@ -77,7 +82,7 @@ fn import_stores_only_intact_listed_files_and_names_the_damaged_ones() {
     let sources = read_sources();
 
     let (status, has_succeeded, stderr) = run_import(&mirror);
-    let counts = ["imported_count", "skipped_count", "withdrawn_count", "problem_count"];
+    let counts = ["imported_count", "skipped_count", "withheld_count", "problem_count"];
     assert_eq!(counts.map(|field| status[field].as_u64().unwrap()), [2, 2, 1, 2], "{status}");
     assert!(!has_succeeded && stderr.contains("Эфир 2.mp3") && stderr.contains("Эфир 3.mp3"));
     assert!(read_sources() == sources, "a source has changed");
@@ -90,6 +95,35 @@ fn import_stores_only_intact_listed_files_and_names_the_damaged_ones() {
     assert!(has_succeeded && status["imported_count"] == 2, "{status}");
     wait_for_mirror(&mirror, "missing_count", 1);
     assert_eq!(get_mirror_status(&mirror)["copy_count"], 4);
+}
+
+#[test]
+fn import_leaves_out_pending_downloaded_and_deleted_files() {
+    let [maintainer, mirror] = start_line();
+    let files = generate_files(7, 100_000);
+    let hash = maintainer.share_file(&files[0].0, &files[0].1);
+    mirror.write_file("disk/shared/edited.mp3", b"before the edit");
+    mirror.write_file("disk/shared/withdrawn/first.mp3", b"first");
+    mirror.write_file("disk/shared/accepted.mp3", &files[1].1);
+    mirror.expect_success(&["share", "add", "disk/shared", "--all-files"]);
+    mirror.expect_success(&["share", "remove", "disk/shared/withdrawn"]);
+    mirror.expect_success(&["get", "--wait", &hash, "--output", "disk/download.mp3"]);
+    maintainer.expect_success(&["share", "remove", "radio"]);
+    let paths = ["shared/edited", "shared/new", "shared/withdrawn/new", ".Trash-1000/old", "other"];
+    for (path, (_, content)) in paths.iter().zip(&files[2..]) {
+        mirror.write_file(&format!("disk/{path}.mp3"), content);
+    }
+    follow_catalog(&maintainer, &mirror, &files);
+
+    let (status, has_succeeded, _) = run_import(&mirror);
+    assert!(has_succeeded, "{status}");
+    assert!(status["imported_count"] == 2 && status["withheld_count"] == 4, "{status}");
+    assert_eq!(get_mirror_status(&mirror)["copy_count"], 2);
+
+    // Omitting the same content at other paths would show what the user has downloaded.
+    mirror.write_file("disk/archive/0.mp3", &files[0].1);
+    mirror.write_file("disk/archive/2.mp3", &files[2].1);
+    assert_eq!(run_import(&mirror).0["imported_count"], 2);
 }
 
 #[test]

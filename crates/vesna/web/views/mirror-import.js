@@ -14,7 +14,7 @@ import { DirectoryPicker } from "./directory-picker.js";
  * @property {number} imported_count
  * @property {number} imported_bytes
  * @property {number} skipped_count
- * @property {number} withdrawn_count
+ * @property {number} withheld_count
  * @property {number} no_space_count
  * @property {number} missing_shard_count
  * @property {number} problem_count
@@ -118,7 +118,7 @@ function describeImport(status) {
   if (status.state === "waiting") return translate("import.waiting");
   const counts = /** @type {const} */ ([
     ["import.skipped", status.skipped_count],
-    ["import.withdrawn", status.withdrawn_count],
+    ["import.withheld", status.withheld_count],
     ["import.noSpace", status.no_space_count],
     ["import.missingShards", status.missing_shard_count],
     ["import.problems", status.problem_count],

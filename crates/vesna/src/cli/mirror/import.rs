@@ -95,7 +95,7 @@ fn describe_import(status: &ImportStatus) -> String {
         (format_count(status.imported_count, "file"), format_size(status.imported_bytes));
     let counts = [
         ("Already stored, or not listed for this mirror", status.skipped_count),
-        ("Left out, since you have withdrawn them", status.withdrawn_count),
+        ("Left out as withdrawn, pending or downloaded", status.withheld_count),
         ("Without space", status.no_space_count),
         ("Damaged or unreadable", status.problem_count),
     ];

@@ -61,7 +61,7 @@ export const MIRROR = {
   "import.failed": "The import has failed. Check the mirror’s disk, and start it again.",
   "import.imported": "Imported files: {count} ({size}).",
   "import.skipped": "Already stored, or not listed for this mirror: {count}.",
-  "import.withdrawn": "Left out, since you have withdrawn them: {count}.",
+  "import.withheld": "Left out as withdrawn, pending or downloaded: {count}.",
   "import.noSpace": "No space for: {count}.",
   "import.missingShards":
     "Parts of the catalog that have not arrived: {count}. Repeat the import later.",
