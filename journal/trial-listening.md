@@ -12,6 +12,7 @@ Model-run tests by a model that did not write the feature. Debug builds on loopb
 | A crash 200 ms after `listen` of a prefetched episode | The episode was deleted. | Play answers after the commit. |
 | The holder stops, or the disk fills, during a stream | `listen` and both browsers failed after 120 s, not 60: each repeats its request, which waited again. | A read of the same byte within 5 s of a timeout fails at once. Both browsers failed after 60 s. |
 | The data ends during playback in Firefox | No `waiting` event, and so two minutes of silence without a cause | The player shows the cause when the position has not advanced for 1 s. |
+| The entry is offline at the end of a lookup's round | `collection show` failed, although the entry returned 2 s later. An older test of follows failed with that error while its processes were stopped at random. | The lookup waits one more round. With a restart of the entry, it failed before and succeeded after; no automatic test covers that. |
 
 ## What held
 
@@ -25,11 +26,14 @@ Model-run tests by a model that did not write the feature. Debug builds on loopb
 - After Delete and after the wipe, no named file of the node or of either browser's profile had the title or the audio.
 - `--keep` deleted no episode that was streamed, marked, edited (also with its time restored), renamed, shared, cleared or requested through
   its collection, and one episode only. No prefetched file was offered, and a friend's `get` of one found no holder.
-- Five followed links showed no new episode in the 125 s after a start. After the page was opened, they did so after PROBES.
+- Five followed links showed no new episode in the 125 s after a start. After the page was opened, four did so within 26 to 268 s, and
+  the fifth not within the run's 300 s. In three runs of ten links through `POST /api/follows/expedite`, all did: a median of 66 s, and 247 s at most.
+- With their processes stopped for 1 to 4 s at random, the tests of streams, formats, the player and prefetching passed once.
 
 ## Left as it is
 
 - The speed returns to 1 at a reload, since the browser stores nothing about listening.
 - A recording whose own header claims more audio than it has is marked as listened at the end of its data.
 - `GET /api/content/HASH` does not count as playing a prefetched episode.
+- A search showed 2 sources for some files of a single holder.
 - After a wipe in a terminal, an open tab hides its content and keeps the titles in memory until it is closed.

@@ -208,8 +208,9 @@ impl Task {
         }
         let is_unsent =
             |searches: &[Search], text: &String| searches.iter().all(|search| search.text != *text);
-        // The searches have waited for the entry, and so have had less than a round.
-        let has_come_online = std::mem::take(&mut self.is_interrupted) && self.entry.is_some();
+        // A change of the entry adds a round: a new one has had less than that, and a lost one may return.
+        let was_interrupted = std::mem::take(&mut self.is_interrupted);
+        let has_come_online = was_interrupted && self.entry.is_some();
         self.resolved.is_online = self.entry.is_some()
             && !self.is_probe
             && !has_come_online
@@ -228,7 +229,7 @@ impl Task {
             }
         }
         (self.round_count, self.round_end) = (self.round_count + 1, now + ROUND_DURATION);
-        has_come_online
+        was_interrupted
             || self.searches.len() > search_count
             || self.searches.iter().any(|search| search.is_paging)
     }
