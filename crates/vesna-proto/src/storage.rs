@@ -11,6 +11,20 @@ use crate::{ContentHash, FileInfo, GroupClaim, GroupId, Locator};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Term(pub std::num::NonZeroU32);
 
+/// The result of [`Storage::find_in_group`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct GroupMatches {
+    /// Truncated also if the lookup has ended at [`Self::MAX_VISITED_COUNT`].
+    pub matches: Matches,
+    /// The entries of the index that the lookup has examined, whether or not they match.
+    pub visited_count: usize,
+}
+
+impl GroupMatches {
+    /// The most entries that one lookup examines, in about 10 ms.
+    pub const MAX_VISITED_COUNT: usize = 20_000;
+}
+
 /// A node's shared files, partial downloads and key file.
 ///
 /// Calls run on the event loop, so none may wait for a disk. A storage that has answered
@@ -66,8 +80,8 @@ pub trait Storage {
         _anchor: &ContentHash,
         _terms: &[Term],
         _limit: usize,
-    ) -> Matches {
-        Matches::default()
+    ) -> GroupMatches {
+        GroupMatches::default()
     }
 
     /// Returns the mirror. Its offered copies count as shared files in the other methods.

@@ -8,8 +8,8 @@ use std::task::Poll;
 use crate::mirror::{MemoryMirror, MirrorStorage};
 use crate::tree::{Tree, count_chunks};
 use crate::{
-    ContentHash, FileInfo, GroupClaim, GroupId, Locator, Matches, ReadError, Storage, Term,
-    WriteError, WriteStatus,
+    ContentHash, FileInfo, GroupClaim, GroupId, GroupMatches, Locator, Matches, ReadError, Storage,
+    Term, WriteError, WriteStatus,
 };
 
 /// The disk of a node that finds no file, and discards the chunks that it downloads.
@@ -29,6 +29,8 @@ pub(crate) struct MemoryStorage {
     pub(crate) files: BTreeMap<ContentHash, (Tree, Vec<u8>)>,
     /// The group of each file that has one.
     pub(crate) groups: BTreeMap<ContentHash, GroupId>,
+    /// The calls of `find_in_group`, each of which examines as many entries as it may.
+    pub(crate) group_lookup_count: usize,
     pub(crate) mirror: MemoryMirror,
 }
 
@@ -48,6 +50,11 @@ impl Storage for MemoryStorage {
     fn poll_membership(&mut self, claim: &GroupClaim) -> Poll<bool> {
         let is_member = self.groups.get(&claim.hash) == Some(&claim.group);
         if self.is_stalled { Poll::Pending } else { Poll::Ready(is_member) }
+    }
+
+    fn find_in_group(&mut self, _: GroupId, _: &ContentHash, _: &[Term], _: usize) -> GroupMatches {
+        self.group_lookup_count += 1;
+        GroupMatches { matches: Matches::default(), visited_count: GroupMatches::MAX_VISITED_COUNT }
     }
 
     fn mirror(&mut self) -> &mut dyn MirrorStorage {

@@ -11,8 +11,8 @@ use vesna_deposit::{Deposits, ManifestSecret};
 use vesna_downloads::{CollectionOrigin, Deletion, SavedFile, SignedDirectory, Target, TargetKind};
 use vesna_proto::mirror::MirrorStorage;
 use vesna_proto::{
-    ContentHash, FileInfo, GroupClaim, GroupId, Locator, Matches, ReadError, Storage, Term,
-    WriteError, WriteStatus,
+    ContentHash, FileInfo, GroupClaim, GroupId, GroupMatches, Locator, Matches, ReadError, Storage,
+    Term, WriteError, WriteStatus,
 };
 
 use crate::chunk_io::ChunkReader;
@@ -406,7 +406,7 @@ impl Storage for Store {
         anchor: &ContentHash,
         terms: &[Term],
         limit: usize,
-    ) -> Matches {
+    ) -> GroupMatches {
         self.sources.find_in_group(group, anchor, terms, limit).unwrap_or_default()
     }
 

@@ -9,8 +9,8 @@ use std::task::Poll;
 use foldhash::HashMap;
 use vesna_proto::mirror::{CopyTable, MemoryMirror, MirrorStorage};
 use vesna_proto::{
-    ChunkSet, ContentHash, FileInfo, GroupClaim, GroupId, Locator, Matches, ReadError, Resume,
-    Storage, Term, WriteError, tree,
+    ChunkSet, ContentHash, FileInfo, GroupClaim, GroupId, GroupMatches, Locator, Matches,
+    ReadError, Resume, Storage, Term, WriteError, tree,
 };
 use vesna_scenario::Id;
 
@@ -206,8 +206,9 @@ impl Storage for Disk {
         _: &ContentHash,
         terms: &[Term],
         limit: usize,
-    ) -> Matches {
-        self.list_group(group, terms, limit)
+    ) -> GroupMatches {
+        let matches = self.list_group(group, terms, limit);
+        GroupMatches { visited_count: matches.files.len(), matches }
     }
 
     fn mirror(&mut self) -> &mut dyn MirrorStorage {

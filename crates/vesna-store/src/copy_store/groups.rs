@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use vesna_proto::{ContentHash, FileInfo, GroupId, GroupKind, Matches, Term};
+use vesna_proto::{ContentHash, FileInfo, GroupId, GroupKind, GroupMatches, Matches, Term};
 
 use super::{CopyDescription, CopyStore};
 
@@ -20,17 +20,20 @@ impl CopyStore {
         anchor: &ContentHash,
         terms: &[Term],
         limit: usize,
-    ) -> Option<Matches> {
+    ) -> Option<GroupMatches> {
         let anchor = self.find_offered_description(anchor)?;
         if self.compute_group(&anchor) != Some(group) || anchor.file.directory.is_empty() {
             return None;
         }
         let index = self.index.lock();
-        let mut members = index.find_by_terms(terms, 0).filter(|copy| {
-            copy.directory_tag == anchor.directory_tag && copy.directory() == anchor.file.directory
-        });
+        let (mut copies, mut visited_count) = (index.find_by_terms(terms, 0), 0);
+        let mut members = (copies.by_ref().take(GroupMatches::MAX_VISITED_COUNT))
+            .inspect(|_| visited_count += 1)
+            .filter(|copy| copy.directory_tag == anchor.directory_tag)
+            .filter(|copy| copy.directory() == anchor.file.directory);
         let files = members.by_ref().take(limit).map(|copy| copy.to_file_info()).collect();
-        Some(Matches { files, is_truncated: members.next().is_some() })
+        let is_truncated = members.next().is_some() || copies.next().is_some();
+        Some(GroupMatches { matches: Matches { files, is_truncated }, visited_count })
     }
 
     fn find_offered_description(&self, hash: &ContentHash) -> Option<CopyDescription> {

@@ -13,7 +13,8 @@ use vesna_deposit::DepositId;
 use vesna_proto::mirror::CopyState;
 use vesna_proto::terms::extract_file_terms;
 use vesna_proto::{
-    ContentHash, FileInfo, GroupClaim, GroupId, GroupKind, Locator, Matches, ReadError, Term,
+    ContentHash, FileInfo, GroupClaim, GroupId, GroupKind, GroupMatches, Locator, Matches,
+    ReadError, Term,
 };
 
 use crate::list_members::ListMembers;
@@ -199,7 +200,7 @@ impl Sources {
         anchor: &ContentHash,
         terms: &[Term],
         limit: usize,
-    ) -> Option<Matches> {
+    ) -> Option<GroupMatches> {
         let library = self.get_served_library();
         library.and_then(|library| library.find_in_group(group, anchor, terms, limit)).or_else(
             || {

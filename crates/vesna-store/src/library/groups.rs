@@ -7,7 +7,9 @@ use std::collections::HashSet;
 use std::ffi::OsString;
 use std::path::Path;
 
-use vesna_proto::{ContentHash, FileInfo, GroupClaim, GroupId, GroupKind, Matches, Term};
+use vesna_proto::{
+    ContentHash, FileInfo, GroupClaim, GroupId, GroupKind, GroupMatches, Matches, Term,
+};
 
 use super::cache::ScannedFile;
 use super::file_table::{FileTable, Slot};
@@ -15,9 +17,6 @@ use super::{Library, Offer};
 
 /// The name of this store in its groups' IDs.
 pub(super) const STORE: &[u8] = b"library";
-
-/// The most paths below a directory that one listing visits, in about 10 ms.
-const MAX_VISITED_COUNT: usize = 20_000;
 
 impl Library {
     /// Returns the group of the offered file that has the description `file`.
@@ -46,7 +45,7 @@ impl Library {
         anchor: &ContentHash,
         terms: &[Term],
         limit: usize,
-    ) -> Option<Matches> {
+    ) -> Option<GroupMatches> {
         let directory = self.find_named_copy(anchor, |copy| {
             let directory = copy.path().parent().map(Path::to_owned);
             directory.filter(|_| get_directory_group(copy) == Some(group))
@@ -55,15 +54,16 @@ impl Library {
         let table = self.table.read();
         let mut slots =
             table.iter_after(&prefix).take_while(|slot| slot.path().starts_with(&directory));
-        let mut hashes = HashSet::new();
-        let mut members = (slots.by_ref().take(MAX_VISITED_COUNT))
+        let (mut hashes, mut visited_count) = (HashSet::new(), 0);
+        let mut members = (slots.by_ref().take(GroupMatches::MAX_VISITED_COUNT))
+            .inspect(|_| visited_count += 1)
             .filter(|slot| slot.path().parent() == Some(&directory))
             .filter_map(|slot| self.get_named_copy(&table, slot))
             .filter(|copy| table.has_terms(&copy.path, terms))
             .filter(|copy| get_directory_group(copy) == Some(group) && hashes.insert(copy.hash));
         let files = members.by_ref().take(limit).map(ScannedFile::to_file_info).collect();
-        let has_more = members.next().is_some();
-        Some(Matches { files, is_truncated: has_more || slots.next().is_some() })
+        let is_truncated = members.next().is_some() || slots.next().is_some();
+        Some(GroupMatches { matches: Matches { files, is_truncated }, visited_count })
     }
 
     /// Returns whether the content `hash` is offered by name at any path.

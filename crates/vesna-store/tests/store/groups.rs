@@ -63,14 +63,16 @@ fn directory_has_its_own_offered_files_and_no_root_or_hidden_directory_is_a_grou
     let file = fixture.store.find_by_locator(&hashes[0].to_locator()).unwrap();
     let group = fixture.store.find_group(&file).unwrap();
     let list_names = |fixture: &mut Fixture, anchor, limit| {
-        let matches =
-            fixture.store.find_in_group(group, anchor, &terms::extract_terms("talk"), limit);
+        let terms = terms::extract_terms("talk");
+        let matches = fixture.store.find_in_group(group, anchor, &terms, limit).matches;
         (Vec::from_iter(matches.files.into_iter().map(|file| file.name)), matches.is_truncated)
     };
     let names = ["talk 1.ogg", "talk 2.ogg"].map(String::from);
     assert_eq!(list_names(&mut fixture, &hashes[2], 9), (names.to_vec(), false));
     assert_eq!(list_names(&mut fixture, &hashes[2], 1), (names[..1].to_vec(), true));
     assert_eq!(list_names(&mut fixture, &hashes[5], 9), (Vec::new(), false));
+    let found = fixture.store.find_in_group(group, &hashes[2], &terms::extract_terms("absent"), 9);
+    assert!(found.matches.files.is_empty() && found.visited_count >= names.len(), "{found:?}");
 
     fixture.library().remove_share(&fixture.get_path("public/1991/talk 2.ogg")).unwrap();
     let mut fixture = fixture.restart(|_| {});

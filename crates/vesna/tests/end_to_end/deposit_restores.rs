@@ -5,7 +5,7 @@ use crate::deposit_withdrawals::{
     CREATE_EDITION, count_stored_files, deposit_series, restore_backup, show_collection,
     wait_until_complete,
 };
-use crate::deposits::{search_names, start_deposit, wait_for_deposit};
+use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
 use crate::harness::{TestNode, start_line, wait_until};
 
 const PRIVATE_NAME: &str = "Эфир личный.mp3";
@@ -326,5 +326,30 @@ fn withdrawal_of_a_former_path_outlasts_sharing_its_directory_again() {
         }
         assert_eq!(offered_count, 1, "is_moved: {is_moved}");
         assert!(!names.iter().any(|name| name == PRIVATE_NAME), "is_moved: {is_moved}");
+    }
+}
+
+#[cfg(unix)]
+#[test]
+fn old_disk_image_does_not_release_a_recreated_collection_early() {
+    for has_later_edition in [false, true] {
+        let [mut publisher, custodian] = start_line();
+        deposit_series(&publisher, &custodian);
+        let recording_count = 1 + u64::from(has_later_edition);
+        undo_on_disk(&mut publisher, |publisher| {
+            if has_later_edition {
+                release_second_episode(publisher);
+            }
+            publisher.expect_success(&["collection", "remove", "radio"]);
+            publisher.expect_success(&WITHDRAW);
+            wait_for_deposit(publisher, "complete", [0, 0, recording_count, 0]);
+            publisher.expect_success(&CREATE_EDITION);
+            wait_for_deposit(publisher, "complete", [0, 1, recording_count, 0]);
+        });
+        publisher.run(&[]);
+        wait_until(|| publisher.query_json(&["share", "files"]).len() == 1);
+        wait_until_complete(&publisher);
+        let own = get_status(&publisher)["own"].take();
+        assert_eq!(own["released"]["file_count"], recording_count, "the link has returned: {own}");
     }
 }

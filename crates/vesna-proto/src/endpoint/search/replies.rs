@@ -12,7 +12,7 @@ use crate::rate::TokenBucket;
 use crate::wire::hit::Description;
 use crate::wire::list::{List, MAX_DECOMPRESSED_LEN, MAX_FILE_COUNT};
 use crate::wire::page::MAX_LISTED_COUNT;
-use crate::{ContentHash, FileInfo, GroupId, GroupKind, Matches, Term};
+use crate::{ContentHash, FileInfo, GroupId, GroupKind, GroupMatches, Matches, Term};
 
 /// The most replies that a holder sends for a sample. If it has more, it sends one.
 pub(super) const MAX_SAMPLE_LEN: usize = 8;
@@ -25,6 +25,12 @@ const MAX_LIST_COUNT: usize = 64;
 
 /// The matches that are listed per second, about 5% of a core, and in a burst.
 const LISTED_FILE_RATE: f64 = 15_000.0;
+
+/// The entries of an index that take as long to examine as one match takes to list.
+const VISITED_COUNT_PER_FILE: f64 = 6.0;
+
+/// The matches as which a lookup without any is charged. Requests could otherwise repeat it for free.
+const EMPTY_LOOKUP_CHARGE: usize = 50;
 
 /// The most matches that a page is drawn from, and as many while that budget is spent.
 const MAX_PAGE_MATCH_COUNT: usize = MAX_LISTED_COUNT + 600;
@@ -110,24 +116,23 @@ impl ReplyFinder {
         limit: usize,
     ) -> Matches {
         let matches = context.storage.find_by_terms(terms, limit, context.rng.random());
-        self.0.take(matches.files.len() as f64);
+        self.charge_lookup(&matches, 0);
         matches
     }
 
     /// Returns the matches in the directory `group`, which has the file `anchor`, and their list.
-    /// There is none if it would be too long.
+    /// There is none if it would be too long, or if the budget is spent.
     pub(super) fn build_list(
         &mut self,
         context: &mut Context<'_>,
         (group, anchor): (GroupId, ContentHash),
         terms: &[Term],
     ) -> Option<(Vec<FileInfo>, List)> {
-        let Matches { mut files, is_truncated } =
+        self.has_budget(context).then_some(())?;
+        let GroupMatches { matches, visited_count } =
             context.storage.find_in_group(group, &anchor, terms, MAX_FILE_COUNT);
-        self.0.take(files.len() as f64);
-        if is_truncated {
-            return None;
-        }
+        self.charge_lookup(&matches, visited_count);
+        let Matches { mut files, is_truncated: false } = matches else { return None };
         // The list must not depend on its holder's store, so that equal directories give equal ones.
         files.sort_unstable_by(|left, right| {
             (&left.name, left.hash).cmp(&(&right.name, right.hash))
@@ -138,6 +143,11 @@ impl ReplyFinder {
 
     pub(super) fn has_budget(&mut self, context: &Context<'_>) -> bool {
         self.0.refill(context.now) > 0.0
+    }
+
+    fn charge_lookup(&mut self, Matches { files, .. }: &Matches, visited_count: usize) {
+        let file_count = if files.is_empty() { EMPTY_LOOKUP_CHARGE } else { files.len() };
+        self.0.take(file_count as f64 + visited_count as f64 / VISITED_COUNT_PER_FILE);
     }
 
     /// Returns replies for more matches than a sample has, if lists make them few enough.
@@ -211,4 +221,33 @@ fn count_directory_matches(
     groups.sort_unstable_by(|left, right| right.cmp(left));
     groups.truncate(MAX_LIST_COUNT);
     groups
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+    use crate::endpoint::context::Resources;
+    use crate::route::{Domain, Router};
+    use crate::testing::MemoryStorage;
+    use crate::{KeyRing, Time, Tuning};
+
+    #[test]
+    fn lookups_without_matches_in_a_large_directory_take_a_twentieth_of_the_time() {
+        let (mut rng, tuning) = (StdRng::seed_from_u64(0), Tuning::default());
+        let router = Router::new(KeyRing::generate(&mut rng), Domain::Endpoint, &tuning);
+        let mut resources = Resources::new(router, MemoryStorage::default(), tuning, rng);
+        let (mut finder, anchor) = (ReplyFinder::new(), ContentHash([1; 32]));
+        for millis in 0..60_000 {
+            let context = &mut resources.borrow_context(Time::ZERO + Duration::from_millis(millis));
+            finder.build_list(context, (GroupId::for_directory(b"", b"1991"), anchor), &[]);
+        }
+        // Each takes 10 ms.
+        let lookup_count = resources.storage.group_lookup_count;
+        assert!((200..=300).contains(&lookup_count), "{lookup_count} lookups in 60 s");
+    }
 }
