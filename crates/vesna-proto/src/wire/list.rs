@@ -29,6 +29,10 @@ pub(crate) const MAX_FILE_COUNT: usize = 1000;
 /// The most bytes of a list's descriptions before compression.
 pub(crate) const MAX_DECOMPRESSED_LEN: usize = 256 << 10;
 
+/// The most bytes of one description's texts in UTF-8, which a searcher parses in one step. It is far
+/// above a path and four tags, and such a description fits into one long page.
+const MAX_TEXT_LEN: usize = 15_000;
+
 /// The bytes of a page's body besides its part of the list: the nonce and the tag.
 const PAGE_OVERHEAD: usize = size_of::<CircuitNonce>() + 16;
 
@@ -105,7 +109,13 @@ fn read_description(reader: &mut Reader<'_>) -> Result<FileInfo, DecodeError> {
     }
     let [name, directory, title, artist, album, date] = texts;
     let tags = Tags { title, artist, album, date, duration_s };
-    Ok(FileInfo { hash, name, directory, size, tags })
+    let file = FileInfo { hash, name, directory, size, tags };
+    (get_text_len(&file) <= MAX_TEXT_LEN).then_some(file).ok_or(DecodeError::InvalidField("text"))
+}
+
+/// Returns the bytes of the texts of `file` in UTF-8.
+pub(crate) fn get_text_len(file: &FileInfo) -> usize {
+    list_fields(file).into_iter().map(str::len).sum()
 }
 
 /// Names a list by its content, so that any holder of an equal list can send it.
@@ -126,8 +136,8 @@ impl ListId {
     pub(crate) fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let digest = reader.read_array()?;
         let len = usize::from(reader.read_u8()?) << u16::BITS | usize::from(reader.read_u16()?);
-        let file_count = reader.read_u16()?.into();
-        match (1..=2 * MAX_DECOMPRESSED_LEN).contains(&len)
+        let file_count = usize::from(reader.read_u16()?);
+        match (1..=(file_count * LONG_PAGE_LEN).min(2 * MAX_DECOMPRESSED_LEN)).contains(&len)
             && (1..=MAX_FILE_COUNT).contains(&file_count)
         {
             true => Ok(Self { digest, len, file_count }),
@@ -138,6 +148,11 @@ impl ListId {
     /// Returns whether the list has the matches of a directory, and not one file's description.
     pub(crate) fn is_directory(&self) -> bool {
         self.file_count > 1
+    }
+
+    /// Returns the most bytes that the list's descriptions take before compression.
+    pub(crate) fn get_max_decompressed_len(&self) -> usize {
+        (self.file_count * LONG_PAGE_LEN).min(MAX_DECOMPRESSED_LEN)
     }
 
     /// Returns what stands for a hit with this list and the file `hash` in tags and filters.

@@ -1,10 +1,13 @@
 //! A description that no hit has room for arrives whole, or its search is not `complete`.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
 use rand::RngExt;
 use rand::rngs::StdRng;
 use vesna_proto::wire::{Channel, Kind};
 use vesna_proto::{Event, SearchId, SearchState};
-use vesna_scenario::Scenario;
+use vesna_scenario::{File, Scenario};
 use vesna_sim::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
 
 use crate::support::*;
@@ -18,6 +21,8 @@ struct ListObserver {
     request_count: usize,
     source_count: u32,
     names: Vec<String>,
+    /// The bytes of the results' names, by the time of their report.
+    name_lens: BTreeMap<Duration, usize>,
     states: Vec<SearchState>,
     search: Option<SearchId>,
 }
@@ -42,10 +47,11 @@ impl Interceptor for ListObserver {
         Verdict::Pass
     }
 
-    fn on_event(&mut self, _: &mut Context, event: &Event) {
+    fn on_event(&mut self, context: &mut Context, event: &Event) {
         match event {
             Event::SearchResult { file, source_count, .. } => {
                 self.source_count = self.source_count.max(*source_count);
+                *self.name_lens.entry(context.now).or_default() += file.name.len();
                 self.names.push(file.name.clone());
             }
             Event::DownloadStarted { file } => self.names.push(file.name.clone()),
@@ -80,8 +86,8 @@ fn get_observer(network: &Network) -> &ListObserver {
 #[test]
 fn long_description_arrives_whole_despite_lost_and_altered_pages() {
     check_seeds(4, |rng| {
-        // One short page, one long page, and more long pages than a window.
-        for letter_count in [550, 3000, 70_000] {
+        // One short page, one long page, and nearly the longest description.
+        for letter_count in [550, 3000, 7400] {
             let mut scenario = build_chain(rng, 4, 1000);
             scenario.lines.iter_mut().for_each(|line| line.up_kbit = line.up_kbit.max(10_000.0));
             let name = rename_file(rng, &mut scenario, letter_count);
@@ -94,6 +100,45 @@ fn long_description_arrives_whole_despite_lost_and_altered_pages() {
                 "{letter_count}"
             );
             assert_eq!(states.last(), Some(&SearchState::Complete));
+        }
+    });
+}
+
+#[test]
+fn list_of_more_pages_than_a_window_arrives_whole_and_in_slices() {
+    check_seeds(4, |rng| {
+        let mut scenario = build_chain(rng, 4, 1000);
+        scenario.lines.iter_mut().for_each(|line| line.up_kbit = line.up_kbit.max(10_000.0));
+        let expected_names =
+            BTreeSet::from_iter((0..30).map(|_| rename_file(rng, &mut scenario, 3000)));
+        let holders = scenario.files.remove(0).holders;
+        scenario.files.extend(expected_names.iter().enumerate().map(|(index, name)| File {
+            id: index.into(),
+            name: format!("A/{name}"),
+            size: 32,
+            holders: holders.clone(),
+        }));
+        let observer =
+            ListObserver { drop_count: 1, alteration_count: 1, ..ListObserver::default() };
+        let network = run_search(rng, scenario, observer);
+        let ListObserver { names, name_lens, states, .. } = get_observer(&network);
+        assert!(BTreeSet::from_iter(names.clone()) == expected_names, "{} names", names.len());
+        assert_eq!(states.last(), Some(&SearchState::Complete));
+        assert!(name_lens.values().all(|&len| len < 30_000), "{name_lens:?}");
+    });
+}
+
+#[test]
+fn description_that_would_stall_its_searcher_is_refused() {
+    check_seeds(2, |rng| {
+        let mut scenario = build_chain(rng, 4, 1000);
+        // Both compress into short pages.
+        for word_count in [2000, 50_000] {
+            scenario.files[0].name = format!("{}{QUERY}.mp3", "жхщя ".repeat(word_count));
+            let network = run_search(rng, scenario.clone(), ListObserver::default());
+            let ListObserver { names, states, .. } = get_observer(&network);
+            assert!(names.is_empty(), "a name of {word_count} words was reported");
+            assert_eq!(states.last(), Some(&SearchState::Incomplete));
         }
     });
 }

@@ -16,7 +16,7 @@ use crate::endpoint::{Context, Payload};
 use crate::rate::TokenBucket;
 use crate::route::Origin;
 use crate::wire::frame::{CircuitId, CircuitNonce, FrameKey};
-use crate::wire::list::{List, ListId, ListRequest, MAX_DECOMPRESSED_LEN};
+use crate::wire::list::{List, ListId, ListRequest, get_text_len};
 use crate::wire::{Body, Cell, Kind, Label, Marks, Target};
 use crate::{ContentHash, SearchId, Time};
 
@@ -35,10 +35,13 @@ const ATTEMPT_BURST: f64 = 24.0;
 /// The bytes that a request takes of an uplink.
 const REQUEST_LEN: f64 = 500.0;
 
-/// The files that are delivered at a time, and the interval between those times. Each is parsed and
-/// ranked on the event loop, in about 0.2 ms.
-const MAX_DELIVERY_LEN: usize = 64;
+/// The bytes of text that are delivered at a time, and the interval between those times. They are
+/// parsed and ranked on the event loop, in about 2 µs each. A stall would show the searcher to its friends.
+const MAX_DELIVERY_LEN: usize = 8192;
 const DELIVERY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The least bytes as which a delivered file counts.
+const MIN_FILE_LEN: usize = 128;
 
 /// What the hits of a list answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -110,16 +113,20 @@ impl ListClient {
     /// Returns the next files that are due to be reported.
     pub(super) fn poll_delivery(&mut self, now: Time) -> Option<(ListOwner, Delivery)> {
         let (owner, first) = self.deliveries.front_mut().filter(|_| self.deliver_at <= now)?;
-        let len = first.files.len().min(MAX_DELIVERY_LEN);
+        let (mut file_count, mut len) = (0, 0);
+        while let Some(file) = first.files.get(file_count).filter(|_| len < MAX_DELIVERY_LEN) {
+            len += get_text_len(file).max(MIN_FILE_LEN);
+            file_count += 1;
+        }
         // Short deliveries follow each other at once, until they add up to a long one.
         let earliest = self.deliver_at.max(Time::from_micros(
             now.as_micros().saturating_sub(DELIVERY_INTERVAL.as_micros() as u64),
         ));
         self.deliver_at = earliest + DELIVERY_INTERVAL * len as u32 / MAX_DELIVERY_LEN as u32;
-        if len == first.files.len() {
+        if file_count == first.files.len() {
             return self.deliveries.pop_front();
         }
-        let (files, holders) = (first.files.drain(..len).collect(), first.holders.clone());
+        let (files, holders) = (first.files.drain(..file_count).collect(), first.holders.clone());
         Some((*owner, Delivery { directory_list: first.directory_list, files, holders }))
     }
 
@@ -188,7 +195,7 @@ impl ListClient {
         }
         let list = List(std::mem::take(&mut attempt.pages).into_values().flatten().collect());
         self.attempts.remove(&label);
-        let files = List::decode(&list.0, MAX_DECOMPRESSED_LEN).ok();
+        let files = List::decode(&list.0, id.get_max_decompressed_len()).ok();
         let files = files.filter(|files| list.compute_id(files.len()) == id);
         let delivery = self.update_lists(owner, |lists| lists.end_attempt(id, files));
         self.deliveries.extend(delivery.flatten().map(|delivery| (owner, delivery)));

@@ -9,8 +9,7 @@ use rand::Rng;
 
 use crate::endpoint::Path;
 use crate::endpoint::transfer::AccessToken;
-use crate::terms::list_fields;
-use crate::wire::list::ListId;
+use crate::wire::list::{ListId, get_text_len};
 use crate::wire::page::MAX_LISTED_COUNT;
 use crate::wire::{Marks, Target};
 use crate::{ContentHash, FileInfo, Time};
@@ -258,7 +257,7 @@ impl Lists {
             holders.truncate(MAX_DIRECTORY_SOURCE_COUNT - fetch.source_count);
             holders.first_mut()?.source_count = source_count;
         }
-        let text_len: usize = files.iter().flat_map(list_fields).map(str::len).sum();
+        let text_len: usize = files.iter().map(get_text_len).sum();
         if self.text_len + text_len * holders.len() > MAX_TEXT_LEN {
             self.is_over_limit = true;
             *files = Vec::new();
