@@ -41,9 +41,9 @@ A marker is a keyed row without content, so the custodian learns no title. One t
 drop a collection, which it could take offline anyway. Until the custodian confirms them, `deposit status` counts the markers as withdrawn files.
 A collection that an old disk creates before it has learned of the removal is removed again, like a file that it shares again.
 
-One of nine later sequences found a case that is still open: remove a collection, withdraw one of its files, create it again, and return to an image
-from before all three while the new edition waits. The image's edition, signed again without that file, is released at once as a replacement.
-So the link returns before its release time, with only files that were released.
+One of nine later sequences found a further case: remove a collection, withdraw one of its files, create it again, and return to an image
+from before all three while the new edition waits. The image's edition, signed again without that file, was released at once as a replacement.
+So the link returned before its release time, with only files that were released. [The review](review-version-3.md#a-collection-that-was-created-again) has the fix.
 
 ## What held
 

@@ -284,6 +284,23 @@ impl Depositor {
         })
     }
 
+    /// Returns whether a command has ever ended a withdrawal of `hash` in the current manifest.
+    pub fn was_readmitted(&self, hash: &ContentHash) -> bool {
+        self.find_current().is_some_and(|Deposit { replica, .. }| {
+            let slot = replica.slots.get(&replica.keys.compute_row_key(hash));
+            slot.is_some_and(|slot| slot.record.row.epoch.readmission_count > 0)
+        })
+    }
+
+    /// Returns whether `hash` has left the current manifest, which refuses the library's offer of it.
+    pub fn is_stale_offer(&self, hash: &ContentHash) -> bool {
+        self.find_current().is_some_and(|Deposit { replica, .. }| {
+            let key = replica.keys.compute_row_key(hash);
+            replica.refused_files.contains_key(&key)
+                && replica.slots.get(&key).is_some_and(|slot| slot.record.is_tombstone())
+        })
+    }
+
     /// Returns the files that the library offers although the current manifest withdraws them.
     pub fn iter_withdrawn_offers(&self) -> impl Iterator<Item = ContentHash> {
         self.find_current().into_iter().flat_map(|Deposit { replica, .. }| {

@@ -305,11 +305,14 @@ impl DepositStore {
     /// Otherwise every later edition would name that file, and none would be released.
     fn repeat_withdrawals(&self, depositor: &Depositor) {
         let library = &self.sources.library;
-        if self.adoption.needs_selection {
+        // A merge has withdrawn offers before its save sets `needs_selection`.
+        if self.adoption.needs_selection || depositor.iter_withdrawn_offers().next().is_some() {
             // This precedes the files, whose withdrawal would sign such a collection again. A command
             // in transit may create it. After a failure, the next change tries again.
-            let _ = library.repeat_collection_removals(|marker| {
-                depositor.has_withdrawal(marker) && self.commands.is_empty()
+            let _ = library.repeat_collection_removals(|marker, edition| {
+                let is_recreated =
+                    depositor.was_readmitted(marker) && depositor.is_stale_offer(edition);
+                (depositor.has_withdrawal(marker) || is_recreated) && self.commands.is_empty()
             });
         }
         let is_offered = |hash: &ContentHash| {

@@ -333,8 +333,8 @@ fn withdrawal_of_a_former_path_outlasts_sharing_its_directory_again() {
 #[test]
 fn old_disk_image_does_not_release_a_recreated_collection_early() {
     for has_later_edition in [false, true] {
-        let [mut publisher, custodian] = start_line();
-        deposit_series(&publisher, &custodian);
+        let [mut publisher, custodian, stranger] = start_line();
+        let link = deposit_series(&publisher, &custodian);
         let recording_count = 1 + u64::from(has_later_edition);
         undo_on_disk(&mut publisher, |publisher| {
             if has_later_edition {
@@ -351,5 +351,8 @@ fn old_disk_image_does_not_release_a_recreated_collection_early() {
         wait_until_complete(&publisher);
         let own = get_status(&publisher)["own"].take();
         assert_eq!(own["released"]["file_count"], recording_count, "the link has returned: {own}");
+        publisher.expect_success(&["deposit", "release"]);
+        let names = ["Эфир 1.mp3", "Эфир 2.mp3"];
+        wait_for_listing(&stranger, &link, &names[..recording_count as usize]);
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! That disk has an edition that was superseded before the removal, or signs a new one. So a deposit
 //! withdraws the collection's *markers* too: hashes that stand for all of its editions, and for no
-//! content. Creating the collection again names them, which ends their withdrawal.
+//! content. Creating the collection again names them, which ends their withdrawal. An edition that
+//! the manifest refuses may then be from before the removal, so it is erased and not signed again.
 
 use std::path::Path;
 
@@ -36,12 +37,16 @@ impl Offering {
 }
 
 impl Library {
-    /// Durably erases the user's collections whose identifying marker `is_withdrawn`.
+    /// Durably erases the user's collections for whose identifying marker and newest edition
+    /// `was_removed` returns `true`.
     pub(crate) fn repeat_collection_removals(
         &self,
-        is_withdrawn: impl Fn(&ContentHash) -> bool,
+        was_removed: impl Fn(&ContentHash, &ContentHash) -> bool,
     ) -> Result<(), Error> {
-        let is_removed = |own: &Offering| own.list_markers().first().is_some_and(&is_withdrawn);
+        let is_removed = |own: &Offering| {
+            let edition = &own.record.edition.file.hash;
+            own.list_markers().first().is_some_and(|marker| was_removed(marker, edition))
+        };
         if !self.get_offerings().iter().any(|own| is_removed(own)) {
             return Ok(());
         }
