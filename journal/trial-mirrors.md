@@ -23,8 +23,8 @@ An import now leaves out what the library withholds at that path, and enters no 
 | A mirror's life | 60 files in shards, and a priority file that arrived 29 s after its edition without a command (one run). Of 10 withdrawals, 3 were hidden, which is the 5% limit. A kill, a restart without the maintainer, a lower quota that deleted the unlisted copies first, and a higher one that fetched no withdrawn file. |
 | An upgrade | The same on a mirror that 0.2.1 had filled. Its 59 copies stayed; a hidden and a purged file stayed unoffered. |
 | An import's sources | Altered, unreadable, empty, duplicate and renamed files, a name in CP1251, a FIFO, symbolic links and a loop of them. No source's size, times or mode changed. A file that was being rewritten was imported with the listed content. |
-| An import's faults | A kill, `--cancel`, a second import, a small quota, a disk that filled before or during a write, and a fetch of the same 100 files, all of which then downloaded intact. It replaced a deleted and a truncated copy, and no hidden or purged one. |
-| `catalog health` | 0, 1, 3 and 10 mirrors gave those counts, and a file that existed nowhere gave 0 in each case. Without an entry, and after the entry was killed, nothing was counted. No copy was deleted. |
+| An import's faults | A kill and `--cancel` before the first copy; after it, `stop`, a quota of 0 and `wipe`, of which the last two left no copy. A second import, a small quota, a disk that filled before or during a write, and a fetch of the same 100 files, all of which then downloaded intact. It replaced a deleted and a truncated copy, and no hidden or purged one. |
+| `catalog health` | 0, 1, 3 and 10 mirrors gave those counts, and a file that existed nowhere gave 0 in each case. Without an entry, and after the entry was killed, nothing was counted. No copy was deleted. With a custodian, shards were sampled only after their release. |
 | Stalls | The end-to-end tests of imports, checks and groups, and the page's test, passed once with their processes stopped for 1 to 4 s at random. |
 
 ## Time
