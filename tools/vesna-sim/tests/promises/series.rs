@@ -17,6 +17,7 @@ struct Results {
     /// One hit in this many is lost, unless it is zero.
     loss_interval: usize,
     hit_count: usize,
+    max_source_count: u32,
 }
 
 impl Interceptor for Results {
@@ -29,7 +30,10 @@ impl Interceptor for Results {
 
     fn on_event(&mut self, _: &mut Context, event: &Event) {
         match event {
-            Event::SearchResult { file, .. } => drop(self.hashes.insert(file.hash)),
+            Event::SearchResult { file, source_count, .. } => {
+                self.hashes.insert(file.hash);
+                self.max_source_count = self.max_source_count.max(*source_count);
+            }
             Event::SearchProgress { state, .. } => self.state = Some(*state),
             _ => {}
         }
@@ -206,5 +210,17 @@ fn search_goes_on_after_its_node_was_paused_for_longer_than_a_query_lasts() {
         network.run_for(to_duration(140.0));
         assert_ne!(get_results(&network).state, Some(SearchState::Paging));
         assert_eq!(get_results(&network).hashes.len(), 300);
+    });
+}
+
+#[test]
+fn only_holder_of_a_series_counts_as_one_source() {
+    check_seeds(4, |rng| {
+        let scenario = build_series(rng, 11, |_| vec![40]);
+        let mut network = start_network(rng, &scenario);
+        network.node_mut(0).set_interceptor(Results::default());
+        network.run_until(to_duration(40.0));
+        let results: &Results = network.node(0).get_interceptor().unwrap();
+        assert_eq!((results.hashes.len(), results.max_source_count), (11, 1));
     });
 }

@@ -1,6 +1,6 @@
 //! Sending the endpoint's queries, and opening their hits.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use crate::endpoint::{Context, Path};
 use crate::rate::TokenBucket;
 use crate::route::{Origin, VirtualHops};
 use crate::terms::{extract_file_terms, extract_terms, is_cut};
-use crate::wire::hit::{Description, Hit, QueryKey};
+use crate::wire::hit::{Description, Hit, HitFlags, QueryKey};
 use crate::wire::query::MAX_RETRY_COUNT;
 use crate::wire::{Cell, QueryBody, QueryId, Scope, Target};
 use crate::{ContentHash, Event, LinkId, SearchId, SearchState, Term, Time};
@@ -99,7 +99,7 @@ struct OwnQuery {
     hops: VirtualHops,
     entry: LinkId,
     /// The first bytes of the key and of the ticket of each hit that was opened.
-    hits: BTreeSet<([u8; 8], [u8; 8])>,
+    hits: BTreeMap<([u8; 8], [u8; 8]), HitFlags>,
 }
 
 /// A search whose results are reported.
@@ -305,7 +305,7 @@ impl Searcher {
         let (hash, key) = (description.get_hash(), description.to_key());
         let file_key = *key.0.first_chunk()?;
         // Any relay can repeat a hit.
-        if !query.hits.insert((file_key, *token.ticket.first_chunk()?)) {
+        if query.hits.insert((file_key, *token.ticket.first_chunk()?), flags).is_some() {
             return None;
         }
         let (owner, terms) = match &query.purpose {
@@ -335,13 +335,17 @@ impl Searcher {
             }
         }
         let file_hits = query.hits.range((file_key, [0; 8])..=(file_key, [u8::MAX; 8]));
+        // The last hit of a page names any match, which may have a hit of its own on that page.
+        let is_page = query.scope == Scope::PAGE;
+        let counted_hits = (file_hits.take(MAX_COUNTED_SOURCES))
+            .filter(|(_, flags)| !(is_page && (flags.is_end || flags.has_more)));
         let holder = Holder {
             hash,
             token,
             path: Path::from_reverse(link, cell.reverse, query.hops, context.rng),
             marks: cell.marks,
             arrived_at: context.now,
-            source_count: file_hits.take(MAX_COUNTED_SOURCES).count() as u32,
+            source_count: counted_hits.count().max(1) as u32,
         };
         match description {
             Description::Inline(file) => {
@@ -543,7 +547,7 @@ impl Searcher {
         }
         self.queries.insert(
             id,
-            OwnQuery { purpose, scope, target, key, hops, entry, hits: BTreeSet::new() },
+            OwnQuery { purpose, scope, target, key, hops, entry, hits: BTreeMap::new() },
         );
         self.send_times.push_back((context.now, id));
         Some(id)
