@@ -26,6 +26,7 @@ A holder charged a list by the files in it. A request with an absent word walked
 Pages went on building lists after the budget was spent. Now each lookup has that bound, is charged for the entries that it examines, and starts only within the budget.
 
 One member can still spend a holder's budget for lists. A limit for each ticket would not help, since one query brings eight. The threat model has the row.
+Repeating one request for a long page also stopped downloads by link, if their description needed a page. Long pages now leave a reserve to short ones.
 
 ### A collection that was created again
 

@@ -191,3 +191,58 @@ fn download_by_hash_starts_under_the_whole_name() {
         assert!(get_observer(&network).names == [name]);
     });
 }
+
+/// Repeats the first request for a list that its node sends, 100 times a second.
+#[derive(Default)]
+struct Repeater {
+    request: Option<(NodeId, Message)>,
+    repeat_at: Duration,
+}
+
+impl Interceptor for Repeater {
+    fn on_send(&mut self, context: &mut Context, friend: NodeId, message: &mut Message) -> Verdict {
+        let kind = message.parse_header().and_then(|header| header.kind);
+        if kind == Some(Kind::ListRequest) && self.request.is_none() {
+            (self.request, self.repeat_at) = (Some((friend, message.clone())), context.now);
+        }
+        Verdict::Pass
+    }
+
+    fn on_iteration(&mut self, context: &mut Context) {
+        if let Some((friend, request)) =
+            self.request.as_ref().filter(|_| self.repeat_at <= context.now)
+        {
+            context.send(*friend, request.lane, request.bytes.clone());
+            self.repeat_at = context.now + Duration::from_millis(10);
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<Duration> {
+        self.request.as_ref().map(|_| self.repeat_at)
+    }
+}
+
+#[test]
+fn repeated_requests_for_a_long_list_delay_no_download_with_a_long_name() {
+    check_seeds(4, |rng| {
+        let mut scenario = build_chain(rng, 4, 1000);
+        scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.down_kbit) = (1e4, 1e4));
+        scenario.lines[4].up_kbit = 2000.0;
+        let name = rename_file(rng, &mut scenario, 550);
+        scenario.files.extend((1..=100).map(|index: usize| {
+            let name = format!("A/Night Reading {index}.mp3");
+            File { id: index.into(), name, size: 32, holders: vec![4] }
+        }));
+        scenario.actions.push(create_search(0, 5.0, 0, "night reading"));
+        let mut network = start_network(rng, &scenario);
+        network.node_mut(0).set_interceptor(ListObserver::default());
+        network.node_mut(1).set_interceptor(Repeater::default());
+        network.run_until(to_duration(30.0));
+        assert_eq!(get_observer(&network).names.len(), 100);
+        let hash = get_hash(&network);
+        let (protocol, now) = network.node_mut(0).protocol_mut().unwrap();
+        protocol.start_download(now, hash, None);
+        network.run_for(to_duration(8.0));
+        assert!(get_observer(&network).names.last() == Some(&name), "the download has not started");
+    });
+}

@@ -14,7 +14,7 @@ use crate::route::Origin;
 use crate::wire::frame::{CircuitId, CircuitNonce, FrameKey, Ticket};
 use crate::wire::list::{List, ListRequest};
 use crate::wire::page::MAX_LISTED_COUNT;
-use crate::wire::{Body, Cell, Marks, Reader};
+use crate::wire::{Body, Cell, Kind, Marks, Reader};
 use crate::{FileInfo, GroupClaim, GroupId, LinkId};
 
 /// The share of the uplink that pages take at most.
@@ -23,6 +23,10 @@ const UPLINK_SHARE: f64 = 0.2;
 /// The least burst of pages, in bytes. Otherwise a burst is one second of their rate.
 const MIN_BURST: f64 = 64_000.0;
 
+/// The bytes of the budget that long pages leave to short ones, beyond the burst. A download by hash may
+/// need a short page, and a request for a long one costs its sender a thirtieth of what it takes.
+const SHORT_PAGE_RESERVE: f64 = 32_000.0;
+
 pub(crate) struct ListServer {
     byte_budget: TokenBucket,
     finder: ReplyFinder,
@@ -30,7 +34,10 @@ pub(crate) struct ListServer {
 
 impl ListServer {
     pub(crate) fn new() -> Self {
-        Self { byte_budget: TokenBucket::new(MIN_BURST, MIN_BURST), finder: ReplyFinder::new() }
+        Self {
+            byte_budget: TokenBucket::new(MIN_BURST, MIN_BURST + SHORT_PAGE_RESERVE),
+            finder: ReplyFinder::new(),
+        }
     }
 
     /// Answers a request with one page, unless the list has changed or the budget is spent.
@@ -60,26 +67,27 @@ impl ListServer {
         let range = request.id.get_page_range(request.page_index).ok_or(DropReason::Malformed)?;
 
         let rate = context.scheduler.get_uplink_rate() * UPLINK_SHARE;
-        self.byte_budget.set_rate(rate, rate.max(MIN_BURST));
-        if self.byte_budget.refill(context.now) <= 0.0 {
+        self.byte_budget.set_rate(rate, rate.max(MIN_BURST) + SHORT_PAGE_RESERVE);
+        let (page_kind, page_len) = request.id.get_page_format();
+        let reserve = if page_kind == Kind::ListPage { SHORT_PAGE_RESERVE } else { 0.0 };
+        if self.byte_budget.refill(context.now) <= reserve {
             return Err(DropReason::OverLimit);
         }
         let Some(list) = self.find_list(context, grant.group, &request) else { return Ok(()) };
 
         // A replayed request gets a new nonce, and so never repeats a key.
         let own_nonce: CircuitNonce = context.rng.random();
-        let (kind, page_len) = request.id.get_page_format();
         let mut body = Body::with_capacity(page_len + 2 * own_nonce.len());
         body.as_output().extend(own_nonce);
         body.as_output().extend(&list.0[range.clone()]);
         body.as_output().extend(std::iter::repeat_n(0, page_len - range.len()));
         let key = FrameKey::derive(&token.secret, &[nonce, own_nonce]);
-        key.seal(kind, counter, &mut body, own_nonce.len());
+        key.seal(page_kind, counter, &mut body, own_nonce.len());
         self.byte_budget.take(body.as_output().len() as f64);
 
         let hops = context.derive_source_hops(grant.group);
         let path = Path::from_reverse(link, cell.reverse, hops, context.rng);
-        let payload = Payload { kind, label, counter, marks: Marks::new(1.0), body };
+        let payload = Payload { kind: page_kind, label, counter, marks: Marks::new(1.0), body };
         let delay = hops.draw_round_trip(context.rng);
         context.send(&path, token.ticket(), delay, payload);
         Ok(())
