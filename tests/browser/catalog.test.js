@@ -49,3 +49,15 @@ test("an import names a damaged file, and the check then finds one copy", async 
   await narrowPage.getByText("Состояние вашего каталога").scrollIntoViewIfNeeded();
   await checkLayout(narrowPage, "catalog-health-ru");
 });
+
+test("an import names a quota that is too small for the catalog", async () => {
+  await node.runCommand("mirror", "quota", "0.00001");
+  await assert.rejects(node.runCommand("mirror", "import", directory));
+  const page = await openPage(node);
+  await openView(page, "settings");
+  await page.getByText("that fit into the mirror’s space: 2.").waitFor();
+  const narrowPage = await openPage(node, { locale: "ru", viewport: { width: 360, height: 1400 } });
+  await openView(narrowPage, "settings");
+  await narrowPage.getByText("помещаются в место для зеркала: 2.").scrollIntoViewIfNeeded();
+  await checkLayout(narrowPage, "mirror-import-quota-ru");
+});

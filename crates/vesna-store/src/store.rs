@@ -182,6 +182,11 @@ impl Store {
         }
     }
 
+    /// Measures the mirror's free disk space after its queued changes, and before its next review.
+    pub fn measure_mirror_disk(&mut self) {
+        self.mirror.check_disk();
+    }
+
     /// Returns the mirror for reading.
     pub fn mirror_storage(&self) -> &dyn MirrorStorage {
         &self.mirror

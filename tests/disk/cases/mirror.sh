@@ -55,9 +55,11 @@ test_mirror_import_survives_a_full_disk() {
     run_quietly archive mirror import first
     has_mirror_field archive '"copy_count":1,' || fail "the first file was not imported"
     fill_disk archive/data/mirror
+    # The mirror then deletes its copies and its shard.
+    wait_until has_mirror_field archive '"copy_count":0,'
     if run_quietly archive mirror import seed; then fail "the import has succeeded on a full disk"; fi
     rm archive/data/mirror/filler
-    wait_until run_quietly archive mirror import seed
+    run_quietly archive mirror import seed || fail "the import fails on the freed disk: $(<output)"
     has_mirror_field archive '"copy_count":3,' || fail "copies are missing"
     (($(find archive/data/mirror -size +1M | wc -l) == 3)) || fail "a partial copy has stayed"
     kill_node archive

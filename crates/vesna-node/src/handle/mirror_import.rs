@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
-use vesna_proto::mirror::ImportVerdict;
+use vesna_proto::mirror::{ImportVerdict, Policy};
 use vesna_store::{
     EntryState, Examination, Library, MirrorImporter, SourceFile, StagedFile, is_hidden,
 };
@@ -43,12 +43,14 @@ pub struct ImportStatus {
     pub imported_count: u64,
     /// Their size, in bytes.
     pub imported_bytes: u64,
-    /// The files that the catalog does not list for this mirror, or that are stored or purged.
+    /// The files that the catalog does not list, or that are stored or purged.
     pub skipped_count: u64,
     /// The missing files that are withdrawn, pending in a share, or unshared downloads.
     pub withheld_count: u64,
     /// The missing files that do not fit into the quota or the disk.
     pub no_space_count: u64,
+    /// The files that are in none of the shards that the quota holds, if the catalog has others.
+    pub beyond_quota_count: u64,
     /// The parts of the catalog that have not arrived, and whose files count as skipped.
     pub missing_shard_count: usize,
     /// The number of damaged and unreadable files.
@@ -120,17 +122,16 @@ impl Handle {
                 if mirror.import.as_ref().is_some_and(|it| !it.lock_status().state.is_final()) {
                     return Err(CatalogCommandError::MirrorImportRunning.into());
                 }
+                // The quota or the free space may have changed since the last review.
+                context.protocol.storage_mut().measure_mirror_disk();
+                context.protocol.request_mirror_review();
                 Ok(mirror.import.insert(Arc::default()).clone())
             });
             let (handle, import) = (handle.clone(), import.wait()?);
             thread::spawn(move || {
                 let result = handle.run_import(&import, directory.as_deref());
-                // The mirror then stops looking for the imported files.
-                let review = handle.call(Command::Mirror, |_, context| {
-                    context.protocol.request_mirror_review();
-                    Ok(())
-                });
-                let result = result.and_then(|state| review.wait().map(|()| state));
+                let review_result = handle.run_review();
+                let result = result.and_then(|state| review_result.map(|()| state));
                 let mut status = import.lock_status();
                 status.failure = result.as_ref().err().map(Error::to_string);
                 status.state = result.unwrap_or(ImportState::Failed);
@@ -163,6 +164,22 @@ impl Handle {
         Ok(if run.importer.is_stopped() { ImportState::Cancelled } else { ImportState::Completed })
     }
 
+    /// Returns when the mirror no longer counts the imported files as missing, or is off.
+    fn run_review(&self) -> Result<(), Error> {
+        let request = self.call(Command::Mirror, |_, context| {
+            context.protocol.request_mirror_review();
+            Ok(())
+        });
+        request.wait()?;
+        let is_reviewed = |_: &mut Mirror, context: &mut Context| {
+            Ok(context.protocol.mirror_policy().is_none_or(Policy::is_reviewed))
+        };
+        while !self.call(Command::Mirror, is_reviewed).wait()? {
+            thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
     /// Waits for the mirror's shards and reads them, unless `import` is cancelled first.
     fn prepare_import<'a>(&'a self, import: &'a Import) -> Result<Option<ImportRun<'a>>, Error> {
         while !import.is_cancelled.load(Ordering::Relaxed) {
@@ -176,15 +193,15 @@ impl Handle {
                 let shards = protocol.mirror_policy().map(|policy| policy.poll_shards(is_online));
                 Ok((shards.zip(store.create_mirror_importer()), store.library().clone()))
             });
-            if let (Some((Poll::Ready((shards, missing_count)), mut importer)), library) =
-                parts.wait()?
-            {
+            if let (Some((Poll::Ready(shards), mut importer)), library) = parts.wait()? {
                 importer.is_cancelled = import.is_cancelled.clone();
                 let unread_count = importer.read_shards(&shards);
                 let mut status = import.lock_status();
-                status.missing_shard_count = missing_count + unread_count;
+                // An evicted shard is both missing and unread.
+                status.missing_shard_count = shards.missing_count.max(unread_count);
                 status.state = ImportState::Running;
-                return Ok(Some(ImportRun { handle: self, import, importer, library }));
+                let is_partial = shards.is_partial;
+                return Ok(Some(ImportRun { handle: self, import, importer, library, is_partial }));
             }
             thread::sleep(5 * POLL_INTERVAL);
         }
@@ -207,6 +224,7 @@ fn poll_verdict(context: &Context, hash: &ContentHash, size: u64) -> Poll<Import
 enum Outcome {
     Imported { size: u64 },
     Skipped,
+    Unlisted,
     Withheld,
     NoSpace,
     Damaged,
@@ -227,6 +245,8 @@ struct ImportRun<'a> {
     import: &'a Import,
     importer: MirrorImporter,
     library: Arc<Library>,
+    /// Whether a file that this mirror does not list may be in a shard beyond its quota.
+    is_partial: bool,
 }
 
 impl ImportRun<'_> {
@@ -263,7 +283,8 @@ impl ImportRun<'_> {
     /// Imports the file at `path` only if it still has the `hash` that the user has accepted.
     fn import_entry(&self, path: &Path, hash: ContentHash, size: u64) -> Result<(), Error> {
         let outcome = match self.wait_for_verdict(hash, size)? {
-            ImportVerdict::Unlisted | ImportVerdict::NotMissing => Outcome::Skipped,
+            ImportVerdict::Unlisted => Outcome::Unlisted,
+            ImportVerdict::NotMissing => Outcome::Skipped,
             ImportVerdict::NoSpace => Outcome::NoSpace,
             ImportVerdict::Accepted(shard) => match self.importer.examine_file(path, path) {
                 Ok(Examination { source: Some(source), .. }) if source.hash == hash => {
@@ -280,14 +301,16 @@ impl ImportRun<'_> {
     fn import_file(&self, root: &Path, path: &Path) -> Result<(), Error> {
         let outcome = match self.importer.examine_file(root, path) {
             Err(error) => Outcome::Unreadable(error),
-            Ok(Examination { has_listed_name: true, source: None }) => Outcome::Damaged,
-            Ok(Examination { source: None, .. }) => Outcome::Skipped,
-            Ok(Examination { has_listed_name, source: Some(source) }) => {
+            Ok(Examination { has_listed_name: true, source: None, .. }) => Outcome::Damaged,
+            Ok(Examination { has_stored_name: true, source: None, .. }) => Outcome::Skipped,
+            Ok(Examination { source: None, .. }) => Outcome::Unlisted,
+            Ok(Examination { has_listed_name, source: Some(source), .. }) => {
                 match self.wait_for_verdict(source.hash, source.size)? {
                     ImportVerdict::Accepted(shard) => self.store_source(path, source, &shard)?,
                     ImportVerdict::NoSpace => Outcome::NoSpace,
                     ImportVerdict::Unlisted if has_listed_name => Outcome::Damaged,
-                    _ => Outcome::Skipped,
+                    ImportVerdict::Unlisted => Outcome::Unlisted,
+                    ImportVerdict::NotMissing => Outcome::Skipped,
                 }
             }
         };
@@ -372,7 +395,10 @@ impl ImportRun<'_> {
                 return status.imported_count += 1;
             }
             _ if self.importer.is_stopped() => return,
-            Outcome::Skipped => return status.skipped_count += 1,
+            Outcome::Unlisted if self.is_partial && status.missing_shard_count == 0 => {
+                return status.beyond_quota_count += 1;
+            }
+            Outcome::Skipped | Outcome::Unlisted => return status.skipped_count += 1,
             Outcome::Withheld => return status.withheld_count += 1,
             Outcome::NoSpace => return status.no_space_count += 1,
             Outcome::Damaged => None,

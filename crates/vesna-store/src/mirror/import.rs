@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use vesna_proto::mirror::{CopyState, ShardSource};
+use vesna_proto::mirror::{CopyState, ShardSelection, ShardSource};
 use vesna_proto::tree::{self, Node, TreeBuilder};
 use vesna_proto::{ContentHash, FileInfo};
 
@@ -25,7 +25,7 @@ pub struct MirrorImporter {
     copies: Arc<CopyStore>,
     /// Ends the running method with an error when it is set.
     pub is_cancelled: Arc<AtomicBool>,
-    /// The sorted hashes of the [`Attribute`]s of the missing files.
+    /// The sorted hashes of the [`Attribute`]s of the listed files.
     attributes: Vec<u64>,
     hasher: RandomState,
 }
@@ -36,13 +36,18 @@ enum Attribute<'a> {
     Size(u64),
     NameAndSize(&'a str, u64),
     DirectoryAndName(&'a str, &'a str),
+    /// Only a mirror with a part of the catalog has to tell stored files from unlisted ones.
+    StoredSize(u64),
+    StoredNameAndSize(&'a str, u64),
 }
 
 /// What a file on the disk may be to the mirror.
 pub struct Examination {
     /// Whether a missing file has its name, and its size or directory.
     pub has_listed_name: bool,
-    /// The file, if a missing one has its size.
+    /// Whether a mirror with a part of the catalog stores a file of its name and size.
+    pub has_stored_name: bool,
+    /// The file, if a missing one has its size, or it may be a stored one under another name.
     pub source: Option<SourceFile>,
 }
 
@@ -68,9 +73,10 @@ impl MirrorImporter {
         Some(Self { shared, copies, is_cancelled: Arc::default(), attributes: Vec::new(), hasher })
     }
 
-    /// Reads `shards` for the files that are missing.
+    /// Reads the shards of `selection` for the files that are missing.
     /// Returns the number of shards that cannot be read.
-    pub fn read_shards(&mut self, shards: &[ContentHash]) -> usize {
+    pub fn read_shards(&mut self, selection: &ShardSelection) -> usize {
+        let shards = &selection.hashes;
         let (mut attributes, mut unread_count) = (Vec::new(), shards.len());
         let shards = shards.iter().take_while(|_| !self.is_stopped());
         for shard in shards.filter_map(|hash| self.copies.read_shard(hash).ok()) {
@@ -83,6 +89,10 @@ impl MirrorImporter {
                         Attribute::DirectoryAndName(directory, name),
                     ];
                     attributes.extend(listed.map(|attribute| self.hasher.hash_one(attribute)));
+                } else if selection.is_partial {
+                    let stored =
+                        [Attribute::StoredSize(*size), Attribute::StoredNameAndSize(name, *size)];
+                    attributes.extend(stored.map(|attribute| self.hasher.hash_one(attribute)));
                 }
             }
         }
@@ -103,7 +113,7 @@ impl MirrorImporter {
         self.copies.get_description(hash).is_some_and(|copy| copy.state != CopyState::Partial)
     }
 
-    /// Hashes the regular file at `path`, if it may be a missing one. `root` is above its directories.
+    /// Hashes the regular file at `path`, if it may be a listed one. `root` is above its directories.
     pub fn examine_file(&self, root: &Path, path: &Path) -> io::Result<Examination> {
         let metadata = path.metadata()?;
         let (size, name) = (metadata.len(), path.file_name().unwrap_or_default().to_string_lossy());
@@ -115,9 +125,12 @@ impl MirrorImporter {
             || (0..names.len() + usize::from(depth == 0)).any(|start| {
                 self.has_attribute(Attribute::DirectoryAndName(&names[start..].join("/"), &name))
             });
-        let may_be_missing = metadata.is_file() && self.has_attribute(Attribute::Size(size));
-        let source = may_be_missing.then(|| self.hash_file(path, size)).transpose()?;
-        Ok(Examination { has_listed_name, source })
+        let has_stored_name = self.has_attribute(Attribute::StoredNameAndSize(&name, size));
+        let needs_hash = self.has_attribute(Attribute::Size(size))
+            || (!has_stored_name && self.has_attribute(Attribute::StoredSize(size)));
+        let source =
+            (metadata.is_file() && needs_hash).then(|| self.hash_file(path, size)).transpose()?;
+        Ok(Examination { has_listed_name, has_stored_name, source })
     }
 
     /// Writes a copy of `source` under its description in `shard`. The outer error is the mirror's

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use crate::catalogs::{create_catalog, start_mirror, wait_for_mirror};
+use crate::catalogs::{create_catalog, get_text, start_mirror, wait_for_mirror};
 use crate::deposits::search_names;
 use crate::harness::{TestNode, generate_content, start_line, wait_until};
 use crate::mirror::get_mirror_status;
@@ -93,7 +93,7 @@ fn import_stores_only_intact_listed_files_and_names_the_damaged_ones() {
     [2, 3].into_iter().for_each(|number| fs::write(get_path(number), &files[number].1).unwrap());
     let (status, has_succeeded, _) = run_import(&mirror);
     assert!(has_succeeded && status["imported_count"] == 2, "{status}");
-    wait_for_mirror(&mirror, "missing_count", 1);
+    assert_eq!(get_mirror_status(&mirror)["missing_count"], 1);
     assert_eq!(get_mirror_status(&mirror)["copy_count"], 4);
 }
 
@@ -134,6 +134,63 @@ fn import_stays_within_the_quota() {
     let (status, has_succeeded, stderr) = run_import(&mirror);
     assert!(status["no_space_count"] == 1 && status["imported_count"] == 0, "{status}");
     assert!(!has_succeeded && stderr.contains("quota"), "{stderr}");
+}
+
+#[test]
+fn import_names_a_quota_that_is_too_small_for_a_shard() {
+    let [maintainer, mirror] = start_line();
+    prepare_import(&maintainer, &mirror, &generate_files(1, 2_000_000));
+    mirror.expect_success(&["mirror", "quota", "0.001"]);
+    let (status, has_succeeded, stderr) = run_import(&mirror);
+    assert!(!has_succeeded && stderr.contains("quota is too small"), "{status} {stderr}");
+    assert!(status["beyond_quota_count"] == 1 && status["skipped_count"] == 0, "{status}");
+
+    mirror.expect_success(&["mirror", "quota", "0.1"]);
+    let (status, has_succeeded, stderr) = run_import(&mirror);
+    assert!(has_succeeded && status["imported_count"] == 1, "{status} {stderr}");
+}
+
+#[test]
+fn partial_mirror_does_not_count_its_stored_files_as_beyond_the_quota() {
+    let [maintainer, mirror] = start_line();
+    let files = generate_files(2, 100_000);
+    prepare_import(&maintainer, &mirror, &files);
+    assert_eq!(run_import(&mirror).0["imported_count"], 2);
+    // This file needs a shard of its own, which exceeds the quota.
+    let line = json!({ "hash": compute_hash(b"large"), "name": "large.mp3", "size": 99_000_000 });
+    maintainer.write_file("files.jsonl", line.to_string().as_bytes());
+    maintainer.expect_success(&["catalog", "add", "--files", "files.jsonl"]);
+    let link = get_text(&get_mirror_status(&mirror)["catalog"], "link");
+    wait_until(|| {
+        mirror.expect_success(&["mirror", "follow", &link]);
+        get_mirror_status(&mirror)["catalog"]["file_count"] == 3
+    });
+    mirror.write_file("disk/renamed.mp3", &files[0].1);
+    mirror.write_file("disk/other.mp3", &vec![1; 100_000]);
+    let (status, ..) = run_import(&mirror);
+    assert!(status["skipped_count"] == 3 && status["beyond_quota_count"] == 1, "{status}");
+}
+
+#[test]
+fn no_file_is_missing_when_an_import_of_a_disk_or_beside_a_share_ends() {
+    let [maintainer, mirror] = start_line();
+    let files = generate_files(6, 100_000);
+    mirror.write_file("disk/radio/shared.mp3", &files[0].1);
+    mirror.expect_success(&["share", "add", "disk/radio"]);
+    mirror.write_file("disk/old/withdrawn.mp3", b"withdrawn");
+    mirror.expect_success(&["share", "add", "disk/old"]);
+    mirror.expect_success(&["share", "remove", "disk/old"]);
+    let paths = ["radio 2/1.mp3", "older/2.mp3", ".3.mp3", "Downloads/4.bin", "Архив/2020/5.mp3"];
+    for (path, (_, content)) in paths.iter().zip(&files[1..]) {
+        mirror.write_file(&format!("disk/{path}"), content);
+    }
+    mirror.write_file("disk/System Volume Information/IndexerVolumeGuid", b"system");
+    follow_catalog(&maintainer, &mirror, &files);
+
+    let (status, has_succeeded, stderr) = run_import(&mirror);
+    assert!(has_succeeded && status["imported_count"] == 6, "{status} {stderr}");
+    let status = get_mirror_status(&mirror);
+    assert!(status["missing_count"] == 0 && status["copy_count"] == 6, "{status}");
 }
 
 #[test]

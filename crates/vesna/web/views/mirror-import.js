@@ -16,6 +16,7 @@ import { DirectoryPicker } from "./directory-picker.js";
  * @property {number} skipped_count
  * @property {number} withheld_count
  * @property {number} no_space_count
+ * @property {number} beyond_quota_count
  * @property {number} missing_shard_count
  * @property {number} problem_count
  * @property {{ path: string, error: string | null }[]} problems
@@ -51,15 +52,16 @@ export class ImportSection {
 
   /**
    * @param {AbortSignal} signal
-   * @param {() => void} onChange Called when the number of imported files changes.
+   * @param {() => void} onChange Called when the state or the number of imported files changes.
    */
   activate(signal, onChange) {
-    let importedCount = 0;
+    let progress = "";
     this.#showStatus(lastImport.value ?? null);
     lastImport.subscribe((status) => {
       this.#showStatus(status);
-      if (status && status.imported_count !== importedCount) onChange();
-      importedCount = status?.imported_count ?? 0;
+      const previous = progress;
+      progress = status ? `${status.state} ${status.imported_count}` : "";
+      if (progress !== previous) onChange();
     }, signal);
   }
 
@@ -120,6 +122,7 @@ function describeImport(status) {
     ["import.skipped", status.skipped_count],
     ["import.withheld", status.withheld_count],
     ["import.noSpace", status.no_space_count],
+    ["import.beyondQuota", status.beyond_quota_count],
     ["import.missingShards", status.missing_shard_count],
     ["import.problems", status.problem_count],
   ]);

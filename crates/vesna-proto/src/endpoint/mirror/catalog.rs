@@ -80,7 +80,7 @@ impl ShardEntry {
         self.is_priority && !self.has_files()
     }
 
-    fn has_files(self) -> bool {
+    pub(super) fn has_files(self) -> bool {
         self.footprint != CopyState::Offered.compute_footprint(self.size.into())
     }
 

@@ -94,6 +94,8 @@ pub(super) struct Listing {
     pub(super) is_complete: bool,
     /// Whether the newest version of a selected shard has yet to arrive.
     pub(super) has_pending_shard: bool,
+    /// Whether the catalog has files in shards that the quota does not select.
+    pub(super) is_partial: bool,
     /// Whether a stored shard is malformed, or its read has failed.
     pub(super) has_unreadable_shard: bool,
     /// Whether the newest edition has arrived, and holds no catalog that this version can read.
@@ -366,6 +368,13 @@ impl ListingReader {
                 &listing.withdrawals,
                 |entry| self.shards.read_shard(storage, entry),
             );
+            let selected_count = (listing.placement.shards.iter())
+                .filter(|(_, entry)| {
+                    entry.has_files() && listing.metadata.contains_key(&entry.hash)
+                })
+                .count();
+            listing.is_partial =
+                selected_count < catalog.iter_entries().filter(|(_, it)| it.has_files()).count();
             listing.omitted_files = state.omissions.files.clone();
         }
         for edition in publication.edition.iter().chain(&state.edition) {

@@ -35,7 +35,9 @@ pub use catalog::{Catalog, Shard};
 pub use editor::{CatalogEditor, CatalogTotals, ShardSource};
 pub use memory::{MemoryCatalog, MemoryMirror};
 pub use pace::Load;
-pub use policy::{Action, Environment, ImportVerdict, MirrorProgress, Policy, Publication};
+pub use policy::{
+    Action, Environment, ImportVerdict, MirrorProgress, Policy, Publication, ShardSelection,
+};
 pub use state::MirrorState;
 pub use storage::{CopyState, CopyTable, MirrorStorage, Space, StoredCopy, Task, TaskStorage};
 pub(crate) use survey::{EndpointProber, Survey};

@@ -81,6 +81,16 @@ pub struct MirrorProgress {
     pub has_unreadable_edition: bool,
 }
 
+/// The shards against which an import checks its files.
+pub struct ShardSelection {
+    /// The hashes of the shards in force.
+    pub hashes: Vec<ContentHash>,
+    /// The number of the selected shards that have not arrived.
+    pub missing_count: usize,
+    /// Whether the catalog has files in shards that the quota does not select.
+    pub is_partial: bool,
+}
+
 /// Whether a mirror takes a file that its user supplies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ImportVerdict {
@@ -155,6 +165,8 @@ pub struct Policy {
     review_at: Option<Time>,
     /// The end of [`REVIEW_SPACING_PER_FILE`].
     earliest_review_at: Time,
+    /// Whether the next review retries the shards that did not fit.
+    is_shard_retry_due: bool,
 }
 
 /// A review that the storage has yet to finish, and what has happened since it began.
@@ -190,6 +202,7 @@ impl Policy {
             check_at: now,
             review_at: None,
             earliest_review_at: now,
+            is_shard_retry_due: false,
         }
     }
 
@@ -282,13 +295,17 @@ impl Policy {
         Some(count)
     }
 
-    /// Returns the hashes of the shards in force, and the number of those that have not arrived.
+    /// Returns the mirror's part of the catalog.
     /// It is pending during a review, and while the node `is_online` and is fetching shards.
-    pub fn poll_shards(&self, is_online: bool) -> Poll<(Vec<ContentHash>, usize)> {
+    pub fn poll_shards(&self, is_online: bool) -> Poll<ShardSelection> {
         let (queue, missing) = (&self.workspace.queue, self.workspace.queue.count_missing());
         let is_fetching = is_online && missing.available_shard_count > 0;
         match self.is_reviewed() && !queue.has_new_listing && !is_fetching {
-            true => Poll::Ready((self.listing.list_shards(), missing.shard_count)),
+            true => Poll::Ready(ShardSelection {
+                hashes: self.listing.list_shards(),
+                missing_count: missing.shard_count,
+                is_partial: self.listing.is_partial,
+            }),
             false => Poll::Pending,
         }
     }
@@ -414,11 +431,18 @@ impl Policy {
             || storage.get_failed_write_count() != self.failed_write_count
     }
 
-    fn is_reviewed(&self) -> bool {
+    /// Returns whether no review is requested or running.
+    pub fn is_reviewed(&self) -> bool {
         self.review_at.is_some() && self.running_review.is_none()
     }
 
-    /// Compares the copies with the catalog as soon as possible, as is needed after an import.
+    /// Requests a review that also retries the shards that did not fit, as an import needs.
+    pub fn request_review_with_retry(&mut self) {
+        self.is_shard_retry_due = true;
+        self.request_review();
+    }
+
+    /// Compares the copies with the catalog as soon as possible.
     pub fn request_review(&mut self) {
         (self.review_at, self.check_at) = (None, Time::ZERO);
     }
@@ -437,6 +461,9 @@ impl Policy {
         }
         if space.quota_bytes > self.space.quota_bytes {
             self.workspace.queue.retry_all();
+        }
+        if std::mem::take(&mut self.is_shard_retry_due) {
+            self.workspace.queue.retry_shards_without_space();
         }
         self.replaced_edition = self.state.announced_edition;
         (self.space, self.review_at) = (space, Some(now + REVIEW_INTERVAL));

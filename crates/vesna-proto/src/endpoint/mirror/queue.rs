@@ -68,6 +68,8 @@ struct Job {
     order: u32,
     /// The attempts since the last that brought a chunk.
     failure_count: u32,
+    /// Whether the last attempt did not start for lack of space.
+    lacks_space: bool,
 }
 
 impl Job {
@@ -217,7 +219,8 @@ impl CopyQueue {
                 }
                 let (order, failure_count) =
                     old.map_or((order, 0), |it| (it.order, it.failure_count));
-                Job { file, kind, shard, order, failure_count }
+                let lacks_space = old.is_some_and(|it| it.lacks_space);
+                Job { file, kind, shard, order, failure_count, lacks_space }
             });
         }
         for job in self.jobs.values_mut() {
@@ -303,6 +306,18 @@ impl CopyQueue {
         self.delayed = self.delayed.iter().map(|&(_, hash)| (Time::ZERO, hash)).collect();
     }
 
+    /// Makes the shards that did not fit due, and counts them as available for one more attempt.
+    pub(super) fn retry_shards_without_space(&mut self) {
+        for (retry_at, hash) in std::mem::take(&mut self.delayed) {
+            let job = self.jobs.get_mut(&hash);
+            let job = job.filter(|job| job.lacks_space && job.kind <= CopyClass::Shard);
+            self.delayed.insert((if job.is_some() { Time::ZERO } else { retry_at }, hash));
+            if let Some(job) = job {
+                job.failure_count = job.failure_count.min(UNAVAILABLE_FAILURE_COUNT - 1);
+            }
+        }
+    }
+
     pub(super) fn is_active(&self) -> bool {
         !self.running.is_empty() || !self.ready.is_empty()
     }
@@ -371,8 +386,9 @@ impl CopyQueue {
         weight: usize,
         is_charged: bool,
     ) {
-        let job = &self.jobs[&hash];
-        if !has_space(environment, job) {
+        let Some(job) = self.jobs.get_mut(&hash) else { return };
+        job.lacks_space = !has_space(environment, job);
+        if job.lacks_space {
             return self.delay_job(environment, hash, false);
         }
         if is_charged {

@@ -61,7 +61,9 @@ pub(super) fn run_import(
         ImportState::Cancelled => bail!("the import was cancelled"),
         _ => {}
     }
-    let ImportStatus { problem_count, no_space_count, missing_shard_count, .. } = status;
+    let ImportStatus {
+        problem_count, no_space_count, beyond_quota_count, missing_shard_count, ..
+    } = status;
     ensure!(problem_count == 0, "{} damaged or unreadable", format_count(problem_count, "file"));
     ensure!(
         no_space_count == 0,
@@ -69,8 +71,15 @@ pub(super) fn run_import(
         format_count(no_space_count, "listed file")
     );
     ensure!(
+        beyond_quota_count == 0,
+        "the quota is too small for the whole catalog, and the other parts may list {}; \
+         to import more, raise it with `vesna mirror quota`, and repeat the command",
+        format_count(beyond_quota_count, "file")
+    );
+    ensure!(
         missing_shard_count == 0,
-        "the mirror lacks {} of the catalog; repeat the command when a holder is online",
+        "the mirror lacks {} of the catalog; \
+         repeat the command when a holder is online and the mirror's disk has space",
         format_count(missing_shard_count as u64, "part")
     );
     Ok(())
@@ -97,6 +106,7 @@ fn describe_import(status: &ImportStatus) -> String {
         ("Already stored, or not listed for this mirror", status.skipped_count),
         ("Left out as withdrawn, pending or downloaded", status.withheld_count),
         ("Without space", status.no_space_count),
+        ("Not in the parts of the catalog that the quota holds", status.beyond_quota_count),
         ("Damaged or unreadable", status.problem_count),
     ];
     let sentences = counts.iter().filter(|(_, count)| *count > 0);

@@ -63,8 +63,10 @@ export const MIRROR = {
   "import.skipped": "Already stored, or not listed for this mirror: {count}.",
   "import.withheld": "Left out as withdrawn, pending or downloaded: {count}.",
   "import.noSpace": "No space for: {count}.",
+  "import.beyondQuota":
+    "Not in the parts of the catalog that fit into the mirror’s space: {count}. To import more, give it more space.",
   "import.missingShards":
-    "Parts of the catalog that have not arrived: {count}. Repeat the import later.",
+    "Parts of the catalog that have not arrived: {count}. Repeat the import when a holder is online and the disk has space.",
   "import.problems": "Damaged or unreadable: {count}.",
   "import.damaged": "Damaged, or another file of a listed name: {path}",
   "import.unreadable": "Cannot be read: {path}",
