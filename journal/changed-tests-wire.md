@@ -13,3 +13,4 @@
 | `promises::probes::searchers::page_query_follows_a_late_hit_after_the_virtual_hops` | Measures from the latest hit and not the first, and runs for 24 s instead of 16 | Relays draw other random numbers. On seed 4 the first hit now takes 5.52 s, so the searcher has just repeated its query, and pages after the second hit. With one hit, the measure is the same. | Itself |
 | `promises::overload::common_word_in_a_small_library_takes_few_bytes_and_hides_no_popular_file` | Expects 1,000 to 4,000 redundant results instead of 500 to 2,000 | Their limit is in bytes, and a hit has half as many. | Itself |
 | `promises::overload::weak_bridge_exceeds_its_budget_for_queries_that_have_no_other_path` | The bridge has 560 kbit/s instead of 1,400. | It passed unchanged, but shorter queries no longer exceeded the budget there. | Itself |
+| `anonymity::repeated_queries_find_the_entry_of_a_holder_only_without_virtual_hops` | Unchanged, but its guesser takes the lower quartile of the erased slots, and tries four delays | A short slot keeps its value once in 256 times, which failed the test. | Itself |

@@ -35,7 +35,7 @@ reads how much later a holder's hits arrive on any link.
 | **1.2** | | 0.7 | 0.452 | 0.376 |
 | 1.0 | 1 | 0 | 0.455 | 0.385 |
 
-Each is one seed. Recall stayed at 100%, and the search latency within 1%. [The threat model](../docs/threat-model.md) has three seeds of the result.
+Each is one seed. Recall stayed at 100%, and the search latency within 1%. [The threat model](../docs/threat-model.md#small-networks) has three seeds of the result.
 
 ## What a friend can do with it
 

@@ -19,6 +19,7 @@ A slot of 48 bits also authenticates its layer: noise names no link. With one by
 
 A push that is injective cannot add redundancy without adding length, so the redundancy has to be at the relay. The checksum covers the ID
 and the first 14 bytes of the route as it arrived, under the filter's key. It names no link. It doubles the filter to 4 MiB.
+The mean RSS rose by 3.4 MB on real processes, with other changes. So the checksums are now stored by their position in the bucket, and those of the last positions stay unmapped.
 
 Options that lost, by reasoning:
 
@@ -57,3 +58,22 @@ The recall of the last two scenarios is that of one large holder on ADSL, whose 
   route, which had expired. **One who withholds** gains nothing new.
 - A seized running relay has the checksums of the last minute. A friend that has recorded its own link can confirm with one that it delivered
   that query, which it knew.
+
+## The anonymity benchmark, before and after
+
+1,000 nodes, seeds 1, 2 and 3. *Before* is 61d13dc. *After* also has groups, lists, the [second request](late-delivery.md) and the simulator's new uplink, and a stub for X25519.
+
+| Guesser | Entry found, %: before | After | Named, %: before | After |
+| --- | --- | --- | --- | --- |
+| Searcher: all | 12, 19, 36 | 35, 28, 48 | 0, 0, 0 | 0, 0, 0 |
+| Downloader: all | 42, 44, 45 | 41, 45, 39 | 0, 0, 0.05 | 0.01, 0, 0.05 |
+| Source: all | 40, 42, 51 | 51, 37, 47 | 0.30, 0.40, 0.42 | 0.43, 0.39, 0.47 |
+| Holder: late delivery | 99.5, 100, 99.5 | 0.9, 13, 1.4 | 0, 0, 0 | 0, 0, 0 |
+| Holder: all | 99.5, 100, 99.5 | 0, 12, 4.3 | 8.0, 7.4, 9.8 | 0, 0, 0.23 |
+| Holder: entry granted | | | 8.2, 9.0, 9.4 | **9.8, 10.0, 10.3** |
+| Downloader: entry granted | | | 0, 0.22, 1.9 | 0.23, 1.3, 0 |
+
+The searcher's entry is guessed more often, but so are wrong ones: right less wrong guesses are 6, 13 and 14% before, and 14, 8 and 16% after. Many cases lie near the
+posterior of 50%. On 10,000 nodes the figure fell from 4.6 to 2.3%. A holder with the entry granted is named about one point more often on each seed; the cause was not isolated.
+
+The holders' guesser first lost its power without virtual hops: it took the least count of erased slots, and a slot of one byte keeps its value once in 256 times.

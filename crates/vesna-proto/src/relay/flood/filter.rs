@@ -43,7 +43,10 @@ pub(super) enum Lookup {
 pub(super) struct Filter {
     buckets: Vec<[u32; BUCKET_LEN]>,
     /// For each entry of a seen query, the checksum of its ID and the carry of its route.
-    checksums: Vec<[u32; BUCKET_LEN]>,
+    ///
+    /// Those of all buckets' first entries come first. So the pages of the last entries, which only
+    /// an overload uses, take no memory.
+    checksums: Vec<u32>,
     hasher: SipHasher13,
     /// When the last sweep was. `None` while the filter is empty.
     swept_at: Option<Time>,
@@ -51,7 +54,8 @@ pub(super) struct Filter {
 
 impl Filter {
     pub(super) fn new(bucket_count: usize, key: [u8; 16]) -> Self {
-        let [buckets, checksums] = [(); 2].map(|()| vec![[0; BUCKET_LEN]; bucket_count]);
+        let buckets = vec![[0; BUCKET_LEN]; bucket_count];
+        let checksums = vec![0; BUCKET_LEN * bucket_count];
         Self { buckets, checksums, hasher: SipHasher13::new_with_key(&key), swept_at: None }
     }
 
@@ -82,7 +86,8 @@ impl Filter {
         let Some((index, fingerprint)) = self.find_entry(now, id) else { return false };
         self.buckets.as_flattened_mut()[index] =
             fingerprint | SEEN_FLAG | to_step(now) as u32 & STEP_MASK;
-        self.checksums.as_flattened_mut()[index] = self.compute_checksum(id, carry);
+        let checksum_index = index % BUCKET_LEN * self.buckets.len() + index / BUCKET_LEN;
+        self.checksums[checksum_index] = self.compute_checksum(id, carry);
         true
     }
 
@@ -91,7 +96,8 @@ impl Filter {
         let (bucket_index, fingerprint) = self.locate(id);
         let is_match = |entry: &u32| entry & !STEP_MASK == fingerprint | SEEN_FLAG;
         (self.buckets[bucket_index].iter().position(is_match)).is_some_and(|index| {
-            self.checksums[bucket_index][index] == self.compute_checksum(id, carry)
+            self.checksums[index * self.buckets.len() + bucket_index]
+                == self.compute_checksum(id, carry)
         })
     }
 
@@ -100,14 +106,18 @@ impl Filter {
         // Ages are taken at a step that no entry is newer than, so a long pause cannot wrap them.
         let newest_step = to_step(swept_at + SWEEP_INTERVAL);
         let max_age = SEEN_STEP_COUNT.saturating_sub(to_step(now) - newest_step);
-        let mut remaining = 0;
-        let checksums = self.checksums.as_flattened_mut();
-        for (entry, checksum) in self.buckets.as_flattened_mut().iter_mut().zip(checksums) {
-            let mask = if get_age(*entry, newest_step) < max_age { u32::MAX } else { 0 };
-            (*entry, *checksum) = (*entry & mask, *checksum & mask);
-            remaining |= *entry;
+        let (bucket_count, mut has_entries) = (self.buckets.len(), false);
+        let buckets = self.buckets.iter_mut().enumerate();
+        for (bucket_index, bucket) in buckets.filter(|(_, bucket)| **bucket != [0; BUCKET_LEN]) {
+            for (index, entry) in bucket.iter_mut().enumerate().filter(|(_, entry)| **entry != 0) {
+                if get_age(*entry, newest_step) < max_age {
+                    has_entries = true;
+                } else {
+                    (*entry, self.checksums[index * bucket_count + bucket_index]) = (0, 0);
+                }
+            }
         }
-        self.swept_at = (remaining != 0).then_some(now);
+        self.swept_at = has_entries.then_some(now);
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Time> {
@@ -218,7 +228,7 @@ mod tests {
         assert!(!filter.mark_seen(Time::ZERO, other_id, &CARRY));
         assert!(filter.has_seen(seen_id, &CARRY) && !filter.has_seen(other_id, &CARRY));
         filter.handle_timeout(at_millis(60_000));
-        assert_eq!(filter.checksums, [[0; BUCKET_LEN]]);
+        assert_eq!(filter.checksums, [0; BUCKET_LEN]);
     }
 
     #[test]
