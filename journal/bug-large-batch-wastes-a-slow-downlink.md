@@ -15,8 +15,8 @@ nearly all. Their errors add about 0.1. Each download that is admitted begins wi
 **Tried.** [Retrying congested routes in turn](bug-slow-lines-lose-results.md) halved the errors, and gives 1.32. They cannot be much
 rarer, since a download must report `congested` each minute. The padding hides the file's size.
 
-**Collections and shards** now [take turns on their routes](groups.md), and run fewer at once after congestion. The same line then receives 1.20 to 1.23 times
-the verified bytes, searches included, on three seeds. Downloads that share no route still receive 1.29 times.
+**Collections and shards** now [take turns on their routes](groups.md), and run fewer at once after congestion. The same line then receives at most 1.25 times
+the verified bytes, searches included, on 60 seeds. Downloads that share no route still receive 1.29 times.
 
 **Why it stays open.** Fewer circuits would need a measurement of the downlink, and a queued download
 [stalls without a report](bug-slow-holder-blocks-fast-download.md).

@@ -36,6 +36,7 @@ So a file can be opened through several groups, but a hit for it always has the 
 | A member's own hit becomes a route only with its first chunk. | Forged hits displace no route. |
 | One slow member searches for a faster holder, then another after 2 and 32 minutes. Each that doubles its rate earns two more searches. | The list is often only at a slow publisher, and its files at fast mirrors. |
 | A route takes 4 long files, and up to 16, or 128 of one chunk. Congestion halves that, and it then grows by one chunk in each round trip. | With doubling throughout, 2,600 files of 30 kB from 1.2 Mbit/s had 1,591 breaks. |
+| A long file that starts at the lowest rate, 0.13 Mbit/s, lets no further one start. | The others were only deferred, after their padded last chunks. On 256 kbit/s, 22 of 60 seeds received over 1.25 times their verified bytes, and now none. It slows the 60 files below from 35 to 41 s to 44 to 50 s, on nine seeds; a threshold of 0.26 Mbit/s gave 59 to 65 s. |
 | A source renews a ticket at once if it has under 8 minutes left. | Circuits that end within 15 s got no renewal. |
 | A mirror copies shard by shard. A start on a proven route is not paced below 240 searches a second, and a short copy counts by its chunks. | The pace exists for the floods. At the peak, nothing changes. |
 
@@ -50,7 +51,7 @@ Simulated on 12 nodes, in `tools/vesna-sim/tests/promises/batches.rs`. Before, e
 | 400 files in four directories, and nobody offers the list | 5 | 12 s |
 | 200 files, half of which the list's holder lacks | 101 | 18 to 19 s |
 | 200 files whose list's holder sends wrong chunks | 203 | 19 to 21 s |
-| 60 files of 2 MB, the list on 1 Mbit/s and the files on 50 too | 61 | 32 to 36 s; 1,000 s from the list's holder alone |
+| 60 files of 2 MB, the list on 1 Mbit/s and the files on 50 too | 61 | 44 to 50 s; 1,000 s from the list's holder alone |
 | 1,000 files, the holder away for 8 s; for 100 s | 3 to 4; about 1,250 | |
 | A series of 100 from a search, whose hits expire midway | 3 | |
 

@@ -6,6 +6,7 @@ use crate::endpoint::Context;
 use crate::endpoint::transfer::download::circuit::Circuit;
 use crate::endpoint::transfer::download::discovery::{DueLocator, SourceState};
 use crate::endpoint::transfer::download::selection::MIN_EXTRA_RATE;
+use crate::endpoint::transfer::download::source::MIN_INITIAL_RATE;
 use crate::endpoint::transfer::download::{CircuitTable, Download, Source};
 use crate::{BreakReason, ContentHash, FileInfo, Time};
 
@@ -248,6 +249,7 @@ impl Batches {
         circuit: &mut Circuit,
     ) -> Option<()> {
         let delivered_at = circuit.delivered_at.filter(|_| circuit.is_proven)?;
+        let is_slow = circuit.controller.get_attainable_rate() <= MIN_INITIAL_RATE;
         let source = &mut circuit.source;
         if source.loan.is_none() && !source.file.directory.is_empty() {
             let batch = membership.directory_batch?;
@@ -256,7 +258,7 @@ impl Batches {
             self.record_open(source);
         }
         let loan = source.loan?;
-        self.find_route(&loan)?.record_chunk(delivered_at, source);
+        self.find_route(&loan)?.record_chunk(delivered_at, source, is_slow);
         self.batches.get_mut(&loan.batch)?.gate.record_delivery();
         Some(())
     }

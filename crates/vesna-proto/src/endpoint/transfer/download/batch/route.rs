@@ -95,14 +95,18 @@ impl SharedRoute {
     }
 
     /// Records the newest chunk and the newest ticket of a circuit with `source`.
-    pub(super) fn record_chunk(&mut self, delivered_at: Time, source: &mut Source) {
+    ///
+    /// Beside a long file that `is_slow`, further ones would only be deferred, and waste their last chunks.
+    pub(super) fn record_chunk(&mut self, delivered_at: Time, source: &mut Source, is_slow: bool) {
         self.delivered_at = self.delivered_at.max(Some(delivered_at));
         self.broken_at.take_if(|broken_at| *broken_at < delivered_at);
         self.source.adopt_renewal(source);
         if let Some(loan) = source.loan.as_mut().filter(|loan| !loan.is_counted) {
             loan.is_counted = true;
-            let divisor = if self.paused_until == Time::ZERO { 1.0 } else { self.capacity };
-            self.capacity = MAX_CAPACITY.min(self.capacity + f64::from(loan.load) / divisor);
+            if !is_slow || loan.load < MAX_CIRCUIT_LOAD {
+                let divisor = if self.paused_until == Time::ZERO { 1.0 } else { self.capacity };
+                self.capacity = MAX_CAPACITY.min(self.capacity + f64::from(loan.load) / divisor);
+            }
             self.refusal_allowance = self.refusal_allowance.saturating_add(REFUSAL_ALLOWANCE);
         }
     }
