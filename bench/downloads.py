@@ -16,6 +16,9 @@ from typing import Any
 
 WAITING_DURATION_S = 10
 
+# The newest completed downloads that stay in the list.
+MAX_COMPLETED_COUNT = 10_000
+
 
 class Node:
     """A `vesna run` process with its data directory."""
@@ -124,10 +127,10 @@ def fetch_files(downloader: Node, source: Node, share: Path, is_batched: bool) -
         wait_until(lambda: downloader.send_request("status")["active_download_count"] == 0)
     with measure_step(downloader, "list"):
         downloads = downloader.send_request("downloads")["downloads"]
-    assert len(downloads) == len(items)
+    assert len(downloads) == min(len(items), MAX_COMPLETED_COUNT)
     for download in downloads:
         assert Path(download["path"]).read_bytes() == (share / download["name"]).read_bytes()
-    if is_batched:
+    if is_batched and len(items) <= MAX_COMPLETED_COUNT:
         with measure_step(downloader, "delete"):
             downloader.send_request("downloads/delete", {"ids": ids})
         assert not any((downloader.directory / "downloads").iterdir())

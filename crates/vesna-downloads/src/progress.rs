@@ -10,6 +10,14 @@ use crate::{Change, Downloads};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A transfer without new bytes for this long is *idle*.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Periodic checks of idle transfers are that many times rarer as there are multiples of this count,
+/// up to the factor. So a long queue costs a constant share of the CPU.
+const TRANSFERS_PER_CHECK: usize = 2000;
+const MAX_CHECK_FACTOR: usize = 10;
+
 /// The time constant of the displayed rate: a few round trips of a circuit.
 const RATE_TIME_CONSTANT_S: f64 = 4.0;
 
@@ -29,6 +37,11 @@ pub(crate) struct RateMeter {
 impl RateMeter {
     pub(crate) fn new(now: Time) -> Self {
         Self { sample_time: now, progress_time: now, verified_bytes: None, bytes_per_s: 0.0 }
+    }
+
+    fn is_due(&self, now: Time, idle_interval: Duration) -> bool {
+        now - self.progress_time < IDLE_TIMEOUT
+            || now - self.sample_time + REPORT_INTERVAL > idle_interval
     }
 
     /// Returns the rate in bytes per second. Samples closer than half a report are skipped.
@@ -63,7 +76,12 @@ impl Downloads {
         get_status: impl Fn(&ContentHash) -> Option<DownloadStatus>,
     ) {
         if self.report_time.take_if(|time| *time <= now).is_some() {
-            for hash in self.transfers.keys().copied().collect::<Vec<_>>() {
+            let idle_interval = self.scale_check_interval(REPORT_INTERVAL);
+            let due = self.transfers.iter().filter(|(_, transfer)| match &transfer.stage {
+                Stage::Receiving { meter, .. } => meter.is_due(now, idle_interval),
+                _ => true,
+            });
+            for hash in Vec::from_iter(due.map(|(&hash, _)| hash)) {
                 self.report_transfer(now, hash, get_status(&hash));
             }
             self.remove_oldest_completed(now);
@@ -72,6 +90,12 @@ impl Downloads {
             }
         }
         self.refresh_collections(now);
+    }
+
+    /// Returns the interval of a check of every transfer, which is `interval` for up to 2,000.
+    pub fn scale_check_interval(&self, interval: Duration) -> Duration {
+        let factor = self.transfers.len().div_ceil(TRANSFERS_PER_CHECK).clamp(1, MAX_CHECK_FACTOR);
+        interval * factor as u32
     }
 
     /// Copies the protocol's `status` into the requests for `hash`, without a notification.

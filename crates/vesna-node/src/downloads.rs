@@ -247,7 +247,8 @@ impl DownloadDriver {
         }
         // The machine has a timeout every second while a transfer runs.
         if self.copy_check_time <= context.now {
-            self.copy_check_time = context.now + COPY_CHECK_INTERVAL;
+            self.copy_check_time =
+                context.now + self.machine.scale_check_interval(COPY_CHECK_INTERVAL);
             let store = context.protocol.storage();
             self.machine.update_origins(|hash| collections::find_copy_origin(context, hash));
             self.machine.recover_held_files(context.time, |target| {

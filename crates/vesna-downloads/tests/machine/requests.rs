@@ -158,3 +158,27 @@ fn repeating_a_waiting_request_searches_again() {
     assert_eq!(harness.start(create_hash(1).into()), id);
     assert_eq!(harness.get(id).stall, Some(StallReason::Searching));
 }
+
+#[test]
+fn idle_transfers_of_a_long_list_are_polled_rarely_and_advancing_ones_every_second() {
+    let mut harness = Harness::new();
+    let requests = Vec::from_iter((0..10_000).map(|number| create_hash(number).into()));
+    let ids = harness.downloads.start_requests(harness.now, requests).unwrap();
+    harness.run_actions();
+    let set_stall = |harness: &mut Harness, stall| {
+        harness.transfers.values_mut().for_each(|status| status.stall = Some(stall));
+    };
+    let mut stale_count = 0;
+    for second in 1..=60 {
+        let stall = [StallReason::Queued, StallReason::NotFound][second / 10 % 2];
+        set_stall(&mut harness, stall);
+        harness.transfers.get_mut(&create_hash(0)).unwrap().verified_bytes += 1;
+        harness.advance_clock(1);
+        assert_eq!(harness.get(ids[0]).verified_bytes, second as u64);
+        if harness.get(ids[1]).stall != Some(stall) {
+            assert!(second >= 30 && second % 10 < 5, "a stale status after {second} s");
+            stale_count += 1;
+        }
+    }
+    assert!(stale_count > 0);
+}
