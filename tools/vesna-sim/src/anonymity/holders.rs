@@ -1,18 +1,18 @@
 //! The experiment in which observers look for the sole holder of a file.
 //!
-//! An observer repeats a query through all its friends at once, and then once for each friend with
-//! that friend served last. Every node near the observer, and a sample of the others, has a file
+//! An observer repeats a query through all its friends at once, and then for each friend with
+//! that friend served late, by several delays. Every node near the observer, and a sample of the others, has a file
 //! that matches, so that one flood probes for all of them. Then the observer exchanges a file with
 //! each client of its friends, in both directions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
 use vesna_proto::wire::Query;
 use vesna_scenario::generate::UNFETCHED_SIZE;
 
-use super::case::{Act, Case, Evidence, Feature, Role, Samples};
+use super::case::{Act, Case, Evidence, Feature, Features, Role, Samples};
 use super::circuit_log::CircuitLog;
 use super::fields::{count_erased_slots, format_word, is_same_route};
 use super::testbed::{START_TIME, Testbed};
@@ -30,25 +30,29 @@ const REPEAT_COUNT: u32 = 4;
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 const DRAIN_TIME: Duration = Duration::from_secs(8);
 
-/// A friend that has requested a query asks nobody else for at least 750 ms.
-const LATE_DELAY: Duration = Duration::from_millis(650);
+/// The longest delay after which a friend still takes the query shows the most.
+const LATE_DELAYS_MS: [u64; 4] = [120, 220, 350, 650];
 
 /// The size of a file that may be downloaded, in bytes.
 pub(super) const FILE_SIZE: u64 = 5_000_000;
+
+/// The friend that gets a query late, and the delay.
+type LateDelivery = (NodeId, Duration);
 
 /// One observer's plan.
 struct Plan {
     observer: NodeId,
     /// The act of each holder, whose index is that of its file, and its weight.
     holders: BTreeMap<NodeId, (Act, f64)>,
-    /// Each query, when it is offered, and the friend that gets it late.
-    probes: Vec<(Query, Duration, Option<NodeId>)>,
+    /// Each query, when it is offered, and who gets it late.
+    probes: Vec<(Query, Duration, Option<LateDelivery>)>,
 }
 
 /// What an observer reads from one hit.
 struct Hit {
-    /// Whether the friend that delivered it got the query late.
-    is_late: bool,
+    /// The friend that delivered it.
+    friend: NodeId,
+    late: Option<LateDelivery>,
     delay_s: f32,
     erased_slot_count: f32,
     spare_mbit: f32,
@@ -118,7 +122,9 @@ impl Plan {
             holders.insert(user, (Act { index, user }, weight));
         }
 
-        let late_friends = testbed.graph.friends(observer).iter().copied().map(Some);
+        let late_friends = testbed.graph.friends(observer).iter().flat_map(|&friend| {
+            LATE_DELAYS_MS.map(|delay_ms| Some((friend, Duration::from_millis(delay_ms))))
+        });
         let start = START_TIME + PROBE_INTERVAL.mul_f64(testbed.rng.random());
         let probes =
             (0..).zip((0..REPEAT_COUNT).map(|_| None).chain(late_friends)).map(|(round, late)| {
@@ -130,9 +136,10 @@ impl Plan {
 
     fn script_relay(&self, testbed: &Testbed) -> ScriptedRelay {
         let mut relay = ScriptedRelay::default();
-        for (query, time, late_friend) in &self.probes {
+        for (query, time, late) in &self.probes {
             for &friend in testbed.graph.friends(self.observer) {
-                let delay = if *late_friend == Some(friend) { LATE_DELAY } else { Duration::ZERO };
+                let late = late.filter(|&(late_friend, _)| late_friend == friend);
+                let delay = late.map_or(Duration::ZERO, |(_, delay)| delay);
                 relay.offer_query(*time, friend, query, delay);
             }
         }
@@ -142,44 +149,69 @@ impl Plan {
     /// Returns a case for each holder and each friend that delivered one of its hits.
     fn build_cases(&self, testbed: &Testbed, network: &mut Network) -> Vec<Case> {
         let log = std::mem::take(&mut get_observer(network, self.observer).relay.log);
-        let mut hits = BTreeMap::<_, Vec<Hit>>::new();
+        let mut hits = BTreeMap::<NodeId, Vec<Hit>>::new();
         for (time, friend, message) in &log.cells {
-            let hit = self.read_hit(*time, *friend, message);
-            hits.entry((message.origin, *friend)).or_default().extend(hit);
+            hits.entry(message.origin).or_default().extend(self.read_hit(*time, *friend, message));
         }
-        let build_case = |((holder, friend), hits): (_, Vec<Hit>)| {
-            use Feature::*;
-            let &(act, weight) = self.holders.get(&holder).filter(|_| !hits.is_empty())?;
-            let mut case = Case { weight, ..testbed.create_case(act, self.observer, friend) };
-            let (late, repeats): (Vec<&Hit>, Vec<_>) = hits.iter().partition(|hit| hit.is_late);
-            let delays: Samples = repeats.iter().map(|hit| hit.delay_s).collect();
-            let features = &mut case.features;
-            features[LinkShare] = repeats.len() as f32 / REPEAT_COUNT as f32;
-            features[MinHitDelay] = delays.get_min();
-            features[MeanHitDelay] = delays.compute_mean();
-            features[ErasedSlots] =
-                Samples::from_iter(hits.iter().map(|hit| hit.erased_slot_count)).get_min();
-            features[MaxSpareRate] = hits.iter().map(|hit| hit.spare_mbit).fold(0.0, f32::max);
-            features[LateLinkShare] = late.len() as f32;
-            features[LateHitDelay] =
-                late.first().map_or(f32::NAN, |hit| hit.delay_s - delays.compute_mean());
-            Some(case)
-        };
-        hits.into_iter().filter_map(build_case).collect()
+        let mut cases = Vec::new();
+        for (holder, hits) in &hits {
+            let Some(&(act, weight)) = self.holders.get(holder) else { continue };
+            let own_hits =
+                hits.iter().filter(|hit| hit.late.is_none() || hit.is_late_at(hit.friend));
+            for friend in BTreeSet::from_iter(own_hits.map(|hit| hit.friend)) {
+                let mut case = Case { weight, ..testbed.create_case(act, self.observer, friend) };
+                write_features(hits, friend, &mut case.features);
+                cases.push(case);
+            }
+        }
+        cases
     }
 
-    /// Returns `None` for a query that another friend than `friend` got late.
     fn read_hit(&self, time: Duration, friend: NodeId, message: &Message) -> Option<Hit> {
         let cell = message.parse_header()?;
-        let (query, sent_at, late_friend) =
+        let (query, sent_at, late) =
             self.probes.iter().find(|(query, ..)| is_same_route(&query.route.0, cell.forward))?;
-        late_friend.is_none_or(|late_friend| late_friend == friend).then_some(Hit {
-            is_late: late_friend.is_some(),
+        Some(Hit {
+            friend,
+            late: *late,
             delay_s: (time - *sent_at).as_secs_f32(),
             erased_slot_count: count_erased_slots(&query.route.0, cell.forward),
             spare_mbit: cell.read_rest().ok()?.1.get_spare_rate() as f32 * 8e-6,
         })
     }
+}
+
+impl Hit {
+    fn is_late_at(&self, friend: NodeId) -> bool {
+        self.late.is_some_and(|(late_friend, _)| late_friend == friend)
+    }
+}
+
+/// Writes what all `hits` of one holder say about `friend`.
+fn write_features(hits: &[Hit], friend: NodeId, features: &mut Features) {
+    use Feature::*;
+    let collect = |is_selected: &dyn Fn(&Hit) -> bool, get: fn(&Hit) -> f32| -> Samples {
+        hits.iter().filter(|hit| is_selected(hit)).map(get).collect()
+    };
+    let is_repeat = |hit: &Hit| hit.friend == friend && hit.late.is_none();
+    let is_late = |hit: &Hit| hit.friend == friend && hit.is_late_at(friend);
+    let is_either = |hit: &Hit| is_repeat(hit) || is_late(hit);
+    let delays = collect(&is_repeat, |hit| hit.delay_s);
+    features[LinkShare] =
+        hits.iter().filter(|hit| is_repeat(hit)).count() as f32 / REPEAT_COUNT as f32;
+    features[MinHitDelay] = delays.get_min();
+    features[MeanHitDelay] = delays.compute_mean();
+    // Not the least: one in 256 erased slots keeps its value.
+    features[ErasedSlots] = collect(&is_either, |hit| hit.erased_slot_count).get_quantile(0.25);
+    features[MaxSpareRate] = collect(&is_either, |hit| hit.spare_mbit).get_quantile(1.0);
+
+    let late_delays = hits.iter().filter(|hit| is_late(hit)).filter_map(|hit| Some(hit.late?.1));
+    features[LateHitCount] = late_delays.clone().count() as f32;
+    features[MaxLateDelay] = late_delays.max().unwrap_or_default().as_secs_f32();
+    let [delayed, usual] = [true, false].map(|is_delayed| {
+        collect(&|hit| hit.is_late_at(friend) == is_delayed, |hit| hit.delay_s).compute_mean()
+    });
+    features[LateHitDelay] = delayed - usual;
 }
 
 /// Returns the word that all files for `observer` have. No file has such an index.
