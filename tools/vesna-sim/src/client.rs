@@ -2,7 +2,7 @@
 
 mod actions;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +20,8 @@ pub(crate) struct Client {
     node: NodeId,
     catalog: Arc<Catalog>,
     op_by_search: HashMap<SearchId, Id>,
+    /// When the reader of each search leaves.
+    search_deadlines: BTreeSet<(Duration, SearchId)>,
     seen_results: HashSet<(Id, Option<FileIndex>)>,
     fetches: BTreeMap<Id, FetchState>,
     /// The node's own state machine. Its list counts as stored after every change.
@@ -53,6 +55,7 @@ impl Client {
             node,
             catalog,
             op_by_search: HashMap::default(),
+            search_deadlines: BTreeSet::new(),
             seen_results: HashSet::default(),
             fetches: BTreeMap::new(),
             downloads: Downloads::default(),
@@ -71,13 +74,13 @@ impl Client {
         now: Duration,
         session: Option<Session>,
         op: Id,
-        query: String,
+        (query, timeout_s): (String, f64),
         file: Option<&Id>,
     ) {
         self.history.push(HistoryEvent::Issued { op: op.clone(), t_s: now.as_secs_f64() });
         match (session, file) {
             (None, _) => self.record_failure(now, op, "the node is not running"),
-            (Some(mut session), None) => self.start_search(&mut session, op, &query),
+            (Some(mut session), None) => self.start_search(&mut session, op, &query, timeout_s),
             (Some(_), Some(file)) => {
                 let state = FetchState {
                     query,
@@ -93,9 +96,13 @@ impl Client {
         }
     }
 
-    fn start_search(&mut self, session: &mut Session, op: Id, query: &str) {
+    fn start_search(&mut self, session: &mut Session, op: Id, query: &str, timeout_s: f64) {
         match session.protocol.start_search(session.uptime, query) {
-            Ok(search) => drop(self.op_by_search.insert(search, op)),
+            Ok(search) => {
+                self.op_by_search.insert(search, op);
+                self.search_deadlines
+                    .insert((session.now + Duration::from_secs_f64(timeout_s), search));
+            }
             Err(error) => self.record_failure(session.now, op, error),
         }
     }
@@ -109,6 +116,7 @@ impl Client {
     /// Resumes the downloads, as a node does from its disk when it starts.
     pub(crate) fn handle_restart(&mut self, session: &mut Session) {
         self.op_by_search.clear();
+        self.search_deadlines.clear();
         self.stored_requests.apply_changes(self.downloads.take_changes());
         // No scenario asks about a completed download again, so none needs its record.
         self.downloads =
@@ -127,6 +135,13 @@ impl Client {
 
     pub(crate) fn handle_timeout(&mut self, session: &mut Session) {
         let now = session.now;
+        // As on a real node, a search without a reader requests no further page.
+        while let Some(&(deadline, search)) = self.search_deadlines.first()
+            && deadline <= now
+        {
+            self.search_deadlines.pop_first();
+            session.protocol.pause_search(search);
+        }
         if now < self.next_timeout {
             return;
         }
@@ -138,7 +153,7 @@ impl Client {
                 fetch.search_count += 1;
                 fetch.search_time = Some(now + Duration::from_secs_f64(SEARCH_TIMEOUT_S));
                 let query = fetch.query.clone();
-                self.start_search(session, op, &query);
+                self.start_search(session, op, &query, SEARCH_TIMEOUT_S);
             }
         }
         let get_status = |hash: &_| session.protocol.get_download_status(hash);

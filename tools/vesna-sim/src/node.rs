@@ -19,7 +19,7 @@ use rand::{RngExt, SeedableRng};
 use vesna_deposit::Deposits;
 use vesna_link::timing::BULK_TICK;
 use vesna_proto::{Lane, LinkId, Protocol, Time, Tuning};
-use vesna_scenario::{Action, Fault, HistoryEvent, Line, NodeStats};
+use vesna_scenario::{Action, Fault, HistoryEvent, Line, NodeStats, SEARCH_TIMEOUT_S};
 
 pub use self::fault::START_UNIX_S;
 use self::send::BulkTransfer;
@@ -318,8 +318,13 @@ impl Node {
             Input::Cut { friend, until } => return self.cut_outgoing(friend, until),
             Input::Action(action) => match *action {
                 Action::Fault(fault) => return self.begin_fault(fault),
-                Action::Search(search) => (search.id, search.query, None),
-                Action::Fetch(fetch) => (fetch.id, fetch.query, Some(fetch.file)),
+                Action::Search(search) => {
+                    let timeout_s = search.timeout_s();
+                    (search.id, (search.query, timeout_s), None)
+                }
+                Action::Fetch(fetch) => {
+                    (fetch.id, (fetch.query, SEARCH_TIMEOUT_S), Some(fetch.file))
+                }
             },
         };
         let session = self.process.open_session(self.now);

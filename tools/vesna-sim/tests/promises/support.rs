@@ -99,8 +99,10 @@ pub(crate) fn start_tuned_network(
     network
 }
 
+/// Returns a search whose reader stays until the test ends.
 pub(crate) fn create_search(id: usize, at_s: f64, node: NodeId, query: &str) -> Action {
-    Action::Search(Search::new(id.into(), at_s, node, query.to_owned(), vec![]))
+    let search = Search::new(id.into(), at_s, node, query.to_owned(), vec![]);
+    Action::Search(Search { timeout_s: Some(86_400.0), ..search })
 }
 
 /// Makes `node` fetch [`FILE`] now. The operation's ID is `node`.
