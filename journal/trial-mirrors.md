@@ -42,8 +42,21 @@ One run of an unoptimized build, at a load average of 26 to 112 on 32 cores, wit
 
 **The worst gap is the list.** It arrived at 4.6 shards a second with a tenth of a core in use. At that rate, an import would wait 4 hours for 65,000 shards.
 
-## Left as it is
+The cause is the limit of 16 running copies. Each shard is a download with a locator of its own, and so takes a whole share of that limit, however short it is.
+In a second run, 300 shards of one file each arrived in 35 s, and `running_count` was 11 to 16 in nearly every sample. So each took about 2 s on loopback, which is
+the order of the virtual hops' delays for a locator, its hit and a request. The first run's rate would be 3.5 s each; its shards were larger, and that was not sampled.
+Nothing was changed. A higher limit multiplies every mirror's floods. Opening shards through the edition's routes, as files use their shard's, would need the holders to grant that.
 
-- For a moment after an import, the status counts its files as missing, and `mirror purge --unlisted` may ask for a retry.
-- An import that was repeated at once after the disk had been freed still found no space. It worked a minute later.
-- A quota that is too small for a shard makes its files count as not listed for this mirror, and the command succeeds.
+## Three wrong reports, fixed afterwards
+
+| Report | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| With a quota too small for a shard, its files counted as not listed, and the command succeeded. | A mirror reads only the shards that it selects. | If the catalog has other shards, a file that is in none of the mirror's counts as `beyond_quota_count`, and the command fails. Stored files are told apart by name and size, or else by hash. | `import_names_a_quota_that_is_too_small_for_a_shard`, `partial_mirror_does_not_count_its_stored_files_as_beyond_the_quota` |
+| An import right after the disk was freed failed. | It used the last periodic measurement. The full disk had also evicted the shards, whose retries were delayed. | An import first measures the disk, requests a review, and retries the shards that did not fit. | `mirror_import_survives_a_full_disk` in `tests/disk`, which no longer repeats the import |
+| Imported files counted as missing for a moment. | The import ended when it had requested a review. | It ends after that review. | `no_file_is_missing_when_an_import_of_a_disk_or_beside_a_share_ends` |
+
+Fetching the other shards would show which files the catalog really lists. It was not built: a mirror of 100 GB would fetch 720 MB of names for a message.
+
+The rule for withheld files was tried again, on a read-only ext4 image, an exFAT image behind a symbolic link, and directories beside a share and a withdrawn one.
+Every listed file was imported, except below a directory whose name starts with a dot, such as `...И справедливость`. Those files are not counted either.
+An import of a hidden directory itself takes its files.

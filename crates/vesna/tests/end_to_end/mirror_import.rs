@@ -140,7 +140,9 @@ fn import_stays_within_the_quota() {
 fn import_names_a_quota_that_is_too_small_for_a_shard() {
     let [maintainer, mirror] = start_line();
     prepare_import(&maintainer, &mirror, &generate_files(1, 2_000_000));
+    wait_until(|| get_mirror_status(&mirror)["used_bytes"].as_u64() > Some(0));
     mirror.expect_success(&["mirror", "quota", "0.001"]);
+    wait_for_mirror(&mirror, "is_idle", true);
     let (status, has_succeeded, stderr) = run_import(&mirror);
     assert!(!has_succeeded && stderr.contains("quota is too small"), "{status} {stderr}");
     assert!(status["beyond_quota_count"] == 1 && status["skipped_count"] == 0, "{status}");
@@ -156,7 +158,7 @@ fn partial_mirror_does_not_count_its_stored_files_as_beyond_the_quota() {
     let files = generate_files(2, 100_000);
     prepare_import(&maintainer, &mirror, &files);
     assert_eq!(run_import(&mirror).0["imported_count"], 2);
-    // This file needs a shard of its own, which exceeds the quota.
+    // This file gets a shard of its own, whose footprint exceeds the quota.
     let line = json!({ "hash": compute_hash(b"large"), "name": "large.mp3", "size": 99_000_000 });
     maintainer.write_file("files.jsonl", line.to_string().as_bytes());
     maintainer.expect_success(&["catalog", "add", "--files", "files.jsonl"]);
