@@ -155,11 +155,11 @@ fn import_names_a_quota_that_is_too_small_for_a_shard() {
 #[test]
 fn partial_mirror_does_not_count_its_stored_files_as_beyond_the_quota() {
     let [maintainer, mirror] = start_line();
-    let files = generate_files(2, 100_000);
+    let files = generate_files(2, 2_100_000);
     prepare_import(&maintainer, &mirror, &files);
     assert_eq!(run_import(&mirror).0["imported_count"], 2);
     // This file gets a shard of its own, whose footprint exceeds the quota.
-    let line = json!({ "hash": compute_hash(b"large"), "name": "large.mp3", "size": 99_000_000 });
+    let line = json!({ "hash": compute_hash(b"large"), "name": "large.mp3", "size": 95_700_000 });
     maintainer.write_file("files.jsonl", line.to_string().as_bytes());
     maintainer.expect_success(&["catalog", "add", "--files", "files.jsonl"]);
     let link = get_text(&get_mirror_status(&mirror)["catalog"], "link");
@@ -168,7 +168,7 @@ fn partial_mirror_does_not_count_its_stored_files_as_beyond_the_quota() {
         get_mirror_status(&mirror)["catalog"]["file_count"] == 3
     });
     mirror.write_file("disk/renamed.mp3", &files[0].1);
-    mirror.write_file("disk/other.mp3", &vec![1; 100_000]);
+    mirror.write_file("disk/other.mp3", &vec![1; 2_100_000]);
     let (status, ..) = run_import(&mirror);
     assert!(status["skipped_count"] == 3 && status["beyond_quota_count"] == 1, "{status}");
 }
