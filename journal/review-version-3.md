@@ -1,7 +1,7 @@
 # Review and trial of version 3
 
 A model-run review, by a model that wrote none of the protocol. It read the short routes, the group tickets, the lists and the batches against the invariants,
-and then used real nodes. It wrote no new guesser, and did not read the scheduler's classes of hits or the mirror's urgent copies.
+and then used real nodes. It wrote no new guesser. Each of its new tests was seen to fail, on the earlier binary or with a planted fault.
 
 ## What broke
 
@@ -46,7 +46,7 @@ My first form failed its test. The withdrawal of the file was repeated before th
 | Question | Answer |
 | --- | --- |
 | Can an honest hit take a wrong link? | No. The link's index is inside the encrypted block, and gets a new meaning only with a new salt. |
-| Does a relay keep a link, or anything for over 60 s? | No. The checksum covers the query's ID and route, and is erased with its entry. |
+| Does a relay keep a link, or anything for over 60 s? | The filter names none: its checksum covers the query's ID and route, and is erased with its entry. A pending request names the link that was asked, and since [late deliveries](late-delivery.md) also the next one, for 2 s at most. |
 | Can a circuit change its file after access is granted? | No. Only the first open sets it, and counter 0 is refused. |
 | Does a group have a root's, a hidden, a served, a withdrawn or an unreleased file? | No. Each open and each page looks up the current offer. |
 | Is a search complete without a list that a hit has named? | No. A failed, deferred or refused list makes it incomplete. |
