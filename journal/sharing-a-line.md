@@ -31,7 +31,9 @@ query. And the endpoint's 120 circuits, all on one link, weighed as 4, like any 
 | While its cells have waited for 64 ms, the relay counts the endpoint's as its own load | 0.24 / 0.17 | +2.2% | |
 | **The endpoint's circuits weigh as up to 32** | **0.35 / 0.24** | +2.7% | +6.9% |
 
-The first did little alone, since the relay outweighed the endpoint and so seldom waited.
+The first did little alone, since the relay outweighed the endpoint and so seldom waited. On seeds that we had not tuned on, both together gave
++0.2, +5.7 and +6.3% on slow lines, +5.3% in the evening, and a crowd of 0.34 / 0.22 for 0.28 / 0.18. They do nothing for the slowest tenth
+outside a crowd: over five seeds of slow lines it had 0.284 before and 0.281 after, and the slowest 5% of seed 2 fell from 0.30 to 0.24.
 
 We had left the endpoint's own marks alone, and only the whole scenario showed why they matter. Its hits promised the share of the line that the
 relay was using. Every further search for the news brought a download another such hit, on which it opened a circuit that the source then shed.
@@ -53,9 +55,18 @@ friend with a circuit through that relay already saw it in the delay marks, whic
 endpoint's data waits, its hits show the relay's load, as its data cells' delay does. A listener sends no data, so
 nothing changes for it. A stranger with many circuits can now take 32 shares of a holder's uplink from its relay, not 4.
 
+The anonymity benchmark, on 1,000 nodes and one seed, shows no change beyond the spread of its seeds:
+
+| Experiment | Change | Before | After |
+| --- | --- | --- | --- |
+| `shared-line`: publishers flagged; controls | The relay counts the endpoint, which weighs more | 42 of 50; 17 | 42 of 50; 19 |
+| `circuits`: sources named; downloaders | The same | 0.53%; 0 | 0.44%; 0.01% |
+| `holders`: named, where six other runs have 7.2 to 9.8% | The endpoint counts the relay | 9.6% | 10.0% |
+
 **A starved link.** The two parts were balanced only on the uplink. Where a friend's downlink was the limit, the endpoint took all of that
 link, and relayed cells got nothing. So a downloader that was also its holder's entry received 0 bytes in 60 s, beside three that got 2.4 MB.
-Each link now has its own balance, and all four get 1.3 to 1.6 MB (`own_cells_do_not_starve_relayed_ones_on_a_slow_link`).
+Each link now has its own balance, and all four get 1.3 to 1.6 MB (`own_cells_do_not_starve_relayed_ones_on_a_slow_link`). On real processes,
+where it was found, that downloader now has 1.7 MB when the others have 2.1. The corrected simulator alone also ends the starvation, so that test is a weak guard.
 
 ## One user's downloads in overload
 
@@ -86,3 +97,21 @@ defer a download that is fast.
 Every timeout scanned all downloads, and every 250 ms polled those that waited. Now at most 192 of each batch are polled, and 192 that are
 next for a locator; the others are polled together, at 5,000 a second. Polling each at a time that follows from its rank would need no
 full pass, but loses the order of the locators, which changes as they wait.
+
+The list of requests had two more scans, for each download's status and for a local copy. Beyond 2,000 downloads, those of idle ones are now up to ten times rarer.
+
+| `bench/downloads.py --size 2000`, `release` build, a loaded machine | CPU seconds for 2,000 | For 20,000 | Ratio |
+| --- | --- | --- | --- |
+| 4fc8f42, by an earlier script | 4.7 | 126 | 27 |
+| Parked downloads; one run each | 5.9 | 97.6 | 16.5 |
+| **And rarer checks;** four runs of 2,000 | 6.3 to 7.1 | 92.5 | **13.6** |
+
+**The target of 12 is missed.** The second change saved 5%; the rest of its ratio is the noise of the short runs. Files that share no batch need one
+locator each, so 20,000 take 500 s, and what remains is a constant share of a core for that time. Reviews cannot be rarer than 4 s, or a download would report a missing holder
+before its locators have left.
+
+## A locator that came too early
+
+A slow download flooded a locator at its first chunk, while the slower holders' hits for the search were still on their way. Second routes to the
+quickest holders then took the eight circuits, and three of eight holders stayed unused, on 2 of 24 seeds. It now waits for 2 s, and all 24 pass
+`download_adds_up_the_rates_of_eight_holders`.
