@@ -4,7 +4,7 @@
 //! others are *parked* until the next *review*, which polls all. Reviews are rarer the more are
 //! parked, so waiting downloads cost a constant share of the CPU.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::time::Duration;
 
 use super::download::{BatchId, Download, DownloadKey, round_up_to_poll};
@@ -14,6 +14,9 @@ use crate::Time;
 /// a locator. That is more than start on one route at once, or get a locator between two reviews.
 pub(super) const SHORTLIST_LEN: usize = 192;
 
+/// The parked downloads of each batch that can join the shortlist before another review is needed.
+const MAX_SUCCESSOR_COUNT: usize = 1024;
+
 /// What each parked download adds to the interval between reviews, and the longest interval.
 const REVIEW_DELAY: Duration = Duration::from_micros(200);
 const MAX_REVIEW_INTERVAL: Duration = Duration::from_secs(4);
@@ -22,8 +25,8 @@ const MAX_REVIEW_INTERVAL: Duration = Duration::from_secs(4);
 pub(super) struct DownloadSet {
     polled: BTreeMap<DownloadKey, Box<Download>>,
     parked: BTreeMap<DownloadKey, Box<Download>>,
-    /// The downloads of each batch that the last review parked, oldest first.
-    queues: BTreeMap<Option<BatchId>, VecDeque<DownloadKey>>,
+    /// The oldest downloads of each batch that the last review parked, in reverse order.
+    successors: BTreeMap<Option<BatchId>, Vec<DownloadKey>>,
     review_at: Time,
 }
 
@@ -46,9 +49,16 @@ impl DownloadSet {
     pub(super) fn remove(&mut self, key: &DownloadKey) -> Option<Box<Download>> {
         let Some(download) = self.polled.remove(key) else { return self.parked.remove(key) };
         let batch_id = download.get_batch_id();
-        while let Some(next) = self.queues.get_mut(&batch_id).and_then(VecDeque::pop_front)
-            && !self.unpark(&next)
-        {}
+        while let Some(successors) = self.successors.get_mut(&batch_id) {
+            let Some(next) = successors.pop() else {
+                self.successors.remove(&batch_id);
+                self.request_review();
+                break;
+            };
+            if self.unpark(&next) {
+                break;
+            }
+        }
         Some(download)
     }
 
@@ -65,30 +75,42 @@ impl DownloadSet {
         self.review_at = Time::ZERO;
     }
 
-    /// Ends the parking of all downloads if a review is due, and returns whether it is.
-    pub(super) fn start_review(&mut self, now: Time) -> bool {
-        let is_due = now >= self.review_at;
-        if is_due {
-            self.polled.append(&mut self.parked);
-            self.queues.clear();
-        }
-        is_due
+    pub(super) fn is_review_due(&self, now: Time) -> bool {
+        now >= self.review_at
     }
 
-    /// Parks the idle downloads that are neither the oldest of their batch nor among `searching_keys`.
+    /// Returns the downloads that are due, and of the parked ones only those of a review.
+    pub(super) fn list_due(&mut self, now: Time) -> Vec<&mut Download> {
+        let count = if self.is_review_due(now) { usize::MAX } else { self.polled.len() };
+        self.iter_all().take(count).filter(|download| download.poll_at <= now).collect()
+    }
+
+    /// Parks the idle downloads that are neither the oldest of their batch nor among `searching_keys`,
+    /// and no others.
     pub(super) fn finish_review(&mut self, now: Time, searching_keys: &BTreeSet<DownloadKey>) {
-        let idle = self.polled.iter().filter(|(_, download)| download.is_idle(now));
-        let mut idle = Vec::from_iter(idle.map(|(&key, it)| (it.serial, it.get_batch_id(), key)));
-        idle.sort_unstable_by_key(|&(serial, ..)| serial);
-        let mut ranks: BTreeMap<_, usize> = BTreeMap::new();
-        for (_, batch_id, key) in idle {
-            let rank = ranks.entry(batch_id).or_default();
-            *rank += 1;
-            if *rank > SHORTLIST_LEN && !searching_keys.contains(&key) {
-                self.parked.extend(self.polled.remove_entry(&key));
-                self.queues.entry(batch_id).or_default().push_back(key);
+        let mut oldest: BTreeMap<_, BinaryHeap<_>> = BTreeMap::new();
+        for download in self.iter_all().filter(|download| download.is_idle(now)) {
+            let heap = oldest.entry(download.get_batch_id()).or_default();
+            heap.push((download.serial, (download.owner, download.hash)));
+            if heap.len() > SHORTLIST_LEN + MAX_SUCCESSOR_COUNT {
+                heap.pop();
             }
         }
+        let mut first_parked_serials = BTreeMap::new();
+        self.successors.clear();
+        for (batch_id, heap) in oldest.into_iter().filter(|(_, heap)| heap.len() > SHORTLIST_LEN) {
+            let successors = &heap.into_sorted_vec()[SHORTLIST_LEN..];
+            first_parked_serials.insert(batch_id, successors[0].0);
+            self.successors.insert(batch_id, successors.iter().rev().map(|it| it.1).collect());
+        }
+        let is_parked = |key: &DownloadKey, download: &Download| {
+            let first_serial = first_parked_serials.get(&download.get_batch_id());
+            first_serial.is_some_and(|&serial| download.serial >= serial)
+                && download.is_idle(now)
+                && !searching_keys.contains(key)
+        };
+        self.polled.extend(self.parked.extract_if(.., |key, download| !is_parked(key, download)));
+        self.parked.extend(self.polled.extract_if(.., |key, download| is_parked(key, download)));
         let interval = (REVIEW_DELAY * self.parked.len() as u32).min(MAX_REVIEW_INTERVAL);
         self.review_at = round_up_to_poll(now + interval);
     }
@@ -130,8 +152,10 @@ mod tests {
         set.get_mut(&create_key(192));
         set.remove(&create_key(0));
         assert_eq!(list_polled(&mut set), (1..194).chain([9000]).collect());
-        assert!(!set.start_review(Time::from_micros(3_900_000)));
-        assert!(set.start_review(Time::from_micros(4_000_000)));
-        assert_eq!(set.iter_polled().count(), 19_999);
+        assert_eq!(set.list_due(Time::from_micros(3_900_000)).len(), 194);
+        assert_eq!(set.list_due(Time::from_micros(4_000_000)).len(), 19_999);
+
+        (1..=1023).for_each(|serial| _ = set.remove(&create_key(serial)));
+        assert!(set.is_review_due(Time::ZERO));
     }
 }

@@ -200,11 +200,10 @@ impl DownloadTable {
         if now >= self.rotate_at {
             self.grant_turns(context);
         }
-        let is_review = self.downloads.start_review(now);
+        let is_review = self.downloads.is_review_due(now);
         let load =
             LocatorLoad::new(context.network.locator_rate, self.waiting_count, context.tuning);
-        let mut due: Vec<_> =
-            self.downloads.iter_polled().filter(|download| download.poll_at <= now).collect();
+        let mut due = self.downloads.list_due(now);
         due.iter_mut().for_each(|download| download.poll_writes(context, &mut self.table));
         let mut found_batch_ids = BTreeSet::new();
         for download in &mut due {
