@@ -60,3 +60,6 @@ Fetching the other shards would show which files the catalog really lists. It wa
 The rule for withheld files was tried again, on a read-only ext4 image, an exFAT image behind a symbolic link, and directories beside a share and a withdrawn one.
 Every listed file was imported, except below a directory whose name starts with a dot, such as `...И справедливость`. Those files are not counted either.
 An import of a hidden directory itself takes its files.
+
+`nothing_is_counted_without_an_entry` hung once. The likely cause, from the code: `catalog health --cancel` stopped nothing, the check then started, and the command
+read its status and succeeded. The request now looks for a check before it stops one. The hang was not reproduced.

@@ -122,6 +122,10 @@ async fn start_check(app: App, Input(request): Input<HealthRequest>) -> JsonResu
 }
 
 async fn stop_check(app: App) -> JsonResult<HealthResponse> {
+    // A first check that starts after the stop must not be reported as cancelled.
+    if app.node.get_catalog_health().await?.is_none() {
+        return Ok(Json(HealthResponse { health: None }));
+    }
     app.node.stop_health_check().await?;
     get_health(app).await
 }
