@@ -30,8 +30,8 @@ The runs are of several commits that all have compact queries, and precede the s
 | Preset | Seeds | 61d13dc | Version 3 | Completed within the run | Recall, % |
 | --- | --- | --- | --- | --- | --- |
 | `bench-slow-lines` | 1; 2 | 0.18 / 0; 0.43 / 0.05 | 0.90 / 0.21; 1.88 / 0.20 | 25% | 99.98 |
-| | 3; 4 | | 1.12 / 0.19; 1.23 / 0.05 | 15% | 100 |
-| `bench-evening` | 1; 2 | 4.19 / 0.14; not run | 5.21 / 0.66; 5.35 / 0.65 | 40%; 46% | 99.97 |
+| | 3; 4; 5 | | 1.12 / 0.19; 1.23 / 0.05; 1.06 / 0.15 | 19%; 13%; 25% | 100 |
+| `bench-evening` | 1; 2; 3 | 4.19 / 0.14 on seed 1 | 5.21 / 0.66; 5.35 / 0.65; 5.15 / 0.65 | 40%; 46%; 39% | 99.97 or more |
 | `bench-copies` | 1 | | 18.1 / 7.7 | 96% | 99.99 |
 | `bench-news`, the crowd | 1; 2; 3 | 0 / 0 on seed 1 | 0.27 / 0.24; 0.38 / 0.28; 0.33 / 0.27 | none of the crowd | 100 |
 | `bench-shutdown`, fetches begun in it | 1 | | 3.66 / 0 | 71% of all; all that were reachable | 99.88 during it |

@@ -98,6 +98,9 @@ Every timeout scanned all downloads, and every 250 ms polled those that waited. 
 next for a locator; the others are polled together, at 5,000 a second. Polling each at a time that follows from its rank would need no
 full pass, but loses the order of the locators, which changes as they wait.
 
+The first version rebuilt a tree of all downloads at each review, and sorted a copy of their keys. With it, 20,000 exceeded the bound of 30 MB in CI.
+A review now moves only the downloads that change sides, and the peak is 27.4 MB. The times below precede that change.
+
 The list of requests had two more scans, for each download's status and for a local copy. Beyond 2,000 downloads, those of idle ones are now up to ten times rarer.
 
 | `bench/downloads.py --size 2000`, `release` build, a loaded machine | CPU seconds for 2,000 | For 20,000 | Ratio |
