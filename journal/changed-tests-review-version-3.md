@@ -36,6 +36,11 @@ No test had to be restored.
 | `search_counts_the_sources_of_a_hash_…` | Repeats its search until both holders answer | Right: a holder's subscription can arrive after the query. A wrong count still fails at once. |
 | `startup.test.js` | Waits for the `.desktop` file, not for any file | As strict |
 
+## Later changes, up to 5212162f
+
+None weakens a test. The guesser of `repeated_queries_find_the_entry_…` changed, and its thresholds did not; its new code was not read. The simulator's searches
+get a timeout of a day, which keeps their former behaviour. The tests of the mirror's import and of the shortlist, all new, assert as much as before.
+
 ## Changed by this review
 
 | Test | Change | Covered now by |
