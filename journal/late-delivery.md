@@ -45,3 +45,9 @@ On 10,000 nodes, the probe fell from 28% to 0.4%, and the holders that a friend 
 - A friend that withholds costs one more copy of each query, as before.
 - **Two friends of one relay still block it for 1 s,** if they make its first two offers. Friends that are half of its links can also raise the median.
   So the rows with *entry granted* remain the bound.
+
+## Invariant 2
+
+The table of second requests names up to two links for a query that has not arrived. Each link's intake already held the same facts, as its requested and
+deferred IDs, for 2 s at most. The table indexes them, and forgets the links when the query arrives or after 1 s. So the invariant's text in the protocol now names
+these requests, which it had left out; the duplicate filter still names no link.
