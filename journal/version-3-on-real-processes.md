@@ -66,6 +66,9 @@ node of seed 1 kept its own. Version 2, at 5287984, had no violation and at most
 
 - **Memory rose by 3.4 MB for the mean node on slow lines, and seed 4 of the faults breaks the bound.** The duplicate filter grew by
   2 MiB. The rest was not examined. This seed [has broken the bound before](bug-source-seals-too-far-ahead.md).
+- Two later changes keep the filter's pages for an overload unwritten: its checksums are ordered by their index in the bucket, and each bucket's second half
+  is apart from its first. The second lowered the peak of a debug node with 20,000 waiting downloads from 28.2–28.4 to 27.3–27.4 MB (six runs each). Halves of
+  four and twelve entries would save 0.5 MB more at first, but the peak's load would touch all their pages within about 20 minutes (calculated).
 - The pooled rate meets the target of 1.1 / 0.2, but the median of seeds 1 and 5 and the slowest 5% of seed 4 do not. The slowest 5%
   rests on 8 fetches. That of the 592 fetches from the warm-up is 0.18, and on seed 4 it is below that of 4fc8f42.
 - The faster version ends with 0.18 running fetches for each node, because the arrivals are fixed. The report calls seeds 2 and 3 falling.

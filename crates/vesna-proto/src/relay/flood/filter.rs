@@ -28,8 +28,9 @@ const STEP_MASK: u32 = 0x1ff;
 const SEEN_FLAG: u32 = 0x200;
 const FINGERPRINT_MASK: u32 = !0x3ff;
 
-/// The entries of one cache line.
+/// The entries of a bucket, and of each of its two halves.
 const BUCKET_LEN: usize = 16;
+const HALF_LEN: usize = BUCKET_LEN / 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lookup {
@@ -41,11 +42,11 @@ pub(super) enum Lookup {
 }
 
 pub(super) struct Filter {
-    buckets: Vec<[u32; BUCKET_LEN]>,
+    /// The first halves of all buckets, and then the second ones. Only an overload writes to those,
+    /// so their pages otherwise take no memory.
+    halves: Vec<[u32; HALF_LEN]>,
     /// For each entry of a seen query, the checksum of its ID and the carry of its route.
-    ///
-    /// Those of all buckets' first entries come first. So the pages of the last entries, which only
-    /// an overload uses, take no memory.
+    /// Those of all buckets' first entries come first, for the same reason.
     checksums: Vec<u32>,
     hasher: SipHasher13,
     /// When the last sweep was. `None` while the filter is empty.
@@ -54,13 +55,13 @@ pub(super) struct Filter {
 
 impl Filter {
     pub(super) fn new(bucket_count: usize, key: [u8; 16]) -> Self {
-        let buckets = vec![[0; BUCKET_LEN]; bucket_count];
+        let halves = vec![[0; HALF_LEN]; 2 * bucket_count];
         let checksums = vec![0; BUCKET_LEN * bucket_count];
-        Self { buckets, checksums, hasher: SipHasher13::new_with_key(&key), swept_at: None }
+        Self { halves, checksums, hasher: SipHasher13::new_with_key(&key), swept_at: None }
     }
 
     pub(super) fn look_up(&mut self, now: Time, id: QueryId) -> Lookup {
-        match self.find_entry(now, id).map(|(index, _)| self.buckets.as_flattened()[index]) {
+        match self.find_entry(now, id).map(|(index, _)| self.halves.as_flattened()[index]) {
             None => Lookup::Refused,
             Some(entry) if entry == 0 || is_stale_request(entry, to_step(now)) => Lookup::Absent,
             Some(_) => Lookup::Requested,
@@ -73,7 +74,7 @@ impl Filter {
     /// Returns whether it has marked it.
     pub(super) fn mark_requested(&mut self, now: Time, id: QueryId) -> bool {
         let Some((index, fingerprint)) = self.find_entry(now, id) else { return false };
-        let entry = &mut self.buckets.as_flattened_mut()[index];
+        let entry = &mut self.halves.as_flattened_mut()[index];
         let is_new = *entry & FINGERPRINT_MASK != fingerprint;
         if is_new {
             *entry = fingerprint | to_step(now) as u32 & STEP_MASK;
@@ -84,9 +85,9 @@ impl Filter {
     /// Marks a query whose route has `carry` as seen, and returns whether it is new.
     pub(super) fn mark_seen(&mut self, now: Time, id: QueryId, carry: &Carry) -> bool {
         let Some((index, fingerprint)) = self.find_entry(now, id) else { return false };
-        self.buckets.as_flattened_mut()[index] =
+        self.halves.as_flattened_mut()[index] =
             fingerprint | SEEN_FLAG | to_step(now) as u32 & STEP_MASK;
-        let checksum_index = index % BUCKET_LEN * self.buckets.len() + index / BUCKET_LEN;
+        let checksum_index = to_checksum_index(index, self.get_bucket_count());
         self.checksums[checksum_index] = self.compute_checksum(id, carry);
         true
     }
@@ -94,9 +95,9 @@ impl Filter {
     /// Returns whether the query `id` was seen with a route that has `carry`.
     pub(super) fn has_seen(&self, id: QueryId, carry: &Carry) -> bool {
         let (bucket_index, fingerprint) = self.locate(id);
-        let is_match = |entry: &u32| entry & !STEP_MASK == fingerprint | SEEN_FLAG;
-        (self.buckets[bucket_index].iter().position(is_match)).is_some_and(|index| {
-            self.checksums[index * self.buckets.len() + bucket_index]
+        let is_match = |entry: u32| entry & !STEP_MASK == fingerprint | SEEN_FLAG;
+        self.find_in_bucket(bucket_index, is_match).is_some_and(|index| {
+            self.checksums[to_checksum_index(index, self.get_bucket_count())]
                 == self.compute_checksum(id, carry)
         })
     }
@@ -106,14 +107,14 @@ impl Filter {
         // Ages are taken at a step that no entry is newer than, so a long pause cannot wrap them.
         let newest_step = to_step(swept_at + SWEEP_INTERVAL);
         let max_age = SEEN_STEP_COUNT.saturating_sub(to_step(now) - newest_step);
-        let (bucket_count, mut has_entries) = (self.buckets.len(), false);
-        let buckets = self.buckets.iter_mut().enumerate();
-        for (bucket_index, bucket) in buckets.filter(|(_, bucket)| **bucket != [0; BUCKET_LEN]) {
-            for (index, entry) in bucket.iter_mut().enumerate().filter(|(_, entry)| **entry != 0) {
-                if get_age(*entry, newest_step) < max_age {
+        let (bucket_count, mut has_entries) = (self.get_bucket_count(), false);
+        let halves = self.halves.iter_mut().enumerate();
+        for (half_index, half) in halves.filter(|(_, half)| **half != [0; HALF_LEN]) {
+            for (index, entry) in (half_index * HALF_LEN..).zip(half) {
+                if *entry != 0 && get_age(*entry, newest_step) < max_age {
                     has_entries = true;
-                } else {
-                    (*entry, self.checksums[index * bucket_count + bucket_index]) = (0, 0);
+                } else if *entry != 0 {
+                    (*entry, self.checksums[to_checksum_index(index, bucket_count)]) = (0, 0);
                 }
             }
         }
@@ -125,7 +126,7 @@ impl Filter {
     }
 
     pub(super) fn count_entries(&self) -> usize {
-        self.buckets.as_flattened().iter().filter(|&&entry| entry != 0).count()
+        self.halves.as_flattened().iter().filter(|&&entry| entry != 0).count()
     }
 
     /// Returns the index of the entry that marks `id` as requested, or else of a free one, and the
@@ -136,18 +137,30 @@ impl Filter {
         self.handle_timeout(now);
         self.swept_at.get_or_insert(now);
         let (bucket_index, fingerprint) = self.locate(id);
-        let bucket = &self.buckets[bucket_index];
-        let is_match = |entry: &u32| entry & FINGERPRINT_MASK == fingerprint;
-        let index = (bucket.iter().position(is_match))
-            .or_else(|| bucket.iter().position(|&entry| entry == 0))
-            .or_else(|| bucket.iter().position(|&entry| is_stale_request(entry, to_step(now))))?;
-        (bucket[index] & SEEN_FLAG == 0).then_some((bucket_index * BUCKET_LEN + index, fingerprint))
+        let is_match = |entry| entry & FINGERPRINT_MASK == fingerprint;
+        let is_stale = |entry| is_stale_request(entry, to_step(now));
+        let index = (self.find_in_bucket(bucket_index, is_match))
+            .or_else(|| self.find_in_bucket(bucket_index, |entry| entry == 0))
+            .or_else(|| self.find_in_bucket(bucket_index, is_stale))?;
+        (self.halves.as_flattened()[index] & SEEN_FLAG == 0).then_some((index, fingerprint))
+    }
+
+    /// Returns the index, among all entries, of a bucket's first one for which `is_match` is true.
+    fn find_in_bucket(&self, bucket_index: usize, is_match: impl Fn(u32) -> bool) -> Option<usize> {
+        [bucket_index, self.get_bucket_count() + bucket_index].into_iter().find_map(|half_index| {
+            let offset = self.halves[half_index].iter().position(|&entry| is_match(entry))?;
+            Some(half_index * HALF_LEN + offset)
+        })
+    }
+
+    fn get_bucket_count(&self) -> usize {
+        self.halves.len() / 2
     }
 
     /// Returns the index of the bucket of `id`, and its fingerprint.
     fn locate(&self, id: QueryId) -> (usize, u32) {
         let digest = self.hasher.hash(&id.to_be_bytes());
-        let bucket_index = ((digest >> 32) * self.buckets.len() as u64) >> 32;
+        let bucket_index = ((digest >> 32) * self.get_bucket_count() as u64) >> 32;
         (bucket_index as usize, (digest as u32 & FINGERPRINT_MASK).max(SEEN_FLAG << 1))
     }
 
@@ -157,6 +170,12 @@ impl Filter {
         hasher.write(carry);
         hasher.finish() as u32
     }
+}
+
+fn to_checksum_index(entry_index: usize, bucket_count: usize) -> usize {
+    let half_index = entry_index / HALF_LEN;
+    let index_in_bucket = half_index / bucket_count * HALF_LEN + entry_index % HALF_LEN;
+    index_in_bucket * bucket_count + half_index % bucket_count
 }
 
 fn is_stale_request(entry: u32, step: u64) -> bool {
@@ -232,11 +251,24 @@ mod tests {
     }
 
     #[test]
+    fn reference_peak_leaves_the_second_halves_unwritten() {
+        let bucket_count = crate::Tuning::default().filter_bucket_count;
+        let mut filter = Filter::new(bucket_count, [1; 16]);
+        assert!(
+            (0..400 * 56).filter(|&id| filter.mark_seen(Time::ZERO, id, &CARRY)).count() > 22_000
+        );
+        let is_zero = |values: &[u32]| values.iter().all(|&value| value == 0);
+        assert!(is_zero(filter.halves[bucket_count..].as_flattened()));
+        assert!(is_zero(&filter.checksums[HALF_LEN * bucket_count..]));
+    }
+
+    #[test]
     fn full_filter_refuses_and_never_evicts() {
         let mut filter = Filter::new(4, [1; 16]);
         let accepted: Vec<_> =
             (0..1000).filter(|&id| filter.mark_seen(Time::ZERO, id, &CARRY)).collect();
         assert_eq!(accepted.len(), 4 * BUCKET_LEN);
+        assert!(accepted.iter().all(|&id| filter.has_seen(id, &CARRY)));
         assert!(accepted.iter().all(|&id| !filter.mark_seen(at_millis(45_000), id, &CARRY)));
     }
 }
