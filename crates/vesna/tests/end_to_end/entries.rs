@@ -118,8 +118,9 @@ fn known_issue_wrong_clock_finds_nothing_through_a_leaf_entry() {
     searcher.set_clock_offset(400);
     searcher.run(&[]);
     searcher.wait_for_friends();
-    let results = searcher.query_json(&["search", "interview"]);
-    assert!(!results.is_empty(), "known issue: a wrong clock finds nothing through a leaf entry");
+    // The first query can precede the leaf's status that follows the searcher's clock.
+    let is_found = (0..3).all(|_| !searcher.query_json(&["search", "interview"]).is_empty());
+    assert!(is_found, "known issue: a wrong clock finds nothing through a leaf entry");
 }
 
 #[test]

@@ -145,6 +145,9 @@ fn continuation_while_offline_keeps_the_search() {
 
     boris.stop_process();
     wait_until(|| anna.query_json(&["friend", "list"])[0]["online"] == false);
+    // Hits that arrived after the first search had ended are still delivered.
+    append_remaining_pages(&anna, "новости", &mut results);
+    assert!(results.len() < FILE_COUNT);
     anna.expect_failure(&["search", "новости", "--more"], "the network was not searched");
     boris.run(&[]);
     boris.wait_for_friends();
