@@ -232,9 +232,10 @@ def print_summary(measurements: list[Measurement]) -> None:
     print(json.dumps({"type": "summary", **summary, "size_mb": measurements[0].size_mb}))
 
 
-def measure_sizes(nodes: list[Node], sizes_mb: list[int], run_count: int) -> None:
+def measure_sizes(nodes: list[Node], sizes_mb: list[int], run_count: int, idle_s: int) -> None:
     measurements: dict[int, list[Measurement]] = {size_mb: [] for size_mb in sizes_mb}
     for size_mb in sizes_mb * run_count:
+        time.sleep(idle_s)
         measurement = measure_download(nodes, size_mb)
         measurements[size_mb].append(measurement)
         print(json.dumps({"type": "download", **asdict(measurement)}), flush=True)
@@ -252,6 +253,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--sizes-mb", type=int, nargs="+", default=[5, 20, 200])
     parser.add_argument("--run-count", type=int, default=3, help="downloads of each size")
+    parser.add_argument("--idle-s", type=int, default=0, help="the pause before each download")
     arguments = parser.parse_args()
     if not arguments.binary.is_file():
         parser.error(f"--binary {arguments.binary} does not exist; run `cargo build --release`")
@@ -280,7 +282,7 @@ def main() -> None:
     for index in range(NODE_COUNT if arguments.tcp else 0):
         drop_udp(index, arguments.tcp)
     connect_line(nodes)
-    measure_sizes(nodes, arguments.sizes_mb, arguments.run_count)
+    measure_sizes(nodes, arguments.sizes_mb, arguments.run_count, arguments.idle_s)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
-"""The cases of docs/connecting.md, each in a network of its own, all at once."""
+"""The cases of docs/connecting.md, and those of `*_cases.py`, each in a network of its own."""
 
+import importlib
 import os
 import re
 import subprocess
@@ -7,6 +8,7 @@ import sys
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from network import FAKETIME_PREFIX, PORT, Host, Network, wait_until
 
@@ -887,11 +889,11 @@ def test_link_that_is_lost_after_an_own_move_gets_a_beacon(network: Network) -> 
     wait_for_link(anna, boris)
 
 
-def run_case(index, name):
-    start_time = time.monotonic()
+def run_case(index, case):
+    start_time, name = time.monotonic(), case.__name__
     try:
         with Network(index) as network:
-            globals()[name](network)
+            case(network)
     except (AssertionError, OSError, subprocess.SubprocessError):
         print(f"FAILED {name}\n{traceback.format_exc()}", flush=True)
         return False
@@ -901,15 +903,17 @@ def run_case(index, name):
 
 def main():
     filters = sys.argv[1:] or [""]
-    names = [
-        name
-        for name in globals()
+    paths = sorted(Path(__file__).parent.glob("*cases.py"))
+    cases = [
+        case
+        for path in paths
+        for name, case in vars(importlib.import_module(path.stem)).items()
         if name.startswith("test_") and any(text in name for text in filters)
     ]
-    if not names:
+    if not cases:
         sys.exit(f"no case matches {filters}")
-    with ThreadPoolExecutor(len(names)) as executor:
-        sys.exit(0 if all(list(executor.map(run_case, range(len(names)), names))) else 1)
+    with ThreadPoolExecutor(len(cases)) as executor:
+        sys.exit(0 if all(list(executor.map(run_case, range(len(cases)), cases))) else 1)
 
 
 if __name__ == "__main__":

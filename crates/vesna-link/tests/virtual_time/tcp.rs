@@ -13,6 +13,9 @@ use crate::{CLEAN_LINE, assert_connected};
 
 const BOTH_WAYS: [(usize, usize); 2] = [(0, 1), (1, 0)];
 
+/// The seconds that a link takes to open its twelve connections for bulk.
+const RAMP_DURATION_S: f64 = 6.0;
+
 fn create_network(seed: u64, cuts: &[(usize, usize)]) -> Network {
     let mut network = Network::new(seed, &[CLEAN_LINE; 2]);
     for node in &mut network.nodes {
@@ -114,9 +117,11 @@ fn bulk_has_its_own_connections_while_it_moves() {
         let (mut network, ends) = connect_pair(5, &BOTH_WAYS);
         network.run_for(25.0);
         assert_eq!(list_open_connections(&network).len(), 1);
+        network.get_friend(ends[sender]).bulk_count = 1;
+        network.run_for(RAMP_DURATION_S);
         network.get_friend(ends[sender]).bulk_count = 300;
         network.run_for(15.0);
-        assert_eq!(network.get_friend(ends[1 - sender]).received_bulk_len, 300 * 17_000);
+        assert_eq!(network.get_friend(ends[1 - sender]).received_bulk_len, 301 * 17_000);
         let count_bytes = |connection: &TcpConnection| -> usize {
             connection.pipes.iter().map(|pipe| pipe.lock().unwrap().capture.len()).sum()
         };
@@ -135,6 +140,7 @@ fn bulk_has_its_own_connections_while_it_moves() {
 fn stalled_bulk_connections_delay_no_search_and_lose_no_message() {
     for stalled_count in [1, 12] {
         let (mut network, ends) = connect_pair(6, &BOTH_WAYS);
+        network.run_for(RAMP_DURATION_S);
         let sender = list_open_connections(&network)[0].dialer;
         network.nodes[sender].search_len = 450;
         network.get_friend(ends[sender]).bulk_count = 20;
@@ -159,7 +165,7 @@ fn a_stalled_link_takes_no_bulk_and_leaves_the_uplink_to_the_others() {
     network.nodes.iter_mut().for_each(|node| node.socket.has_tcp = true);
     network.cuts = BOTH_WAYS.to_vec();
     let [slow, fast] = [1, 2].map(|friend| network.add_friendship(0, friend));
-    network.run_for(5.0);
+    network.run_for(5.0 + RAMP_DURATION_S);
     list_open_connections(&network)[1..].iter().for_each(|connection| connection.set_stalled(true));
     for ends in [slow, fast] {
         network.get_friend(ends[0]).bulk_count = u64::MAX;
@@ -244,7 +250,7 @@ fn port_answers_neither_a_stranger_nor_a_replay() {
         network.run_for(25.0);
         network.get_friend(ends[0]).bulk_count = 1;
     }
-    network.run_for(1.0);
+    network.run_for(1.0 + RAMP_DURATION_S);
     let recordings: Vec<_> = (network.tcp_connections.iter())
         .map(|connection| connection.pipes[0].lock().unwrap().capture.clone())
         .collect();
@@ -468,4 +474,19 @@ fn count_of_traffic_includes_the_handshakes_of_tcp() {
             "{counted_len} of {carried_len}"
         );
     }
+}
+
+#[test]
+fn handshakes_of_a_link_are_at_least_400_ms_apart() {
+    let mut network = create_network(21, &BOTH_WAYS);
+    network.nodes[1].nat_mappings = Some(Vec::new());
+    network.add_friendship(0, 1);
+    let mut dial_steps = Vec::new();
+    for step in 0..100 {
+        network.run_for(0.1);
+        let connections = network.tcp_connections.iter();
+        dial_steps.resize(connections.filter(|connection| connection.dialer == 1).count(), step);
+    }
+    assert_eq!(dial_steps.len(), 13);
+    assert!(dial_steps.windows(2).all(|pair| pair[1] - pair[0] >= 5), "{dial_steps:?}");
 }

@@ -286,7 +286,8 @@ impl Connection {
     /// Returns when a node that wakes on every arrival must run this link again.
     pub(crate) fn get_timeout(&mut self, context: &Context) -> Instant {
         let quic_time = self.session.get_timeout().map(|time| time + TIMER_LAG);
-        [quic_time, self.get_ack_time(context), self.probe_receiver.get_report_time()]
+        let dial_time = self.session.carrier.as_tcp().and_then(|group| group.get_dial_time());
+        [quic_time, dial_time, self.get_ack_time(context), self.probe_receiver.get_report_time()]
             .into_iter()
             .flatten()
             .fold(self.liveness.get_timeout(), Instant::min)

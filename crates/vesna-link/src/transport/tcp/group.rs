@@ -33,8 +33,9 @@ const REPLAY_WINDOW_LEN: usize = 64;
 /// The further connections close this long after the last bulk, before a NAT could forget them.
 const BULK_STREAM_LINGER: Duration = Duration::from_secs(20);
 
-/// The least time between two attempts to open the further connections.
-const REDIAL_INTERVAL: Duration = Duration::from_secs(5);
+/// The least time between two connections of a session. Some filters block an address after more
+/// than three TLS handshakes that are less than 400 ms apart. See `journal/filters.md`.
+const DIAL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct StreamGroup {
     /// Until the friend replies, one for each candidate address. Never empty.
@@ -48,7 +49,9 @@ pub(crate) struct StreamGroup {
     pub(crate) friend_limit: u8,
     has_reply: bool,
     last_bulk_index: usize,
-    last_dial_time: Option<Instant>,
+    last_dial_time: Instant,
+    /// Whether this end is the dialer, and bulk has moved lately.
+    is_bulk_expected: bool,
 }
 
 impl StreamGroup {
@@ -63,7 +66,7 @@ impl StreamGroup {
         let token = Token { serial, stream_number: 0 };
         let connect = |route| TlsStream::connect(now, route, (&tls, token), socket, rng).ok();
         let streams: Vec<_> = routes.into_iter().filter_map(connect).collect();
-        (!streams.is_empty()).then(|| Self::new(streams, tls, serial))
+        (!streams.is_empty()).then(|| Self::new(now, streams, tls, serial))
     }
 
     /// Answers `stream`, in which `tls` has found the new dial `serial`.
@@ -73,10 +76,10 @@ impl StreamGroup {
         (tls, serial): (OuterTls, u64),
     ) -> Option<Self> {
         let streams = vec![TlsStream::accept(now, stream, &tls)?];
-        Some(Self { has_reply: true, ..Self::new(streams, tls, serial) })
+        Some(Self { has_reply: true, ..Self::new(now, streams, tls, serial) })
     }
 
-    fn new(streams: Vec<TlsStream>, tls: OuterTls, serial: u64) -> Self {
+    fn new(now: Instant, streams: Vec<TlsStream>, tls: OuterTls, serial: u64) -> Self {
         Self {
             streams,
             tls,
@@ -86,7 +89,8 @@ impl StreamGroup {
             friend_limit: 0,
             has_reply: false,
             last_bulk_index: 0,
-            last_dial_time: None,
+            last_dial_time: now,
+            is_bulk_expected: false,
         }
     }
 
@@ -136,7 +140,7 @@ impl StreamGroup {
         (std::mem::replace(&mut self.own_limit, limit) != limit).then_some(limit)
     }
 
-    /// Opens or closes the further connections, if this end is the dialer.
+    /// Opens the next further connection or closes all, if this end is the dialer.
     pub(crate) fn adjust_streams(
         &mut self,
         now: Instant,
@@ -144,30 +148,26 @@ impl StreamGroup {
         socket: &mut dyn Socket,
         rng: &mut impl Rng,
     ) {
-        let missing_count = self.get_full_count().saturating_sub(self.streams.len());
         if matches!(self.get_route(), Route::Accepted(_)) {
             return;
         }
-        if now >= last_bulk_time + BULK_STREAM_LINGER {
+        self.is_bulk_expected = now < last_bulk_time + BULK_STREAM_LINGER;
+        if !self.is_bulk_expected {
             self.streams.truncate(1);
-        } else if missing_count > 0
-            && self.last_dial_time.is_none_or(|time| now >= time + REDIAL_INTERVAL)
-        {
-            self.last_dial_time = Some(now);
-            let first_number = self.stream_numbers.last().map_or(0, |last| last + 1);
-            for stream_number in (first_number..).take(missing_count) {
-                self.record_stream_number(stream_number);
-                let (route, token) =
-                    (self.get_route().clone(), Token { serial: self.serial, stream_number });
-                self.streams.extend(TlsStream::connect(
-                    now,
-                    route,
-                    (&self.tls, token),
-                    socket,
-                    rng,
-                ));
-            }
+        } else if self.get_dial_time().is_some_and(|time| now >= time) {
+            self.last_dial_time = now;
+            let stream_number = self.stream_numbers.last().map_or(0, |last| last + 1);
+            self.record_stream_number(stream_number);
+            let (route, token) =
+                (self.get_route().clone(), Token { serial: self.serial, stream_number });
+            self.streams.extend(TlsStream::connect(now, route, (&self.tls, token), socket, rng));
         }
+    }
+
+    /// Returns when this end opens the next further connection, if one is missing and needed.
+    pub(crate) fn get_dial_time(&self) -> Option<Instant> {
+        let is_missing = self.is_bulk_expected && self.streams.len() < self.get_full_count();
+        is_missing.then_some(self.last_dial_time + DIAL_INTERVAL)
     }
 
     /// Returns the datagrams that have arrived on each stream, and whether more may be waiting.

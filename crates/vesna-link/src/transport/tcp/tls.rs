@@ -9,8 +9,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rand::Rng;
-use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{Resumption, Tls12Resumption};
 use rustls::crypto::ring::{kx_group, sign};
 use rustls::crypto::{CryptoProvider, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
@@ -94,8 +94,10 @@ impl OuterTls {
             .with_custom_certificate_verifier(Arc::new(ListenerVerifier { spki, provider }))
             .with_no_client_auth();
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        // A ticket would link this node's connections from different addresses.
-        config.resumption = Resumption::disabled();
+        // A ticket would link this node's connections from different addresses, so none is stored. The
+        // `session_ticket` extension is sent all the same, since its absence is a fingerprint.
+        config.resumption =
+            Resumption::disabled().tls12_resumption(Tls12Resumption::SessionIdOrTickets);
         Ok(config)
     }
 
