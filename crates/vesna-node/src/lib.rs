@@ -24,6 +24,7 @@ pub mod gigabytes;
 mod handle;
 mod interfaces;
 mod library;
+mod local_network;
 mod mirror;
 mod node;
 mod port_mapping;
@@ -52,6 +53,7 @@ pub use friends::{
 pub use handle::mirror_import::{ImportProblem, ImportState, ImportStatus};
 pub use handle::{ContentStream, FetchedCollection, Handle};
 pub use library::ShareProgress;
+pub use local_network::LocalNetwork;
 pub use mirror::{FollowedCatalog, MirrorStatus};
 pub use node::{Node, add_passphrase, check_listen_address, create_identity, init, wipe};
 pub use quota::QuotaState;
