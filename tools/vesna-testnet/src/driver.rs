@@ -18,6 +18,7 @@ use vesna_scenario::{
 use crate::api::Status;
 use crate::catalog::Catalog;
 use crate::deposits::run_deposits;
+use crate::line::{SampledLine, record_line_loads};
 use crate::operations::{Fetcher, perform_search};
 use crate::queries::{QUERY_COUNTER, QuerySampler};
 use crate::recorder::{Record, Recorder};
@@ -103,6 +104,7 @@ impl<'a> Driver<'a> {
         self,
         catalog: Option<Catalog>,
         custodians: BTreeMap<NodeId, NodeId>,
+        lines: &mut [SampledLine],
     ) -> Result<MachineReport> {
         let mut operations = JoinSet::new();
         let (mut first_s, mut settling) = (0.0, None);
@@ -124,8 +126,11 @@ impl<'a> Driver<'a> {
             self.recorder.start_clock(time_zero);
             self.instruct_all(|| Instruction::ResetUsage);
         }
-        let ((), report, query_counts) = tokio::join!(
+        // A resumed shard has no samples of the time before its outage.
+        let lines = if self.shard.is_resumed { &mut [] } else { lines };
+        let ((), (), report, query_counts) = tokio::join!(
             self.perform_steps(first_s, &mut operations),
+            record_line_loads(lines, &self.recorder),
             self.monitor_machine(),
             self.count_queries()
         );
@@ -269,6 +274,7 @@ impl<'a> Driver<'a> {
             core_count: std::thread::available_parallelism()?.get(),
             cpu_percent: last.compute_cpu_percent(&first),
             peak_cpu_percent,
+            time_percents: last.compute_time_percents(&first),
             harness_cpu_percent: 100.0 * harness_cpu_s / began.elapsed().as_secs_f64().max(1.0),
             kernel_drop_count: last.kernel_drop_count.saturating_sub(first.kernel_drop_count),
             ..MachineReport::default()

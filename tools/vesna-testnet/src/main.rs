@@ -4,6 +4,7 @@
 
 mod api;
 mod audit;
+mod breakdown;
 mod catalog;
 mod client;
 mod deposits;

@@ -13,6 +13,7 @@ use vesna_node::ContentHash;
 use vesna_scenario::report::Distribution;
 use vesna_scenario::{HistoryEvent, Id, Report, Scenario, read_records, write_history};
 
+use crate::breakdown::{FetchGroup, Network};
 use crate::queries::AddedQueries;
 use crate::recorder::{HashPrefix, Record};
 use crate::settling::Settling;
@@ -34,6 +35,8 @@ const PRINTED_ROW_COUNT: usize = 10;
 struct RunReport {
     #[serde(flatten)]
     metrics: Report,
+    /// Where the time of the typical and the slowest fetches went.
+    breakdown: Vec<FetchGroup>,
     /// The nodes' diagnostic counters, summed.
     counters: BTreeMap<String, u64>,
     /// The queries that all nodes flooded in each second, if they were counted.
@@ -79,6 +82,7 @@ pub(crate) fn merge_shards(
         shard_paths.par_iter().map(|path| read_shard(path)).collect::<Result<_>>()?;
     let files_by_hash = index_files(scenario, &shards);
     let (mut history, mut machines, mut warnings) = (Vec::new(), Vec::new(), Vec::new());
+    let mut line_loads = Vec::new();
     for record in shards.into_iter().flatten() {
         match record {
             Record::Event(event) => history.push(event),
@@ -92,6 +96,7 @@ pub(crate) fn merge_shards(
             Record::FileHash { .. } => {}
             Record::Warning(warning) => warnings.push(warning),
             Record::Machine(machine) => machines.push(machine),
+            Record::LineLoad(load) => line_loads.push(load),
         }
     }
     history.sort_by(|left, right| left.t_s().total_cmp(&right.t_s()));
@@ -125,8 +130,21 @@ pub(crate) fn merge_shards(
     write_history(create_output(&output_directory.join(HISTORY_FILE_NAME))?, &history)?;
     let metrics = Report::build(&[(scenario, &history)]);
     let settling = machines.iter().filter_map(|machine| machine.settling).reduce(Settling::merge);
-    let report =
-        RunReport { metrics, counters, query_counts, added_queries, settling, machines, warnings };
+    let cpu_percents = (machines.iter())
+        .flat_map(|machine| machine.nodes.iter().map(|&node| (node, machine.cpu_percent)))
+        .collect();
+    let breakdown =
+        Network::new(scenario, line_loads, cpu_percents).build_groups(&metrics.fetch.samples);
+    let report = RunReport {
+        metrics,
+        breakdown,
+        counters,
+        query_counts,
+        added_queries,
+        settling,
+        machines,
+        warnings,
+    };
     let mut writer = create_output(&output_directory.join(REPORT_FILE_NAME))?;
     serde_json::to_writer_pretty(&mut writer, &report)?;
     writer.flush()?;
@@ -160,6 +178,7 @@ fn print_summary(output: &mut impl Write, report: &RunReport) -> std::io::Result
     let find_mean =
         |get: fn(&MachineReport) -> f64| machines.iter().map(get).collect::<Distribution>().mean;
     write!(output, "{}", report.metrics)?;
+    report.breakdown.iter().try_for_each(|group| writeln!(output, "{group}"))?;
     for added in report.added_queries.iter().take(PRINTED_ROW_COUNT) {
         writeln!(output, "{added}")?;
     }
@@ -175,6 +194,16 @@ fn print_summary(output: &mut impl Write, report: &RunReport) -> std::io::Result
         find_max(|machine| machine.harness_cpu_percent),
         find_max(|machine| machine.max_lateness_s),
         machines.iter().map(|machine| machine.kernel_drop_count).sum::<u64>(),
+    )?;
+    writeln!(
+        output,
+        "their cores: {:.0}% programs, {:.0}% kernel, {:.0}% stolen; a thread waited for a core \
+         {:.0}% of the time, and for a disk {:.1}%",
+        find_mean(|machine| machine.time_percents.user),
+        find_mean(|machine| machine.time_percents.kernel),
+        find_mean(|machine| machine.time_percents.stolen),
+        find_mean(|machine| machine.time_percents.cpu_wait),
+        find_mean(|machine| machine.time_percents.disk_wait),
     )?;
     writeln!(
         output,

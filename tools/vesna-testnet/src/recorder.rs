@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use vesna_node::ContentHash;
 use vesna_scenario::{HistoryEvent, Id};
 
+use crate::line::LineLoad;
 use crate::usage::MachineReport;
 
 /// A line of a shard's output.
@@ -33,6 +34,7 @@ pub(crate) enum Record {
     /// Something that casts doubt on the run, such as a node that crashed.
     Warning(String),
     Machine(MachineReport),
+    LineLoad(LineLoad),
 }
 
 /// The first 64 bits of a file's hash. Whole hashes of broad searches' results would be most of a

@@ -20,7 +20,7 @@ use crate::audit::record_stray_files;
 use crate::catalog::Catalog;
 use crate::disk::DiskUsage;
 use crate::driver::{Driver, NodeHandle};
-use crate::line::LineControl;
+use crate::line::{LineControl, SampledLine};
 use crate::merge::read_shard;
 use crate::node_process::{NodePaths, NodeSettings};
 use crate::placement::{Location, place_nodes};
@@ -119,7 +119,8 @@ impl Shard<'_> {
         let mut supervisors = JoinSet::new();
         let mut lines = Vec::new();
         for (id, node) in nodes {
-            lines.push(LineControl::open(&node.paths.line_control, node.settings.friends.len())?);
+            let control = LineControl::open(&node.paths.line_control, node.settings.friends.len())?;
+            lines.push(SampledLine::new(id, control, node.settings.line.down_kbit));
             let session = Session::start(id, node.paths.data.clone(), recorder.clone());
             let log_path = log_directory.join(format!("{id}.log"));
             let (instructions, receiver) = mpsc::unbounded_channel();
@@ -132,7 +133,7 @@ impl Shard<'_> {
         }
         runtime.block_on(async {
             let outcome = tokio::select! {
-                report = driver.run(catalog, whole_scenario.list_custodians()) => report,
+                report = driver.run(catalog, whole_scenario.list_custodians(), &mut lines) => report,
                 Some(Ok(Err(error))) = supervisors.join_next() => Err(error),
                 error = wait_for_signal() => Err(error),
             };

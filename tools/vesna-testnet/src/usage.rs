@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use vesna_scenario::NodeId;
 
-use crate::line::{Counter, LineControl};
+use crate::line::{Counter, SampledLine};
 use crate::settling::Settling;
 
 /// What one process has used since it started.
@@ -41,6 +42,7 @@ pub(crate) struct MachineReport {
     pub(crate) cpu_percent: f64,
     /// `cpu_percent` in the busiest second.
     pub(crate) peak_cpu_percent: f64,
+    pub(crate) time_percents: TimePercents,
     /// The harness's own CPU time, as a share of one core.
     pub(crate) harness_cpu_percent: f64,
     /// The longest time by which a search or fetch began late.
@@ -60,10 +62,25 @@ pub(crate) struct MachineReport {
     pub(crate) query_counts: Vec<u64>,
 }
 
+/// How a machine spent its time.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct TimePercents {
+    /// The share of all cores in programs.
+    pub(crate) user: f64,
+    /// The same in the kernel, which mostly sends and receives.
+    pub(crate) kernel: f64,
+    /// The same while the hypervisor ran something else.
+    pub(crate) stolen: f64,
+    /// The share of the time in which a thread waited for a core.
+    pub(crate) cpu_wait: f64,
+    /// The share of the time in which a thread waited for a disk.
+    pub(crate) disk_wait: f64,
+}
+
 impl MachineReport {
     /// Fills in the transit times from the `lines` of the machine's nodes.
-    pub(crate) fn with_transit_times(self, lines: &[LineControl]) -> Self {
-        let sum = |counter| lines.iter().map(|line| line.get(counter)).sum::<u64>() as f64;
+    pub(crate) fn with_transit_times(self, lines: &[SampledLine]) -> Self {
+        let sum = |counter| lines.iter().map(|line| line.control.get(counter)).sum::<u64>() as f64;
         let get_mean_ms = |counter| sum(counter) / 1000.0 / sum(Counter::TransitCount).max(1.0);
         Self {
             transit_excess_ms: get_mean_ms(Counter::TransitExcessUs),
@@ -76,8 +93,13 @@ impl MachineReport {
 /// Cumulative counters of the machine and of this process.
 #[derive(Clone, Copy)]
 pub(crate) struct MachineSample {
+    time: Instant,
+    user_ticks: u64,
+    kernel_ticks: u64,
+    stolen_ticks: u64,
     total_ticks: u64,
-    idle_ticks: u64,
+    cpu_wait_us: u64,
+    disk_wait_us: u64,
     pub(crate) kernel_drop_count: u64,
     pub(crate) harness_cpu_s: f64,
 }
@@ -88,9 +110,17 @@ impl MachineSample {
             |path, label| parse_row(&fs::read_to_string(path).unwrap_or_default(), label);
         // The columns are user, nice, system, idle, iowait, irq, softirq and steal.
         let ticks = read_row("/proc/stat", "cpu ");
+        let sum_ticks = |columns: &[usize]| columns.iter().filter_map(|&id| ticks.get(id)).sum();
+        // `total`, in microseconds, is the row's only integer.
+        let read_wait_us = |path| read_row(path, "some ").iter().sum();
         Self {
+            time: Instant::now(),
+            user_ticks: sum_ticks(&[0, 1]),
+            kernel_ticks: sum_ticks(&[2, 5, 6]),
+            stolen_ticks: sum_ticks(&[7]),
             total_ticks: ticks.iter().take(8).sum(),
-            idle_ticks: ticks.iter().skip(3).take(2).sum(),
+            cpu_wait_us: read_wait_us("/proc/pressure/cpu"),
+            disk_wait_us: read_wait_us("/proc/pressure/io"),
             // The fifth column is `RcvbufErrors`.
             kernel_drop_count: read_row("/proc/net/snmp", "Udp:").get(4).copied().unwrap_or(0),
             harness_cpu_s: ProcessUsage::read(std::process::id()).unwrap_or_default().cpu_s,
@@ -99,16 +129,28 @@ impl MachineSample {
 
     /// Returns the share of all cores that was not idle since `earlier`.
     pub(crate) fn compute_cpu_percent(&self, earlier: &Self) -> f64 {
-        let total_ticks = self.total_ticks.saturating_sub(earlier.total_ticks);
-        let busy_ticks =
-            total_ticks.saturating_sub(self.idle_ticks.saturating_sub(earlier.idle_ticks));
-        100.0 * busy_ticks as f64 / total_ticks.max(1) as f64
+        let percents = self.compute_time_percents(earlier);
+        percents.user + percents.kernel + percents.stolen
+    }
+
+    /// Returns how the time since `earlier` was spent.
+    pub(crate) fn compute_time_percents(&self, earlier: &Self) -> TimePercents {
+        let get_change = |get: fn(&Self) -> u64| get(self).saturating_sub(get(earlier)) as f64;
+        let total_ticks = get_change(|sample| sample.total_ticks).max(1.0);
+        let elapsed_us = ((self.time - earlier.time).as_micros() as f64).max(1.0);
+        TimePercents {
+            user: 100.0 * get_change(|sample| sample.user_ticks) / total_ticks,
+            kernel: 100.0 * get_change(|sample| sample.kernel_ticks) / total_ticks,
+            stolen: 100.0 * get_change(|sample| sample.stolen_ticks) / total_ticks,
+            cpu_wait: 100.0 * get_change(|sample| sample.cpu_wait_us) / elapsed_us,
+            disk_wait: 100.0 * get_change(|sample| sample.disk_wait_us) / elapsed_us,
+        }
     }
 }
 
 /// Returns the numbers on the lines of `text` that start with `label`.
 fn parse_row(text: &str, label: &str) -> Vec<u64> {
     (text.lines().filter_map(|line| line.strip_prefix(label)))
-        .flat_map(|row| row.split_whitespace().filter_map(|field| field.parse().ok()))
+        .flat_map(|row| row.split([' ', '\t', '=']).filter_map(|field| field.parse().ok()))
         .collect()
 }

@@ -41,7 +41,12 @@ impl<'a> SourceUplinks<'a> {
             .collect();
         let source_kbit: f64 = sources.into_iter().map(|&node| get_line(node).up_kbit).sum();
         let line_kbit = get_line(fetch.node).down_kbit.min(source_kbit + self.mirror_kbit);
-        let transfer_s = file.size as f64 * 8.0 / (PAYLOAD_SHARE * line_kbit * 1000.0);
-        to_mbit(file.size as f64, SETUP_S + transfer_s)
+        compute_line_bound_mbit(file.size, line_kbit)
     }
+}
+
+/// Returns the highest fetch rate of a file of `size` bytes that crosses a line of `line_kbit`.
+pub fn compute_line_bound_mbit(size: u64, line_kbit: f64) -> f64 {
+    let transfer_s = size as f64 * 8.0 / (PAYLOAD_SHARE * line_kbit * 1000.0);
+    to_mbit(size as f64, SETUP_S + transfer_s)
 }

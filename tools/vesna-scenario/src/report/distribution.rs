@@ -8,9 +8,12 @@ use serde::Serialize;
 pub struct Distribution {
     pub count: usize,
     pub mean: f64,
+    pub p1: f64,
     pub p5: f64,
     pub median: f64,
+    pub p90: f64,
     pub p95: f64,
+    pub p99: f64,
     pub max: f64,
 }
 
@@ -24,9 +27,12 @@ impl FromIterator<f64> for Distribution {
         Self {
             count,
             mean: samples.iter().sum::<f64>() / count as f64,
+            p1: get_percentile(1),
             p5: get_percentile(5),
             median: get_percentile(50),
+            p90: get_percentile(90),
             p95: get_percentile(95),
+            p99: get_percentile(99),
             max,
         }
     }

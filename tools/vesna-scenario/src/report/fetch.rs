@@ -59,6 +59,9 @@ pub struct FetchReport {
     pub steady_mbit: Distribution,
     /// The 30 slowest fetches, slowest first.
     pub slowest: Vec<FetchSample>,
+    /// Every fetch, slowest first.
+    #[serde(skip)]
+    pub samples: Vec<FetchSample>,
 }
 
 /// One fetch. The phases are those of [`FetchReport`].
@@ -66,7 +69,9 @@ pub struct FetchReport {
 #[expect(missing_docs, reason = "the scenario format and `FetchReport` describe the fields")]
 pub struct FetchSample {
     pub op: Id,
+    pub file: Id,
     pub issued_s: f64,
+    pub ended_s: f64,
     pub size: u64,
     pub outcome: FetchOutcome,
     pub rate_mbit: f64,
@@ -169,6 +174,7 @@ impl FetchReport {
             ramp_up_s: summarize(|sample| sample.ramp_up_s),
             steady_mbit: summarize(|sample| sample.steady_mbit),
             slowest: samples.iter().take(SLOWEST_COUNT).cloned().collect(),
+            samples,
         }
     }
 }
@@ -192,7 +198,9 @@ impl FetchSample {
         holders.truncate(3);
         Self {
             op: fetch.id.clone(),
+            file: fetch.file.clone(),
             issued_s,
+            ended_s,
             size: file.size,
             outcome: operation.outcome,
             rate_mbit: operation.compute_fetch_rate_mbit(),

@@ -22,6 +22,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 pub use attempts::AttemptReport;
+pub use bound::compute_line_bound_mbit;
 pub use distribution::{Distribution, Ratio};
 pub use faults::FaultReport;
 pub use fetch::{FetchOutcome, FetchReport, FetchSample};

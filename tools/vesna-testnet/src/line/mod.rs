@@ -7,8 +7,10 @@
 //! takes above its usual transit time is deducted from the remaining delay.
 
 mod control;
+mod load;
 mod socket;
 mod transit;
 
 pub(crate) use control::{Counter, LineControl};
+pub(crate) use load::{LineLoad, SampledLine, record_line_loads};
 pub(crate) use socket::EmulatedSocket;
