@@ -4,6 +4,7 @@ mod actions;
 mod collections;
 mod destination;
 mod filter;
+mod imports;
 mod jobs;
 mod links;
 mod location;

@@ -147,7 +147,9 @@ impl Editions {
             .filter_map(|(&hash, fetch)| Some((hash, fetch.find_failure(context, hash)?)));
         for (hash, error) in Vec::from_iter(failures) {
             context.protocol.stop_fetch(context.time, hash);
-            self.finish_fetch(hash, &Err(error));
+            // Only now, since a list that is not fetched would show that the node has it.
+            let stored = context.protocol.storage().library().read_fetched_collection(&hash);
+            self.finish_fetch(hash, &stored.ok_or(error));
         }
         context.resolver.handle_timeout(&mut context.protocol, context.time);
         for (id, responder) in std::mem::take(&mut self.resolutions) {

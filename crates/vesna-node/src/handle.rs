@@ -5,6 +5,7 @@ mod collections;
 mod deposits;
 mod downloads;
 mod editions;
+mod exports;
 mod friends;
 mod library;
 mod mirror;
@@ -14,6 +15,7 @@ mod prefetch;
 mod searches;
 
 pub use self::editions::FetchedCollection;
+pub use self::exports::{CopyUpdate, ImportSummary};
 pub use self::playback::ContentStream;
 use std::sync::Arc;
 

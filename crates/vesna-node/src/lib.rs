@@ -51,7 +51,7 @@ pub use friends::{
     ConnectionProblem, EntryList, Friend, FriendName, FriendSummary, Invite, find_named_friend,
 };
 pub use handle::mirror_import::{ImportProblem, ImportState, ImportStatus};
-pub use handle::{ContentStream, FetchedCollection, Handle};
+pub use handle::{ContentStream, CopyUpdate, FetchedCollection, Handle, ImportSummary};
 pub use library::ShareProgress;
 pub use local_network::LocalNetwork;
 pub use mirror::{FollowedCatalog, MirrorStatus};
@@ -76,8 +76,8 @@ pub use vesna_proto::mirror::CopyState;
 pub use vesna_proto::terms::Rank;
 pub use vesna_proto::{BreakReason, ContentHash, DownloadError, FileInfo, Role, StallReason, Tags};
 pub use vesna_store::{
-    Announcement, CatalogChange, CatalogHealth, CatalogUpdate, EditionStatus, FileAtRisk,
-    OwnCatalog, Resolution, StableLink,
+    Announcement, CatalogChange, CatalogHealth, CatalogUpdate, CopyProgress, CopyStage,
+    EditionStatus, ExportSummary, FileAtRisk, OwnCatalog, Resolution, StableLink,
 };
 pub use vesna_store::{
     CollectionCause, CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind,

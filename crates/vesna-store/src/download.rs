@@ -5,7 +5,7 @@ pub(crate) mod content_file;
 mod destination;
 mod directories;
 mod flusher;
-mod name;
+pub(crate) mod name;
 mod operations;
 mod partial;
 mod publish;
@@ -41,7 +41,7 @@ use crate::chunk_io::ChunkWriter;
 use crate::directory::{PARTIAL_DIRECTORY, list_content_files};
 use crate::event::EventQueue;
 use crate::library::Library;
-use crate::{Collection, CopyStore, DataDirectory, Error, Event, JobQueue};
+use crate::{Collection, CopyStore, DataDirectory, Error, Event, ImportSource, JobQueue};
 
 /// Enough that flushing a large file does not hold up the small ones.
 const MAX_THREAD_COUNT: usize = 4;
@@ -131,6 +131,7 @@ impl DownloadStore {
         let flusher = Flusher::new(directory.clone());
         let operations = Arc::new(Operations {
             full_imports: Default::default(),
+            import_sources: Default::default(),
             directories: Directories::new(directory.clone()),
             directory,
             library,
@@ -217,6 +218,16 @@ impl DownloadStore {
             let conflicts = operations.find_conflicts(&directory);
             operations.report(DownloadEvent::Renamed { id: directory.id, conflicts });
         });
+    }
+
+    pub(crate) fn add_import_source(&self, source: &Arc<ImportSource>) {
+        let mut sources = self.operations.import_sources.lock();
+        sources.retain(|other| other.strong_count() > 0);
+        sources.push(Arc::downgrade(source));
+    }
+
+    pub(crate) fn is_importing(&self, hash: &ContentHash) -> bool {
+        self.operations.find_import_source(hash).is_some()
     }
 
     /// Stores the chunks of the copy in `copies` as downloaded. The network provides any that fail.

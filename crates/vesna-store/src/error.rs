@@ -130,6 +130,9 @@ pub enum Error {
     Collection(#[from] crate::CollectionError),
     #[error(transparent)]
     #[serde(untagged)]
+    Export(#[from] crate::ExportError),
+    #[error(transparent)]
+    #[serde(untagged)]
     Publisher(#[from] crate::PublisherError),
 }
 
@@ -196,6 +199,7 @@ impl Error {
             Self::PassphraseRequired | Self::WrongPassphrase => ErrorKind::Passphrase,
             Self::Publisher(error) => error.kind(),
             Self::Catalog(error) => error.kind(),
+            Self::Export(error) => error.kind(),
             Self::ContentMismatch => ErrorKind::Corrupt,
             Self::Io { cause, .. } if is_disk_full(cause) => ErrorKind::DiskFull,
             Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound => {

@@ -15,6 +15,7 @@ mod directory;
 mod download;
 mod error;
 mod event;
+mod export;
 mod jobs;
 mod library;
 mod link_text;
@@ -61,11 +62,15 @@ pub use download::{
 };
 pub use error::{Error, ErrorKind};
 pub use event::{Event, EventQueue, IndexProgress};
+pub use export::{
+    CopyProgress, CopyStage, Export, ExportError, ExportPlan, ExportSummary, ImportSource,
+    Manifest, ProgressListener,
+};
 pub use jobs::JobQueue;
 pub use library::{
     Acceptance, CollectionCause, CollectionState, CommandClient, CommandEffect, CommandListener,
-    ContentReader, Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, Library,
-    LibraryBackup, LibraryEntry, LocalFile, Offer, Omission, OmissionPage, OmissionReason,
+    ContentReader, Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, ImportPlan,
+    Library, LibraryBackup, LibraryEntry, LocalFile, Offer, Omission, OmissionPage, OmissionReason,
     OwnCollection, Page, Prefetch, Preview, PreviewFile, PreviewItem, RECORDING_EXTENSIONS, Share,
     ShareOptions, ShareRemoval, ShareRule, Suspension, Totals, is_hidden, is_recording,
     provision_shares, state as library_state,

@@ -78,7 +78,9 @@ pub use self::backup::LibraryBackup;
 use self::cache::{Record, ScanCache, ScannedFile};
 use self::collections::Collections;
 pub(crate) use self::collections::{CollectionBackup, DepositList, ListState, compute_markers};
-pub use self::collections::{CollectionCause, CollectionState, Follow, OwnCollection, Prefetch};
+pub use self::collections::{
+    CollectionCause, CollectionState, Follow, ImportPlan, OwnCollection, Prefetch,
+};
 pub use self::content::ContentReader;
 pub use self::entries::LibraryEntry;
 pub use self::file_table::Totals;
@@ -90,6 +92,8 @@ pub use self::listing::{LocalFile, Page};
 use self::log::MAX_BATCH_LEN;
 pub use self::names::{RECORDING_EXTENSIONS, is_hidden, is_recording};
 pub use self::omission::{Omission, OmissionPage, OmissionReason};
+pub(crate) use self::open::open_regular_file;
+pub(crate) use self::paths::serialize_path_lossily;
 use self::plan::{PlannedFile, PreviewedFiles, SharePlan};
 pub use self::preview::{Preview, PreviewFile, PreviewItem};
 pub use self::provision::provision_shares;

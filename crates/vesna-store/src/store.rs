@@ -287,6 +287,16 @@ impl Store {
         self.downloads.recover(target, uses_library);
     }
 
+    /// Takes the content of downloads from `source` before any other, until that is dropped.
+    pub fn add_import_source(&self, source: &Arc<crate::ImportSource>) {
+        self.downloads.add_import_source(source);
+    }
+
+    /// Returns whether a source of [`Self::add_import_source`] has `hash`.
+    pub fn is_importing(&self, hash: &ContentHash) -> bool {
+        self.downloads.is_importing(hash)
+    }
+
     /// Returns the copies of a deposit or of the mirror from which `target` may be taken.
     pub fn find_import_source(&self, target: &Target) -> Option<Arc<CopyStore>> {
         // A node's own queries never reach its mirror, which may have the only copy.

@@ -139,6 +139,14 @@ impl DownloadDriver {
             self.accept_collection(context, stopped, None);
         }
         let Some(lookup) = self.lookups.get_mut(&hash) else { return };
+        // An import is for a node without a network. Its plan has checked what the node knows.
+        if context.protocol.get_active_entry().is_none()
+            && context.protocol.storage().is_importing(&hash)
+            && let Some(imported) = lookup.waiting.take()
+        {
+            self.accept_collection(context, imported, None);
+        }
+        let Some(lookup) = self.lookups.get_mut(&hash) else { return };
         let Context { resolver, protocol, time: now, .. } = context;
         match lookup.stage {
             Stage::Due(_) if lookup.waiting.is_none() && !self.machine.needs_lookup(hash) => {

@@ -73,6 +73,9 @@ impl Operations {
 
     /// Reads up to `max_len` bytes from the copy that `recover` has found complete.
     fn read_content(&self, hash: &ContentHash, max_len: u64) -> io::Result<Vec<u8>> {
+        if let Some(source) = self.find_import_source(hash).filter(|found| found.list.0 == *hash) {
+            return Ok(source.list.1.clone());
+        }
         let read_fetched = || self.library.read_fetched_collection(hash);
         if let Some(bytes) = self.library.read_collection(hash).or_else(read_fetched) {
             return Ok(bytes);

@@ -30,14 +30,14 @@ const ELLIPSIS: &str = "…";
 
 /// The longest name that a file system takes, in bytes.
 #[derive(Clone, Copy)]
-pub(super) struct NameLimit(usize);
+pub(crate) struct NameLimit(usize);
 
 impl NameLimit {
     const COMMON: Self = Self(MAX_NAME_LEN);
 
     /// Returns the limit at `directory`, which need not exist. A file system that encrypts names has
     /// a lower one than [`Self::COMMON`], and reports it, refuses to look up a longer name, or both.
-    pub(super) fn probe(directory: &Path) -> Self {
+    pub(crate) fn probe(directory: &Path) -> Self {
         let Some(directory) = directory.ancestors().find(|path| path.is_dir()) else {
             return Self::COMMON;
         };
@@ -52,7 +52,7 @@ impl NameLimit {
 }
 
 /// Returns the safe file name that is closest to `name`.
-pub(super) fn sanitize_name(name: &str) -> String {
+pub(crate) fn sanitize_name(name: &str) -> String {
     let replace_character = |character: char| match character {
         '/' | '\\' | ':' | '*' | '?' | '"' | '<' | '>' | '|' => Some('_'),
         // Invisible characters, and those that reorder text to disguise an extension.
@@ -78,7 +78,7 @@ pub(super) fn sanitize_name(name: &str) -> String {
 }
 
 /// Returns the sanitized `name`, then `name (2)`, `name (3)` and so on, each with the extension.
-pub(super) fn iter_candidates(name: &str, limit: NameLimit) -> impl Iterator<Item = String> {
+pub(crate) fn iter_candidates(name: &str, limit: NameLimit) -> impl Iterator<Item = String> {
     iter_suffixes().map(move |suffix| insert_suffix(name, &suffix, limit))
 }
 
@@ -105,7 +105,7 @@ pub(super) fn derive_default_stem(hash: &ContentHash) -> String {
 }
 
 /// Returns the safe components of the relative path `directory`.
-pub(super) fn sanitize_directory(directory: &str) -> Vec<String> {
+pub(crate) fn sanitize_directory(directory: &str) -> Vec<String> {
     let components = directory.split('/').filter(|component| !trim_name(component).is_empty());
     let mut len = 0;
     let is_within_limit = |component: &String| {
@@ -121,7 +121,7 @@ pub fn sanitize_path(directory: &str, name: &str) -> String {
 }
 
 /// Like [`iter_candidates`], but a directory's name has no extension.
-pub(super) fn iter_directory_candidates(
+pub(crate) fn iter_directory_candidates(
     name: String,
     limit: NameLimit,
 ) -> impl Iterator<Item = String> {

@@ -2,8 +2,8 @@
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
 
 use vesna_downloads::{Presence, Recovery, SavedFile, Target, TargetKind};
 use vesna_proto::{ContentHash, Resume};
@@ -16,7 +16,7 @@ use super::publish::SaveAttempt;
 use super::records::DownloadRecords;
 use crate::event::EventQueue;
 use crate::library::Library;
-use crate::{DataDirectory, DownloadEvent, Error};
+use crate::{DataDirectory, DownloadEvent, Error, ExportError, ImportSource};
 
 /// What the jobs share.
 pub(super) struct Operations {
@@ -28,6 +28,8 @@ pub(super) struct Operations {
     pub(super) is_stopping: AtomicBool,
     /// The hashes whose import has found the disk full, until their recovery is reported.
     pub(super) full_imports: parking_lot::Mutex<HashSet<ContentHash>>,
+    /// The exports on removable disks that are being imported.
+    pub(super) import_sources: parking_lot::Mutex<Vec<Weak<ImportSource>>>,
 }
 
 impl Operations {
@@ -63,8 +65,19 @@ impl Operations {
         downloads.filter(|saved| saved.presence == Presence::Present).map(|saved| saved.file)
     }
 
-    /// Returns a complete copy in the library, which publishing verifies.
+    pub(super) fn find_import_source(&self, hash: &ContentHash) -> Option<Arc<ImportSource>> {
+        let sources = self.import_sources.lock();
+        sources.iter().filter_map(Weak::upgrade).find(|source| source.has_content(hash))
+    }
+
+    /// Returns a complete copy in an export or in the library, which publishing verifies.
     fn find_held_copy(&self, target: &Target, uses_library: bool) -> Option<Recovery> {
+        if let Some(source) = self.find_import_source(&target.hash) {
+            return Some(match source.files.get(&target.hash) {
+                Some((path, size)) => describe_copy(path, *size),
+                None => describe_copy(Path::new(""), source.list.1.len() as u64),
+            });
+        }
         // Its publisher may have replaced the edition, and then no longer offers it.
         if target.kind == TargetKind::Collection
             && let Some(bytes) = self.library.read_fetched_collection(&target.hash)
@@ -179,6 +192,17 @@ impl Operations {
         match partial.content.exists().then(|| fetched.move_from(&partial.content)) {
             None | Some(Err(Error::ContentMismatch)) => {}
             Some(result) => return Ok((result?, Some(&partial.tree))),
+        }
+        if let Some(source) = self.find_import_source(&target.hash) {
+            let Some(path) = source.get_path(&target.hash) else {
+                return Ok((attempt.copy_content(&*source.list.1)?, None));
+            };
+            return match attempt.copy_from(path) {
+                Err(Error::ContentMismatch) => {
+                    Err(ExportError::ImportInterrupted { path: path.to_owned() }.into())
+                }
+                result => Ok((result?, None)),
+            };
         }
         match target.sibling_path.as_ref().map(|path| attempt.copy_from(path)) {
             Some(Ok(path)) => return Ok((path, None)),

@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 
 /// Opens the regular file at the canonical `path`, and fails if a name in it has become a link.
-pub(super) fn open_regular_file(path: &Path) -> io::Result<File> {
+pub(crate) fn open_regular_file(path: &Path) -> io::Result<File> {
     let file = open_without_links(path)?;
     if file.metadata()?.is_file() { Ok(file) } else { Err(io::ErrorKind::InvalidInput.into()) }
 }

@@ -17,7 +17,7 @@ pub(super) fn decode_path(path: &Path) -> PathBuf {
     }
 }
 
-pub(super) fn serialize_path_lossily<S: Serializer>(
+pub(crate) fn serialize_path_lossily<S: Serializer>(
     path: &Path,
     serializer: S,
 ) -> Result<S::Ok, S::Error> {

@@ -14,6 +14,7 @@ mod downloads;
 mod endpoint;
 mod entries;
 mod error;
+mod exports;
 mod follows;
 mod friends;
 mod guard;

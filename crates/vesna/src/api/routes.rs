@@ -45,6 +45,7 @@ pub(super) fn build_router(state: Arc<AppState>) -> Router {
         .merge(super::directories::build_router())
         .merge(super::downloads::build_router())
         .merge(super::entries::build_router())
+        .merge(super::exports::build_router())
         .merge(super::follows::build_router())
         .merge(super::friends::build_router())
         .merge(super::catalogs::build_router())

@@ -6,6 +6,7 @@ pub use super::deposits::*;
 pub use super::directories::*;
 pub use super::downloads::*;
 pub use super::error::*;
+pub use super::exports::*;
 pub use super::follows::*;
 pub use super::friends::*;
 pub use super::login::*;

@@ -1,5 +1,7 @@
 //! The `collection` commands.
 
+mod export;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
@@ -41,6 +43,21 @@ pub(super) enum CollectionCommand {
         /// A stable link, for the newest edition, or the link of one collection
         link: String,
     },
+    /// Copy a signed collection that you have made or downloaded to a disk, and print its directory
+    Export {
+        /// Its stable link, or the link of its edition
+        link: String,
+        /// An existing directory, such as that of a USB stick; the export goes into one named after the title
+        directory: PathBuf,
+    },
+    /// Verify an exported collection without the network, save it as a download, and print its directory
+    Import {
+        /// The directory of the export, or the one that contains it
+        directory: PathBuf,
+        /// The directory in which to save the collection's directory [default: the download directory]
+        #[arg(long, short, value_name = "DIRECTORY")]
+        output: Option<PathBuf>,
+    },
     /// List your collections, with their links
     List,
     /// Stop offering a collection; its files stay shared
@@ -74,6 +91,12 @@ pub(super) fn run_command(
             create_collection(client, &request, format)
         }
         CollectionCommand::Show { link } => show_collection(client, link, format),
+        CollectionCommand::Export { link, directory } => {
+            export::export_collection(client, link, &directory, format)
+        }
+        CollectionCommand::Import { directory, output } => {
+            export::import_collection(client, &directory, output.as_deref(), format)
+        }
         CollectionCommand::List => {
             let CollectionList { collections } = client.get("collections")?;
             if collections

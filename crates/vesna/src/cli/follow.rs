@@ -65,16 +65,19 @@ pub(super) fn run_command(client: &Client, command: FollowCommand, format: Forma
 }
 
 fn describe_follow(follow: &FollowStatus) -> String {
-    let state = match follow.updated_unix_s.zip(follow.checked_unix_s) {
+    let state = match follow.updated_unix_s {
         _ if follow.is_revoked => "the key is revoked: ask the publisher for a new link".to_owned(),
         None => "no holder has answered yet".to_owned(),
-        Some((updated_unix_s, checked_unix_s)) => format!(
-            "{}, {} new, {} retracted; updated {} ago, last answer {} ago",
+        Some(updated_unix_s) => format!(
+            "{}, {} new, {} retracted; updated {} ago, {}",
             format_count(follow.file_count as u64, "file"),
             follow.new_files.len(),
             follow.retracted_count,
             format_age(updated_unix_s),
-            format_age(checked_unix_s),
+            follow.checked_unix_s.map_or("no holder has answered yet".into(), |time| format!(
+                "last answer {} ago",
+                format_age(time)
+            )),
         ),
     };
     let keeping = match follow.keep_count {

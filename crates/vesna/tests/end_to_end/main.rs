@@ -41,6 +41,7 @@ mod edition_model;
 mod edition_replacement;
 mod editions;
 mod entries;
+mod exports;
 mod fetch;
 #[cfg(target_os = "linux")]
 mod friendships;

@@ -3,6 +3,7 @@
 
 import { COMMON } from "./en/common.js";
 import { DEPOSITS } from "./en/deposits.js";
+import { DISK } from "./en/disk.js";
 import { DOWNLOADS } from "./en/downloads.js";
 import { ENTRIES } from "./en/entries.js";
 import { FRIENDS } from "./en/friends.js";
@@ -19,6 +20,7 @@ import { STARTUP } from "./en/startup.js";
 export const ENGLISH = {
   ...COMMON,
   ...DEPOSITS,
+  ...DISK,
   ...DOWNLOADS,
   ...ENTRIES,
   ...FRIENDS,

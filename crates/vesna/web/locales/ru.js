@@ -2,6 +2,7 @@
 
 import { COMMON } from "./ru/common.js";
 import { DEPOSITS } from "./ru/deposits.js";
+import { DISK } from "./ru/disk.js";
 import { DOWNLOADS } from "./ru/downloads.js";
 import { ENTRIES } from "./ru/entries.js";
 import { FRIENDS } from "./ru/friends.js";
@@ -19,6 +20,7 @@ import { STARTUP } from "./ru/startup.js";
 export const RUSSIAN = {
   ...COMMON,
   ...DEPOSITS,
+  ...DISK,
   ...DOWNLOADS,
   ...ENTRIES,
   ...FRIENDS,

@@ -17,6 +17,7 @@ import { confirmDelete } from "./downloads/delete.js";
 import { ORDERS, groupDownloads, hasEnded, isFinished } from "./downloads/list.js";
 import { createDownloadRow } from "./downloads/row.js";
 import { takeFilter } from "./downloads/show.js";
+import { openImportDialog } from "./export.js";
 
 /** @import { Download } from "../lib/api.js" */
 /** @import { Group, Order } from "./downloads/list.js" */
@@ -82,7 +83,11 @@ export class DownloadsView {
     this.#empty,
     this.#cleared.element,
     this.#noMatch,
-    createBox("cluster", this.#clearedButton),
+    createBox(
+      "cluster",
+      createButton("disk.import", openImportDialog, { icon: "directory" }),
+      this.#clearedButton,
+    ),
   );
 
   /** @param {AbortSignal} signal */

@@ -183,11 +183,11 @@ function describeFollow({
   keep_count,
   is_keep_stopped,
 }) {
-  if (checked_unix_s === null || updated_unix_s === null) return translate("follows.unanswered");
+  if (updated_unix_s === null) return translate("follows.unanswered");
   return [
     translate("library.files", { count: file_count }),
     translate("follows.updated", { date: formatDate(updated_unix_s) }),
-    translate("follows.checked", { date: formatDate(checked_unix_s) }),
+    checked_unix_s !== null && translate("follows.checked", { date: formatDate(checked_unix_s) }),
     keep_count > 0 && !is_keep_stopped && translate("follows.keeping", { count: keep_count }),
   ]
     .filter(Boolean)

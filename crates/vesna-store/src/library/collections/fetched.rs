@@ -64,7 +64,7 @@ impl Library {
     }
 
     /// Returns the stored content of the collection with `hash`, if the list of downloads has it.
-    pub(crate) fn read_fetched_collection(&self, hash: &ContentHash) -> Option<Vec<u8>> {
+    pub fn read_fetched_collection(&self, hash: &ContentHash) -> Option<Vec<u8>> {
         let offerings = self.get_offerings();
         let mut records = offerings.iter().map(|offering| &offering.record);
         let record =

@@ -237,6 +237,26 @@ impl Library {
         edition: &Announcement,
         collection: Option<&Collection>,
     ) -> Result<(), Error> {
+        self.set_followed_edition(link, edition, collection, true)
+    }
+
+    /// Like [`Self::update_follow`], for an edition that no holder has offered.
+    pub fn store_followed_edition(
+        &self,
+        link: &StableLink,
+        edition: &Announcement,
+        collection: &Collection,
+    ) -> Result<(), Error> {
+        self.set_followed_edition(link, edition, Some(collection), false)
+    }
+
+    fn set_followed_edition(
+        &self,
+        link: &StableLink,
+        edition: &Announcement,
+        collection: Option<&Collection>,
+        is_offered: bool,
+    ) -> Result<(), Error> {
         let now_unix_s = Some(self.get_unix_time());
         self.update_known_editions(|known| {
             // A poll that started later may have ended earlier.
@@ -245,7 +265,9 @@ impl Library {
             else {
                 return Ok(());
             };
-            follow.checked_unix_s = now_unix_s;
+            if is_offered {
+                follow.checked_unix_s = now_unix_s;
+            }
             if let Some(collection) =
                 collection.filter(|_| follow.edition.as_ref() != Some(edition))
             {

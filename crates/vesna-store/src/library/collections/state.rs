@@ -60,7 +60,7 @@ pub(super) enum MemberState {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Restriction {
     /// Whether its newest edition names something withdrawn or hidden.
-    is_outdated: bool,
+    pub(super) is_outdated: bool,
     /// The index of its first edition that names a withdrawn file.
     pub(super) first_withdrawn_index: Option<usize>,
 }

@@ -17,6 +17,7 @@ import {
   createRowElement,
   setButtonLabel,
 } from "../../lib/widgets.js";
+import { openExportDialog } from "../export.js";
 import { COLLECTION_SUFFIX, createCopyLinkButton, formatName } from "../file.js";
 import { openPreviewDialog } from "../library/preview.js";
 import { describePlayback } from "../playback.js";
@@ -62,6 +63,9 @@ export function createDownloadRow(initial, toggleMembers) {
   const locate = createButton("downloads.locate", () => openLocateDialog(current), {
     variant: "inline",
   });
+  const exportButton = createButton("disk.export", () => openExportDialog(current.hash), {
+    variant: "inline",
+  });
   const toggleMark = () => markPlayed(current, !current.playback?.is_played);
   const mark = createButton("playback.mark", toggleMark, { variant: "inline" });
   const play = createButton("player.play", () => playFirstFile(current), { icon: "play" });
@@ -73,6 +77,7 @@ export function createDownloadRow(initial, toggleMembers) {
     mark,
     fetchRest,
     locate,
+    exportButton,
     expand,
   );
   const toggle = createIconButton("downloads.pause", "pause", () =>
@@ -113,6 +118,7 @@ export function createDownloadRow(initial, toggleMembers) {
       fetchRest.hidden =
         state !== "completed" || collection?.requested_file_count === collection?.file_count;
       locate.hidden = state !== "missing" || collection?.completed_file_count !== 0;
+      exportButton.hidden = !collection?.publisher_key || collection.completed_file_count === 0;
       expand.hidden = !collection;
       expand.ariaExpanded = String(Boolean(download.isExpanded));
       setButtonLabel(expand, download.isExpanded ? "downloads.hideFiles" : "downloads.showFiles");

@@ -18,6 +18,7 @@ import {
   createRowElement,
 } from "../../lib/widgets.js";
 import { DirectoryPicker } from "../directory-picker.js";
+import { openExportDialog } from "../export.js";
 import { copyLink } from "../file.js";
 import { acceptPendingFiles } from "./preview.js";
 import { isOffered, library, refreshLibrary } from "./state.js";
@@ -158,6 +159,8 @@ function createCollectionRow(collection) {
   const copyButton = createIconButton("file.copyLink", "link", () => copyLink(getLink(collection)));
   const actions = [
     copyButton,
+    collection.stable_link &&
+      createIconButton("disk.export", "directory", () => openExportDialog(getLink(collection))),
     !collection.is_fetched &&
       createIconButton("collections.update", "retry", () => openCollectionDialog(path, collection)),
     createIconButton("collections.remove", "close", confirmRemoval),

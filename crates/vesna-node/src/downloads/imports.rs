@@ -1,0 +1,71 @@
+//! The steps of an import from a removable disk that need the requests.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use vesna_proto::ContentHash;
+use vesna_store::ImportSource;
+
+use super::DownloadDriver;
+use crate::channel::Responder;
+use crate::context::Context;
+use crate::{Announcement, Download, DownloadState, Error, Resolution};
+
+impl DownloadDriver {
+    /// Has the store take content from `source` until that is dropped. Returns the directory of a
+    /// download of its collection `hash`, if there is one.
+    pub(crate) fn prepare_import(
+        &mut self,
+        context: &mut Context,
+        hash: ContentHash,
+        source: &Arc<ImportSource>,
+        edition: Option<Announcement>,
+    ) -> Option<PathBuf> {
+        context.protocol.storage().add_import_source(source);
+        if let Some(edition) = edition.filter(|edition| edition.hash == hash) {
+            self.fetched_collections.handle_started(&edition.to_file_info());
+        }
+        let mut downloads = self.machine.list_by_hash(hash).into_iter();
+        downloads.rfind(|own| own.collection.is_some() && own.state != DownloadState::Missing)?.path
+    }
+
+    /// Lets the downloads that wait for the network take their content from `source`.
+    pub(crate) fn restart_imported_transfers(
+        &mut self,
+        context: &mut Context,
+        source: &ImportSource,
+    ) {
+        self.machine.recover_held_files(context.time, |target| source.has_content(&target.hash));
+        self.run_actions(context);
+    }
+
+    /// Returns the member with `hash` of the collection `id`, a running one first, or else the
+    /// collection's own request.
+    pub(crate) fn get_imported_file(
+        &self,
+        context: &Context,
+        id: u64,
+        hash: ContentHash,
+    ) -> Result<Download, Error> {
+        let id = self.machine.resolve_id(id);
+        let mut members = self.machine.list_by_hash(hash);
+        members.retain(|member| member.member_of.is_some_and(|own| own.id == id));
+        let get_rank = |member: &Download| {
+            (member.state != DownloadState::Running, member.state == DownloadState::Completed)
+        };
+        members.into_iter().min_by_key(get_rank).map_or_else(|| self.get_download(context, id), Ok)
+    }
+
+    /// Replies when `resolution` is stored with the imported collection.
+    pub(crate) fn finish_import(
+        &mut self,
+        context: &Context,
+        resolution: Resolution,
+        responder: Responder<()>,
+    ) {
+        if let Some(edition) = &resolution.edition {
+            self.fetched_collections.remove_announcement(&edition.hash);
+        }
+        self.fetched_collections.record_resolution(context, resolution, |_| responder.send(Ok(())));
+    }
+}

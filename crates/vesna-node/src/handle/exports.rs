@@ -1,0 +1,238 @@
+//! Exports a signed collection to a removable disk, and imports one as a download.
+
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use vesna_store::{
+    COLLECTION_SUFFIX, Collection, CopyProgress, CopyStage, Export, ExportError, ExportSummary,
+    ImportPlan, ImportSource, ProgressListener,
+};
+
+use crate::channel::{create_reply, create_subscription};
+use crate::command::Command;
+use crate::error::check_absolute_path;
+use crate::{
+    ContentHash, Download, DownloadState, Error, Handle, Label, Link, NewRequest, Reply, Selection,
+    StableLink, Subscription,
+};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// One item of the stream of an export or an import. The last one is not `Running`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum CopyUpdate<T> {
+    /// It goes on.
+    Running(CopyProgress),
+    /// It has succeeded.
+    Completed(T),
+    /// It has failed.
+    Failed(Error),
+}
+
+/// What an import has done.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ImportSummary {
+    /// The collection's download.
+    pub download: Download,
+    /// The link of its later editions.
+    pub stable_link: StableLink,
+    /// The user's name for the publisher, if the key is a known one's.
+    pub publisher: Option<String>,
+    /// Whether the user follows `stable_link`.
+    pub is_followed: bool,
+    /// The number of the export's files that are now in the collection's directory.
+    pub file_count: usize,
+    /// Their size, in bytes.
+    pub total_size: u64,
+    /// The number of its files that were left out, since a newer edition does not list them.
+    pub retracted_count: usize,
+}
+
+impl Handle {
+    /// Writes the newest stored edition of `link` into `directory`. Dropping the stream cancels it.
+    pub fn export_collection(
+        &self,
+        link: Link,
+        directory: PathBuf,
+    ) -> Reply<Subscription<CopyUpdate<ExportSummary>>> {
+        self.start_copy(move |handle, listener| {
+            check_absolute_path(&directory, "directory")?;
+            let check_output = handle.call(Command::Downloads, |_, context| {
+                Ok(context.protocol.storage().create_output_check())
+            });
+            check_output.wait()?(Some(&directory.join("")))?;
+            // This lets the records notice the files that were moved or deleted.
+            handle.run_when_current(None, |_, _, responder| responder.send(Ok(()))).wait()?;
+            let records = handle.get_download_records().wait()?;
+            let plan = handle.query_library(move |library| {
+                let link = match link {
+                    Link::Stable(link) => link,
+                    Link::Content(link) => library.find_export_link(&link.hash)?,
+                };
+                Ok(library.plan_export(link, &records)?)
+            });
+            Ok(plan.wait()?.write(&directory, listener)?)
+        })
+    }
+
+    /// Verifies the export in `directory`, and then saves its files as a download of its collection.
+    /// Dropping the stream cancels it while it verifies.
+    pub fn import_collection(
+        &self,
+        directory: PathBuf,
+        output_directory: Option<PathBuf>,
+    ) -> Reply<Subscription<CopyUpdate<ImportSummary>>> {
+        self.start_copy(move |handle, listener| {
+            check_absolute_path(&directory, "directory")?;
+            let export = Arc::new(Export::open(&directory)?);
+            let planned = export.clone();
+            let plan =
+                handle.query_library(move |library| Ok(library.plan_import(&planned.manifest)?));
+            let plan = plan.wait()?;
+            let source = Arc::new(export.verify_files(plan.content.clone(), listener)?);
+            let collection = Collection::parse(&plan.content).map_err(vesna_store::Error::from)?;
+            let id = handle.request_import(&plan, &collection, &source, output_directory)?;
+            let download = handle.wait_for_import(id, &plan, &source, listener)?;
+
+            let ImportPlan { resolution, members, publisher, .. } = plan;
+            let (stable_link, hash) = (resolution.link.clone(), download.hash);
+            let stored = resolution.clone();
+            (handle.request(|responder| {
+                Command::Downloads(Box::new(|downloads, context| {
+                    downloads.finish_import(context, stored, responder);
+                }))
+            }))
+            .wait()?;
+            let is_followed = handle.query_library(move |library| {
+                if let Some(edition) = resolution.edition.filter(|edition| edition.hash == hash) {
+                    library.store_followed_edition(&resolution.link, &edition, &collection)?;
+                }
+                Ok(library.find_follow(&resolution.link).is_some())
+            });
+            Ok(ImportSummary {
+                is_followed: is_followed.wait()?,
+                download: handle.get_download(download.id).wait()?,
+                stable_link,
+                publisher,
+                file_count: members.len(),
+                total_size: members.iter().map(|member| member.size).sum(),
+                retracted_count: export.manifest.iter_members().count() - members.len(),
+            })
+        })
+    }
+
+    /// Requests the files of `plan`, which the store takes from `source`, and returns the request's ID.
+    fn request_import(
+        &self,
+        plan: &ImportPlan,
+        collection: &Collection,
+        source: &Arc<ImportSource>,
+        output_directory: Option<PathBuf>,
+    ) -> Result<u64, Error> {
+        let hash = ContentHash::from_content(&plan.content);
+        let (source, edition) = (source.clone(), plan.resolution.edition.clone());
+        let earlier_directory = self.call(Command::Downloads, move |downloads, context| {
+            Ok(downloads.prepare_import(context, hash, &source, edition))
+        });
+        let hashes = plan.members.iter().map(|member| member.hash.to_string());
+        let request = NewRequest {
+            output_path: output_directory.or(earlier_directory.wait()?).map(|path| path.join("")),
+            label: Some(Label {
+                name: collection.title.replace('/', "-") + COLLECTION_SUFFIX,
+                ..Label::default()
+            }),
+            selection: Some(Selection::Paths(hashes.collect())),
+            ..hash.into()
+        };
+        Ok(self.start_downloads(vec![request]).wait()?[0].id)
+    }
+
+    /// Returns the collection `id` when the files of `plan` have ended, or the first failure.
+    fn wait_for_import(
+        &self,
+        id: u64,
+        plan: &ImportPlan,
+        source: &Arc<ImportSource>,
+        listener: ProgressListener,
+    ) -> Result<Download, Error> {
+        let total_bytes = plan.members.iter().map(|member| member.size).sum();
+        let mut progress = CopyProgress { stage: CopyStage::Copying, done_bytes: 0, total_bytes };
+        let mut first_error = None;
+        for member in &plan.members {
+            let (hash, is_waiting) = (member.hash, |download: &Download| {
+                download.state == DownloadState::Running
+                    && download.stall != Some(crate::StallReason::DiskFull)
+            });
+            let poll = |is_repeated: bool| {
+                let source = source.clone();
+                let reply = self.call(Command::Downloads, move |downloads, context| {
+                    if is_repeated {
+                        downloads.restart_imported_transfers(context, &source);
+                    }
+                    downloads.get_imported_file(context, id, hash)
+                });
+                reply.wait()
+            };
+            let mut download = poll(false)?;
+            while is_waiting(&download) {
+                // The requests exist, so the import goes on without its client.
+                let _ = listener(progress);
+                thread::sleep(POLL_INTERVAL);
+                download = poll(true)?;
+            }
+            progress.done_bytes += member.size;
+            if download.state != DownloadState::Completed || download.hash != hash {
+                first_error.get_or_insert_with(|| describe_failure(source, hash, &download));
+            }
+        }
+        first_error.map_or_else(|| self.get_download(id).wait(), Err)
+    }
+
+    /// Runs `procedure` on a thread of its own. An error before its first progress is the reply's.
+    fn start_copy<T: Send + 'static>(
+        &self,
+        procedure: impl FnOnce(&Self, ProgressListener) -> Result<T, Error> + Send + 'static,
+    ) -> Reply<Subscription<CopyUpdate<T>>> {
+        let (handle, (responder, reply)) = (self.clone(), create_reply());
+        thread::spawn(move || {
+            let (sender, subscription) = create_subscription();
+            let (mut unsent, mut report_time) = (Some((responder, subscription)), Instant::now());
+            let result = procedure(&handle, &mut |progress| {
+                if let Some((responder, subscription)) = unsent.take() {
+                    responder.send(Ok(subscription));
+                }
+                if report_time <= Instant::now() {
+                    report_time = Instant::now() + PROGRESS_INTERVAL;
+                    let _ = sender.send(CopyUpdate::Running(progress));
+                }
+                match sender.is_disconnected() || handle.exit_receiver.is_disconnected() {
+                    true => ControlFlow::Break(()),
+                    false => ControlFlow::Continue(()),
+                }
+            });
+            if let Some((responder, subscription)) = unsent {
+                responder.send(result.as_ref().map(|_| subscription).map_err(Error::clone));
+            }
+            let _ = sender.send(result.map_or_else(CopyUpdate::Failed, CopyUpdate::Completed));
+        });
+        reply
+    }
+}
+
+/// Names the file `hash` of `source`, whose `download` has not completed, and the cause.
+fn describe_failure(source: &ImportSource, hash: ContentHash, download: &Download) -> Error {
+    let path = source.get_path(&hash).map(PathBuf::from).unwrap_or_default();
+    let mut error = Error::from(vesna_store::Error::from(ExportError::ImportInterrupted { path }));
+    match (&download.failure, download.state) {
+        (Some(failure), _) => error.message += &format!(" ({failure})"),
+        (None, DownloadState::Running) => error.message += " (the disk of the downloads is full)",
+        (None, _) => error.message += " (its download was stopped)",
+    }
+    error
+}

@@ -1,0 +1,78 @@
+# shellcheck shell=bash
+# A signed collection on a removable disk that is full, has exFAT, or is unplugged.
+# shellcheck disable=SC2154 # tests/disk/run sets the variables.
+
+# Signs the directory `series` at the source, starts the node `listener`, and sets `link`.
+sign_series() {
+    run_quietly source share add series
+    link=$(run_command source collection create series --sign --title 'News: "1/2"?' 2>/dev/null)
+    run_quietly listener init --listen 127.0.0.1:0
+    start_node listener
+}
+
+expect_message() { grep -qF "$1" output || fail "expected '$1', got: $(<output)"; }
+list_hashes() { find "$1" -type f -name '*.mp3' -exec b3sum --no-names {} + | sort; }
+
+expect_import() {
+    run_quietly listener collection import stick --output imported || fail "import: $(<output)"
+    [[ $(list_hashes imported) == "$(list_hashes series)" ]] || fail "the import has other content"
+}
+
+test_export_takes_names_that_exfat_refuses() {
+    local name
+    mkdir -p 'series/a' 'series/A' 'series/con.' stick
+    for name in a/1 A/1 con./nul 'Что? Где: "когда"' Same same "$(printf 'я%.0s' {1..125})"; do
+        echo "$name" >"series/$name.mp3"
+    done
+    sign_series
+    truncate --size 16M stick.image && mkfs.exfat stick.image >/dev/null
+    mount -t exfat-fuse -o loop stick.image stick 2>/dev/null
+    run_quietly source collection export "$link" stick || fail "export: $(<output)"
+    umount stick && mount -t exfat-fuse -o loop,ro stick.image stick 2>/dev/null
+    expect_import
+    umount stick
+}
+
+test_export_to_a_full_disk_keeps_the_earlier_edition() {
+    mkdir series stick && mount -t tmpfs -o size=5M tmpfs stick
+    head --bytes 3M /dev/urandom >series/1.mp3
+    sign_series
+    run_quietly source collection export "$link" stick
+    head --bytes 3M /dev/urandom >series/2.mp3
+    link=$(run_command source collection create series 2>/dev/null)
+    ! run_quietly source collection export "$link" stick || fail "the export fits"
+    expect_message 'needs 2 MB more free space'
+    mv series/2.mp3 .
+    expect_import
+}
+
+# Usage: pause_source_at PATTERN. Stops the source's process once a path matches PATTERN.
+pause_source_at() {
+    until compgen -G "$1" >/dev/null; do kill -0 "$export_pid" || fail "export: $(<output)"; done
+    kill -STOP "${pids[source]}"
+}
+
+test_export_that_was_unplugged_is_refused_and_then_completed() {
+    local number
+    mkdir series
+    for number in {1..6}; do head --bytes 10M /dev/urandom >"series/$number.mp3"; done
+    sign_series
+    mount_image stick 128M
+    # Each flush takes half a second, so that the export cannot end before it is interrupted.
+    kill_node source
+    start_node source strace --daemonize --follow-forks --seccomp-bpf --output /dev/null \
+        --trace fsync --inject fsync:delay_exit=500000
+    run_quietly source collection export "$link" stick &
+    export_pid=$!
+    pause_source_at 'stick/*/2.mp3'
+    kill_node source
+    ! wait $export_pid || fail "an interrupted export has succeeded"
+    discard_unflushed_writes stick
+    ! run_quietly listener collection import stick || fail "an incomplete export was imported"
+    expect_message '.mp3" is missing'
+    start_node source
+    run_quietly source collection export "$link" stick || fail "export: $(<output)"
+    discard_unflushed_writes stick
+    [[ $(find stick/News* -type f | wc -l) == 7 ]] || fail "the export has other files"
+    expect_import
+}
