@@ -7,6 +7,7 @@ pub mod anonymity;
 mod catalog;
 mod client;
 mod disk;
+mod flow_log;
 mod interceptor;
 mod line;
 mod link;
@@ -23,6 +24,7 @@ mod tuning;
 
 pub use catalog::Catalog;
 pub use disk::Disk;
+pub use flow_log::FlowLog;
 pub use interceptor::{Context, Interceptor, Verdict};
 pub use message::{Message, MessageKind};
 pub use network::Network;

@@ -11,9 +11,10 @@ use clap::{Args, Parser};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use vesna_proto::Tuning;
-use vesna_scenario::{HistoryEvent, Report, Scenario, write_history};
+use vesna_scenario::{HistoryEvent, Report, Scenario, write_history, write_records};
 use vesna_sim::{
-    Network, Replication, Summary, anonymity, mirror_model, online_times, parse_tuning,
+    FlowLog, Network, NodeId, Replication, Summary, anonymity, mirror_model, online_times,
+    parse_tuning,
 };
 
 /// Most messages are freed by another thread than the one that allocated them.
@@ -44,6 +45,9 @@ struct RunArguments {
     /// Where to write history.jsonl, report.json and summary.json.
     #[arg(long)]
     output_directory: Option<PathBuf>,
+    /// Also writes flows.jsonl, for bench/bottlenecks.py.
+    #[arg(long, requires = "output_directory")]
+    log_flows: bool,
     /// Changes one field of the protocol's tuning.
     #[arg(long = "set", value_name = "FIELD=VALUE")]
     settings: Vec<String>,
@@ -59,6 +63,8 @@ struct Run {
     scenario: Scenario,
     history: Vec<HistoryEvent>,
     summary: Summary,
+    /// For each node, with `--log-flows`.
+    flow_logs: Vec<FlowLog>,
 }
 
 fn main() -> ExitCode {
@@ -88,7 +94,7 @@ fn run_scenarios(arguments: &RunArguments) -> anyhow::Result<()> {
     let progress =
         ProgressBar::new(scenarios.iter().map(|scenario| scenario.header.duration_s as u64).sum());
     let runs: Vec<Run> = (scenarios.into_par_iter())
-        .map(|scenario| run_scenario(scenario, &tuning, arguments.seed, &progress))
+        .map(|scenario| run_scenario(scenario, &tuning, arguments, &progress))
         .collect();
     progress.finish_and_clear();
 
@@ -108,9 +114,14 @@ fn read_scenario(path: &Path) -> anyhow::Result<Scenario> {
     Scenario::read(BufReader::new(file)).with_context(|| path.display().to_string())
 }
 
-fn run_scenario(mut scenario: Scenario, tuning: &Tuning, seed: u64, progress: &ProgressBar) -> Run {
+fn run_scenario(
+    mut scenario: Scenario,
+    tuning: &Tuning,
+    arguments: &RunArguments,
+    progress: &ProgressBar,
+) -> Run {
     let actions = std::mem::take(&mut scenario.actions);
-    let mut network = Network::new(&scenario, tuning, seed);
+    let mut network = Network::new(&scenario, tuning, arguments.seed);
     if let Some(settle_s) = scenario.header.settle_s {
         settle_mirrors(&mut network, &scenario, Duration::from_secs_f64(settle_s));
     }
@@ -122,6 +133,10 @@ fn run_scenario(mut scenario: Scenario, tuning: &Tuning, seed: u64, progress: &P
         network.schedule(action);
     }
     scenario.actions = actions;
+    let logged_nodes = 0..if arguments.log_flows { scenario.lines.len() as NodeId } else { 0 };
+    for node in logged_nodes.clone() {
+        network.node_mut(node).set_interceptor(FlowLog::new(origin_s));
+    }
     let advance = |network: &mut Network, end_s: f64| {
         let end = Duration::from_secs_f64(origin_s + end_s);
         while network.now() < end {
@@ -135,7 +150,10 @@ fn run_scenario(mut scenario: Scenario, tuning: &Tuning, seed: u64, progress: &P
     let mut history = network.collect_history();
     history.retain(|event| event.t_s() >= origin_s);
     history.iter_mut().for_each(|event| *event.t_s_mut() -= origin_s);
-    Run { history, summary: Summary::build(&network), scenario }
+    let flow_logs = logged_nodes
+        .filter_map(|node| network.node_mut(node).get_interceptor_mut().map(std::mem::take))
+        .collect();
+    Run { history, summary: Summary::build(&network), flow_logs, scenario }
 }
 
 /// Lets holders deposit and mirrors replicate until all are idle or `timeout` has passed, and prints
@@ -167,6 +185,9 @@ fn write_output(directory: &Path, runs: &[Run], report: &Report) -> anyhow::Resu
     for (index, run) in runs.iter().enumerate() {
         let suffix = if runs.len() == 1 { String::new() } else { format!("-{}", index + 1) };
         write_history(create_file(&format!("history{suffix}.jsonl"))?, &run.history)?;
+        if !run.flow_logs.is_empty() {
+            write_records(create_file(&format!("flows{suffix}.jsonl"))?, &run.flow_logs)?;
+        }
         let summary = serde_json::to_vec_pretty(&run.summary)?;
         fs::write(directory.join(format!("summary{suffix}.json")), summary)?;
     }
