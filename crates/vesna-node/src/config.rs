@@ -43,6 +43,13 @@ pub struct Config {
     /// the port to the local network and leaves an entry in the router. Turn it on when a friend
     /// does not connect. See `journal/nat-traversal.md`.
     pub port_mapping: bool,
+    /// Whether to look for friends on the local network, by broadcast.
+    ///
+    /// It reconnects friends whose addresses have changed while there is no internet. It is off by
+    /// default because it shows the neighbours that Vesna runs. Turn it on during a shutdown. See
+    /// `journal/shutdown.md`.
+    #[serde(default)]
+    pub lan_discovery: bool,
     /// The SOCKS5 proxy through which all friends are dialed, as `IP:port`, or empty for none.
     ///
     /// It reaches friends from a network that blocks their addresses. It is off by default because
@@ -68,6 +75,7 @@ impl Config {
             share_downloads: false,
             mirror_quota_bytes: 0,
             port_mapping: false,
+            lan_discovery: false,
             proxy: String::new(),
             language: String::new(),
         }

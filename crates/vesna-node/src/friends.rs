@@ -4,8 +4,10 @@
 //! behind NATs both come to dial. Then it has the invite and the accepted code, the list shows the
 //! better one, and once the invite of the lower fingerprint has connected, both nodes keep only that.
 
+mod addresses;
 mod deposits;
 mod description;
+mod discovery;
 pub(crate) mod format;
 mod invites;
 mod presence;
@@ -19,6 +21,9 @@ use vesna_link::{Fingerprint, Identity};
 use vesna_proto::LinkId;
 
 pub use self::description::{ConnectionProblem, EntryList, Friend, FriendSummary};
+use self::discovery::Discovery;
+pub(crate) use self::discovery::DiscoveryRun;
+pub use self::discovery::DiscoveryState;
 use self::format::{FriendRecord, StoredFriends, Trust};
 pub use self::invites::{FriendName, Invite};
 use self::presence::UsualQueryRate;
@@ -36,6 +41,7 @@ pub(crate) struct Friends {
     states: Vec<FriendState>,
     trust: Trust,
     usual_query_rate: UsualQueryRate,
+    pub(crate) discovery: Discovery,
     /// The time up to which the running means are updated, and when they were last saved.
     sampled_at: Instant,
     presence_saved_at: Instant,
@@ -138,6 +144,7 @@ impl Friends {
                 .collect(),
             trust: stored.trust,
             usual_query_rate: stored.usual_query_rate,
+            discovery: Discovery::new(stored.discovery_networks),
             sampled_at: now,
             presence_saved_at: now,
             is_over_quota: false,
@@ -163,6 +170,7 @@ impl Friends {
             records,
             trust: self.trust.clone(),
             usual_query_rate: self.usual_query_rate,
+            discovery_networks: self.discovery.networks.clone(),
         }
     }
 

@@ -3,6 +3,7 @@
 mod catalogs;
 mod collections;
 mod deposits;
+mod discovery;
 mod downloads;
 mod editions;
 mod exports;
@@ -81,7 +82,16 @@ impl Handle {
 
     /// Applies `config`. A changed `listen` takes effect at the next start.
     pub fn set_config(&self, config: Config) -> Reply<()> {
-        self.request(|responder| Command::SetConfig(config, responder))
+        self.run_procedure(|handle| {
+            let starts_discovery =
+                config.lan_discovery && !handle.get_config().wait()?.lan_discovery;
+            handle.request(|responder| Command::SetConfig(config, responder)).wait()?;
+            if starts_discovery {
+                // The setting is in force, and the status shows whether discovery runs.
+                let _ = handle.discover_friends().wait();
+            }
+            Ok(())
+        })
     }
 
     /// Starts sealing routes with a new key. No route breaks.

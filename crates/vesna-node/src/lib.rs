@@ -48,7 +48,8 @@ pub use editions::{EditionListing, FollowStatus, ListedFile, MAX_KEEP_COUNT, Res
 pub use error::{Cause, Error, ErrorKind};
 pub use event::{CircuitBreak, Event};
 pub use friends::{
-    ConnectionProblem, EntryList, Friend, FriendName, FriendSummary, Invite, find_named_friend,
+    ConnectionProblem, DiscoveryState, EntryList, Friend, FriendName, FriendSummary, Invite,
+    find_named_friend,
 };
 pub use handle::mirror_import::{ImportProblem, ImportState, ImportStatus};
 pub use handle::{ContentStream, CopyUpdate, FetchedCollection, Handle, ImportSummary};

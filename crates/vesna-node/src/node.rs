@@ -116,6 +116,7 @@ impl Node {
             exit_receiver,
             PassphraseVerifier::new(&directory),
         );
+        let starts_discovery = config.lan_discovery;
         let (responder, start_reply) = create_reply();
         let run_loop = move || {
             let _exit_sender = exit_sender;
@@ -130,6 +131,9 @@ impl Node {
             .map_err(|error| SystemError::from_failure("start the event loop's thread", error))?;
         let node = Self { handle, thread: Some(thread) };
         start_reply.wait()?;
+        if starts_discovery {
+            drop(node.handle.discover_friends());
+        }
         let (handle, rng) = (node.handle.clone(), create_rng()?);
         (thread::Builder::new().name("follow".into()))
             .spawn(move || crate::editions::poll_follows(&handle, rng))

@@ -321,7 +321,7 @@ impl Reachability {
 }
 
 /// Parses an advertised address, whose port is `default_port` unless it names one.
-fn parse_advertised_address(text: &str, default_port: u16) -> Result<Address, Error> {
+pub(crate) fn parse_advertised_address(text: &str, default_port: u16) -> Result<Address, Error> {
     let text = text.trim();
     if let Ok(ip) = text.trim_matches(['[', ']']).parse::<IpAddr>() {
         return Ok(Address::Ip(SocketAddr::new(ip, default_port)));

@@ -18,6 +18,9 @@ pub struct Status {
     pub addresses: Vec<String>,
     /// The state of the router's port mapping.
     pub port_mapping: PortMapping,
+    /// Whether the node looks for friends on the local network.
+    #[serde(default)]
+    pub discovery_state: crate::DiscoveryState,
     /// The seconds since the node started.
     pub uptime_s: u64,
     /// The number of friends, without open invites.

@@ -44,6 +44,7 @@ struct ConfigFile {
     #[serde(with = "vesna_node::gigabytes")]
     mirror_quota_gb: u64,
     port_mapping: bool,
+    lan_discovery: bool,
     proxy: String,
     language: String,
     /// Not in [`Config`], since the API is bound before the node starts.
@@ -70,6 +71,7 @@ impl From<&Config> for ConfigFile {
             share_downloads: config.share_downloads,
             mirror_quota_gb: config.mirror_quota_bytes,
             port_mapping: config.port_mapping,
+            lan_discovery: config.lan_discovery,
             proxy: config.proxy.clone(),
             language: config.language.clone(),
             api_port: 0,
@@ -102,6 +104,7 @@ pub(crate) fn load_text(data_directory: &Path, text: &str) -> Result<Config> {
         share_downloads: file.share_downloads,
         mirror_quota_bytes: file.mirror_quota_gb,
         port_mapping: file.port_mapping,
+        lan_discovery: file.lan_discovery,
         proxy: file.proxy,
         language: file.language,
     })

@@ -199,6 +199,23 @@ impl Friend {
         self.secret.is_some() || self.is_invite_open()
     }
 
+    /// Returns the port on which the friend most probably listens. A NAT may have changed that of a
+    /// public address.
+    pub fn find_listen_port(&self) -> Option<u16> {
+        let learned = self.learned_addresses.iter();
+        let stored_ports = self.addresses.iter().rev().map(|address| match address {
+            Address::Ip(address) => address.port(),
+            Address::Host(_, port) => *port,
+        });
+        let private =
+            learned.clone().rev().filter(|address| super::own_addresses::is_private(address));
+        private
+            .map(SocketAddr::port)
+            .chain(stored_ports)
+            .chain(learned.rev().map(SocketAddr::port))
+            .next()
+    }
+
     /// Returns the link number.
     pub fn get_link(&self) -> LinkId {
         LinkId::from_bytes(self.link)

@@ -267,8 +267,36 @@ impl Links {
     pub fn handle_beacon(&mut self, now: Instant, beacon: &Beacon) -> Option<LinkId> {
         let mut offline = self.peers.iter_mut().filter(|peer| peer.connection.is_none());
         offline.find_map(|peer| {
-            peer.handle_beacon(now, beacon, &mut self.context).then_some(peer.link)
+            peer.handle_beacon(now, beacon, &|_| true, &mut self.context).then_some(peer.link)
         })
+    }
+
+    /// Seals only `address` for one friend, for a broadcast on the local network.
+    pub fn seal_local_beacon(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        address: SocketAddr,
+    ) -> Option<Beacon> {
+        let peer = find_peer(&mut self.peers, link).filter(|_| self.context.proxy.is_none())?;
+        peer.seal_beacon(now, &[address], &mut self.context)
+    }
+
+    /// Like [`Self::handle_beacon`], for a broadcast. It ignores a beacon unless `is_local` accepts
+    /// all of its addresses, since a neighbour may have taken it from the flood.
+    pub fn handle_local_beacon(
+        &mut self,
+        now: Instant,
+        beacon: &Beacon,
+        is_local: &dyn Fn(&SocketAddr) -> bool,
+    ) {
+        let is_accepted =
+            |addresses: &[SocketAddr]| !addresses.is_empty() && addresses.iter().all(is_local);
+        for peer in self.peers.iter_mut().filter(|peer| peer.connection.is_none()) {
+            if self.context.proxy.is_none() {
+                peer.handle_beacon(now, beacon, &is_accepted, &mut self.context);
+            }
+        }
     }
 
     /// Blocks until the next iteration of the loop is due. `deadline` is the caller's own timer,

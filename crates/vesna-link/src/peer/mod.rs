@@ -142,14 +142,17 @@ impl Peer {
         self.keys.seal_beacon(serial, addresses, &mut context.rng)
     }
 
-    /// Returns whether `beacon` is a fresh one from this friend.
+    /// Returns whether `beacon` is a fresh one from this friend, with addresses that `is_accepted`.
     pub(crate) fn handle_beacon(
         &mut self,
         now: Instant,
         beacon: &Beacon,
+        is_accepted: &dyn Fn(&[SocketAddr]) -> bool,
         context: &mut Context,
     ) -> bool {
-        let Some(OpenedBeacon { serial, addresses }) = self.keys.open_beacon(beacon) else {
+        let Some(OpenedBeacon { serial, addresses }) =
+            self.keys.open_beacon(beacon).filter(|opened| is_accepted(&opened.addresses))
+        else {
             return false;
         };
         if let Some(serial) = serial {

@@ -46,6 +46,25 @@ pub(crate) enum FriendError {
          `advertised_addresses`"
     )]
     NoOwnAddress,
+    #[error(
+        "{address:?} is not an IP address or a host name with a port, such as 192.168.1.7:20000"
+    )]
+    InvalidFriendAddress { address: String },
+    #[error(
+        "`lan_discovery` is off; `vesna friend discover --enable` turns it on for this network"
+    )]
+    DiscoveryOff,
+    #[error("`lan_discovery` would bypass the proxy; turn one of the two off")]
+    DiscoveryWithProxy,
+    #[error(
+        "`listen` was on no private IPv4 network when `lan_discovery` was turned on; connect this \
+         computer, and run `vesna friend discover --enable`"
+    )]
+    DiscoveryWithoutNetwork,
+    #[error(
+        "`lan_discovery` was turned on for another network; `vesna friend discover --enable` moves it here"
+    )]
+    DiscoveryElsewhere,
     #[error("{}", InviteError::NotACode)]
     NotAnInvite,
     #[error("{}", InviteError::Corrupt)]
@@ -79,6 +98,10 @@ impl Cause for FriendError {
             | Self::NoOwnAddress
             | Self::OppositeInviteOpen { .. }
             | Self::FriendNeverConnected { .. } => ErrorKind::Conflict,
+            Self::InvalidFriendAddress { .. } | Self::DiscoveryWithProxy => ErrorKind::InvalidInput,
+            Self::DiscoveryOff | Self::DiscoveryWithoutNetwork | Self::DiscoveryElsewhere => {
+                ErrorKind::Conflict
+            }
             Self::UnknownFriend { .. } | Self::NotAnEntry { .. } => ErrorKind::NotFound,
         }
     }

@@ -13,6 +13,7 @@ use crate::context::get_unix_time;
 use crate::documents::Document;
 use crate::error::check_path;
 use crate::error::deposits::DepositError;
+use crate::error::friends::FriendError;
 use crate::friends::Friends;
 use crate::{Config, Error, Status};
 
@@ -101,6 +102,9 @@ impl EventLoop {
         if config.mirror_quota_bytes == 0 && self.context.protocol.storage().has_deposits() {
             return Err(DepositError::MirrorHasDeposits.into());
         }
+        if config.lan_discovery && !config.proxy.trim().is_empty() {
+            return Err(FriendError::DiscoveryWithProxy.into());
+        }
         self.reachability.check_addresses(config)
     }
 
@@ -121,6 +125,7 @@ impl EventLoop {
         context.protocol.set_download_limit(context.time, download_bits_per_s);
         context.protocol.storage_mut().set_share_downloads(config.share_downloads);
         context.protocol.storage_mut().set_download_directory(&config.download_directory);
+        self.friends.discovery.set_enabled(context, config.lan_discovery);
         self.reachability.set_port_mapping_enabled(config.port_mapping);
         self.reachability.refresh_local_addresses(context, &self.friends);
         context.links.set_metered(!config.relay || config.monthly_quota_bytes > 0);
@@ -147,6 +152,7 @@ impl EventLoop {
             listen_state: reachability.get_listen_state(),
             addresses: addresses.iter().map(ToString::to_string).collect(),
             port_mapping: reachability.port_mapping().clone(),
+            discovery_state: friends.discovery.get_state(),
             uptime_s: (context.now - self.started_at).as_secs(),
             friend_count: friends.count_friends(),
             online_friend_count: friends.count_online_friends(),

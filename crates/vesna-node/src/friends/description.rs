@@ -28,6 +28,9 @@ pub struct Friend {
     pub name: String,
     /// Whether the link is up.
     pub online: bool,
+    /// The address that the user has given for the friend, if the invite lacks it.
+    #[serde(default)]
+    pub typed_address: Option<String>,
     /// The digits that both friends compare. Absent until both keys are known.
     pub safety_number: Option<String>,
     /// Whether the user has confirmed `safety_number`.
@@ -128,7 +131,8 @@ pub enum ConnectionProblem {
     NoResponse,
     #[error(
         "no friend answers; their nodes may all be stopped, or this computer may be offline; if its \
-         network blocks UDP, a friend must open a port, and if it blocks their addresses, set `proxy`"
+         network blocks UDP, a friend must open a port, and if it blocks their addresses, set `proxy`; \
+         on one local network, run `vesna friend address` or `vesna friend discover`"
     )]
     NetworkUnreachable,
     #[error(
@@ -259,6 +263,7 @@ impl Friends {
         Friend {
             name: state.record.name.clone(),
             online: state.is_online,
+            typed_address: state.record.typed_address.as_ref().map(ToString::to_string),
             safety_number: fingerprint
                 .map(|other| self.identity.get_fingerprint().format_safety_number(other)),
             is_verified: is_listed(&self.trust.verified, state),

@@ -20,6 +20,9 @@ pub(crate) struct StoredFriends {
     pub(crate) trust: Trust,
     #[serde(default)]
     pub(crate) usual_query_rate: UsualQueryRate,
+    /// The networks on which `lan_discovery` was turned on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) discovery_networks: Option<Vec<crate::LocalNetwork>>,
 }
 
 /// What is stored about one link.
@@ -37,6 +40,9 @@ pub(crate) struct FriendRecord {
     /// The latest wall clock at which this node's invite was open, in Unix seconds.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) invite_checked_at_unix_s: Option<u64>,
+    /// The one of the link's addresses that the user has typed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) typed_address: Option<vesna_link::Address>,
 }
 
 impl FriendRecord {
@@ -48,6 +54,7 @@ impl FriendRecord {
             is_held: false,
             online_share: RunningMean::default(),
             invite_checked_at_unix_s: None,
+            typed_address: None,
         }
     }
 }

@@ -40,6 +40,12 @@ impl Handle {
         })
     }
 
+    /// Dials the friend `name` at `address` too, in place of the last one that was given. Without a
+    /// port, it has the friend's. An empty `address` only erases the last one.
+    pub fn set_friend_address(&self, name: String, address: String) -> Reply<Friend> {
+        self.change_friends(move |friends, context| friends.set_address(context, &name, &address))
+    }
+
     /// Starts dialling a friend that was imported from a backup.
     pub fn restore_friend(&self, name: String) -> Reply<Friend> {
         self.change_friends(move |friends, context| friends.restore_friend(context, &name))

@@ -33,6 +33,18 @@ pub struct VerifyRequest {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AddressRequest {
+    pub name: String,
+    pub address: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct DiscoveryResponse {
+    pub addresses: Vec<std::net::SocketAddr>,
+}
+
+#[derive(Serialize, Deserialize)]
 pub struct InviteResponse {
     #[serde(flatten)]
     pub invite: Invite,
@@ -49,6 +61,8 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/friends", get(list_friends))
         .route("/api/friends/invite", post(create_invite))
         .route("/api/friends/accept", post(accept_invite))
+        .route("/api/friends/address", post(set_address))
+        .route("/api/friends/discover", post(discover_friends))
         .route("/api/friends/remove", post(remove_friend))
         .route("/api/friends/verify", post(verify_friend))
         .route("/api/friends/restore", post(restore_friend))
@@ -69,6 +83,14 @@ async fn create_invite(app: App, Input(name): Input<FriendName>) -> JsonResult<I
 
 async fn accept_invite(app: App, Input(request): Input<AcceptRequest>) -> JsonResult<Friend> {
     Ok(Json(app.node.accept_invite(request.name, request.code).await?))
+}
+
+async fn set_address(app: App, Input(request): Input<AddressRequest>) -> JsonResult<Friend> {
+    Ok(Json(app.node.set_friend_address(request.name, request.address).await?))
+}
+
+async fn discover_friends(app: App) -> JsonResult<DiscoveryResponse> {
+    Ok(Json(DiscoveryResponse { addresses: app.node.discover_friends().await? }))
 }
 
 async fn remove_friend(app: App, Input(request): Input<NameRequest>) -> JsonResult<()> {

@@ -1,5 +1,7 @@
 //! `friend invite`, `accept`, `list`, `verify`, `restore` and `remove`.
 
+mod local;
+
 use std::io::{self, IsTerminal};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -19,7 +21,8 @@ use super::output::{
 };
 use crate::api::Client;
 use crate::api::types::{
-    AcceptRequest, FriendList, InviteResponse, NameRequest, StatusResponse, VerifyRequest,
+    AcceptRequest, AddressRequest, FriendList, InviteResponse, NameRequest, StatusResponse,
+    VerifyRequest,
 };
 
 /// How long `accept` waits for the link. The node goes on dialling afterwards.
@@ -62,6 +65,15 @@ pub(super) enum FriendCommand {
         #[arg(long, conflicts_with = "entry")]
         no_entry: bool,
     },
+    /// Dial a friend at a new address too, such as one on your local network
+    Address {
+        /// The name in `friend list`
+        name: String,
+        /// An IP address or a host name, as the friend's `vesna status` shows it; "" erases the last one
+        address: String,
+    },
+    /// Look for offline friends on the local network, for 10 minutes
+    Discover(local::DiscoverArguments),
     /// Connect again to a friend from a backup
     Restore {
         /// The name in `friend list`
@@ -101,6 +113,10 @@ pub(super) fn run_command(client: &Client, command: FriendCommand, format: Forma
             let request = VerifyRequest { name, safety_number: safety_number.join(" "), is_entry };
             verify_friend(client, request, format)
         }
+        FriendCommand::Address { name, address } => {
+            local::set_address(client, &AddressRequest { name, address }, format)
+        }
+        FriendCommand::Discover(arguments) => local::discover_friends(client, arguments, format),
         FriendCommand::Restore { name } => restore_friend(client, name, format),
         FriendCommand::Remove { name } => {
             client.post::<()>("friends/remove", &NameRequest { name })?;

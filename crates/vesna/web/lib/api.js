@@ -61,6 +61,7 @@
  * @typedef {object} Friend
  * @property {string} name
  * @property {boolean} online
+ * @property {string | null} [typed_address]
  * @property {string | null} safety_number
  * @property {boolean} is_verified
  * @property {boolean} is_duplicated
@@ -81,6 +82,7 @@
  * @property {string[]} addresses
  * @property {{ state: "disabled" | "pending" | "mapped" | "failed", tcp_failure?: string }} port_mapping
  * @property {"udp_and_tcp" | "tcp_port_taken" | "proxy" | "onion_port_taken"} listen_state
+ * @property {"off" | "idle" | "running" | "other_network"} [discovery_state]
  * @property {number} friend_count
  * @property {number} online_friend_count
  * @property {number} entry_count

@@ -8,6 +8,7 @@ import { DOWNLOADS } from "./en/downloads.js";
 import { ENTRIES } from "./en/entries.js";
 import { FRIENDS } from "./en/friends.js";
 import { GUIDE } from "./en/guide.js";
+import { LOCAL } from "./en/local.js";
 import { MIRROR } from "./en/mirror.js";
 import { PLAYER } from "./en/player.js";
 import { SEARCH } from "./en/search.js";
@@ -25,6 +26,7 @@ export const ENGLISH = {
   ...ENTRIES,
   ...FRIENDS,
   ...GUIDE,
+  ...LOCAL,
   ...MIRROR,
   ...PLAYER,
   ...SEARCH,

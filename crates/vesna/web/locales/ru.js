@@ -7,6 +7,7 @@ import { DOWNLOADS } from "./ru/downloads.js";
 import { ENTRIES } from "./ru/entries.js";
 import { FRIENDS } from "./ru/friends.js";
 import { GUIDE } from "./ru/guide.js";
+import { LOCAL } from "./ru/local.js";
 import { MIRROR } from "./ru/mirror.js";
 import { PLAYER } from "./ru/player.js";
 import { SEARCH } from "./ru/search.js";
@@ -25,6 +26,7 @@ export const RUSSIAN = {
   ...ENTRIES,
   ...FRIENDS,
   ...GUIDE,
+  ...LOCAL,
   ...MIRROR,
   ...PLAYER,
   ...SEARCH,

@@ -17,6 +17,7 @@ import {
 import { AdviceCard } from "./advice.js";
 import { EntryCard, confirmRemoveEntry, formatUplink, openAddEntryDialog } from "./entries.js";
 import { createInviteButtons } from "./invite.js";
+import { DiscoveryCard, openAddressDialog } from "./local-network.js";
 import { openSafetyDialog } from "./safety.js";
 
 /** @import { Friend } from "../lib/api.js" */
@@ -29,6 +30,7 @@ export class FriendsView {
   #list = new KeyedList(({ name }) => name, createFriendRow);
   #empty = createEmptyState("friends", "friends.none", "guide.friendText");
   #entries = new EntryCard();
+  #discovery = new DiscoveryCard();
   #networkAdvice = new AdviceCard();
   #advice = createElement("p", { className: "muted" }, translate("friends.advice"));
   element = createBox(
@@ -36,6 +38,7 @@ export class FriendsView {
     createViewHeader("nav.friends", ...createInviteButtons()),
     this.#list.element,
     this.#networkAdvice.element,
+    this.#discovery.element,
     this.#entries.element,
     this.#advice,
     this.#empty,
@@ -43,6 +46,7 @@ export class FriendsView {
 
   /** @param {AbortSignal} signal */
   activate(signal) {
+    this.#discovery.activate(signal);
     this.#entries.activate(signal);
     this.#networkAdvice.activate(signal);
     this.#empty.hidden = this.#advice.hidden = true;
@@ -70,6 +74,7 @@ function createFriendRow(initial) {
   );
   const verifyButton = createButton("safety.compare", () => openSafetyDialog(current));
   const restoreButton = createButton("friends.restore", () => changeFriend("restore", current));
+  const addressButton = createButton("local.address", () => openAddressDialog(current));
   const removeButton = createIconButton("friends.remove", "close", () =>
     confirmAction({
       title: translate("friends.removeTitle", { name }),
@@ -79,7 +84,13 @@ function createFriendRow(initial) {
     }),
   );
   const tags = createElement("p", { className: "tags muted" });
-  const buttons = createBox("cluster friend-buttons", restoreButton, verifyButton, entryButton);
+  const buttons = createBox(
+    "cluster friend-buttons",
+    restoreButton,
+    addressButton,
+    verifyButton,
+    entryButton,
+  );
   const lines = [createElement("p", { className: "row-title" }, name), state, tags, buttons];
   return {
     element: createRowElement(avatar, lines, [safetyButton, removeButton]),
@@ -92,6 +103,7 @@ function createFriendRow(initial) {
       buttons.hidden = tags.hidden = !hasConnected;
       safetyButton.hidden = !friend.is_verified;
       verifyButton.hidden = friend.is_verified;
+      addressButton.hidden = friend.online && !friend.typed_address;
       restoreButton.hidden = friend.problem !== "held";
       setButtonLabel(entryButton, friend.is_entry ? "entries.remove" : "entries.add");
       entryButton.hidden = !friend.is_entry && friend.can_be_entry === false;
