@@ -5,7 +5,6 @@ import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { KEY_REPEAT_INTERVAL_MS } from "../../crates/vesna/web/lib/repeated-input.js";
-import decodeQrCode from "jsqr";
 import {
   PHONE,
   checkLayout,
@@ -13,6 +12,7 @@ import {
   findRow,
   openView,
   readClipboard,
+  scanQrCode,
   submitSearch,
   useBrowser,
 } from "./support/browser.js";
@@ -40,19 +40,6 @@ async function activateByKeyboard(page, name) {
     await page.keyboard.press("Tab");
   }
   assert.fail(`Tab does not reach "${name}"`);
-}
-
-/** Decodes the pixels that the browser has rendered. */
-async function scanQrCode(page) {
-  const png = await page.locator(".qr-code").screenshot();
-  const { pixels, width, height } = await page.evaluate(async (bytes) => {
-    const bitmap = await createImageBitmap(new Blob([Uint8Array.from(bytes)]));
-    const { width, height } = bitmap;
-    const context = new OffscreenCanvas(width, height).getContext("2d");
-    context.drawImage(bitmap, 0, 0);
-    return { pixels: context.getImageData(0, 0, width, height).data, width, height };
-  }, Array.from(png));
-  return decodeQrCode(pixels, width, height)?.data;
 }
 
 test("an invite is made by keyboard, and its QR code holds the code", async () => {

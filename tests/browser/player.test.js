@@ -119,6 +119,15 @@ test("the first page continues a recording after a reload and after a restart", 
   assert.deepEqual(storage, ["login-code"]);
 });
 
+test("the speed outlasts a reload", async () => {
+  await page.getByRole("combobox", { name: "Speed" }).selectOption("1.5");
+  await page.reload();
+  await clickButton(findRow(page, NAME), "Continue");
+  await waitUntil("audio plays", async () => !(await getMediaProperty("paused")));
+  assert.equal(await getMediaProperty("playbackRate"), 1.5);
+  await page.getByRole("combobox", { name: "Speed" }).selectOption("1");
+});
+
 test("the end marks a recording, and Delete erases the mark", async () => {
   await seekTo(page, DURATION_SECONDS - 2);
   await waitUntil("the recording ends", () => getMediaProperty("ended"));

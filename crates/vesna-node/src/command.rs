@@ -43,6 +43,7 @@ pub(crate) enum Command {
     Deposits(DepositCall),
     Downloads(Call<DownloadDriver>),
     Editions(Call<Editions>),
+    Devices(Call<serde_json::Value>),
     CreateInvite(FriendName, Responder<Invite>),
     StartDownloads(Vec<NewRequest>, Responder<Vec<Download>>),
     GetStatus(Responder<Status>),

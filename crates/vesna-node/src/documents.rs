@@ -26,10 +26,12 @@ pub(crate) enum Document {
     UplinkRate,
     Usage,
     Mirror,
+    Devices,
 }
 
 impl Document {
-    const ALL: [Self; 4] = [Self::Friends, Self::UplinkRate, Self::Usage, Self::Mirror];
+    const ALL: [Self; 5] =
+        [Self::Friends, Self::UplinkRate, Self::Usage, Self::Mirror, Self::Devices];
 
     pub(crate) fn get_format(self) -> DocumentFormat {
         match self {
@@ -37,6 +39,7 @@ impl Document {
             Self::UplinkRate => "uplink".into(),
             Self::Mirror => vesna_store::MIRROR_CATALOG.into(),
             Self::Usage => "usage".into(),
+            Self::Devices => "devices".into(),
         }
     }
 }

@@ -60,6 +60,8 @@ pub(crate) struct EventLoop {
     downloads: DownloadDriver,
     deposits: DepositThread,
     editions: Editions,
+    /// The API's records of devices, which the node only stores.
+    devices: serde_json::Value,
     traffic: TrafficHistory,
     quota: Quota,
     route_keys: RouteKeys,

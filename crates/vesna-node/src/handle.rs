@@ -3,6 +3,7 @@
 mod catalogs;
 mod collections;
 mod deposits;
+mod devices;
 mod discovery;
 mod downloads;
 mod editions;

@@ -65,6 +65,7 @@ struct Search {
     id: SearchId,
     text: String,
     results: Results,
+    is_network_only: bool,
     /// `None` until the first round has ended.
     paging_state: Option<PagingState>,
 }
@@ -123,8 +124,8 @@ impl Searches {
             return Err(QueryError::TooManySearches { max_count: MAX_SEARCH_COUNT }.into());
         }
         let (search, min_duration) = match options.is_continuation {
-            true => (self.resume_search(context, &text, options.search_id)?, Duration::ZERO),
-            false => (Search::start(context, text)?, MIN_DURATION),
+            true => (self.resume_search(context, &text, options)?, Duration::ZERO),
+            false => (Search::start(context, text, options.is_network_only)?, MIN_DURATION),
         };
         let (sender, subscription) = create_subscription();
         let durations = [min_duration, MAX_DURATION]
@@ -153,12 +154,15 @@ impl Searches {
         source_count: u32,
     ) {
         let Some(search) = self.find_search(id) else { return };
+        if search.is_network_only && source_count == 0 {
+            return;
+        }
         let store = context.protocol.storage();
         let collection = store.library().extract_claim(&mut file);
         let publisher = (collection.as_ref())
             .filter(|claim| claim.edition_status == EditionStatus::Current)
             .and_then(|claim| store.library().find_publisher_name(claim.publisher_key?));
-        let is_held = store.library().has_file(&file.hash);
+        let is_held = !search.is_network_only && store.library().has_file(&file.hash);
         search.results.add_hit(Hit { file, collection, publisher, is_held, source_count });
         self.publish_updates(context, id);
     }
@@ -202,10 +206,11 @@ impl Searches {
         &mut self,
         context: &mut Context,
         text: &str,
-        search_id: Option<u64>,
+        SearchOptions { search_id, is_network_only, .. }: SearchOptions,
     ) -> Result<Search, QueryError> {
         let is_requested = |search: &Search| {
             search.text == text
+                && search.is_network_only == is_network_only
                 && search.can_continue()
                 && search_id.is_none_or(|id| id == search.id.0)
         };
@@ -261,7 +266,7 @@ impl Searches {
         if let Some(order) = order {
             let is_fruitless = search.results.is_empty() && (is_final || !is_waiting);
             let recent_files = self.claims.iter().rev().map(|claim| &claim.file);
-            let suggestions = match is_fruitless {
+            let suggestions = match is_fruitless && !search.is_network_only {
                 true => suggestions::list_suggestions(context, search, recent_files),
                 false => Vec::new(),
             };
@@ -328,13 +333,19 @@ impl Subscriber {
 }
 
 impl Search {
-    fn start(context: &mut Context, text: String) -> Result<Self, Error> {
+    fn start(context: &mut Context, text: String, is_network_only: bool) -> Result<Self, Error> {
         // A query is not secret, so a link in one would tell every node what the user fetches.
         if !Link::find_all(&text)?.is_empty() {
             return Err(LinkError::UnexpectedLink.into());
         }
         let id = context.protocol.start_search(context.time, &text).map_err(QueryError::from)?;
-        Ok(Self { id, results: Results::new(Query::parse(&text)), text, paging_state: None })
+        Ok(Self {
+            id,
+            results: Results::new(Query::parse(&text)),
+            text,
+            is_network_only,
+            paging_state: None,
+        })
     }
 
     fn get_state(&self, is_online: bool) -> SearchState {

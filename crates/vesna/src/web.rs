@@ -32,7 +32,7 @@ const SECURITY_HEADERS: [(HeaderName, &str); 6] = [
 struct Assets;
 
 /// Returns the routes `/` and `/assets/…`.
-pub(crate) fn build_router() -> Router {
+pub(crate) fn build_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
     Router::new()
         .route("/", get(async || build_response("index.html")))
         .route("/assets/{*path}", get(async |Path(path): Path<String>| build_response(&path)))

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, afterEach, before } from "node:test";
 import axe from "axe-core";
+import decodeQrCode from "jsqr";
 import { chromium } from "playwright-core";
 import { TIMEOUT_MS } from "./network.js";
 
@@ -15,17 +16,17 @@ export const PHONE = { width: 360, height: 720 };
  * Registers the hooks that start and stop a browser, and returns `openPage`. A test fails if a page
  * throws, violates its content security policy, or requests anything from another origin.
  */
-export function useBrowser() {
+export function useBrowser(launchOptions = {}) {
   let browser;
   const problems = [];
   // Other `before` hooks may open a page while the browser is starting.
-  before(() => (browser = chromium.launch(LAUNCH_OPTIONS)));
+  before(() => (browser = chromium.launch({ ...LAUNCH_OPTIONS, ...launchOptions })));
   afterEach(() => assert.deepEqual(problems.splice(0), []));
   after(async () => (await browser).close());
 
-  /** `prepare` runs before the page loads. `link` is the argument of `vesna web`. */
-  return async function openPage(node, { link, prepare, ...contextOptions } = {}) {
-    const url = await node.runCommand("web", "--no-open", ...(link ? [link] : []));
+  /** `prepare` runs before the page loads. `link` is the argument of `vesna web`, and `address` replaces its URL. */
+  return async function openPage(node, { link, address, prepare, ...contextOptions } = {}) {
+    const url = address ?? (await node.runCommand("web", "--no-open", ...(link ? [link] : [])));
     const page = await (
       await browser
     ).newPage({
@@ -79,6 +80,19 @@ export function setHidden(page, isHidden) {
 
 export function readClipboard(page) {
   return page.evaluate(() => navigator.clipboard.readText());
+}
+
+/** Decodes the pixels that the browser has rendered. */
+export async function scanQrCode(page) {
+  const png = await page.locator(".qr-code").screenshot();
+  const { pixels, width, height } = await page.evaluate(async (bytes) => {
+    const bitmap = await createImageBitmap(new Blob([Uint8Array.from(bytes)]));
+    const { width, height } = bitmap;
+    const context = new OffscreenCanvas(width, height).getContext("2d");
+    context.drawImage(bitmap, 0, 0);
+    return { pixels: context.getImageData(0, 0, width, height).data, width, height };
+  }, Array.from(png));
+  return decodeQrCode(pixels, width, height)?.data;
 }
 
 /** Asserts that axe finds no violation, nothing overflows and no button is blank. Saves a screenshot. */

@@ -177,6 +177,10 @@ impl DownloadDriver {
         error.into()
     }
 
+    pub(crate) fn find_playable_download(&self, hash: ContentHash) -> Option<Download> {
+        self.machine.find_playable_download(hash)
+    }
+
     /// Resumes an unfinished download of `hash`, and returns it.
     pub(crate) fn resume_for_playback(
         &mut self,

@@ -32,6 +32,7 @@ impl EventLoop {
             }
             Command::Downloads(call) => call(&mut self.downloads, context),
             Command::Editions(call) => call(&mut self.editions, context),
+            Command::Devices(call) => call(&mut self.devices, context),
             Command::CreateInvite(name, responder) => {
                 self.reachability.refresh_local_addresses(context, &self.friends);
                 let addresses = self.reachability.list_invite_addresses(&context.links);

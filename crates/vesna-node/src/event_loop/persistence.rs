@@ -57,6 +57,8 @@ impl EventLoop {
         let uplink_rate: Option<u64> =
             directory.load(Document::UplinkRate.get_format()).ok().flatten();
         let subscription = directory.load(Document::Mirror.get_format())?.flatten();
+        // Without its records, no device has access.
+        let devices = directory.load(Document::Devices.get_format()).ok().flatten();
         let usage = directory.get_row(USAGE, &())?.unwrap_or_default();
         let stored_keys = directory.load_keys()?.and_then(|bytes| KeyRing::decode(&bytes).ok());
         let keys = stored_keys.unwrap_or_else(|| KeyRing::generate(&mut rng));
@@ -98,6 +100,7 @@ impl EventLoop {
             downloads,
             deposits,
             editions: Editions::new(),
+            devices: devices.unwrap_or_default(),
             traffic: TrafficHistory::new(),
             recent_breaks: RecentBreaks::default(),
             previous_unix_s: usage.updated_at_unix_s,
@@ -166,6 +169,7 @@ impl EventLoop {
         match document {
             Document::Friends => documents.write_snapshot(document, self.friends.to_document()),
             Document::Mirror => documents.write_snapshot(document, self.mirror.to_document()),
+            Document::Devices => documents.write_snapshot(document, self.devices.clone()),
             Document::Usage => {
                 documents.write_rows(document, self.quota.to_document().to_changes())
             }

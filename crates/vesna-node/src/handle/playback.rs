@@ -42,12 +42,7 @@ impl Handle {
     pub async fn start_playback(&self, request: NewRequest) -> Result<Option<Download>, Error> {
         let hash = request.hash;
         if self.open_content(hash).await.is_ok() {
-            let reply = self.request(|responder| {
-                Command::Downloads(Box::new(move |downloads, context| {
-                    downloads.claim_for_playback(context, hash, responder);
-                }))
-            });
-            return reply.await;
+            return self.claim_download(hash).await;
         }
         let reply = self.call(Command::Downloads, move |downloads, context| {
             downloads.resume_for_playback(context, hash)
@@ -56,6 +51,23 @@ impl Handle {
             Some(download) => Ok(Some(download)),
             None => Ok(self.start_downloads(vec![request]).await?.pop()),
         }
+    }
+
+    /// Protects a prefetched file with `hash` from deletion, and returns its download if it has one.
+    pub fn claim_download(&self, hash: ContentHash) -> Reply<Option<Download>> {
+        self.request(|responder| {
+            Command::Downloads(Box::new(move |downloads, context| {
+                downloads.claim_for_playback(context, hash, responder);
+            }))
+        })
+    }
+
+    /// Returns a download that has the file with `hash`, or is fetching it.
+    pub fn find_playable_download(&self, hash: ContentHash) -> Reply<Option<Download>> {
+        self.call(
+            Command::Downloads,
+            move |downloads, _| Ok(downloads.find_playable_download(hash)),
+        )
     }
 
     /// Stores the position and the mark of the downloads of `hash`.

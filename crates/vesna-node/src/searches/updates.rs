@@ -22,6 +22,9 @@ pub struct SearchOptions {
     pub search_id: Option<u64>,
     /// Whether the stream has [`SearchUpdate::Progress`] items.
     pub reports_progress: bool,
+    /// Whether to leave out all that comes from this node's library and from its other searches: own
+    /// files, [`SearchResult::is_held`] and suggestions. It continues only a search of the same kind.
+    pub is_network_only: bool,
 }
 
 /// An item of [`crate::Handle::start_search`].

@@ -32,13 +32,16 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/content/preview", get(get_previewed_file))
 }
 
-async fn get_content(
+pub(super) async fn get_content(
     app: App,
     Path(hash): Path<ContentHash>,
     method: Method,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let reader = app.node.open_content(hash).await?;
+    if method != Method::HEAD {
+        app.node.claim_download(hash).await?;
+    }
     let (size, media_type) = (reader.file().file.size, find_media_type(&reader.file().path));
     send_content(reader, size, media_type, &method, &headers).await
 }

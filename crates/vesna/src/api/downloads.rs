@@ -200,7 +200,7 @@ async fn start_download(
 }
 
 /// The `output` of several items is a directory, whether it exists or not.
-async fn start_downloads(
+pub(super) async fn start_downloads(
     app: App,
     Input(mut batch): Input<DownloadBatch>,
 ) -> Result<DownloadList, ApiError> {

@@ -1,9 +1,11 @@
 //! Failures as HTTP responses.
 
-use axum::Json;
+use std::sync::Arc;
+
 use axum::body::to_bytes;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use vesna_node::{Cause, ErrorKind};
@@ -74,6 +76,10 @@ impl ApiError {
         RequestError::InvalidRequest { detail: message.to_string() }.into()
     }
 
+    pub(super) fn with_status(self, status: StatusCode) -> Self {
+        Self { status, ..self }
+    }
+
     pub(super) fn io(message: impl ToString) -> Self {
         RequestError::SystemFailure { detail: message.to_string() }.into()
     }
@@ -106,9 +112,11 @@ impl IntoResponse for ApiError {
             status if status.is_client_error() => "invalid_input",
             _ => "io",
         };
-        let vesna_node::Error { reason, parameters, message, .. } = *self.error;
+        let vesna_node::Error { reason, parameters, message, .. } = (*self.error).clone();
         let body = ErrorBody { code: code.to_owned(), reason, parameters, message };
-        (self.status, Json(body)).into_response()
+        // A device's router redacts the error.
+        (self.status, Extension(Arc::<vesna_node::Error>::from(self.error)), Json(body))
+            .into_response()
     }
 }
 

@@ -74,11 +74,16 @@ async fn list_friends(app: App) -> JsonResult<FriendList> {
 
 async fn create_invite(app: App, Input(name): Input<FriendName>) -> JsonResult<InviteResponse> {
     let invite = app.node.create_invite(name).await?;
+    Ok(Json(InviteResponse { qr_rows: encode_qr_rows(&invite.code)?, invite }))
+}
+
+/// Returns the modules of the QR code of `text`, with `1` for a dark one.
+pub(super) fn encode_qr_rows(text: &str) -> Result<Vec<String>, ApiError> {
     // A code on a screen is not damaged, and the lowest level gives the largest modules.
-    let qr_code = QrCode::with_error_correction_level(&invite.code, EcLevel::L)
-        .map_err(|error| ApiError::io(format!("cannot encode the invite's QR code: {error}")))?;
+    let qr_code = QrCode::with_error_correction_level(text, EcLevel::L)
+        .map_err(|error| ApiError::io(format!("cannot encode the QR code: {error}")))?;
     let modules = qr_code.render().quiet_zone(false).dark_color('1').light_color('0').build();
-    Ok(Json(InviteResponse { invite, qr_rows: modules.lines().map(str::to_owned).collect() }))
+    Ok(modules.lines().map(str::to_owned).collect())
 }
 
 async fn accept_invite(app: App, Input(request): Input<AcceptRequest>) -> JsonResult<Friend> {

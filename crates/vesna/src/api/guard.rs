@@ -66,6 +66,8 @@ struct PageAccess {
     /// Whether `token` opens only [`LOCKED_PAGE_ROUTES`], and the owner's token only those and
     /// [`LOCKED_OWNER_ROUTES`].
     is_locked: bool,
+    /// Whether no page has been opened since the lock, nor the passphrase given.
+    are_devices_locked: bool,
     /// Its receivers end the responses that are still being sent when it is dropped.
     revocation: watch::Sender<()>,
 }
@@ -89,6 +91,7 @@ impl PageAccess {
     fn generate(is_locked: bool) -> Self {
         Self {
             is_locked,
+            are_devices_locked: false,
             token: generate_secret(),
             content_token: generate_secret(),
             login_codes: VecDeque::new(),
@@ -125,10 +128,12 @@ impl Guard {
     }
 
     pub(super) fn redeem_login_code(&self, code: &str, now: Instant) -> Option<Login> {
-        let PageAccess { token, content_token, login_codes, .. } = &mut *self.lock_page_access();
+        let PageAccess { token, content_token, login_codes, is_locked, are_devices_locked, .. } =
+            &mut *self.lock_page_access();
         login_codes.retain(|login| now < login.expiry);
         let index = login_codes.iter().position(|login| is_secret_equal(code, &login.code))?;
         let link = login_codes.remove(index)?.link;
+        *are_devices_locked &= *is_locked;
         Some(Login {
             token: token.clone(),
             content_token: content_token.clone(),
@@ -140,15 +145,21 @@ impl Guard {
     /// Invalidates the tokens of every tab and every unused login code. With `is_locked`, later tabs
     /// and the owner wait for [`Self::unlock_pages`].
     pub(super) fn revoke_page_access(&self, is_locked: bool) {
-        *self.lock_page_access() = PageAccess::generate(is_locked);
+        *self.lock_page_access() =
+            PageAccess { are_devices_locked: true, ..PageAccess::generate(is_locked) };
     }
 
     pub(super) fn is_page_locked(&self) -> bool {
         self.lock_page_access().is_locked
     }
 
+    pub(super) fn are_devices_locked(&self) -> bool {
+        self.lock_page_access().are_devices_locked
+    }
+
     pub(super) fn unlock_pages(&self) {
-        self.lock_page_access().is_locked = false;
+        let mut access = self.lock_page_access();
+        (access.is_locked, access.are_devices_locked) = (false, false);
     }
 
     fn lock_page_access(&self) -> MutexGuard<'_, PageAccess> {
@@ -181,9 +192,7 @@ impl Guard {
         let Some(resource) = request.uri().path().strip_prefix("/api/") else {
             return Ok(Caller::Anonymous);
         };
-        let token = get_header(header::AUTHORIZATION.as_str())
-            .and_then(|value| value.strip_prefix("Bearer "))
-            .unwrap_or_default();
+        let token = get_bearer_token(request);
         let page = self.lock_page_access();
         let route = (request.method().as_str(), resource);
         let is_route_locked = page.is_locked && !LOCKED_PAGE_ROUTES.contains(&route);
@@ -194,9 +203,8 @@ impl Guard {
             }
             return Ok(Caller::Owner);
         }
-        let has_content_token = (request.uri().query().unwrap_or_default().split('&'))
-            .filter_map(|parameter| parameter.strip_prefix("token="))
-            .any(|token| is_secret_equal(token, &page.content_token));
+        let has_content_token =
+            iter_query_tokens(request).any(|token| is_secret_equal(token, &page.content_token));
         if is_secret_equal(token, &page.token)
             || (has_content_token && resource.starts_with("content/"))
         {
@@ -221,11 +229,24 @@ pub(super) async fn guard_request(
     {
         authentication.confirm();
     }
-    let mut response = match caller {
+    add_default_headers(match caller {
         Ok(Caller::Anonymous | Caller::Owner) => next.run(request).await,
         Ok(Caller::Page(revocation)) => end_at_revocation(next.run(request).await, revocation),
         Err(error) => error.into_response(),
-    };
+    })
+}
+
+pub(super) fn get_bearer_token(request: &Request) -> &str {
+    let value = request.headers().get(header::AUTHORIZATION);
+    value.and_then(|value| value.to_str().ok()?.strip_prefix("Bearer ")).unwrap_or_default()
+}
+
+pub(super) fn iter_query_tokens(request: &Request) -> impl Iterator<Item = &str> {
+    let parameters = request.uri().query().unwrap_or_default().split('&');
+    parameters.filter_map(|parameter| parameter.strip_prefix("token="))
+}
+
+pub(super) fn add_default_headers(mut response: Response) -> Response {
     for (name, value) in DEFAULT_HEADERS {
         response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
     }

@@ -1,6 +1,6 @@
 //! The local HTTP API, as `docs/api.md` specifies it.
 //!
-//! It listens on loopback only. Whoever can read the [`Endpoint`] file owns the node; other users
+//! It listens on loopback only; other devices get the separate routers of `devices`. Whoever can read the [`Endpoint`] file owns the node; other users
 //! of the machine and other sites in the owner's browser get nothing but the page's assets.
 
 mod catalogs;
@@ -9,6 +9,7 @@ mod collections;
 mod connections;
 mod content;
 mod deposits;
+mod devices;
 mod directories;
 mod downloads;
 mod endpoint;

@@ -47,7 +47,10 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/playback/{hash}", put(set_playback))
 }
 
-async fn start_playback(app: App, Input(item): Input<DownloadItem>) -> JsonResult<PlaybackStart> {
+pub(super) async fn start_playback(
+    app: App,
+    Input(item): Input<DownloadItem>,
+) -> JsonResult<PlaybackStart> {
     if item.members.is_some() || item.stable_link.is_some() {
         return Err(ApiError::invalid_input(
             "members and stable_link must be absent: play one file",
@@ -56,11 +59,11 @@ async fn start_playback(app: App, Input(item): Input<DownloadItem>) -> JsonResul
     Ok(Json(PlaybackStart { download: app.node.start_playback(item.into_request(None)?).await? }))
 }
 
-async fn list_begun_downloads(app: App) -> Result<DownloadList, ApiError> {
+pub(super) async fn list_begun_downloads(app: App) -> Result<DownloadList, ApiError> {
     Ok(DownloadList { downloads: app.node.list_begun_downloads(MAX_BEGUN_COUNT).await? })
 }
 
-async fn set_playback(
+pub(super) async fn set_playback(
     app: App,
     Path(hash): Path<ContentHash>,
     Input(PlaybackUpdate { position_s, duration_s, is_played }): Input<PlaybackUpdate>,
@@ -70,7 +73,7 @@ async fn set_playback(
 }
 
 /// The status waits for the first byte, so that a request which can get none has the cause.
-async fn get_stream(
+pub(super) async fn get_stream(
     app: App,
     Path(hash): Path<ContentHash>,
     method: Method,

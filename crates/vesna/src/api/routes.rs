@@ -16,6 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use vesna_node::{Handle, Node};
 
+use super::devices::Gateway;
 use super::error::{ApiError, RequestError};
 use super::guard::Guard;
 use crate::paths::expand_home;
@@ -31,6 +32,7 @@ pub(super) struct AppState {
     /// The node that takes over after a request has stopped `node`.
     pub(super) successor: tokio::sync::Mutex<Option<Node>>,
     pub(super) guard: Arc<Guard>,
+    pub(super) devices: Gateway,
 }
 
 pub(super) type App = State<Arc<AppState>>;
@@ -42,6 +44,7 @@ pub(super) fn build_router(state: Arc<AppState>) -> Router {
         .merge(super::collections::build_router())
         .merge(super::content::build_router())
         .merge(super::deposits::build_router())
+        .merge(super::devices::build_router())
         .merge(super::directories::build_router())
         .merge(super::downloads::build_router())
         .merge(super::entries::build_router())

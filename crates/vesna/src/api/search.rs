@@ -46,7 +46,7 @@ pub struct LinkList {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct LinkedFile {
+pub(super) struct LinkedFile {
     hash: ContentHash,
     #[serde(default)]
     directory: String,
@@ -55,7 +55,7 @@ struct LinkedFile {
 }
 
 #[derive(Serialize)]
-struct FormattedLink {
+pub(super) struct FormattedLink {
     link: String,
 }
 
@@ -70,7 +70,10 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/downloads/{id}/next", get(find_next_episode))
 }
 
-async fn find_next_episode(app: App, Path(id): Path<u64>) -> JsonResult<Option<NextEpisode>> {
+pub(super) async fn find_next_episode(
+    app: App,
+    Path(id): Path<u64>,
+) -> JsonResult<Option<NextEpisode>> {
     let current = app.node.get_download(id).await?;
     let mut downloads = app.node.list_downloads().await?;
     downloads.retain(|download| download.name.as_deref().and_then(find_media_type).is_some());
@@ -78,7 +81,7 @@ async fn find_next_episode(app: App, Path(id): Path<u64>) -> JsonResult<Option<N
     Ok(Json(tokio::task::spawn_blocking(find_episode).await.map_err(ApiError::io)?))
 }
 
-async fn find_links(Input(pasted): Input<PastedText>) -> JsonResult<LinkList> {
+pub(super) async fn find_links(Input(pasted): Input<PastedText>) -> JsonResult<LinkList> {
     let mut list = LinkList::default();
     for link in Link::find_all(&pasted.text)? {
         match link {
@@ -89,24 +92,31 @@ async fn find_links(Input(pasted): Input<PastedText>) -> JsonResult<LinkList> {
     Ok(Json(list))
 }
 
-async fn format_link(Input(file): Input<LinkedFile>) -> Json<FormattedLink> {
+pub(super) async fn format_link(Input(file): Input<LinkedFile>) -> Json<FormattedLink> {
     let link = ContentLink::from_path(file.hash, &file.directory, &file.name).to_string();
     Json(FormattedLink { link })
 }
 
 async fn start_search(app: App, Input(search): Input<SearchRequest>) -> Result<Response, ApiError> {
-    if let Some(timeout_s) = search.timeout_s
-        && !(timeout_s > 0.0 && timeout_s <= MAX_SEARCH_TIMEOUT_S)
-    {
-        return Err(ApiError::invalid_input(format!(
-            "the timeout must be above 0 and at most {MAX_SEARCH_TIMEOUT_S} s, but is {timeout_s}"
-        )));
-    }
-    let options = SearchOptions {
-        timeout: search.timeout_s.map(Duration::from_secs_f64),
-        is_continuation: search.more,
-        search_id: search.search_id,
-        reports_progress: search.progress,
-    };
+    let options = search.to_options()?;
     Ok(stream_lines(app.node.start_search(search.query, options).await?))
+}
+
+impl SearchRequest {
+    pub(super) fn to_options(&self) -> Result<SearchOptions, ApiError> {
+        if let Some(timeout_s) = self.timeout_s
+            && !(timeout_s > 0.0 && timeout_s <= MAX_SEARCH_TIMEOUT_S)
+        {
+            return Err(ApiError::invalid_input(format!(
+                "the timeout must be above 0 and at most {MAX_SEARCH_TIMEOUT_S} s, but is {timeout_s}"
+            )));
+        }
+        Ok(SearchOptions {
+            timeout: self.timeout_s.map(Duration::from_secs_f64),
+            is_continuation: self.more,
+            search_id: self.search_id,
+            reports_progress: self.progress,
+            is_network_only: false,
+        })
+    }
 }

@@ -17,6 +17,7 @@ use tokio::sync::Mutex;
 use vesna_node::{Handle, Node};
 
 use super::connections::Connections;
+use super::devices::{Gateway, serve_devices};
 use super::endpoint::{Endpoint, EndpointFile};
 use super::error::convert_rejection;
 use super::guard::{Guard, guard_request};
@@ -73,13 +74,19 @@ impl Server {
     /// that a request has started in its place, if any.
     pub(crate) async fn serve(&self, node: Handle) -> io::Result<Option<Node>> {
         let state = Arc::new(AppState {
+            devices: Gateway::load(&node, Arc::clone(&self.guard)).await,
             node,
             data_directory: Mutex::new(self.data_directory.clone()),
             successor: Mutex::default(),
             guard: Arc::clone(&self.guard),
         });
         let router = build_router(Arc::clone(&state));
-        let mut connections = self.accept_until(router, state.node.wait_until_stopped()).await?;
+        let result = tokio::select! {
+            result = self.accept_until(router, state.node.wait_until_stopped()) => result,
+            never = serve_devices(&state) => never,
+        };
+        state.devices.close_listeners().await;
+        let mut connections = result?;
         // The request that has stopped the node may still be working on its directory.
         drop(state.data_directory.lock().await);
         let _ = tokio::time::timeout(DRAIN_TIMEOUT, connections.close_all()).await;

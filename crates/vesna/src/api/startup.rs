@@ -171,6 +171,8 @@ async fn lock_pages(app: App) -> Json<()> {
     let is_encrypted = vesna_store::has_passphrase(&app.data_directory.lock().await);
     app.guard
         .revoke_page_access(is_encrypted || app.node.get_passphrase_verifier().has_passphrase());
+    app.devices.end_sessions(&app.node);
+    super::devices::update_listeners(&app).await;
     Json(())
 }
 

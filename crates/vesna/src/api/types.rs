@@ -3,6 +3,7 @@
 pub use super::catalogs::*;
 pub use super::collections::*;
 pub use super::deposits::*;
+pub use super::devices::*;
 pub use super::directories::*;
 pub use super::downloads::*;
 pub use super::error::*;

@@ -59,6 +59,9 @@ pub(super) enum Command {
     /// Be told of a programme's new episodes
     #[command(subcommand)]
     Follow(follow::FollowCommand),
+    /// Listen on a phone, or in a podcast app
+    #[command(subcommand)]
+    Device(super::device::DeviceCommand),
     /// Name the keys whose collections are marked as verified, and manage your own
     #[command(subcommand)]
     Publisher(publisher::PublisherCommand),

@@ -160,7 +160,7 @@ fn create_invite(client: &Client, name: FriendName, format: Format) -> Result<()
 }
 
 /// Draws black on white, whatever the terminal's own colours are.
-fn print_qr_code(rows: &[String]) {
+pub(super) fn print_qr_code(rows: &[String]) {
     let modules: Vec<Color> = (rows.concat().chars())
         .map(|module| if module == '1' { Color::Dark } else { Color::Light })
         .collect();

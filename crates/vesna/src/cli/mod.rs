@@ -8,6 +8,7 @@ mod backup;
 mod catalog;
 mod collection;
 mod deposit;
+mod device;
 mod download;
 mod entry;
 mod files;
@@ -123,6 +124,7 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         Command::Deposit(command) => {
             deposit::run_command(&connect()?, &find_existing_directory()?, command, format)
         }
+        Command::Device(command) => device::run_command(&connect()?, command, format),
         Command::Catalog(command) => {
             catalog::run_command(&connect()?.without_timeout(), command, format)
         }

@@ -244,7 +244,7 @@ impl ProgressDisplay {
 }
 
 /// Returns whether `character` is a control, a line separator or a bidirectional override.
-fn is_unsafe(character: char) -> bool {
+pub(crate) fn is_unsafe(character: char) -> bool {
     character.is_control()
         || matches!(
             character,

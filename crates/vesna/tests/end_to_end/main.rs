@@ -25,6 +25,7 @@ mod deposit_restores;
 mod deposit_upgrade;
 mod deposit_withdrawals;
 mod deposits;
+mod devices;
 mod download_identity;
 mod download_imports;
 #[cfg(target_os = "linux")]

@@ -2,6 +2,7 @@
 //
 // The token exists in this module's memory only, because browsers write sessionStorage to disk.
 // To survive a reload, the tab stores a login code, which works once and expires in 10 minutes.
+// A paired device stores its own token, which opens less, until the owner revokes that.
 
 /**
  * @typedef {object} FileInfo
@@ -127,7 +128,11 @@
 /** @typedef {{ name: string, code: string, qr_rows: string[], expires_at_unix_s: number, addresses: string[], has_public_address: boolean }} Invite */
 /** @typedef {{ token: string, content_token: string, proof_key: string, link?: string | null }} Session */
 
+/** Whether the page runs on a paired device. Only their port has TLS. */
+export const IS_DEVICE = location.protocol === "https:";
+
 const LOGIN_CODE_KEY = "login-code";
+const DEVICE_TOKEN_KEY = "device-token";
 
 /** Half of a login code's lifetime. */
 const LOGIN_CODE_RENEWAL_MS = 5 * 60_000;
@@ -165,6 +170,21 @@ export async function logIn(code) {
   sessionStorage.removeItem(LOGIN_CODE_KEY);
   if (session) await renewLoginCode();
   return session;
+}
+
+/**
+ * Pairs this device by `code`, or else uses its stored token. Resolves to whether it has access.
+ * @param {string | null} code
+ */
+export async function logInDevice(code) {
+  const pairing = code && (await sendRequest("POST", "/login", { code }).catch(() => undefined));
+  if (pairing) localStorage.setItem(DEVICE_TOKEN_KEY, pairing.token);
+  const token = localStorage.getItem(DEVICE_TOKEN_KEY);
+  if (!token) return false;
+  const headers = { Authorization: `Bearer ${token}` };
+  if ((await fetchHeadStatus("/api/playback", headers)) === 401) return false;
+  session = { token, content_token: token, proof_key: "" };
+  return true;
 }
 
 /** Has the node revoke the access of every tab and address, and clears every tab. */
@@ -275,9 +295,10 @@ export async function isContentAbsent(hash) {
 /**
  * Resolves to the status of a `HEAD` request for `url`, or to `null` if the node does not answer.
  * @param {string} url
+ * @param {Record<string, string>} [headers]
  */
-export async function fetchHeadStatus(url) {
-  const options = /** @type {const} */ ({ method: "HEAD", cache: "no-store" });
+export async function fetchHeadStatus(url, headers) {
+  const options = /** @type {const} */ ({ method: "HEAD", headers, cache: "no-store" });
   return (await fetch(url, options).catch(() => null))?.status ?? null;
 }
 

@@ -1,6 +1,6 @@
 // Message lookup. The type checker requires every locale to define every key of the English one.
 
-import { sendRequest } from "./api.js";
+import { IS_DEVICE, sendRequest } from "./api.js";
 import { ENGLISH } from "../locales/en.js";
 import { RUSSIAN } from "../locales/ru.js";
 
@@ -73,7 +73,7 @@ export async function setLanguage(language) {
 /** Sends the node a choice that it has not stored yet, as during set-up or while it is locked. */
 export async function saveLanguage() {
   const language = localStorage.getItem(UNSAVED_KEY);
-  if (!language) return;
+  if (!language || IS_DEVICE) return;
   await sendRequest("PATCH", "/api/settings", { language }).then(
     () => localStorage.removeItem(UNSAVED_KEY),
     () => undefined,

@@ -4,6 +4,7 @@
 import { COMMON } from "./en/common.js";
 import { DEPOSITS } from "./en/deposits.js";
 import { DISK } from "./en/disk.js";
+import { DEVICES } from "./en/devices.js";
 import { DOWNLOADS } from "./en/downloads.js";
 import { ENTRIES } from "./en/entries.js";
 import { FRIENDS } from "./en/friends.js";
@@ -22,6 +23,7 @@ export const ENGLISH = {
   ...COMMON,
   ...DEPOSITS,
   ...DISK,
+  ...DEVICES,
   ...DOWNLOADS,
   ...ENTRIES,
   ...FRIENDS,

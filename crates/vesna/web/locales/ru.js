@@ -3,6 +3,7 @@
 import { COMMON } from "./ru/common.js";
 import { DEPOSITS } from "./ru/deposits.js";
 import { DISK } from "./ru/disk.js";
+import { DEVICES } from "./ru/devices.js";
 import { DOWNLOADS } from "./ru/downloads.js";
 import { ENTRIES } from "./ru/entries.js";
 import { FRIENDS } from "./ru/friends.js";
@@ -22,6 +23,7 @@ export const RUSSIAN = {
   ...COMMON,
   ...DEPOSITS,
   ...DISK,
+  ...DEVICES,
   ...DOWNLOADS,
   ...ENTRIES,
   ...FRIENDS,

@@ -1,6 +1,6 @@
 // The download list, with its filter, its order and the commands on many downloads.
 
-import { ApiError, sendRequest } from "../lib/api.js";
+import { ApiError, IS_DEVICE, sendRequest } from "../lib/api.js";
 import { KeyedList, createBox, createElement, setText } from "../lib/dom.js";
 import { translate } from "../lib/i18n.js";
 import { Pager } from "../lib/pager.js";
@@ -85,7 +85,7 @@ export class DownloadsView {
     this.#noMatch,
     createBox(
       "cluster",
-      createButton("disk.import", openImportDialog, { icon: "directory" }),
+      !IS_DEVICE && createButton("disk.import", openImportDialog, { icon: "directory" }),
       this.#clearedButton,
     ),
   );
@@ -96,7 +96,7 @@ export class DownloadsView {
     this.#changeFilter();
     this.#empty.hidden = this.#noMatch.hidden = true;
     downloads.subscribe(() => this.#render(), signal);
-    clearedDownloads.subscribe(() => downloads.value && this.#render(), signal);
+    if (!IS_DEVICE) clearedDownloads.subscribe(() => downloads.value && this.#render(), signal);
   }
 
   #toggleCleared() {
@@ -116,7 +116,7 @@ export class DownloadsView {
   async #findDownloads(list) {
     const filter = this.#filter.value.trim();
     const key = JSON.stringify([filter, list.length, list.filter(isFinished).length]);
-    if (!filter || key === this.#found.key) return;
+    if (IS_DEVICE || !filter || key === this.#found.key) return;
     this.#found.key = key;
     try {
       /** @type {{ downloads: Download[] }} */
@@ -195,7 +195,7 @@ class DownloadSection {
    */
   constructor(title, commands) {
     this.#title = title;
-    this.#buttons = commands.map(({ label, applies, run }) => ({
+    this.#buttons = (IS_DEVICE ? [] : commands).map(({ label, applies, run }) => ({
       applies,
       element: createButton(label, () => run(this.#listTargets().filter(applies))),
     }));

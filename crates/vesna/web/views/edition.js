@@ -1,6 +1,6 @@
 // One collection's files, the newest first, before any of them is downloaded.
 
-import { ApiError, sendRequest } from "../lib/api.js";
+import { ApiError, IS_DEVICE, sendRequest } from "../lib/api.js";
 import { KeyedList, createBox, createElement, setChildren } from "../lib/dom.js";
 import { formatPercent, formatSize, sanitizeClaim } from "../lib/format.js";
 import { translate } from "../lib/i18n.js";
@@ -177,7 +177,8 @@ class EditionPanel {
     );
     this.#newButton.hidden = this.#listNewFiles().length === 0;
     this.#copyButton.hidden = !link;
-    this.#followButton.hidden = this.#followHint.hidden = !link || edition_status === "revoked";
+    this.#followButton.hidden = this.#followHint.hidden =
+      IS_DEVICE || !link || edition_status === "revoked";
     this.#renderFollowButton();
     this.#renderFiles();
     if (hasUnseenFile) await sendRequest("POST", "/api/follows/seen", { link });

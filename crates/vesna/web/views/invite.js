@@ -128,7 +128,7 @@ function showInvite(dialog, invite) {
     createElement("p", {}, translate("invite.instructions", { date })),
     createBox(
       "invite",
-      createQrCode(qr_rows),
+      createQrCode(qr_rows, "invite.qr"),
       createBox("stack", createElement("code", {}, code), copyButton),
     ),
     createNotice(translate("invite.secret")),
@@ -168,8 +168,11 @@ function createCloseAction(dialog) {
   return createBox("cluster actions", button);
 }
 
-/** @param {string[]} rows One character for each module, `1` for dark. */
-function createQrCode(rows) {
+/**
+ * @param {string[]} rows One character for each module, `1` for dark.
+ * @param {import("../lib/i18n.js").MessageKey} label
+ */
+export function createQrCode(rows, label) {
   const runs = rows.flatMap((row, y) =>
     [...row.matchAll(/1+/g)].map(({ index, 0: run }) => `M${index} ${y}h${run.length}v1H${index}z`),
   );
@@ -180,7 +183,7 @@ function createQrCode(rows) {
       class: "qr-code",
       viewBox: `${-QR_QUIET_ZONE} ${-QR_QUIET_ZONE} ${side} ${side}`,
       role: "img",
-      "aria-label": translate("invite.qr"),
+      "aria-label": translate(label),
     },
     createSvgElement("path", { d: runs.join("") }),
   );

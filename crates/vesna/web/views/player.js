@@ -45,6 +45,8 @@ const SAVE_INTERVAL_MS = 10_000;
 const STALL_POLL_INTERVAL_MS = 1000;
 const ACCESS_CHECK_INTERVAL_MS = 5000;
 const PLAYBACK_RATES = [0.75, 1, 1.25, 1.5, 2];
+/** In `sessionStorage`, so that the speed outlasts a reload, but not the tab. */
+const RATE_KEY = "playback-rate";
 /** The extensions that the node serves with a media type. */
 const PLAYABLE_NAME = /\.(aac|flac|m4a|m4b|m4v|mp3|mp4|oga|ogg|opus|wav|weba|webm)$/i;
 
@@ -63,11 +65,12 @@ const toggle = createButton("player.pause", togglePlayback, {
 const next = createIconButton("player.next", "skip", playNextEpisode);
 const rate = createElement(
   "select",
-  { ariaLabel: translate("player.speed"), onchange: () => (media.playbackRate = +rate.value) },
+  { ariaLabel: translate("player.speed"), onchange: changeRate },
   ...PLAYBACK_RATES.map(
     (value) => new Option(`${value.toLocaleString(LANGUAGE)}×`, String(value), false, value === 1),
   ),
 );
+rate.value = sessionStorage.getItem(RATE_KEY) ?? "1";
 
 export const playerElement = createElement(
   "section",
@@ -373,6 +376,12 @@ function togglePlayback() {
   } else {
     media.pause();
   }
+}
+
+function changeRate() {
+  media.playbackRate = Number(rate.value);
+  if (rate.value === "1") sessionStorage.removeItem(RATE_KEY);
+  else sessionStorage.setItem(RATE_KEY, rate.value);
 }
 
 /** @param {boolean} isPaused */

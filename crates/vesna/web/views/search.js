@@ -1,6 +1,6 @@
 // Search, and what it has observed. The query is never in a URL or in storage.
 
-import { readStream } from "../lib/api.js";
+import { IS_DEVICE, readStream } from "../lib/api.js";
 import { createBox, createElement, setChildren, setText } from "../lib/dom.js";
 import { sanitizeText } from "../lib/format.js";
 import { translate } from "../lib/i18n.js";
@@ -49,7 +49,7 @@ export class SearchView {
   #offline = createNotice(
     translate("search.offline"),
     " ",
-    createElement("a", { href: "#friends" }, translate("search.offlineLink")),
+    !IS_DEVICE && createElement("a", { href: "#friends" }, translate("search.offlineLink")),
   );
   #more = createButton("search.continue", () => void this.#runSearch(true));
   #incomplete = createNotice(translate("search.incomplete"));
@@ -62,8 +62,8 @@ export class SearchView {
   #suggestions = createBox("cluster suggestions");
   #noResults = createEmptyState("search", "search.none", "search.noneHint");
   #begun = createContinueSection();
-  #follows = createFollowSection((link) => this.submitText(link));
-  #guide = createGuide();
+  #follows = IS_DEVICE ? createBox("") : createFollowSection((link) => this.submitText(link));
+  #guide = IS_DEVICE ? createBox("") : createGuide();
   element = createBox(
     "stack",
     createViewHeader("nav.search"),

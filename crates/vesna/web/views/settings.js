@@ -18,6 +18,7 @@ import {
 } from "../lib/widgets.js";
 import { AdviceCard } from "./advice.js";
 import { CatalogHealthCard } from "./catalog-health.js";
+import { DevicesCard } from "./devices.js";
 import { DirectoryPicker } from "./directory-picker.js";
 import { createLanguageSelect } from "./gate.js";
 import { MIRROR_CHANGE_EVENT, MirrorCard } from "./mirror.js";
@@ -37,6 +38,7 @@ export class SettingsView {
   #mirror = new MirrorCard();
   #health = new CatalogHealthCard();
   #advice = new AdviceCard();
+  #devices = new DevicesCard();
   #secrets = new SecretsCard();
   #startup = new StartupCard();
   #monthTotal = createElement("p", { className: "muted" });
@@ -49,6 +51,7 @@ export class SettingsView {
     this.#form,
     this.#startup.element,
     this.#secrets.element,
+    this.#devices.element,
     this.#mirror.element,
     this.#health.element,
     this.#advice.element,
@@ -67,6 +70,7 @@ export class SettingsView {
   /** @param {AbortSignal} signal */
   activate(signal) {
     this.#secrets.activate();
+    this.#devices.activate(signal);
     this.#startup.activate(signal);
     this.#advice.activate(signal);
     this.#mirror.activate(signal);

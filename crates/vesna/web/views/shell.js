@@ -1,10 +1,7 @@
 // Navigation, the connection summary and the player, around the current view.
-//
-// The URL's fragment names the view and nothing else, because the browser records it.
 
 import { createBox, createElement, setChildren, setText } from "../lib/dom.js";
 import { translate } from "../lib/i18n.js";
-import { createIcon } from "../lib/icons.js";
 import { status } from "../lib/resources.js";
 import { toastRegion } from "../lib/widgets.js";
 import { createDepositAlerts } from "./deposits/alerts.js";
@@ -14,6 +11,7 @@ import { createNewEpisodeCount } from "./follows.js";
 import { FriendsView } from "./friends.js";
 import { createBrand, createGate } from "./gate.js";
 import { LibraryView } from "./library.js";
+import { createRoute, startNavigation } from "./navigation.js";
 import { pausePlayer, playerElement } from "./player.js";
 import { SearchView } from "./search.js";
 import { SettingsView } from "./settings.js";
@@ -68,39 +66,6 @@ export function showApplication(link) {
     downloadCount.hidden = active_download_count === 0;
   });
 
-  let activation = new AbortController();
-  function showCurrentView() {
-    const current = routes.find(({ anchor }) => anchor.hash === location.hash) ?? routes[0];
-    for (const route of routes) route.anchor.ariaCurrent = route === current ? "page" : null;
-    activation.abort();
-    activation = new AbortController();
-    setChildren(main, alerts, depositAlerts, current.view.element);
-    current.view.activate(activation.signal);
-    scrollTo(0, 0);
-    if (current.view === search) search.focusInput();
-    else main.focus({ preventScroll: true });
-  }
-  addEventListener("hashchange", showCurrentView);
-  showCurrentView();
-
-  addEventListener("keydown", (event) => {
-    // `code` is the same key on a Russian layout, where it types a full stop.
-    if (event.key !== "/" && event.code !== "Slash") return;
-    if (document.activeElement?.closest("input:not([type=range]), textarea, dialog")) return;
-    event.preventDefault();
-    location.hash = "search";
-    search.focusInput();
-  });
+  startNavigation(routes, main, search, alerts, depositAlerts);
   if (link) void search.submitText(link);
-}
-
-/**
- * @param {"search" | "downloads" | "library" | "friends" | "settings"} name
- * @param {{ element: HTMLElement, activate: (signal: AbortSignal) => void }} view `signal` is
- *   aborted when the user leaves the view.
- */
-function createRoute(name, view) {
-  const icon = createIcon(name === "downloads" ? "download" : name);
-  const label = createElement("span", {}, translate(`nav.${name}`));
-  return { view, anchor: createElement("a", { href: `#${name}` }, icon, label) };
 }

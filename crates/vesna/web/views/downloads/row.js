@@ -1,5 +1,6 @@
 // One download: progress, rate, time left, the reason for a stall or a failure, and its offer.
 
+import { IS_DEVICE } from "../../lib/api.js";
 import { createElement, setText } from "../../lib/dom.js";
 import {
   formatRate,
@@ -72,18 +73,13 @@ export function createDownloadRow(initial, toggleMembers) {
   const footer = createElement(
     "p",
     { className: "muted row-footer" },
-    offer,
-    keep,
-    mark,
-    fetchRest,
-    locate,
-    exportButton,
+    ...(IS_DEVICE ? [mark] : [offer, keep, mark, fetchRest, locate, exportButton]),
     expand,
   );
   const toggle = createIconButton("downloads.pause", "pause", () =>
     sendCommand(current.state === "running" ? "pause" : "resume", [current]),
   );
-  const lines = [title, progress, facts, detail, publisher, footer];
+  const lines = [title, progress, facts, detail, !IS_DEVICE && publisher, footer];
   const element = createRowElement(undefined, lines, [
     play,
     ...createActions(initial, () => current, toggle),
@@ -152,6 +148,7 @@ function createActions(initial, getCurrent, toggle) {
     const collection = downloads.value?.find(({ id }) => id === download.member_of?.id);
     return { ...download, directory: `${collection?.name ?? ""}/${download.directory}` };
   });
+  if (IS_DEVICE) return [copyLink];
   if (!hasEnded(initial)) {
     const cancel = () => confirmCancel([getCurrent()]);
     return [toggle, copyLink, createIconButton("downloads.cancel", "close", cancel)];
@@ -228,6 +225,10 @@ function describeAmounts(download) {
 /** @param {Download} download */
 function describeState(download) {
   const { state, stall, failure, name, collection, member_of, is_retracted, presence } = download;
+  // A device gets no path, and no text of a failure.
+  if (IS_DEVICE && ["missing", "failed"].includes(state))
+    return translate("devices.downloadUnavailable");
+  if (IS_DEVICE && is_retracted) return translate("devices.retracted");
   const path = sanitizeText(download.path ?? "");
   switch (state) {
     case "completed":
