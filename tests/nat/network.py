@@ -112,7 +112,7 @@ class Namespace:
 
     def start_counter(self, match):
         """Counts the incoming packets for which the nftables expression `match` holds."""
-        chain = f"chain input {{ type filter hook input priority filter; {match} counter; }}"
+        chain = f"chain input {{ type filter hook input priority raw; {match} counter; }}"
         self.run("nft", f"table inet observer {{ {chain}; }}")
 
     def read_counter(self):

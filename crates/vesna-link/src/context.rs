@@ -1,7 +1,6 @@
 //! The state that all of a node's links share.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
@@ -9,6 +8,7 @@ use rand::rngs::StdRng;
 
 use crate::congestion::uplink::Uplink;
 use crate::event::{Event, Stats};
+use crate::friend::proxy::Proxy;
 use crate::transport::quic::packet_pool::PacketPool;
 use crate::transport::quic::session::Session;
 use crate::transport::quic::tls::TlsIdentity;
@@ -18,8 +18,10 @@ pub(crate) struct Context {
     /// The links that run on TCP, and the TCP connections of all handshakes.
     pub(crate) tcp_link_count: usize,
     pub(crate) handshake_stream_count: usize,
-    /// The SOCKS5 proxy for all dials. With one, UDP is not used.
-    pub(crate) proxy: Option<SocketAddr>,
+    /// The SOCKS5 proxy for the friends that have none of their own. With one, UDP is not used.
+    pub(crate) proxy: Option<Proxy>,
+    /// Whether friends with a proxy may connect through an onion service on this machine.
+    pub(crate) has_onion_service: bool,
     /// Whether traffic is scarce, so that offline friends are dialed rarely.
     pub(crate) is_metered: bool,
     /// The wire versions that this node speaks.

@@ -114,6 +114,9 @@ pub enum OfflineReason {
     /// The proxy takes no client without authentication.
     #[error("the proxy requires authentication")]
     ProxyNeedsAuthentication,
+    /// The proxy has refused the user name or the password.
+    #[error("the proxy rejects the user name or the password")]
+    ProxyRejectsCredentials,
     /// The proxy does not allow or support a connection to any of the friend's addresses.
     #[error("the proxy refuses to connect to the friend")]
     ProxyRefused,
@@ -142,6 +145,8 @@ pub enum OfflineReason {
 pub struct LinkStatus {
     /// `None` while the link is up.
     pub offline_reason: Option<OfflineReason>,
+    /// Whether several connections in a row have gone silent within seconds, as behind a filter.
+    pub is_filtered: bool,
     /// `None` while the link is down.
     pub transport: Option<Transport>,
     /// The friend's address, while the link is up. The port is 0 if the friend dialed over TCP.

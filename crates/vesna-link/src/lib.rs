@@ -30,6 +30,7 @@ pub use friend::address::{Address, ParseAddressError};
 pub use friend::identity::{Fingerprint, Identity};
 pub use friend::invite::{Invite, InviteError};
 pub use friend::own_addresses::InterfaceAddress;
+pub use friend::proxy::{Credentials, Proxy};
 pub use friend::record::Friend;
 pub use io::socket::{ByteStream, ReceivedBatch, SendBatch, Socket, TcpMode};
 pub use io::tcp::UdpTcpSocket;

@@ -95,6 +95,7 @@ fn signals_have_fixed_bytes() {
         received_serial: 5,
         instance: 6,
         is_udp_throttled: false,
+        is_proxied: false,
         secret,
     });
     let report = ProbeReport { probe_index: 1, packet_count: 2, last_stamp: 3, gap_nanos: 4 };

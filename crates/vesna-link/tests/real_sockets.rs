@@ -161,7 +161,7 @@ fn messages_cross_a_slow_socks5_proxy_that_resolves_the_name() {
     let mut nodes = create_nodes(sockets, "127.0.0.1");
     let Node { links, friend, .. } = &mut nodes[1];
     friend.addresses = vec!["friend.invalid:258".parse().unwrap()];
-    links.set_proxy(Instant::now(), Some(proxy));
+    links.set_proxy(Instant::now(), Some(proxy.into()));
     links.add_friend(Instant::now(), friend.clone());
     transfer_messages(&mut nodes, 500);
     for node in &nodes {

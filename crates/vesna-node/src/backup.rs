@@ -106,6 +106,13 @@ impl Handle {
         })
     }
 
+    /// Gives `backup` the proxies of this node, which it may be older than.
+    pub fn copy_proxies(&self, backup: &mut OpenedBackup) -> Result<(), Error> {
+        let current = self.call(Command::Friends, |friends, _| Ok(friends.to_document())).wait()?;
+        backup.0.friends.merge_proxies(current);
+        Ok(())
+    }
+
     /// Returns whether `backup` has the identity of this node.
     pub fn is_own_backup(&self, backup: &OpenedBackup) -> Reply<bool> {
         let fingerprint = backup.0.identity.get_fingerprint();

@@ -11,13 +11,14 @@ mod discovery;
 pub(crate) mod format;
 mod invites;
 mod presence;
+mod proxies;
 mod trust;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant, SystemTime};
 
 use unicode_normalization::UnicodeNormalization;
-use vesna_link::{Fingerprint, Identity};
+use vesna_link::{Fingerprint, Identity, Proxy};
 use vesna_proto::LinkId;
 
 pub use self::description::{ConnectionProblem, EntryList, Friend, FriendSummary};
@@ -27,6 +28,8 @@ pub use self::discovery::DiscoveryState;
 use self::format::{FriendRecord, StoredFriends, Trust};
 pub use self::invites::{FriendName, Invite};
 use self::presence::UsualQueryRate;
+pub(crate) use self::proxies::parse_proxy_address;
+pub use self::proxies::{ProxyDescription, ProxyRequest};
 use self::trust::InstanceHistory;
 use crate::Error;
 use crate::context::Context;
@@ -42,6 +45,7 @@ pub(crate) struct Friends {
     trust: Trust,
     usual_query_rate: UsualQueryRate,
     pub(crate) discovery: Discovery,
+    node_proxy: Option<Proxy>,
     /// The time up to which the running means are updated, and when they were last saved.
     sampled_at: Instant,
     presence_saved_at: Instant,
@@ -120,11 +124,18 @@ impl FriendState {
         is_same_name(&self.record.name, name)
     }
 
+    /// Returns whether this is a record of the friend that has `name` or the identity `fingerprint`.
+    fn is_friend(&self, name: &str, fingerprint: Option<Fingerprint>) -> bool {
+        self.has_name(name)
+            || (fingerprint.is_some() && self.record.link.get_fingerprint() == fingerprint)
+    }
+
     fn set_linked(&mut self, context: &mut Context, is_linked: bool) {
         (self.is_linked, self.is_online, self.offline_since) = (is_linked, false, context.now);
         if is_linked {
             context.protocol.add_link(self.get_link());
             context.links.add_friend(context.now, self.record.link.clone());
+            context.links.set_friend_proxy(context.now, self.get_link(), self.record.proxy.clone());
         } else {
             context.links.remove_friend(context.now, self.get_link());
             context.protocol.remove_link(context.time, self.get_link());
@@ -145,6 +156,7 @@ impl Friends {
             trust: stored.trust,
             usual_query_rate: stored.usual_query_rate,
             discovery: Discovery::new(stored.discovery_networks),
+            node_proxy: stored.node_proxy,
             sampled_at: now,
             presence_saved_at: now,
             is_over_quota: false,
@@ -171,6 +183,7 @@ impl Friends {
             trust: self.trust.clone(),
             usual_query_rate: self.usual_query_rate,
             discovery_networks: self.discovery.networks.clone(),
+            node_proxy: self.node_proxy.clone(),
         }
     }
 

@@ -49,7 +49,7 @@ pub use error::{Cause, Error, ErrorKind};
 pub use event::{CircuitBreak, Event};
 pub use friends::{
     ConnectionProblem, DiscoveryState, EntryList, Friend, FriendName, FriendSummary, Invite,
-    find_named_friend,
+    ProxyDescription, ProxyRequest, find_named_friend,
 };
 pub use handle::mirror_import::{ImportProblem, ImportState, ImportStatus};
 pub use handle::{ContentStream, CopyUpdate, FetchedCollection, Handle, ImportSummary};
@@ -72,7 +72,7 @@ pub use vesna_downloads::{
     CollectionSummary, Deletion, Download, DownloadFailure, DownloadState, FailureCause, Label,
     Membership, NewRequest, Playback, Presence, Removal, Selection,
 };
-pub use vesna_link::Transport;
+pub use vesna_link::{Proxy, Transport};
 pub use vesna_proto::mirror::CopyState;
 pub use vesna_proto::terms::Rank;
 pub use vesna_proto::{BreakReason, ContentHash, DownloadError, FileInfo, Role, StallReason, Tags};

@@ -17,7 +17,7 @@ use crate::beacons::{BeaconSchedule, QueryTotals, Trigger};
 use crate::context::Context;
 use crate::error::friends::FriendError;
 use crate::error::system::SystemError;
-use crate::friends::Friends;
+use crate::friends::{Friends, parse_proxy_address};
 use crate::interfaces::{find_default_ip, is_on_default_interface, list_interface_addresses};
 use crate::port_mapping::PortMapper;
 use crate::status::ListenState;
@@ -111,7 +111,7 @@ impl Reachability {
 
     /// Fails if [`Self::set_addresses`] would refuse `config`.
     pub(crate) fn check_addresses(&self, config: &Config) -> Result<(), Error> {
-        parse_proxy(&config.proxy)?;
+        parse_proxy_address(&config.proxy)?;
         for text in &config.advertised_addresses {
             parse_advertised_address(text, self.listen.port())?;
         }
@@ -122,15 +122,16 @@ impl Reachability {
     pub(crate) fn set_addresses(
         &mut self,
         context: &mut Context,
+        friends: &mut Friends,
         config: &Config,
     ) -> Result<(), Error> {
-        let proxy = parse_proxy(&config.proxy)?;
+        let proxy = parse_proxy_address(&config.proxy)?;
         let texts = config.advertised_addresses.iter();
         let addresses = texts.map(|text| parse_advertised_address(text, self.listen.port()));
         self.advertised_addresses = addresses.collect::<Result<_, _>>()?;
         self.is_proxy_changed |= self.has_proxy != proxy.is_some();
         self.has_proxy = proxy.is_some();
-        context.links.set_proxy(context.now, proxy);
+        friends.set_node_proxy(context, proxy);
         context.links.set_onion_service(self.advertised_addresses.iter().any(Address::is_onion));
         Ok(())
     }
@@ -242,7 +243,8 @@ impl Reachability {
                 }
                 Report::Lookup { link, host, addresses } => {
                     self.lookups.remove(&(link, host));
-                    if let Some(state) = friends.find_friend_mut(link).filter(|_| !self.has_proxy) {
+                    let is_direct = !context.links.has_proxy(link);
+                    if let Some(state) = friends.find_friend_mut(link).filter(|_| is_direct) {
                         state.is_host_unresolved = addresses.is_empty();
                         context.links.add_candidates(context.now, link, &addresses);
                     }
@@ -331,35 +333,9 @@ pub(crate) fn parse_advertised_address(text: &str, default_port: u16) -> Result<
         .map_err(|_| SystemError::InvalidAddress { address: text.to_owned() }.into())
 }
 
-/// Parses a SOCKS5 proxy as other programs write it. Empty text is no proxy.
-fn parse_proxy(text: &str) -> Result<Option<SocketAddr>, Error> {
-    let lowercase = text.trim().to_lowercase().replace("localhost:", "127.0.0.1:");
-    let address = match lowercase.split_once("://") {
-        None if lowercase.is_empty() => return Ok(None),
-        Some(("socks" | "socks5" | "socks5h", address)) => address.trim_end_matches('/'),
-        _ => &lowercase,
-    };
-    match address.parse() {
-        Ok(Address::Ip(address)) => Ok(Some(address)),
-        _ => Err(SystemError::InvalidProxy { address: text.into() }.into()),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn proxy_is_an_ip_address_with_a_port_and_an_optional_scheme() {
-        for text in ["127.0.0.1:1080", " socks5://127.0.0.1:1080/ ", "SOCKS5h://localhost:1080"] {
-            assert_eq!(parse_proxy(text).unwrap(), Some(([127, 0, 0, 1], 1080).into()));
-        }
-        assert_eq!(parse_proxy(" ").unwrap(), None);
-        for text in ["127.0.0.1", "http://127.0.0.1:1", "a:b@127.0.0.1:1", "a.example:1", "[::1]:0"]
-        {
-            assert!(parse_proxy(text).is_err(), "{text:?}");
-        }
-    }
 
     #[test]
     fn advertised_address_takes_the_default_port_unless_it_names_one() {

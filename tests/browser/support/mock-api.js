@@ -95,6 +95,7 @@ export async function mockApi(page, hits) {
       ...{ shared_file_count: 6, sent_bytes: 81e7, received_bytes: 124e7 },
       ...{ entry_count: 2, entry_vacancy_count: 0, active_entry: "Boris", held_friend_count: 0 },
       ...{ online_entry_count: 1, unverified_entries: [], duplicated_friends: [] },
+      filtered_friends: [],
       ...{ month_bytes: 41e9, quota_state: "available" },
       listen_state: "udp_and_tcp",
       port_mapping: { state: "disabled" },

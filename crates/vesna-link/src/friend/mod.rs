@@ -5,5 +5,6 @@ pub(crate) mod beacon;
 pub(crate) mod identity;
 pub(crate) mod invite;
 pub(crate) mod own_addresses;
+pub(crate) mod proxy;
 pub(crate) mod record;
 pub(crate) mod serials;

@@ -23,10 +23,13 @@ use super::serials::{SerialHistory, resume_serial, skip_used_epochs};
 pub struct Friend {
     #[serde(with = "hex")]
     link: [u8; LinkId::LEN],
-    /// Addresses from the invite or from the owner. They are always dialed.
+    /// Addresses from the invite or from the owner.
     pub addresses: Vec<Address>,
     /// Where the friend was last connected, then what it reported about itself.
     pub(crate) learned_addresses: Vec<SocketAddr>,
+    /// Whether the friend last connected through a proxy, and so answers no direct dial.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_proxied: bool,
     /// Selects each direction's keys, and whose dial wins when both ends dial at once.
     pub(crate) is_inviter: bool,
     /// `None` while the invite is open.
@@ -127,6 +130,7 @@ impl Friend {
             link: LinkId::generate(rng).to_bytes(),
             addresses: Vec::new(),
             learned_addresses: Vec::new(),
+            is_proxied: false,
             is_inviter,
             fingerprint: None,
             secret: None,

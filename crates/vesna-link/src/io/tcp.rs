@@ -106,8 +106,10 @@ impl Socket for UdpTcpSocket {
             (create_socket(address, Type::STREAM)?, self.get_local_address().ip());
         // A connection leaves from the address of the UDP socket, which may select a VPN, and fails
         // if that is of the other family. Loopback cannot be joined to any other address.
-        let crosses_loopback =
-            self.mode != TcpMode::Direct && (own_ip.is_loopback() || address.ip().is_loopback());
+        let crosses_loopback = match self.mode {
+            TcpMode::Direct => address.ip().is_loopback() && !own_ip.is_loopback(),
+            _ => address.ip().is_loopback() || own_ip.is_loopback(),
+        };
         if !crosses_loopback && own_ip != Ipv6Addr::UNSPECIFIED {
             socket.bind(&SocketAddr::new(own_ip, 0).into())?;
         }

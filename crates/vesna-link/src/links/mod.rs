@@ -20,6 +20,7 @@ use crate::context::Context;
 use crate::event::{Event, LinkStatus, OfflineReason, RateLimits, Stats};
 use crate::friend::identity::Identity;
 use crate::friend::own_addresses::InterfaceAddress;
+use crate::friend::proxy::Proxy;
 use crate::friend::record::Friend;
 use crate::io::read_schedule::ReadSchedule;
 use crate::io::socket::Socket;
@@ -42,7 +43,6 @@ pub struct Links {
     peers: Vec<Peer>,
     context: Context,
     listener: Listener,
-    has_onion_service: bool,
     local_addresses: Vec<SocketAddr>,
     /// `None` if the socket is bound to one address, or a proxy is set.
     interface_addresses: Option<Vec<InterfaceAddress>>,
@@ -74,6 +74,7 @@ impl Links {
             tcp_link_count: 0,
             handshake_stream_count: 0,
             proxy: None,
+            has_onion_service: false,
             is_iteration_due: true,
             instance: rng.next_u64(),
             rng,
@@ -92,7 +93,6 @@ impl Links {
             peers: Vec::new(),
             context,
             listener: Listener::default(),
-            has_onion_service: false,
             local_addresses: Vec::new(),
             interface_addresses: None,
             confirmed_interface_names: Vec::new(),
@@ -205,13 +205,14 @@ impl Links {
         }
     }
 
-    /// Sets the SOCKS5 proxy through which all friends are dialed, and reconnects if it has
+    /// Sets the SOCKS5 proxy for the friends that have none of their own, and reconnects if it has
     /// changed.
     ///
     /// With a proxy, the node neither uses UDP, listens on TCP nor resolves names, and tells its
     /// friends only the addresses of [`Self::set_local_addresses`].
-    pub fn set_proxy(&mut self, now: Instant, proxy: Option<SocketAddr>) {
-        if std::mem::replace(&mut self.context.proxy, proxy) != proxy {
+    pub fn set_proxy(&mut self, now: Instant, proxy: Option<Proxy>) {
+        if self.context.proxy != proxy {
+            self.context.proxy = proxy;
             self.listener = Listener::default();
             self.context.closed_sessions.clear();
             self.peers.iter_mut().for_each(|peer| peer.reconnect(now, &mut self.context));
@@ -219,9 +220,25 @@ impl Links {
         }
     }
 
+    /// Sets the proxy of `link` alone, and reconnects if it has changed. That friend is then neither
+    /// dialed nor answered directly, its names are not resolved, and it is told no address.
+    pub fn set_friend_proxy(&mut self, now: Instant, link: LinkId, proxy: Option<Proxy>) {
+        if let Some(peer) = find_peer(&mut self.peers, link).filter(|peer| peer.proxy != proxy) {
+            peer.proxy = proxy;
+            self.context.closed_sessions.clear();
+            peer.reconnect(now, &mut self.context);
+            self.context.is_iteration_due = true;
+        }
+    }
+
+    /// Returns whether nothing may be sent to `link` but through a proxy, its own or the node's.
+    pub fn has_proxy(&self, link: LinkId) -> bool {
+        self.peers.iter().any(|peer| peer.link == link && peer.get_proxy(&self.context).is_some())
+    }
+
     /// Sets whether a node with a proxy accepts TCP from an onion service on this machine.
     pub fn set_onion_service(&mut self, has_onion_service: bool) {
-        (self.has_onion_service, self.context.is_iteration_due) = (has_onion_service, true);
+        (self.context.has_onion_service, self.context.is_iteration_due) = (has_onion_service, true);
     }
 
     /// Sets the external address that a router reports for its port mapping.
@@ -259,7 +276,9 @@ impl Links {
     pub fn seal_beacon(&mut self, now: Instant, link: LinkId) -> Option<Beacon> {
         let is_published = |name: &str| self.is_interface_in_use(name);
         let addresses = self.select_own_addresses(&self.list_observations(), None, is_published);
-        find_peer(&mut self.peers, link)?.seal_beacon(now, &addresses, &mut self.context)
+        let peer = find_peer(&mut self.peers, link)?;
+        let addresses = if peer.proxy.is_some() { &[] } else { &addresses[..] };
+        peer.seal_beacon(now, addresses, &mut self.context)
     }
 
     /// If `beacon` is fresh and from a friend who is offline, dials its addresses and returns the
@@ -278,7 +297,8 @@ impl Links {
         link: LinkId,
         address: SocketAddr,
     ) -> Option<Beacon> {
-        let peer = find_peer(&mut self.peers, link).filter(|_| self.context.proxy.is_none())?;
+        let peer = find_peer(&mut self.peers, link)
+            .filter(|peer| peer.get_proxy(&self.context).is_none())?;
         peer.seal_beacon(now, &[address], &mut self.context)
     }
 
@@ -293,7 +313,7 @@ impl Links {
         let is_accepted =
             |addresses: &[SocketAddr]| !addresses.is_empty() && addresses.iter().all(is_local);
         for peer in self.peers.iter_mut().filter(|peer| peer.connection.is_none()) {
-            if self.context.proxy.is_none() {
+            if peer.get_proxy(&self.context).is_none() {
                 peer.handle_beacon(now, beacon, &is_accepted, &mut self.context);
             }
         }

@@ -8,6 +8,7 @@ use std::time::Instant;
 use super::{Links, iter_unpaused, may_answer_from};
 use crate::congestion::rate::EPOCH;
 use crate::event::{Event, Transport};
+use crate::friend::own_addresses::UNKNOWN_ADDRESS;
 use crate::io::socket::{ReceivedBatch, Socket, TcpMode};
 use crate::links::download_limit::{DIVISION_INTERVAL, divide_limit};
 use crate::peer::{Arrival, Peer};
@@ -99,7 +100,7 @@ impl Links {
         let Self { peers, context, listener, .. } = self;
         socket.set_tcp_mode(match context.proxy {
             None => TcpMode::Direct,
-            Some(_) if self.has_onion_service => TcpMode::OnionService,
+            Some(_) if context.has_onion_service => TcpMode::OnionService,
             Some(_) => TcpMode::Proxied,
         });
         let has_more = listener.advance(socket, &mut |stream| {
@@ -161,9 +162,11 @@ impl Links {
                 let is_published = |name: &str| Some(name) == interface_name;
                 self.select_own_addresses(&observations, Some(view), is_published)
             });
-            let Some(connection) = &mut self.peers[index].connection else { continue };
-            let observed = connection.get_address().unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into());
-            let signal = Signal::Addresses { observed, own: own.clone() };
+            let peer = &mut self.peers[index];
+            let own = if peer.proxy.is_some() { Vec::new() } else { own.clone() };
+            let observed = peer.get_address().unwrap_or(UNKNOWN_ADDRESS);
+            let signal = Signal::Addresses { observed, own };
+            let Some(connection) = &mut peer.connection else { continue };
             if connection.advertisement.as_ref() != Some(&signal) {
                 connection.session.push_signal(&signal);
                 connection.advertisement = Some(signal);

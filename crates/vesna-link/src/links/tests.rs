@@ -150,6 +150,7 @@ fn the_highest_common_version_is_selected() {
             received_serial: 0,
             instance: 0,
             is_udp_throttled: false,
+            is_proxied: false,
             secret: None,
         };
         assert_eq!(hello.select_version(&(2..=3)), Ok(expected));

@@ -21,6 +21,7 @@ use crate::context::Context;
 use crate::event::{Event, OfflineReason, Transport};
 use crate::friend::address::Address;
 use crate::friend::identity::Secret;
+use crate::friend::proxy::Proxy;
 use crate::friend::record::Friend;
 use crate::io::socket::Socket;
 use crate::links::download_limit::DownloadShare;
@@ -180,7 +181,7 @@ impl Peer {
             handshake.is_verified
                 || (is_same && (transport == Transport::Udp || handshake.has_reply))
         };
-        let is_allowed = (transport == Transport::Tcp || context.proxy.is_none())
+        let is_allowed = (transport == Transport::Tcp || self.get_proxy(context).is_none())
             && !self.handshakes.iter().any(is_blocking);
         self.schedule.get_dial_time(transport).filter(|_| is_allowed)
     }
@@ -224,12 +225,12 @@ impl Peer {
 
     /// Also has the friend's host names resolved, for this transport and for TCP.
     fn create_udp_carrier(&self, context: &mut Context) -> Option<Carrier> {
-        for address in &self.friend.addresses {
+        for address in self.friend.addresses.iter().filter(|_| !self.friend.is_proxied) {
             if let Address::Host(host, port) = address.clone() {
                 context.events.push_back(Event::ResolveHost { link: self.link, host, port });
             }
         }
-        let addresses = self.list_candidates();
+        let addresses = self.list_direct_addresses();
         (!addresses.is_empty()).then_some(Carrier::Udp(addresses))
     }
 
@@ -247,19 +248,22 @@ impl Peer {
     }
 
     fn list_routes(&self, context: &Context) -> Vec<Route> {
-        let addresses = self.list_candidates().into_iter();
-        match context.proxy {
-            None => addresses.map(Route::Dialed).collect(),
-            Some(proxy) => {
-                let hosts = self
-                    .friend
-                    .addresses
-                    .iter()
-                    .filter(|address| matches!(address, Address::Host(..)));
-                let targets = hosts.cloned().chain(addresses.map(Address::Ip));
-                targets.map(|target| Route::Proxied { proxy, target }).collect()
-            }
-        }
+        let Some(Proxy { address, credentials, target }) = self.get_proxy(context) else {
+            return self.list_direct_addresses().into_iter().map(Route::Dialed).collect();
+        };
+        let hosts = self.friend.addresses.iter().filter(|one| matches!(one, Address::Host(..)));
+        let ips = self.list_candidates().into_iter().map(Address::Ip);
+        let targets =
+            target.clone().map_or_else(|| hosts.cloned().chain(ips).collect(), |one| vec![one]);
+        let create_route =
+            |target| Route::Proxied { proxy: *address, credentials: credentials.clone(), target };
+        targets.into_iter().map(create_route).collect()
+    }
+
+    /// A direct dial would show the friendship that the friend's proxy hides. So such a friend is
+    /// dialed only at an address that it has announced since its last connection.
+    fn list_direct_addresses(&self) -> Vec<SocketAddr> {
+        if self.friend.is_proxied { self.candidates.clone() } else { self.list_candidates() }
     }
 
     /// Replaces the handshake that has the same transport and direction, unless that is a TCP dial.
@@ -323,6 +327,7 @@ impl Peer {
             received_serial: friend.received_serial,
             instance: context.instance,
             is_udp_throttled: self.schedule.is_udp_throttled,
+            is_proxied: self.get_proxy(context).is_some(),
             secret: friend
                 .secret
                 .clone()
@@ -346,6 +351,7 @@ impl Peer {
         self.disconnect(now, OfflineReason::NoReply, context);
         let friend = &mut self.friend;
         friend.secret = friend.secret.take().or(hello.secret);
+        friend.is_proxied = hello.is_proxied;
         let is_first = friend.secret.is_some() && friend.invite_expiry_time.is_some();
         if is_first {
             friend.complete_invite();
@@ -366,6 +372,7 @@ impl Peer {
         }
         self.schedule.record_up(now, transport);
         self.connection = Some(Box::new(Connection::new(now, self.link, *session)));
+        self.freezes.record_up(now, hello.instance == self.instance);
         self.instance = hello.instance;
         self.candidates.clear();
         (self.download_share, self.reported_rate) = (DownloadShare::default(), 0);

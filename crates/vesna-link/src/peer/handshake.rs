@@ -36,10 +36,12 @@ impl Handshake {
         context: &mut Context,
     ) -> Self {
         let is_udp = carrier.get_transport() == Transport::Udp;
-        let timeout = match (is_udp, context.proxy) {
-            (true, _) => DIAL_TIMEOUT,
-            (false, None) => STALL_TIMEOUT,
-            (false, Some(_)) => PROXY_TIMEOUT + STALL_TIMEOUT,
+        let timeout = match &carrier {
+            Carrier::Udp(_) => DIAL_TIMEOUT,
+            Carrier::Tcp(group) => match group.get_route() {
+                Route::Proxied { .. } => PROXY_TIMEOUT + STALL_TIMEOUT,
+                Route::Accepted(_) | Route::Dialed(_) => STALL_TIMEOUT,
+            },
         };
         Self {
             session: Box::new(Session::new(now, dial, carrier, context)),

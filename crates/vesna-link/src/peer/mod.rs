@@ -1,6 +1,7 @@
 //! One friend: its record, its handshakes and its connection.
 
 mod dial;
+mod freezes;
 mod handshake;
 mod keys;
 mod receive;
@@ -13,7 +14,8 @@ use vesna_proto::{Beacon, LinkId};
 
 use crate::context::Context;
 use crate::event::{Event, LinkStatus, OfflineReason, Transport};
-use crate::friend::own_addresses::is_dialable;
+use crate::friend::own_addresses::{UNKNOWN_ADDRESS, is_dialable};
+use crate::friend::proxy::Proxy;
 use crate::friend::record::Friend;
 use crate::friend::serials::get_next_serial;
 use crate::io::socket::Socket;
@@ -22,6 +24,7 @@ use crate::transport::connection::Connection;
 use crate::transport::quic::session::Session;
 use crate::transport::signal::Signal;
 
+use freezes::FreezeSeries;
 use handshake::Handshake;
 use keys::{Keyring, OpenedBeacon};
 pub(crate) use receive::Arrival;
@@ -33,8 +36,11 @@ const EVIDENCE_LIFETIME: Duration = Duration::from_secs(60);
 pub(crate) struct Peer {
     pub(crate) link: LinkId,
     pub(crate) friend: Friend,
+    /// The proxy for this friend alone.
+    pub(crate) proxy: Option<Proxy>,
     keys: Keyring,
     schedule: DialSchedule,
+    freezes: FreezeSeries,
     /// At most one for each transport and direction, except for TCP dials that have had no reply.
     handshakes: Vec<Handshake>,
     /// Addresses that are not stored, newest first.
@@ -59,7 +65,9 @@ impl Peer {
             link: friend.get_link(),
             keys: Keyring::new(&friend),
             friend,
+            proxy: None,
             schedule: DialSchedule::new(now),
+            freezes: FreezeSeries::new(now),
             handshakes: Vec::new(),
             candidates: Vec::new(),
             connection: None,
@@ -73,11 +81,17 @@ impl Peer {
         }
     }
 
+    /// Returns the proxy outside of which nothing may be sent to this friend.
+    pub(crate) fn get_proxy<'a>(&'a self, context: &'a Context) -> Option<&'a Proxy> {
+        self.proxy.as_ref().or(context.proxy.as_ref())
+    }
+
     pub(crate) fn get_status(&self) -> LinkStatus {
         let connection = self.connection.as_deref();
         let quic = connection.and_then(|connection| connection.session.quic.connection.as_ref());
         LinkStatus {
             offline_reason: connection.is_none().then(|| self.get_offline_reason()),
+            is_filtered: self.freezes.is_filtered(),
             transport: connection.map(Connection::get_transport),
             address: connection.and_then(Connection::get_address),
             instance: connection.map(|_| self.instance),
@@ -86,6 +100,12 @@ impl Peer {
                 + connection.map_or(0, |connection| connection.session.sent_bytes),
             received_bytes: self.count_received_bytes(),
         }
+    }
+
+    /// Returns the friend's address on the current connection, which a bridge's is not.
+    pub(crate) fn get_address(&self) -> Option<SocketAddr> {
+        let has_bridge = self.proxy.as_ref().is_some_and(|proxy| proxy.target.is_some());
+        self.connection.as_ref()?.get_address().filter(|_| !has_bridge)
     }
 
     /// Returns the IP bytes received since the start.
@@ -104,6 +124,7 @@ impl Peer {
             }
             self.disconnect(now, reason, context);
         }
+        self.freezes.advance(now, self.connection.as_deref().map(Connection::get_last_ack_time));
     }
 
     /// Drops the connection and the handshakes without sending anything, and dials again.
@@ -111,6 +132,7 @@ impl Peer {
         self.disconnect(now, OfflineReason::NoReply, context);
         self.handshakes.clear();
         self.schedule = DialSchedule::new(now);
+        (self.offline_reason, self.freezes) = (OfflineReason::NoReply, FreezeSeries::new(now));
     }
 
     /// Ends the connection, if there is one.
@@ -122,6 +144,10 @@ impl Peer {
     ) {
         let Some(connection) = self.connection.take() else { return };
         tracing::debug!(%reason, "link down");
+        match reason {
+            OfflineReason::NoReply => self.freezes.record_loss(now, connection.get_last_ack_time()),
+            _ => self.freezes = FreezeSeries::new(now),
+        }
         self.record_traffic(&connection.session);
         connection.session.close(now, reason, context);
         (self.offline_reason, self.offline_reason_time) = (reason, now);
@@ -180,7 +206,11 @@ impl Peer {
         while let Some(signal) = connection.session.signals.pop_front() {
             match signal {
                 Signal::Hello(_) => return Err(OfflineReason::Malformed),
-                Signal::Addresses { observed, own } => {
+                Signal::Addresses { mut observed, own } => {
+                    if self.proxy.is_some() {
+                        // The friend sees the proxy, whose address the others must not be told.
+                        observed = UNKNOWN_ADDRESS;
+                    }
                     if connection.observed_address.replace(observed) != Some(observed) {
                         connection.report_arrival_ip =
                             connection.arrival_ip.or(connection.report_arrival_ip);
@@ -222,9 +252,8 @@ impl Peer {
     /// Stores the connection's address, followed by those that the friend has advertised. Returns
     /// whether that changed the record.
     fn store_addresses(&mut self, advertised: Option<Vec<SocketAddr>>) -> bool {
-        let Some(connection) = &self.connection else { return false };
         let old = &self.friend.learned_addresses;
-        let current = connection.get_address().filter(is_dialable).or(old.first().copied());
+        let current = self.get_address().filter(is_dialable).or(old.first().copied());
         let others = advertised.unwrap_or_else(|| old.iter().skip(1).copied().collect());
         let others =
             others.into_iter().filter(|address| Some(*address) != current && is_dialable(address));

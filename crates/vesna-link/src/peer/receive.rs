@@ -35,6 +35,10 @@ impl Peer {
         datagram: &mut [u8],
         context: &mut Context,
     ) -> Option<Reception> {
+        if self.proxy.is_some() {
+            // An answer would bypass the proxy.
+            return None;
+        }
         let time = arrival.time;
         if let Some(connection) = &mut self.connection
             && connection.get_transport() == Transport::Udp
@@ -72,6 +76,10 @@ impl Peer {
         mut stream: UnclaimedStream,
         context: &mut Context,
     ) -> Option<UnclaimedStream> {
+        let may_be_onion = context.has_onion_service && stream.source.ip().is_loopback();
+        if self.get_proxy(context).is_some() && !may_be_onion {
+            return Some(stream);
+        }
         if let Some(group) =
             self.connection.as_mut().and_then(|connection| connection.session.carrier.as_tcp())
         {

@@ -25,6 +25,7 @@ const UDP_THROTTLED: u8 = 5;
 
 const SECRET_OPTION: u8 = 0;
 const THROTTLED_OPTION: u8 = 1;
+const PROXIED_OPTION: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Signal {
@@ -59,6 +60,8 @@ pub(crate) struct Hello {
     pub(crate) secret: Option<Secret>,
     /// Whether the sender has found the UDP connection that this one replaces throttled.
     pub(crate) is_udp_throttled: bool,
+    /// Whether the sender has a proxy for the receiver, who is then to stop dialing it directly.
+    pub(crate) is_proxied: bool,
 }
 
 impl Signal {
@@ -70,7 +73,7 @@ impl Signal {
                 output.extend(hello.sent_serial.to_be_bytes());
                 output.extend(hello.received_serial.to_be_bytes());
                 output.extend(hello.instance.to_be_bytes());
-                let options = [hello.secret.is_some(), hello.is_udp_throttled];
+                let options = [hello.secret.is_some(), hello.is_udp_throttled, hello.is_proxied];
                 output.push(options.map(u8::from).iter().sum());
                 if let Some(secret) = &hello.secret {
                     output.push(SECRET_OPTION);
@@ -79,6 +82,9 @@ impl Signal {
                 }
                 if hello.is_udp_throttled {
                     output.extend([THROTTLED_OPTION, 0, 0]);
+                }
+                if hello.is_proxied {
+                    output.extend([PROXIED_OPTION, 0, 0]);
                 }
             }
             Self::Addresses { observed, own } => {
@@ -146,16 +152,26 @@ impl Hello {
     fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let versions = reader.read_u8()?..=reader.read_u8()?;
         let (sent_serial, received_serial) = (reader.read_u64()?, reader.read_u64()?);
-        let (instance, mut secret, mut is_udp_throttled) = (reader.read_u64()?, None, false);
+        let (instance, mut secret) = (reader.read_u64()?, None);
+        let (mut is_udp_throttled, mut is_proxied) = (false, false);
         for _ in 0..reader.read_u8()? {
             let (kind, len) = (reader.read_u8()?, reader.read_u16()?);
             let mut value = Reader::new(reader.read_slice(len.into())?);
             match kind {
                 SECRET_OPTION => secret = Some(Secret(value.read_array()?)),
                 THROTTLED_OPTION => is_udp_throttled = true,
+                PROXIED_OPTION => is_proxied = true,
                 _ => {}
             }
         }
-        Ok(Self { versions, sent_serial, received_serial, instance, secret, is_udp_throttled })
+        Ok(Self {
+            versions,
+            sent_serial,
+            received_serial,
+            instance,
+            secret,
+            is_udp_throttled,
+            is_proxied,
+        })
     }
 }

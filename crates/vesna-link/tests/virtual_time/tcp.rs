@@ -1,6 +1,7 @@
 //! The fallback to TCP and the return to UDP. `Network::cuts` drops only UDP.
 
 use std::io::Write;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use vesna_link::Transport::{self, Tcp, Udp};
@@ -214,8 +215,8 @@ fn everything_on_tcp_is_a_tls_record() {
 #[test]
 fn with_a_proxy_nothing_leaves_but_connections_to_the_proxy() {
     let mut network = create_network(9, &[]);
-    let proxy = "127.0.0.1:1080".parse().unwrap();
-    network.nodes[0].links.set_proxy(network.now, Some(proxy));
+    let proxy: SocketAddr = "127.0.0.1:1080".parse().unwrap();
+    network.nodes[0].links.set_proxy(network.now, Some(proxy.into()));
     network.nodes[1].socket.has_tcp = false;
     network.capture = Some(Vec::new());
     let ends = network.add_friendship(0, 1);
@@ -489,4 +490,60 @@ fn handshakes_of_a_link_are_at_least_400_ms_apart() {
     }
     assert_eq!(dial_steps.len(), 13);
     assert!(dial_steps.windows(2).all(|pair| pair[1] - pair[0] >= 5), "{dial_steps:?}");
+}
+
+fn is_filtered(network: &Network, end: End) -> bool {
+    network.nodes[end.node].links.get_status(end.link).unwrap().is_filtered
+}
+
+/// Lets `duration_s` pass, in which every connection is dropped once it is up.
+fn run_with_freezes(network: &mut Network, ends: [End; 2], duration_s: usize) {
+    for _ in 0..duration_s * 10 {
+        let transports = ends.map(|end| get_transport(network, end));
+        network.cuts = if transports == [Some(Udp); 2] { BOTH_WAYS.to_vec() } else { Vec::new() };
+        if transports == [Some(Tcp); 2] {
+            network.tcp_connections.iter().for_each(|connection| connection.set_stalled(true));
+        }
+        network.run_for(0.1);
+    }
+    network.cuts.clear();
+}
+
+#[test]
+fn link_that_keeps_freezing_is_filtered_until_it_is_stable_or_long_gone() {
+    for is_friend_gone in [false, true] {
+        let (mut network, ends) = connect_pair(22, &[]);
+        run_with_freezes(&mut network, ends, 30);
+        assert!(ends.iter().all(|&end| is_filtered(&network, end)));
+        network.nodes[1].is_running = !is_friend_gone;
+        network.run_for(if is_friend_gone { 330.0 } else { 40.0 });
+        assert!(!is_filtered(&network, ends[0]));
+    }
+}
+
+#[test]
+fn outages_and_crashes_are_not_taken_for_a_filter() {
+    // The seconds up and down, and whether the friend starts anew.
+    for (up_s, down_s, is_crash) in [(40, 7, false), (40, 60, false), (3, 400, false), (3, 7, true)]
+    {
+        let mut network = Network::new(23, &[CLEAN_LINE; 2]);
+        let ends = network.add_friendship(0, 1);
+        for _ in 0..5 {
+            while !network.get_friend(ends[0]).is_up {
+                network.run_for(0.5);
+            }
+            network.nodes[0].search_len = 30;
+            for second in 0..up_s + down_s {
+                network.cuts = if second < up_s { Vec::new() } else { BOTH_WAYS.to_vec() };
+                network.run_for(1.0);
+                let is_reported = ends.iter().any(|&end| is_filtered(&network, end));
+                assert!(!is_reported, "{up_s} s up, {down_s} s down, is_crash {is_crash}");
+            }
+            network.cuts.clear();
+            if is_crash {
+                network.restart(1, 0);
+            }
+        }
+        assert_eq!(network.get_friend(ends[0]).up_count, 5);
+    }
 }

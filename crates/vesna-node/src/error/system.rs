@@ -21,11 +21,16 @@ pub(crate) enum SystemError {
              optional port"
     )]
     InvalidAddress { address: String },
+    // These three repeat no input, which may contain a password.
     #[error(
-        "the proxy {address:?} is not an IP address with a port, such as 127.0.0.1:1080; only \
-         SOCKS5 without a password is supported"
+        "a SOCKS5 proxy is an IP address with a port, such as 127.0.0.1:1080; give a user name and \
+         a password separately, with `vesna proxy set ADDRESS --user NAME`"
     )]
-    InvalidProxy { address: String },
+    InvalidProxy,
+    #[error("a proxy's user name and password must both have 1 to {max_length} bytes")]
+    InvalidProxyCredentials { max_length: usize },
+    #[error("a proxy's target is an address with a port, such as 192.0.2.7:8443")]
+    InvalidProxyTarget,
     #[error(
         "cannot listen on port {port}: another program uses it; close that, or change `listen` in config.toml"
     )]
@@ -49,7 +54,9 @@ impl Cause for SystemError {
         match self {
             Self::PathNotAbsolute { .. }
             | Self::PathNotUnicode { .. }
-            | Self::InvalidProxy { .. }
+            | Self::InvalidProxy
+            | Self::InvalidProxyCredentials { .. }
+            | Self::InvalidProxyTarget
             | Self::InvalidAddress { .. } => ErrorKind::InvalidInput,
             Self::PortInUse { .. }
             | Self::PortForbidden { .. }

@@ -112,7 +112,7 @@ impl EventLoop {
     pub(super) fn set_config(&mut self, config: Config) -> Result<(), Error> {
         self.check_values(&config)?;
         let context = &mut self.context;
-        self.reachability.set_addresses(context, &config)?;
+        self.reachability.set_addresses(context, &mut self.friends, &config)?;
         self.mirror.set_quota(context, config.mirror_quota_bytes);
         self.deposits.set_mirror_quota(config.mirror_quota_bytes);
         let to_bits_per_s = |limit: Option<u64>| {

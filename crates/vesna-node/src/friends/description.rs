@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use vesna_link::{Fingerprint, OfflineReason, Transport};
 
-use super::{FriendState, Friends};
+use super::{FriendState, Friends, ProxyDescription};
 use crate::context::Context;
 use crate::{Config, Error, Event};
 
@@ -59,6 +59,10 @@ pub struct Friend {
     pub round_trip_ms: Option<u64>,
     /// What carries the link, while it is up.
     pub transport: Option<Transport>,
+    /// Whether the link keeps freezing, as [`ConnectionProblem::Filtered`] says, even if it is up now.
+    pub is_filtered: bool,
+    /// The proxy for this friend alone.
+    pub proxy: Option<ProxyDescription>,
 }
 
 /// The friends that may carry this node's own traffic.
@@ -94,8 +98,12 @@ pub struct FriendSummary {
     pub needs_fast_friends: bool,
     /// The names of the friends whose identity has run in two places.
     pub duplicated_friends: Vec<String>,
+    /// The names of the friends whose link keeps freezing.
+    pub filtered_friends: Vec<String>,
     /// The number of friends from a backup that wait for the user's decision.
     pub held_friend_count: usize,
+    /// The proxy for the friends that have none of their own.
+    pub proxy: Option<ProxyDescription>,
 }
 
 /// Why a friend is not connected. The message says what to try.
@@ -145,14 +153,21 @@ pub enum ConnectionProblem {
     )]
     OneWay,
     #[error(
+        "the link looks filtered: it came up and froze within seconds, three times in a row; a very \
+         bad line does that too; try a proxy or obfs4 with `vesna proxy set`, or another network"
+    )]
+    Filtered,
+    #[error(
         "the other end has a different identity, or the invite was already used; remove this \
          friend and exchange a new invite"
     )]
     WrongIdentity,
-    #[error("the proxy does not answer; start it, or correct `proxy` in the settings")]
+    #[error("the proxy does not answer; start it, or correct it with `vesna proxy set`")]
     ProxyUnreachable,
-    #[error("the proxy asks for a password, which Vesna cannot send; use a proxy without one")]
+    #[error("the proxy asks for a password; give one with `vesna proxy set --user`")]
     ProxyNeedsPassword,
+    #[error("the proxy rejects the user name or the password; correct them with `vesna proxy set`")]
+    ProxyRejectsPassword,
     #[error("the proxy refuses to connect to this friend's address; check its rules")]
     ProxyRefused,
     #[error(
@@ -170,7 +185,8 @@ pub enum ConnectionProblem {
     NotSaved,
     #[error(
         "restored from a backup, and not contacted yet; if you still trust this friend, run \
-         `vesna friend restore NAME`, and otherwise `vesna friend remove NAME`"
+         `vesna friend restore NAME`, and otherwise `vesna friend remove NAME`; if you have given \
+         them a proxy since the backup, set it again first"
     )]
     Held,
     #[error("this month's traffic quota is used up; raise `monthly_quota_gb` to connect again")]
@@ -233,7 +249,9 @@ impl Friends {
             fast_friend_count,
             needs_fast_friends: is_fast_relay && fast_friend_count < MIN_FAST_FRIEND_COUNT,
             duplicated_friends: list_names(&|state| is_listed(&trust.duplicated, state)),
+            filtered_friends: list_names(&|state| is_filtered(context, state)),
             held_friend_count: self.states.iter().filter(|state| state.record.is_held).count(),
+            proxy: self.node_proxy.as_ref().map(Into::into),
         }
     }
 
@@ -283,6 +301,8 @@ impl Friends {
             invite_expires_at_unix_s: state.record.link.get_invite_expiry_time(),
             problem: (!state.is_online).then(|| self.diagnose_problem(context, state, reason)),
             transport,
+            is_filtered: is_filtered(context, state),
+            proxy: state.record.proxy.as_ref().map(Into::into),
             round_trip_ms: round_trip_time.map(|time| time.as_millis() as u64),
         }
     }
@@ -307,10 +327,12 @@ impl Friends {
             Some(OfflineReason::WrongIdentity) => ConnectionProblem::WrongIdentity,
             Some(OfflineReason::ProxyUnreachable) => ConnectionProblem::ProxyUnreachable,
             Some(OfflineReason::ProxyNeedsAuthentication) => ConnectionProblem::ProxyNeedsPassword,
+            Some(OfflineReason::ProxyRejectsCredentials) => ConnectionProblem::ProxyRejectsPassword,
             Some(OfflineReason::ProxyRefused) => ConnectionProblem::ProxyRefused,
             Some(OfflineReason::FriendOutdated) => ConnectionProblem::FriendOutdated,
             Some(OfflineReason::NodeOutdated) => ConnectionProblem::NodeOutdated,
             Some(OfflineReason::Malformed) => ConnectionProblem::ProtocolViolation,
+            _ if is_filtered(context, state) => ConnectionProblem::Filtered,
             _ if state.is_host_unresolved => ConnectionProblem::HostNotFound,
             _ if context.now < state.offline_since + CONNECTING_DURATION => {
                 ConnectionProblem::Connecting
@@ -330,6 +352,10 @@ impl Friends {
             _ => ConnectionProblem::NoResponse,
         }
     }
+}
+
+fn is_filtered(context: &Context, state: &FriendState) -> bool {
+    context.links.get_status(state.get_link()).is_some_and(|status| status.is_filtered)
 }
 
 fn is_listed(list: &[Fingerprint], state: &FriendState) -> bool {

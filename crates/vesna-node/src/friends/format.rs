@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use vesna_link::Fingerprint;
+use vesna_link::{Fingerprint, Proxy};
 use vesna_store::DocumentFormat;
 
 use super::presence::{RunningMean, UsualQueryRate};
@@ -23,6 +23,9 @@ pub(crate) struct StoredFriends {
     /// The networks on which `lan_discovery` was turned on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) discovery_networks: Option<Vec<crate::LocalNetwork>>,
+    /// The `proxy` setting, with the credentials that the configuration file must not hold.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) node_proxy: Option<Proxy>,
 }
 
 /// What is stored about one link.
@@ -34,6 +37,9 @@ pub(crate) struct FriendRecord {
     /// Whether the record came from a backup, and the user has not yet agreed to connect again.
     #[serde(default)]
     pub(crate) is_held: bool,
+    /// The only way by which this friend is contacted, if there is one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) proxy: Option<Proxy>,
     /// The share of this node's running time in which the link was up.
     #[serde(default)]
     pub(super) online_share: RunningMean,
@@ -52,6 +58,7 @@ impl FriendRecord {
             is_inviter,
             link,
             is_held: false,
+            proxy: None,
             online_share: RunningMean::default(),
             invite_checked_at_unix_s: None,
             typed_address: None,

@@ -1,11 +1,11 @@
 //! Makes and accepts invites, and keeps two people from sharing a name.
 
 use serde::{Deserialize, Serialize};
-use vesna_link::Address;
+use vesna_link::{Address, Fingerprint, Proxy};
 use vesna_proto::LinkId;
 
 use super::format::FriendRecord;
-use super::{Friend, FriendAction, FriendState, Friends};
+use super::{Friend, FriendAction, FriendState, Friends, ProxyRequest};
 use crate::Error;
 use crate::context::{Context, get_unix_time};
 use crate::error::friends::FriendError;
@@ -24,7 +24,7 @@ const MAX_NAME_CHAR_COUNT: usize = 64;
 /// Every link costs search traffic, and a trial decryption for each packet from a stranger.
 const MAX_FRIEND_COUNT: usize = 200;
 
-/// The name under which a new friend will be listed.
+/// The name under which a new friend will be listed, and how it is to be contacted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FriendName {
@@ -33,11 +33,14 @@ pub struct FriendName {
     /// Whether an open invite in the other direction under `name` is for this same person.
     #[serde(default)]
     pub is_same_person: bool,
+    /// The proxy for this friend alone, from the first dial on.
+    #[serde(default)]
+    pub proxy: ProxyRequest,
 }
 
 impl From<&str> for FriendName {
     fn from(name: &str) -> Self {
-        Self { name: name.to_owned(), is_same_person: false }
+        Self { name: name.to_owned(), ..Self::default() }
     }
 }
 
@@ -61,8 +64,11 @@ impl Friends {
         &mut self,
         context: &mut Context,
         name: &FriendName,
-        addresses: Vec<Address>,
+        mut addresses: Vec<Address>,
     ) -> Result<Invite, Error> {
+        if self.select_proxy(name, None)?.is_some() {
+            addresses.retain(Address::is_onion);
+        }
         let address_texts = addresses.iter().map(ToString::to_string).collect();
         let has_public_address = !addresses.iter().all(Address::is_private);
         let expiry_time = get_unix_time() + INVITE_LIFETIME_S;
@@ -189,15 +195,27 @@ impl Friends {
         is_merged || !links.is_empty()
     }
 
+    /// Returns the requested proxy, or else that of another record of the same name or identity.
+    fn select_proxy(
+        &self,
+        FriendName { name, proxy, .. }: &FriendName,
+        fingerprint: Option<Fingerprint>,
+    ) -> Result<Option<Proxy>, Error> {
+        let mut others = self.states.iter().filter(|state| state.is_friend(name, fingerprint));
+        Ok(proxy.parse()?.or_else(|| others.find_map(|state| state.record.proxy.clone())))
+    }
+
     /// Adds the record of an invite and dials it. It replaces an expired invite of that name, and an
     /// earlier code from the same inviter.
     fn add_record(
         &mut self,
         context: &mut Context,
-        FriendName { name, is_same_person }: &FriendName,
+        request: &FriendName,
         is_inviter: bool,
         link: vesna_link::Friend,
     ) -> Result<Friend, Error> {
+        let FriendName { name, is_same_person, .. } = request;
+        let proxy = self.select_proxy(request, link.get_fingerprint())?;
         let mut name = name.trim().to_owned();
         if !(1..=MAX_NAME_CHAR_COUNT).contains(&name.chars().count())
             || name.contains(char::is_control)
@@ -233,6 +251,6 @@ impl Friends {
         let record = FriendRecord::new(name.clone(), is_inviter, link);
         self.states.push(FriendState::new(context.now, record));
         self.sync_links(context);
-        self.publish_change(context, &name)
+        self.set_friend_proxy(context, &name, proxy)
     }
 }

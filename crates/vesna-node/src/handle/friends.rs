@@ -4,7 +4,7 @@ use crate::command::Command;
 use crate::context::Context;
 use crate::documents::Document;
 use crate::friends::Friends;
-use crate::{EntryList, Error, Friend, FriendName, Handle, Invite, Reply};
+use crate::{EntryList, Error, Friend, FriendName, Handle, Invite, Proxy, Reply};
 
 impl Handle {
     /// Creates an invite for a friend to be listed as `name`.
@@ -49,6 +49,19 @@ impl Handle {
     /// Starts dialling a friend that was imported from a backup.
     pub fn restore_friend(&self, name: String) -> Reply<Friend> {
         self.change_friends(move |friends, context| friends.restore_friend(context, &name))
+    }
+
+    /// Sets or removes the proxy outside of which the friend `name` is never contacted.
+    pub fn set_friend_proxy(&self, name: String, proxy: Option<Proxy>) -> Reply<Friend> {
+        self.change_friends(move |friends, context| friends.set_friend_proxy(context, &name, proxy))
+    }
+
+    /// Stores the credentials of `proxy`, whose address `Config::proxy` already has.
+    pub fn set_proxy_credentials(&self, proxy: Proxy) -> Reply<()> {
+        self.change_friends(move |friends, context| {
+            friends.set_node_credentials(context, proxy);
+            Ok(())
+        })
     }
 
     /// Returns the entries, and perhaps a faster friend.

@@ -135,7 +135,7 @@ fn mutual_invites_become_one_friendship() {
     let (mut anna, mut boris) = (TestNode::start(), TestNode::start());
     let anna_code = anna.create_invite("Boris".into()).wait().unwrap().code;
     let boris_code = boris.create_invite("Anna".into()).wait().unwrap().code;
-    let name_same_person = |name: &str| FriendName { name: name.into(), is_same_person: true };
+    let name_same_person = |name: &str| FriendName { is_same_person: true, ..name.into() };
     // Each accepts while the other is stopped, as if NATs had held both dials back.
     boris.stop();
     anna.accept_invite(name_same_person("Boris"), boris_code).wait().unwrap();

@@ -55,7 +55,7 @@ fn both_of_two_mutual_inviters_keep_the_host_name_of_the_other() {
     });
     let codes =
         nodes.each_ref().map(|node| node.create_invite("Friend".into()).wait().unwrap().code);
-    let name = FriendName { name: "Friend".into(), is_same_person: true };
+    let name = FriendName { is_same_person: true, .."Friend".into() };
     nodes[1].stop();
     nodes[0].accept_invite(name.clone(), codes[1].clone()).wait().unwrap();
     nodes[0].stop();

@@ -23,6 +23,7 @@ mod login;
 mod mirror;
 mod playback;
 mod proof;
+mod proxy;
 mod routes;
 mod search;
 mod secrets;

@@ -54,6 +54,7 @@ pub(super) fn build_router(state: Arc<AppState>) -> Router {
         .merge(super::catalogs::build_router())
         .merge(super::mirror::build_router())
         .merge(super::playback::build_router())
+        .merge(super::proxy::build_router())
         .merge(super::search::build_router())
         .merge(super::secrets::build_router())
         .merge(super::settings::build_router())

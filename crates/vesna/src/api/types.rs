@@ -13,6 +13,7 @@ pub use super::friends::*;
 pub use super::login::*;
 pub use super::mirror::*;
 pub use super::playback::*;
+pub use super::proxy::*;
 pub use super::search::*;
 pub use super::secrets::*;
 pub use super::shares::*;

@@ -47,6 +47,9 @@ pub(super) enum Command {
     /// Choose the friends that carry your searches and downloads
     #[command(subcommand)]
     Entry(entry::EntryCommand),
+    /// Reach all friends, or one, through a SOCKS5 proxy
+    #[command(subcommand)]
+    Proxy(super::proxy::ProxyCommand),
     /// Choose what this node shares
     #[command(subcommand)]
     Share(share::ShareCommand),

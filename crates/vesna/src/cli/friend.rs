@@ -19,6 +19,7 @@ use super::output::{
     Format, can_prompt, confirm_action, format_rate, is_interactive, print_notice, prompt_answer,
     prompt_paragraph, read_input,
 };
+use super::proxy::{ProxyOptions, describe_proxy};
 use crate::api::Client;
 use crate::api::types::{
     AcceptRequest, AddressRequest, FriendList, InviteResponse, NameRequest, StatusResponse,
@@ -93,19 +94,25 @@ pub(super) struct NameArguments {
     /// The two of you are inviting each other, and the open invite of this name is theirs
     #[arg(long = "same-person")]
     is_same_person: bool,
+    /// Contact this friend only through the SOCKS5 proxy at this IP address and port
+    #[arg(long, value_name = "ADDRESS", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    proxy: Option<String>,
+    #[command(flatten)]
+    proxy_options: ProxyOptions,
 }
 
-impl From<NameArguments> for FriendName {
-    fn from(NameArguments { name, is_same_person }: NameArguments) -> Self {
-        Self { name, is_same_person }
+impl NameArguments {
+    fn build_request(self) -> Result<FriendName> {
+        let proxy = self.proxy_options.build_request(self.proxy.unwrap_or_default())?;
+        Ok(FriendName { name: self.name, is_same_person: self.is_same_person, proxy })
     }
 }
 
 pub(super) fn run_command(client: &Client, command: FriendCommand, format: Format) -> Result<()> {
     match command {
-        FriendCommand::Invite(name) => create_invite(client, name.into(), format),
+        FriendCommand::Invite(name) => create_invite(client, name.build_request()?, format),
         FriendCommand::Accept { name, code } => {
-            accept_invite(client, name.into(), code.join(" "), format)
+            accept_invite(client, name.build_request()?, code.join(" "), format)
         }
         FriendCommand::List => list_friends(client, format),
         FriendCommand::Verify { name, safety_number, entry, no_entry } => {
@@ -126,7 +133,7 @@ pub(super) fn run_command(client: &Client, command: FriendCommand, format: Forma
 }
 
 fn create_invite(client: &Client, name: FriendName, format: Format) -> Result<()> {
-    let InviteResponse { invite, qr_rows } = client.post("friends/invite", &name)?;
+    let InviteResponse { invite, qr_rows } = client.post_secret("friends/invite", &name)?;
     if io::stderr().is_terminal() {
         print_qr_code(&qr_rows);
     }
@@ -180,7 +187,7 @@ fn accept_invite(
     } else if code.is_empty() && can_prompt() {
         code = prompt_paragraph("Paste the code, and end it with an empty line: ")?;
     }
-    let friend = client.post("friends/accept", &AcceptRequest { name, code })?;
+    let friend = client.post_secret("friends/accept", &AcceptRequest { name, code })?;
     let friend = wait_until_online(client, friend)?;
     let Friend { name, safety_number, problem, .. } = &friend;
     let text = match (problem, safety_number) {
@@ -282,10 +289,12 @@ fn list_friends(client: &Client, format: Format) -> Result<()> {
         let number = friend.safety_number.as_ref();
         let number = number.map(|number| format!("{verification:10}  safety number {number}  "));
         let (number, link) = (number.unwrap_or_default(), describe_link(friend));
+        let proxy = friend.proxy.as_ref().map(|proxy| format!("; proxy {}", describe_proxy(proxy)));
         let text = format!(
-            "{:width$}  {state}  {role:5}  {number}{link}{}",
+            "{:width$}  {state}  {role:5}  {number}{link}{}{}",
             friend.name,
-            describe_online_share(friend)
+            describe_online_share(friend),
+            proxy.unwrap_or_default()
         );
         if friend.is_duplicated {
             print_notice(format_args!(
@@ -300,7 +309,8 @@ fn list_friends(client: &Client, format: Format) -> Result<()> {
 }
 
 fn describe_link(friend: &Friend) -> String {
-    match (friend.problem, friend.round_trip_ms) {
+    let problem = friend.problem.or(friend.is_filtered.then_some(ConnectionProblem::Filtered));
+    match (problem, friend.round_trip_ms) {
         (Some(problem), _) => problem.to_string(),
         (None, Some(round_trip_ms)) => {
             let transport = if friend.transport == Some(Transport::Tcp) { " over TCP" } else { "" };

@@ -20,6 +20,7 @@ mod listen;
 mod mirror;
 pub(crate) mod output;
 pub(crate) mod passphrase;
+mod proxy;
 mod publisher;
 mod search;
 mod service;
@@ -100,6 +101,7 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         Command::Wipe(arguments) => wipe::wipe_node(&find_directory()?, arguments),
         Command::Web(arguments) => web::show_page(&find_existing_directory()?, arguments, format),
         Command::Friend(command) => friend::run_command(&connect()?, command, format),
+        Command::Proxy(command) => proxy::run_command(&connect()?, command),
         Command::Entry(command) => entry::run_command(&connect()?, command, format),
         Command::Backup(BackupCommand::Export(arguments)) => {
             backup::export_backup(&find_existing_directory()?, arguments)

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::HumanDuration;
-use vesna_node::{CircuitBreak, ListenState, PortMapping, QuotaState, Role};
+use vesna_node::{CircuitBreak, ConnectionProblem, ListenState, PortMapping, QuotaState, Role};
 
 use super::entry::{PARTITION_WARNING, describe_entries};
 use super::output::{
     Format, format_age, format_count, format_rate, format_size, print_json, print_line,
 };
+use super::proxy::describe_proxy;
 use super::{collection, deposit, share};
 use crate::api::Client;
 use crate::api::types::StatusResponse;
@@ -44,6 +45,7 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
         ("This month", format_size(status.month_bytes) + describe_quota(status.quota_state)),
         ("Uplink", format_rate(status.uplink_kbit)),
     ];
+    rows.extend(status.friends.proxy.as_ref().map(|proxy| ("Proxy", describe_proxy(proxy))));
     rows.extend(
         status.deposit_state.map(|state| ("Custodian", deposit::describe_state(state).into())),
     );
@@ -59,6 +61,10 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
         ("Warning", format!("the identity of {name} runs in two places; see `vesna friend list`"))
     }));
     rows.extend(status.friends.is_partitioned.then(|| ("Warning", PARTITION_WARNING.to_owned())));
+    if !status.friends.filtered_friends.is_empty() {
+        let names = status.friends.filtered_friends.join(", ");
+        rows.push(("Warning", format!("{names}: {}", ConnectionProblem::Filtered)));
+    }
     if status.is_clock_wrong {
         let text =
             "this computer's clock differs from your friends', or has gone back; check the date";

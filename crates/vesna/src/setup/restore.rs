@@ -128,6 +128,7 @@ impl RestorePlan {
     pub(crate) fn stop_replaced_node(&mut self, node: &Handle) -> Result<(), vesna_node::Error> {
         let is_own_backup = node.is_own_backup(&self.backup).wait()?;
         let records = node.get_download_records().wait()?;
+        node.copy_proxies(&mut self.backup)?;
         node.shut_down().wait()?;
         self.backup.merge_downloads(records.export_inventory(), is_own_backup);
         Ok(())

@@ -56,6 +56,21 @@ fn page_restore_is_refused_while_the_node_stores_a_deposit() {
 }
 
 #[test]
+fn page_restore_keeps_a_proxy_that_is_newer_than_the_backup() {
+    let [node, _friend] = &start_line();
+    let copy = export_to_new_home(node);
+    let get_friend = || node.query_json(&["friend", "list"])[0].clone();
+    let name = get_friend()["name"].as_str().unwrap().to_owned();
+    let proxy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = proxy.local_addr().unwrap().to_string();
+    node.expect_success(&["proxy", "set", &address, "--friend", &name]);
+    restore_from_page(node, &copy, json!({})).unwrap();
+    wait_until(|| connect_client(node).get::<Value>("friends").is_ok());
+    assert_eq!(get_friend()["problem"], "held");
+    assert_eq!(get_friend()["proxy"]["address"], address);
+}
+
+#[test]
 fn page_restore_before_the_passphrase_keeps_a_deposit() {
     let [publisher, mut custodian] = start_line();
     publisher.share_file("Эфир.mp3", b"only copy");

@@ -74,7 +74,11 @@
  * @property {number | null} online_percent
  * @property {number | null} invite_expires_at_unix_s
  * @property {string | null} problem
+ * @property {boolean} is_filtered
+ * @property {ProxyDescription | null} proxy
  */
+
+/** @typedef {{ address: string, target: string | null, has_password: boolean }} ProxyDescription */
 
 /**
  * @typedef {object} Status
@@ -91,7 +95,9 @@
  * @property {number} entry_vacancy_count
  * @property {string | null} active_entry
  * @property {string[]} unverified_entries
+ * @property {string[]} filtered_friends
  * @property {boolean} is_partitioned
+ * @property {ProxyDescription | null} proxy
  * @property {number} fast_friend_count
  * @property {boolean} needs_fast_friends
  * @property {string[]} duplicated_friends

@@ -117,6 +117,10 @@ function listAlerts(current) {
   for (const name of current.duplicated_friends.map(sanitizeText)) {
     alerts.push([translate("alert.duplicated", { name }), "#friends", "alert.review"]);
   }
+  if (current.filtered_friends.length > 0) {
+    const names = current.filtered_friends.map(sanitizeText).join(", ");
+    alerts.push([translate("alert.filtered", { names }), "#friends", "alert.review"]);
+  }
   if (current.is_clock_wrong) alerts.push([translate("alert.clock"), "#friends", "nav.friends"]);
   if (current.has_unsaved_withdrawal)
     alerts.push([translate("shares.unsaved"), "#library", "nav.library"]);

@@ -18,6 +18,7 @@ import { AdviceCard } from "./advice.js";
 import { EntryCard, confirmRemoveEntry, formatUplink, openAddEntryDialog } from "./entries.js";
 import { createInviteButtons } from "./invite.js";
 import { DiscoveryCard, openAddressDialog } from "./local-network.js";
+import { openProxyDialog } from "./proxy.js";
 import { openSafetyDialog } from "./safety.js";
 
 /** @import { Friend } from "../lib/api.js" */
@@ -83,6 +84,9 @@ function createFriendRow(initial) {
       onConfirm: () => changeFriend("remove", current),
     }),
   );
+  const proxyButton = createIconButton("proxy.change", "settings", () =>
+    openProxyDialog(current, current.proxy),
+  );
   const tags = createElement("p", { className: "tags muted" });
   const buttons = createBox(
     "cluster friend-buttons",
@@ -93,7 +97,7 @@ function createFriendRow(initial) {
   );
   const lines = [createElement("p", { className: "row-title" }, name), state, tags, buttons];
   return {
-    element: createRowElement(avatar, lines, [safetyButton, removeButton]),
+    element: createRowElement(avatar, lines, [safetyButton, proxyButton, removeButton]),
     update(friend) {
       current = friend;
       const hasConnected = friend.invite_expires_at_unix_s === null;
@@ -114,6 +118,7 @@ function createFriendRow(initial) {
 /** @param {Friend} friend */
 function describeLink(friend) {
   if (!friend.online) return translateCode("friend", friend.problem);
+  if (friend.is_filtered) return translate("friend.filtered");
   if (friend.can_be_entry === false) return translate("friends.notRelaying");
   if (!friend.uplink_kbit) return translate("friends.online");
   return translate("friends.onlineRate", { rate: formatUplink(friend) });
@@ -130,6 +135,8 @@ function createTags(friend) {
     friend.is_verified
       ? createElement("span", {}, translate("friends.verified"))
       : createElement("span", { className: "warning" }, translate(verification)),
+    friend.proxy &&
+      createElement("span", {}, translate("proxy.tag", { address: friend.proxy.address })),
     typeof percent === "number" &&
       createElement("span", {}, translate("friends.onlineShare", { percent })),
   ];

@@ -15,6 +15,7 @@ import {
   createNotice,
   setButtonLabel,
 } from "../lib/widgets.js";
+import { ProxyFields } from "./proxy.js";
 import { showSafetyNumber } from "./safety.js";
 
 /** @import { Invite } from "../lib/api.js" */
@@ -72,12 +73,17 @@ function openAcceptDialog() {
   );
 }
 
-/** The friend's name and, once the node has asked, whether an open invite of that name is theirs. */
+/** The friend's name, its proxy and, once the node has asked, whether an open invite of that name is theirs. */
 class NameFields {
   #name = createInput({ required: true });
   #isSamePerson = createInput({ type: "checkbox" });
   #question = createField("invite.samePerson", this.#isSamePerson);
-  elements = [createField("invite.name", this.#name, { hint: "invite.nameHint" }), this.#question];
+  #proxy = new ProxyFields("friend");
+  elements = [
+    createField("invite.name", this.#name, { hint: "invite.nameHint" }),
+    this.#question,
+    this.#proxy.createDetails(),
+  ];
 
   constructor() {
     this.#question.hidden = true;
@@ -93,7 +99,11 @@ class NameFields {
    * @param {object} body
    */
   async post(path, body) {
-    const fields = { name: this.#name.value, is_same_person: this.#isSamePerson.checked };
+    const fields = {
+      name: this.#name.value,
+      is_same_person: this.#isSamePerson.checked,
+      proxy: this.#proxy.getRequest(),
+    };
     try {
       return await sendRequest("POST", path, { ...fields, ...body });
     } catch (error) {

@@ -22,6 +22,7 @@ import { DevicesCard } from "./devices.js";
 import { DirectoryPicker } from "./directory-picker.js";
 import { createLanguageSelect } from "./gate.js";
 import { MIRROR_CHANGE_EVENT, MirrorCard } from "./mirror.js";
+import { openProxyDialog } from "./proxy.js";
 import { SecretsCard } from "./secrets.js";
 import { StartupCard } from "./startup.js";
 import { createTrafficGraph } from "./traffic.js";
@@ -127,6 +128,10 @@ function createSettingsForm(settings, reachability) {
     placeholder: translate("settings.automatic"),
   });
   const proxy = createInput({ value: settings.proxy, placeholder: translate("settings.noProxy") });
+  const passwordButton = createButton("proxy.setPassword", async () => {
+    const current = await sendRequest("GET", "/api/status");
+    openProxyDialog(null, current.proxy, (address) => (proxy.value = address));
+  });
   const uploadLimit = createLimitInput(settings.upload_limit_kbit);
   const downloadLimit = createLimitInput(settings.download_limit_kbit);
   const quota = createLimitInput(settings.monthly_quota_gb * 1000);
@@ -159,7 +164,7 @@ function createSettingsForm(settings, reachability) {
     createField("settings.portMapping", portMapping, { hint: "settings.portMappingHint" }),
     createField("settings.address", addresses, { hint: "settings.addressHint" }),
     reachability,
-    createField("settings.proxy", proxy, { hint: "settings.proxyHint" }),
+    createField("settings.proxy", proxy, { hint: "settings.proxyHint", suffix: passwordButton }),
   );
   for (const binding of bindings) saveOnChange(...binding);
   return form;

@@ -140,6 +140,10 @@ impl Connection {
         self.session.carrier.get_transport()
     }
 
+    pub(crate) fn get_last_ack_time(&self) -> Instant {
+        self.liveness.get_last_ack_time()
+    }
+
     /// See [`Carrier::get_address`].
     pub(crate) fn get_address(&self) -> Option<SocketAddr> {
         self.session.carrier.get_address()

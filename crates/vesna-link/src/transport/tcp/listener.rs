@@ -27,7 +27,7 @@ pub(crate) struct Listener {
 
 pub(crate) struct UnclaimedStream {
     pub(super) io: Box<dyn ByteStream>,
-    pub(super) source: SocketAddr,
+    pub(crate) source: SocketAddr,
     /// The input so far. It is a whole record when the stream is offered to the friends.
     pub(crate) hello: Vec<u8>,
     /// Whether the input is known not to be a friend's.

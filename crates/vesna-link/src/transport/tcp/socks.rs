@@ -1,14 +1,19 @@
-//! The client's side of a SOCKS5 `CONNECT` without authentication (RFC 1928).
+//! The client's side of a SOCKS5 `CONNECT` (RFC 1928), with an optional password (RFC 1929).
 
 use std::io;
 use std::net::IpAddr;
 
+use zeroize::Zeroizing;
+
 use crate::event::OfflineReason;
 use crate::friend::address::Address;
+use crate::friend::proxy::Credentials;
 use crate::io::socket::ByteStream;
 
 const VERSION: u8 = 5;
 const NO_AUTHENTICATION: u8 = 0;
+const PASSWORD_AUTHENTICATION: u8 = 2;
+const AUTHENTICATION_VERSION: u8 = 1;
 const CONNECT: u8 = 1;
 const SUCCEEDED: u8 = 0;
 /// The replies that concern the proxy and not the target: not allowed by its rules, command not
@@ -20,16 +25,25 @@ const HOST: u8 = 3;
 const IPV6: u8 = 4;
 
 pub(super) struct SocksHandshake {
-    output: Vec<u8>,
+    stage: Stage,
+    output: Zeroizing<Vec<u8>>,
     /// The reply so far.
     input: Vec<u8>,
-    /// Sent once the proxy has answered the greeting.
-    request: Option<Vec<u8>>,
+    credentials: Option<Credentials>,
+    request: Vec<u8>,
+}
+
+/// The message whose reply is awaited.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Greeting,
+    Authentication,
+    Request,
 }
 
 impl SocksHandshake {
     /// The proxy resolves a host name, so the local resolver never sees it.
-    pub(super) fn new(target: &Address) -> Self {
+    pub(super) fn new(target: &Address, credentials: Option<Credentials>) -> Self {
         let (address, port) = match target {
             Address::Ip(address) => match address.ip() {
                 IpAddr::V4(ip) => ([&[IPV4][..], &ip.octets()].concat(), address.port()),
@@ -39,27 +53,34 @@ impl SocksHandshake {
                 ([&[HOST, host.len() as u8], host.as_bytes()].concat(), *port)
             }
         };
+        let greeting = match credentials {
+            None => vec![VERSION, 1, NO_AUTHENTICATION],
+            Some(_) => vec![VERSION, 2, NO_AUTHENTICATION, PASSWORD_AUTHENTICATION],
+        };
         Self {
-            output: vec![VERSION, 1, NO_AUTHENTICATION],
+            stage: Stage::Greeting,
+            output: greeting.into(),
             input: Vec::new(),
-            request: Some([&[VERSION, CONNECT, 0][..], &address, &port.to_be_bytes()].concat()),
+            credentials,
+            request: [&[VERSION, CONNECT, 0][..], &address, &port.to_be_bytes()].concat(),
         }
     }
 
-    /// Returns whether a SOCKS5 proxy has answered.
-    pub(super) fn is_greeted(&self) -> bool {
-        self.request.is_none()
+    /// Returns whether a SOCKS5 proxy has been asked to connect.
+    pub(super) fn is_connecting(&self) -> bool {
+        self.stage == Stage::Request
     }
 
     /// Returns why the proxy has not connected, unless it has tried to.
     pub(super) fn diagnose_failure(&self) -> Option<OfflineReason> {
-        match (self.is_greeted(), &self.input[..]) {
-            (false, [VERSION, _, ..]) => Some(OfflineReason::ProxyNeedsAuthentication),
-            (false, _) => Some(OfflineReason::ProxyUnreachable),
-            (true, [VERSION, reply, ..]) if REFUSALS.contains(reply) => {
+        match (self.stage, &self.input[..]) {
+            (Stage::Greeting, [VERSION, _, ..]) => Some(OfflineReason::ProxyNeedsAuthentication),
+            (Stage::Authentication, [_, _]) => Some(OfflineReason::ProxyRejectsCredentials),
+            (Stage::Greeting | Stage::Authentication, _) => Some(OfflineReason::ProxyUnreachable),
+            (Stage::Request, [VERSION, reply, ..]) if REFUSALS.contains(reply) => {
                 Some(OfflineReason::ProxyRefused)
             }
-            (true, _) => None,
+            (Stage::Request, _) => None,
         }
     }
 
@@ -70,29 +91,47 @@ impl SocksHandshake {
                 let len = io.write(&self.output)?;
                 self.output.drain(..len);
             }
-            let reply_len = match (self.is_greeted(), &self.input[..]) {
-                (_, [] | [VERSION]) | (false, [VERSION, NO_AUTHENTICATION]) => 2,
-                (true, [VERSION, SUCCEEDED, _, IPV4, ..]) => 10,
-                (true, [VERSION, SUCCEEDED, _, IPV6, ..]) => 22,
-                (true, [VERSION, SUCCEEDED, _, HOST, len, ..]) => 7 + usize::from(*len),
-                (true, [VERSION, SUCCEEDED, rest @ ..]) if rest.len() < 3 => 5,
-                _ => return Err(io::ErrorKind::ConnectionRefused.into()),
-            };
-            // Before the port has been read, a reply to the request cannot be complete.
-            let reply_len = if self.is_greeted() { reply_len.max(5) } else { reply_len };
+            let reply_len = self.get_reply_len().ok_or(io::ErrorKind::ConnectionRefused)?;
             if self.input.len() < reply_len {
                 let mut buffer = vec![0; reply_len - self.input.len()];
                 match io.read(&mut buffer)? {
                     0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                     len => self.input.extend(&buffer[..len]),
                 }
-            } else if let Some(request) = self.request.take() {
-                (self.output, self.input) = (request, Vec::new());
-            } else {
-                return Ok(());
+                continue;
             }
+            (self.stage, self.output) = match (self.stage, &self.input[..], &self.credentials) {
+                (Stage::Greeting, [_, PASSWORD_AUTHENTICATION], Some(credentials)) => {
+                    (Stage::Authentication, encode_credentials(credentials))
+                }
+                (Stage::Greeting, [_, NO_AUTHENTICATION], _)
+                | (Stage::Authentication, [_, SUCCEEDED], _) => {
+                    (Stage::Request, std::mem::take(&mut self.request).into())
+                }
+                (Stage::Request, ..) => return Ok(()),
+                _ => return Err(io::ErrorKind::ConnectionRefused.into()),
+            };
+            self.input.clear();
         }
     }
+
+    /// Returns the least length of the reply that starts with `input`, unless that is a failure.
+    fn get_reply_len(&self) -> Option<usize> {
+        Some(match (self.stage, &self.input[..]) {
+            (Stage::Greeting, [] | [VERSION, ..]) | (Stage::Authentication, _) => 2,
+            (Stage::Request, [VERSION, SUCCEEDED, _, IPV4, ..]) => 10,
+            (Stage::Request, [VERSION, SUCCEEDED, _, IPV6, ..]) => 22,
+            (Stage::Request, [VERSION, SUCCEEDED, _, HOST, len, ..]) => 7 + usize::from(*len),
+            (Stage::Request, [] | [VERSION]) => 5,
+            (Stage::Request, [VERSION, SUCCEEDED, rest @ ..]) if rest.len() < 3 => 5,
+            _ => return None,
+        })
+    }
+}
+
+fn encode_credentials(Credentials { username, password }: &Credentials) -> Zeroizing<Vec<u8>> {
+    let prefix = [AUTHENTICATION_VERSION, username.len() as u8];
+    [&prefix, username.as_bytes(), &[password.len() as u8], password.as_bytes()].concat().into()
 }
 
 #[cfg(test)]
@@ -128,7 +167,7 @@ mod tests {
 
     fn run_handshake(target: &str, replies: &[u8]) -> (bool, Proxy) {
         let mut proxy = Proxy { replies: replies.to_vec().into(), received: Vec::new() };
-        (SocksHandshake::new(&target.parse().unwrap()).advance(&mut proxy).is_ok(), proxy)
+        (SocksHandshake::new(&target.parse().unwrap(), None).advance(&mut proxy).is_ok(), proxy)
     }
 
     #[test]
@@ -139,6 +178,26 @@ mod tests {
             assert!(is_connected);
             assert_eq!(proxy.received, b"\x05\x01\x00\x05\x01\x00\x03\x09a.example\x01\x02");
             assert_eq!(proxy.replies, b"TLS");
+        }
+    }
+
+    #[test]
+    fn credentials_are_sent_only_on_request() {
+        let request = b"\x05\x01\x00\x01\xc0\x00\x02\x07\x00\x01";
+        let credentials = b"\x01\x04anna\x02pw";
+        let cases: [(&[u8], &[&[u8]], _); 3] = [
+            (&[5, 0], &[request], None),
+            (&[5, 2, 1, 0], &[credentials, request], None),
+            (&[5, 2, 1, 1], &[credentials], Some(OfflineReason::ProxyRejectsCredentials)),
+        ];
+        for (replies, expected, expected_reason) in cases {
+            let replies = [replies, &[5, 0, 0, IPV4], &[0; 6]].concat().into();
+            let mut proxy = Proxy { replies, received: Vec::new() };
+            let target = "192.0.2.7:1".parse().unwrap();
+            let mut handshake = SocksHandshake::new(&target, Credentials::new("anna", "pw"));
+            assert_eq!(handshake.advance(&mut proxy).is_ok(), expected_reason.is_none());
+            assert_eq!(handshake.diagnose_failure(), expected_reason);
+            assert_eq!(proxy.received, [&[5, 2, 0, 2][..], &expected.concat()].concat());
         }
     }
 

@@ -14,6 +14,7 @@ use super::tls::OuterTls;
 use super::token::Token;
 use crate::event::OfflineReason;
 use crate::friend::address::Address;
+use crate::friend::proxy::Credentials;
 use crate::io::socket::{ByteStream, Socket};
 
 /// A stream that cannot send for this long is closed. Each of its handshakes counts as that.
@@ -49,7 +50,7 @@ pub(crate) struct HandshakeTraffic {
 pub(crate) enum Route {
     Accepted(SocketAddr),
     Dialed(SocketAddr),
-    Proxied { proxy: SocketAddr, target: Address },
+    Proxied { proxy: SocketAddr, credentials: Option<Credentials>, target: Address },
 }
 
 pub(super) struct TlsStream {
@@ -130,7 +131,9 @@ impl TlsStream {
         tls.set_buffer_limit(None);
         let socks = match &route {
             Route::Accepted(_) | Route::Dialed(_) => None,
-            Route::Proxied { target, .. } => Some(SocksHandshake::new(target)),
+            Route::Proxied { target, credentials, .. } => {
+                Some(SocksHandshake::new(target, credentials.clone()))
+            }
         };
         let (input, blocked_time) = (Vec::new(), Some(now));
         Self {
@@ -153,7 +156,7 @@ impl TlsStream {
 
     /// Returns when the stream is closed unless it makes progress.
     pub(super) fn get_timeout(&self) -> Option<Instant> {
-        let is_proxy_connecting = self.socks.as_ref().is_some_and(SocksHandshake::is_greeted);
+        let is_proxy_connecting = self.socks.as_ref().is_some_and(SocksHandshake::is_connecting);
         let timeout = if is_proxy_connecting { PROXY_TIMEOUT } else { STALL_TIMEOUT };
         self.blocked_time.filter(|_| !self.is_closed).map(|time| time + timeout)
     }

@@ -26,12 +26,31 @@ export const FRIENDS = {
     "Offline: their monthly traffic limit is used up, they have shut Vesna down, or they have removed you.",
   "friend.one_way":
     "Their data reaches you, but yours does not reach them. Check the firewall on both computers.",
+  "friend.filtered":
+    "The connection looks filtered: it came up and froze within seconds, three times in a row. A very bad line does that too. Try a proxy for this friend, or another network.",
+  "alert.filtered": "The connection keeps freezing, and looks filtered: {names}.",
   "friend.wrong_identity":
     "Either the invite was already used, or Vesna was set up anew on their computer. Ask them which, then remove this friend and exchange a new invite.",
   "friend.proxy_unreachable":
-    "The proxy does not answer. Start it, or correct its address in Settings.",
+    "The proxy does not answer. Start it, or correct its address: beside this friend, or in Settings.",
   "friend.proxy_needs_password":
-    "The proxy asks for a password, which Vesna cannot send. Use a proxy without one.",
+    "The proxy asks for a user name and a password. Enter them beside its address.",
+  "friend.proxy_rejects_password":
+    "The proxy rejects the user name or the password. Enter them again.",
+  "proxy.change": "Proxy for this friend",
+  "proxy.use": "Connect through a proxy",
+  "proxy.friendTitle": "Proxy for {name}",
+  "proxy.nodeTitle": "Proxy for all friends",
+  "proxy.friendHint":
+    "Such as 127.0.0.1:1080. This friend is then never contacted directly, and needs an open port. Clear all fields to stop using the proxy.",
+  "proxy.username": "Proxy user",
+  "proxy.password": "Proxy password",
+  "proxy.setPassword": "Password…",
+  "proxy.hasPassword":
+    "A user and a password are stored. Saving replaces them, so enter them again.",
+  "proxy.target": "Bridge address",
+  "proxy.targetHint": "Only for obfs4: the address and port of your friend’s bridge.",
+  "proxy.tag": "Through the proxy {address}",
   "friend.proxy_refused": "The proxy refuses to connect to this friend’s address. Check its rules.",
   "friend.invite_without_address":
     "This invite has no address, as when its maker uses a proxy. Remove this friend, and send them an invite of yours.",
@@ -103,7 +122,7 @@ export const FRIENDS = {
   "friend.not_saved":
     "The new friend cannot be saved. Free some disk space, and Vesna will connect.",
   "friend.held":
-    "From your backup, and not contacted yet. If you have removed this friend since, or no longer trust them, remove them now.",
+    "From your backup, and not contacted yet. If you have removed this friend since, or no longer trust them, remove them now. If you have given them a proxy since, set it again first.",
   "friend.over_quota": "Disconnected, because this month’s traffic quota is used up.",
   "invite.trustEntry":
     "Your first two friends become your entries: with a modified program, they could see what you search for, download and share. Begin with the people you trust most. Every friend sees your IP address.",

@@ -57,7 +57,10 @@ export const SETTINGS = {
     "This number can be read in two ways. Write 1500 without a comma, or 1.5 with a point.",
   "error.invalid_limit": "A limit must be a number, such as 2 or 0.5, or empty.",
   "error.invalid_proxy":
-    "“{address}” is not an IP address with a port, such as 127.0.0.1:1080. Only SOCKS5 without a password works.",
+    "A SOCKS5 proxy is an IP address with a port, such as 127.0.0.1:1080. A user name and a password have fields of their own.",
+  "error.invalid_proxy_credentials":
+    "Enter both the proxy’s user and its password, of at most {max_length} bytes each.",
+  "error.invalid_proxy_target": "A bridge address needs a port, as in 192.0.2.7:8443.",
   "error.invalid_address":
     "“{address}” is not a host name or an IP address, with or without a port.",
   "settings.quota": "Monthly traffic quota, GB",

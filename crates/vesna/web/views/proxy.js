@@ -1,0 +1,79 @@
+// A SOCKS5 proxy, for the node or for one friend. The node never returns a user name or a password.
+
+import { sendRequest } from "../lib/api.js";
+import { createElement } from "../lib/dom.js";
+import { sanitizeText } from "../lib/format.js";
+import { translate } from "../lib/i18n.js";
+import { friends, status } from "../lib/resources.js";
+import { Dialog, createField, createForm, createInput, createNotice } from "../lib/widgets.js";
+
+/** @import { Friend, ProxyDescription } from "../lib/api.js" */
+
+export class ProxyFields {
+  #address = createInput({ placeholder: translate("settings.noProxy") });
+  #username = createInput();
+  #password = createInput({ type: "password" });
+  #target = createInput();
+
+  /**
+   * @param {"friend" | "node"} scope
+   * @param {ProxyDescription | null} [current]
+   */
+  constructor(scope, current) {
+    this.#address.value = current?.address ?? "";
+    this.#target.value = current?.target ?? "";
+    const isFriend = scope === "friend";
+    const hint = isFriend ? "proxy.friendHint" : "settings.proxyHint";
+    this.elements = [
+      createField("settings.proxy", this.#address, { hint }),
+      Boolean(current?.has_password) && createNotice(translate("proxy.hasPassword")),
+      createField("proxy.username", this.#username),
+      createField("proxy.password", this.#password),
+      isFriend && createField("proxy.target", this.#target, { hint: "proxy.targetHint" }),
+    ];
+  }
+
+  getRequest() {
+    return {
+      address: this.#address.value.trim(),
+      username: this.#username.value,
+      password: this.#password.value,
+      target: this.#target.value.trim(),
+    };
+  }
+
+  /** Returns the fields in a collapsed section. */
+  createDetails() {
+    const summary = createElement("summary", {}, translate("proxy.use"));
+    const fields = createElement("div", { className: "stack" }, ...this.elements);
+    return createElement("details", {}, summary, fields);
+  }
+}
+
+/**
+ * @param {Friend | null} friend `null` for the node's proxy.
+ * @param {ProxyDescription | null} current
+ * @param {(address: string) => void} [onSave]
+ */
+export function openProxyDialog(friend, current, onSave) {
+  const fields = new ProxyFields(friend ? "friend" : "node", current);
+  const dialog = new Dialog(
+    friend
+      ? translate("proxy.friendTitle", { name: sanitizeText(friend.name) })
+      : translate("proxy.nodeTitle"),
+  );
+  dialog.show(
+    createForm({
+      fields: fields.elements,
+      submitLabel: "settings.save",
+      async onSubmit() {
+        const proxy = fields.getRequest();
+        await sendRequest("POST", "/api/proxy", { friend: friend?.name ?? null, proxy });
+        friends.refresh();
+        status.refresh();
+        onSave?.(proxy.address);
+        dialog.close();
+      },
+    }),
+  );
+}

@@ -1,0 +1,49 @@
+# Filters
+
+## Problem
+
+Users report filters that select one JA4, that block an address after more than three TLS handshakes within 400 ms, and that freeze a flow after
+about 25 packets. With rules that imitate the last two, a link was up for 5 s at a time and moved no byte, and the advice was to forward a port.
+No real censor was tested.
+
+## Handshakes
+
+`Resumption::disabled()` also removed the `session_ticket` extension. It is sent again, and no ticket is stored.
+
+| Option | Verdict |
+| --- | --- |
+| Twelve connections at once, and one at a time only after a link has frozen | Not built. The first burst costs 120 s, and every restart repeats it. The burst is also a signature by itself. |
+| One every 500 ms | Chosen. |
+| Keeping the connections open for longer than 20 s | Not built. It would save under 1 s on a download after a pause. |
+
+`bench/line.py --tcp cubic`, 7 hops, debug builds of 0e748369 and adf11f01, alternately, three runs each, at a load of 27 to 119 on 32 cores. Mbit/s from the hit:
+
+| Download | At once | Every 500 ms | Median time |
+| --- | --- | --- | --- |
+| 5 MB, just after the links came up | 10.9, 11.1, 11.1 | 6.4, 7.3, 7.2 | 3.6 to 5.6 s |
+| 5 MB, next | 10.5, 10.2, 9.3 | 10.4, 10.9, 9.1 | 3.9 to 3.9 s |
+| 20 MB, next | 14.5, 14.1, 14.1 | 13.7, 13.3, 10.7 | 11.4 to 12.0 s |
+| 5 MB, after 25 s idle (`--idle-s 25`) | 10.1, 10.2, 10.6 | 8.6, 8.3, 7.5 | 3.9 to 4.8 s |
+| 20 MB, after 25 s idle | 14.2, 14.1, 13.3 | 13.3, 13.8, 12.4 | 11.4 to 12.1 s |
+
+The third run of the new build had the highest load. The link is up as early as before, since that needs only the first connection; all thirteen take 6 s instead of
+a round trip or two. The guess was 3 s for every download after a pause. The first download costs more than a later one, probably because the probes wait for all connections.
+
+## A proxy for one friend
+
+| Question | Decision |
+| --- | --- |
+| Where is a password stored? | In the friends document, which is sealed and backed up. `config.toml` is not sealed. The node's password is bound to the proxy's address, so an edit of the file cannot send it elsewhere. |
+| Is the user name secret? | Yes: a pluggable transport takes its keys in either field. Errors no longer repeat the typed address, since people paste `user:password@host`. |
+| How does obfs4 get the bridge's port? | `target` replaces the friend's addresses. As one more address it would have been dialed directly after the proxy's removal, and the others would have got obfs4 handshakes. |
+| What stops the friend's own dials? | An option in `Hello`, which the friend stores. A signal after `Hello` comes too late, since a link on TCP dials UDP at once. A friend that lies with it only stops dials to itself. |
+| May such a friend connect from loopback? | Only if the node has an onion service. |
+
+Not solved: before the first connection through the proxy, the friend dials as before, and the kernel completes TCP handshakes on a port that is open for others.
+Only the token in the `ClientHello` tells who dials. A backup that is older than the proxy, restored without the running node, does not know of it; its friends are held, and the notice says so.
+
+## The label
+
+One freeze cannot be told from an outage. The evidence is that handshakes keep succeeding and connections keep going silent: three in a row, each within 15 s, to one
+process. Two would report UDP that TCP then replaces. Counting bytes was rejected, because an idle link moves few in an hour. A filter that resets connections, or one
+that freezes UDP where TCP cannot connect, gets no label: the second leaves one freeze, since the flow's ports stay the same.
