@@ -218,10 +218,10 @@ fn hit_is_dropped_once_the_filter_has_forgotten_its_query_or_has_it_from_another
     );
 }
 
-/// A path of more than 26 relays overwrites the end of the first layers, without any liar.
+/// A path of more than 31 relays overwrites the end of the first layers, without any liar.
 #[test]
 fn hit_on_a_path_that_is_too_long_is_dropped_where_its_slots_end() {
-    let mut testbeds: Vec<_> = (0..30).map(|_| Testbed::new(120)).collect();
+    let mut testbeds: Vec<_> = (0..35).map(|_| Testbed::new(120)).collect();
     testbeds.iter_mut().enumerate().for_each(|(index, testbed)| {
         testbed.rng = StdRng::seed_from_u64(index as u64);
         testbed.restart();
@@ -237,6 +237,6 @@ fn hit_on_a_path_that_is_too_long_is_dropped_where_its_slots_end() {
             (query.route, relay_count) = (QueryRoute(route.try_into().unwrap()), relay_count + 1);
         }
         // The random byte that replaces a lost one is right in one of 256 cases.
-        assert!((26..=27).contains(&relay_count), "{relay_count} relays passed the hit");
+        assert!((31..=32).contains(&relay_count), "{relay_count} relays passed the hit");
     }
 }

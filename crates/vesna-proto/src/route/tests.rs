@@ -89,7 +89,7 @@ proptest! {
     #[test]
     fn route_works_exactly_when_its_layers_fit(
         seed: u64,
-        node_count in 1usize..30,
+        node_count in 1usize..35,
         virtual_count in 0u8..13,
         erased_count in 0u8..9,
     ) {
@@ -97,7 +97,7 @@ proptest! {
         let mut route = line.build_route(Time::ZERO, virtual_count);
         route.erase_slots(erased_count, &mut line.rng);
         let slot_count = node_count + usize::from(virtual_count + erased_count);
-        prop_assert_eq!(line.follow_route(Time::ZERO, route), slot_count <= 26);
+        prop_assert_eq!(line.follow_route(Time::ZERO, route), slot_count <= 31);
     }
 
     #[test]
@@ -123,7 +123,7 @@ proptest! {
         let mut line = Line::new(node_count, seed);
         let mut route = line.build_route(Time::ZERO, virtual_count);
         route.0[bit / 8] ^= 1 << (bit % 8);
-        let used_len = (node_count + usize::from(virtual_count)) * LinkId::LEN + CARRY_LEN;
+        let used_len = (node_count + usize::from(virtual_count)) * Route::SLOT_LEN + CARRY_LEN;
         prop_assert_eq!(line.follow_route(Time::ZERO, route), bit / 8 >= used_len);
     }
 

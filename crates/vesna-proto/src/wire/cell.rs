@@ -5,7 +5,7 @@
 //! kind (1) | label (8) | counter (4) | forward (166) | error code (1)
 //! ```
 //!
-//! The forward route of a hit, and of the other kinds of its class, is that of a query: 41 bytes.
+//! The forward route of a hit, and of the other kinds of its class, is that of a query: 46 bytes.
 //!
 //! A relay rewrites the routes and marks in the received buffer, and never reads the body.
 

@@ -10,7 +10,7 @@
 //! in bit 0, *list ID* in bit 1, *common* in bit 3, *end* in bit 4 and *throttled* in bit 5.
 //!
 //! A weak holder's uplink limits what it can answer. So its entry adds the padding, and the holder
-//! *packs* the last 108 bytes of the body into the slots of the reverse route that no relay has
+//! *packs* the last 115 bytes of the body into the slots of the reverse route that no relay has
 //! used yet. Beyond that entry, all hits have one length.
 
 use hpke::aead::ChaCha20Poly1305;
@@ -24,7 +24,7 @@ use crate::endpoint::transfer::AccessToken;
 use crate::wire::frame::{CircuitSecret, Ticket};
 use crate::wire::list::{List, ListId};
 use crate::wire::{Body, Cell, DecodeError, Kind, Marks, Reader, Route};
-use crate::{ContentHash, FileInfo, LinkId};
+use crate::{ContentHash, FileInfo};
 
 const KEY_LEN: usize = 32;
 const TAG_LEN: usize = 16;
@@ -41,8 +41,8 @@ const MAX_INLINE_LEN: usize = 512;
 const LIST_ID_FLAG: u8 = 1 << 1;
 
 /// The last slots of a route, in which the endpoint that started it has no layer.
-const UNUSED_SLOT_COUNT: u8 = 18;
-const PACKED_LEN: usize = UNUSED_SLOT_COUNT as usize * LinkId::LEN;
+const UNUSED_SLOT_COUNT: u8 = 23;
+const PACKED_LEN: usize = UNUSED_SLOT_COUNT as usize * Route::SLOT_LEN;
 
 const INFO: &[u8] = b"vesna 3 hit";
 const LENGTH_MASK_INFO: &[u8] = b"length";
@@ -168,7 +168,7 @@ impl HitFlags {
 
 impl Hit {
     /// The length of a hit between relays.
-    pub(crate) const PADDED_LEN: usize = 512;
+    pub(crate) const PADDED_LEN: usize = 517;
 
     /// Returns `None` if `public_key` is not a usable key.
     pub(crate) fn seal(&self, public_key: &[u8; 32], rng: &mut StdRng) -> Option<Body> {

@@ -1,7 +1,7 @@
 //! Queries and their proof of work.
 //!
 //! ```text
-//! scope (1) | epoch (2) | public key (32) | length (1) | target | nonce (4) | length (1-2) | extension | route (41)
+//! scope (1) | epoch (2) | public key (32) | length (1) | target | nonce (4) | length (1-2) | extension | route (46)
 //! ```
 //!
 //! The target lacks its trailing zeros. The extension's length has two bytes from 128 on, and

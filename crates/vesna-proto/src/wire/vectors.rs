@@ -30,7 +30,7 @@ fn create_query() -> Query {
 
 #[test]
 fn search_messages() {
-    let query = "01 0102 11*32 18 22*24 03040506 02 0708 33*41";
+    let query = "01 0102 11*32 18 22*24 03040506 02 0708 33*46";
     let answers = vec![Answer::Send, Answer::Drop, Answer::Later];
     let batch = Batch {
         offers: vec![0x0102030405],
@@ -83,15 +83,15 @@ fn search_messages() {
 }
 
 #[test]
-fn query_with_two_terms_has_90_bytes_and_a_long_extension_has_two_of_length() {
+fn query_with_two_terms_has_95_bytes_and_a_long_extension_has_two_of_length() {
     let mut query = create_query();
     query.body.target.0[8..].fill(0);
     query.body.extension = [].into();
-    assert_eq!(SearchMessage::Query(query.clone()).encode().len(), 1 + 90);
+    assert_eq!(SearchMessage::Query(query.clone()).encode().len(), 1 + 95);
     query.body.extension = [7; 128].into();
     check(
         &SearchMessage::Query(query).encode(),
-        "07 01 0102 11*32 08 22*8 03040506 8080 07*128 33*41",
+        "07 01 0102 11*32 08 22*8 03040506 8080 07*128 33*46",
     );
 }
 
@@ -107,7 +107,7 @@ fn cells_and_errors() {
     check(&bytes[..bytes.len() - 2], "08 0000000000000001 00000002 11*166 22*166 01");
     let forward = QueryRoute([0x11; QueryRoute::LEN]).into();
     let bytes = Cell { kind: Kind::Hit, forward, ..cell.clone() }.encode();
-    check(&bytes[..bytes.len() - 2], "00 0000000000000001 00000002 11*41 22*166 01");
+    check(&bytes[..bytes.len() - 2], "00 0000000000000001 00000002 11*46 22*166 01");
     check(
         &cell.into_error(BreakReason::Congested).encode(),
         "20 0000000000000001 00000002 22*166 01",
@@ -156,9 +156,9 @@ fn derived_values() {
     [from, to].into_iter().for_each(|link| router.add_link(link));
     let mut route = Route([0x33; Route::LEN]);
     router.push(&mut route, from, to);
-    check(&route.0[..24], "c405b453b175707a97e3f079b2796a2b5b803bfd840987b0");
+    check(&route.0[..24], "b94b3211fdc0a98e9ddd442fe0879c08d3bec89dec87a6fe");
     router.pop(crate::Time::ZERO, &mut route, to, &mut StdRng::seed_from_u64(0));
-    check(&route.0[..Route::LEN - LinkId::LEN], "33*160");
+    check(&route.0[..Route::LEN - Route::SLOT_LEN], "33*161");
 
     // Redrawing a node's hops would give its entry's friends a second sample to average.
     let tuning =

@@ -37,7 +37,7 @@ const COPY_INTERVAL: Duration = Duration::from_millis(150);
 const FETCH_TIME: Duration = Duration::from_secs(9);
 
 /// The bytes of a packed hit's body that are at the end of its reverse route.
-const PACKED_LEN: usize = 108;
+const PACKED_LEN: usize = 115;
 
 /// Longer than the reverse route, the marks and the body of any hit.
 const PADDED_REST_LEN: usize = 850;

@@ -2,9 +2,8 @@
 
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt};
-use vesna_proto::LinkId;
 use vesna_proto::terms::extract_terms;
-use vesna_proto::wire::{MAX_ID, Query, QueryBody, QueryRoute, Scope, Target, to_epoch};
+use vesna_proto::wire::{MAX_ID, Query, QueryBody, QueryRoute, Route, Scope, Target, to_epoch};
 
 use crate::START_UNIX_S;
 
@@ -36,7 +35,7 @@ pub(super) fn is_same_route(sent: &[u8], returned: &[u8]) -> bool {
 
 /// Counts the erased slots of a query's route or a circuit's.
 pub(super) fn count_erased_slots(sent: &[u8], returned: &[u8]) -> f32 {
-    let slot_len = if sent.len() == QueryRoute::LEN { 1 } else { LinkId::LEN };
+    let slot_len = if sent.len() == QueryRoute::LEN { 1 } else { Route::SLOT_LEN };
     let intact_len = sent.iter().zip(returned).take_while(|(a, b)| a == b).count();
     (sent.len() - intact_len).div_ceil(slot_len) as f32
 }

@@ -215,7 +215,7 @@ fn saturated_holder_answers_the_second_search_of_a_fetch() {
     check_seeds(2, |rng| {
         let mut scenario = build_chain(rng, 2, 1);
         scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.down_kbit) = (1e5, 1e5));
-        scenario.lines[2].up_kbit = 500.0;
+        scenario.lines[2].up_kbit = 400.0;
         // The holder can answer about a third of 250 queries a second.
         for index in 1..=SEARCH_COUNT {
             let (query, at_s) = (format!("lecture {}", 10_000 + index), 1.0 + index as f64 / 250.0);

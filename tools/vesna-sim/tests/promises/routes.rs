@@ -3,7 +3,7 @@
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use vesna_proto::{BreakReason, SearchId};
+use vesna_proto::{BreakReason, SearchId, Tuning};
 use vesna_scenario::FaultAction;
 use vesna_scenario::generate::Peak;
 use vesna_sim::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
@@ -51,6 +51,24 @@ fn route_works_after_10_minutes_of_rotations_and_restarts() {
         assert_eq!(Recorder::get(&network, 0).breaks, []);
         assert_eq!(get_stats(&network, 0).own_query_count, 1);
         assert_eq!(check_routing(&network), (1, 1));
+    });
+}
+
+/// In an evening of 100,000 nodes, one path in a thousand has 20 relays or more.
+#[test]
+fn download_crosses_20_relays_whatever_the_virtual_hops() {
+    let tuning = Tuning {
+        virtual_hop_weights: vec![0, 0, 0, 0, 1],
+        source_hop_weights: vec![0, 0, 1],
+        filter_bucket_count: 1024,
+        ..Tuning::default()
+    };
+    check_seeds(2, |rng| {
+        let scenario = build_chain(rng, 21, 100_000);
+        let mut network = start_tuned_network(rng, &scenario, &tuning);
+        start_fetch(&mut network, 0);
+        wait_for_completion(&mut network, 0, 60.0);
+        check_routing(&network);
     });
 }
 
