@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use crate::endpoint::Context;
 use crate::rate::MBIT;
+use crate::wire::Label;
 
 /// The downloads, served or recently refused, from which a file is contended.
 /// Weights are rounded, so three downloads with several circuits each can count as 4.24.
@@ -34,6 +35,8 @@ pub(super) struct CircuitLoad {
     pub(super) is_fast_holder: bool,
     /// `None` unless the circuit is open.
     pub(super) age: Option<Duration>,
+    /// Orders the circuits of equal age. Those that open in one iteration would otherwise all be first.
+    pub(super) label: Label,
     /// In bytes per second.
     pub(super) rate: f64,
 }
@@ -68,7 +71,7 @@ pub(super) fn decide_service(
     if competitor_count < MIN_COMPETITOR_COUNT || 2 * others.len() <= total_count {
         return Service::Shared;
     }
-    let get_rank = |load: &CircuitLoad| (load.is_fast_holder, load.age);
+    let get_rank = |load: &CircuitLoad| (load.is_fast_holder, load.age, load.label);
     let is_preceding =
         |other: &CircuitLoad| other.age.is_some() && get_rank(other) > get_rank(&candidate);
     let uplink_rate = context.scheduler.get_uplink_rate();
@@ -104,7 +107,8 @@ mod tests {
     /// Decides on a new download, beside `older_count` open ones, at an uplink of 20 Mbit/s.
     fn decide(is_fast_holder: bool, older_count: usize, are_fast_holders: bool) -> Service {
         let age = Some(Duration::from_secs(10));
-        let older = CircuitLoad { weight: 1.0, is_fast_holder: are_fast_holders, age, rate: 1e4 };
+        let older =
+            CircuitLoad { weight: 1.0, is_fast_holder: are_fast_holders, age, label: 0, rate: 1e4 };
         let candidate = CircuitLoad { is_fast_holder, age: None, ..older };
         let others = vec![older; older_count];
         decide_service(&Node::new(1).borrow_context(), candidate, &others, older_count)

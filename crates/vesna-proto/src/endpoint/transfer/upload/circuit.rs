@@ -303,6 +303,7 @@ impl Upload {
             weight: self.weight,
             is_fast_holder: self.is_fast_holder,
             age,
+            label: self.label,
             rate: self.sent.get_rate(now),
         }
     }
