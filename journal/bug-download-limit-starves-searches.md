@@ -1,4 +1,4 @@
-# A download limit hid a node's files while most of it was unused (partly fixed)
+# A download limit hid a node's files while most of it was unused
 
 **Found by** an independent record of clients' requests, checked against the promises.
 
@@ -10,12 +10,14 @@ divided equally, so the entry got a third of what the idle friends left.
 
 **Fix.** The unused part first raises shares below 256 kbit/s to 2.5 times their use, and only the rest is divided equally. A first attempt
 divided it all by demand. An independent test showed that a steady download then held it, and that a small file from another friend took 7
-to 9 s instead of 3 to 5. What stays open, with the symptom above: each idle friend keeps at least 8 kbit/s, which is promised, and searches
-keep to half of a share, which protects downloads. So with eight idle friends, the limit must be twice the searches' rate plus 85 kbit/s. A
-relay needs twice the flood.
+to 9 s instead of 3 to 5. Searches may also take three quarters of a share
+while its link carries no data. With all of it, no download could start.
+
+**The limit that remains.** Each idle friend keeps 8 kbit/s, which is promised. So with eight of them, the limit must be 4/3 of the searches' rate plus about 75 kbit/s (calculated).
+A relay must receive the flood too. Neither was measured again on real processes, so the manual keeps the earlier figures.
 
 **Cost.** None measured.
 
 **Test.** `unused_download_limit_goes_to_the_friend_that_sends_searches`, which delivered 81% before;
-`steady_download_leaves_the_unused_limit_to_idle_friends`, which fails on the first attempt; and
-`known_issue_idle_friends_starve_searches_under_a_small_download_limit`.
+`steady_download_leaves_the_unused_limit_to_idle_friends`, which fails on the first attempt; 
+`searches_pass_beside_idle_friends_under_a_small_download_limit`, the former known issue; and `download_starts_beside_searches_that_exceed_the_download_limit`.

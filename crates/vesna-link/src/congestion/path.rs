@@ -29,11 +29,15 @@ const MIN_WINDOW: usize = 32 << 10;
 /// Half of the socket buffer that a friend requests, so an overloaded friend drops nothing.
 const MAX_WINDOW: usize = 2 << 20;
 
+/// The share of a friend's download limit for searches: while the link carries bulk, and otherwise.
+/// The rest of the second lets bulk start.
+const SEARCH_SHARES: (f64, f64) = (0.5, 0.75);
+
 pub(crate) struct Path {
     link: LinkId,
     pub(super) controller: RateController,
     pacer: Pacer,
-    /// Keeps searches to half of `friend_limit`.
+    /// Keeps searches to [`SEARCH_SHARES`] of `friend_limit`.
     search_pacer: Pacer,
     /// Our share of the friend's download limit.
     friend_limit: f64,
@@ -86,14 +90,18 @@ impl Path {
     }
 
     /// Drains the pacers up to `now`.
-    pub(crate) fn advance(&mut self, now: Instant, min_round_trip: Duration, lead: Lead) {
+    pub(crate) fn advance(
+        &mut self,
+        now: Instant,
+        min_round_trip: Duration,
+        lead: Lead,
+        has_bulk: bool,
+    ) {
         self.min_round_trip = min_round_trip;
         self.pacer.advance(now, self.controller.get_rate().min(self.friend_limit), lead);
-        self.search_pacer.advance(
-            now,
-            self.friend_limit.min(f64::from(u32::MAX)) / 2.0,
-            Lead::default(),
-        );
+        let share = if has_bulk { SEARCH_SHARES.0 } else { SEARCH_SHARES.1 };
+        let search_rate = self.friend_limit.min(f64::from(u32::MAX)) * share;
+        self.search_pacer.advance(now, search_rate, Lead::default());
     }
 
     /// Returns whether a control message may follow `queued_len` bytes of priority messages.

@@ -30,7 +30,6 @@ impl DownloadShare {
         let baseline = self.baseline.replace((now, received_bytes));
         let Some(((time, bytes), rate)) = baseline.zip(self.rate) else { return f64::INFINITY };
         let used = (received_bytes - bytes) as f64 / (now - time).as_secs_f64();
-        // Searches alone stop at half of a share, and need no more than that.
         if used < 0.75 * rate { (1.5 * used).max(MIN_FRIEND_LIMIT) } else { f64::INFINITY }
     }
 }
@@ -51,7 +50,7 @@ pub(crate) fn divide_limit(now: Instant, limit: Option<f64>, peers: &mut [Peer])
         *demand = demand.min(remainder / (count - index) as f64);
         remainder -= *demand;
     }
-    // Searches stop at half of a share, so small shares first grow to 2.5 times their use.
+    // Beside bulk, searches stop at half of a share, so small shares first grow to 2.5 times their use.
     let get_increase = |share: f64| (share * 2.0 / 3.0).min(MAX_SEARCH_SHARE - share).max(0.0);
     let total_increase: f64 = demands.iter().map(|&(share, _)| get_increase(share)).sum();
     let scale = if total_increase > remainder { remainder / total_increase } else { 1.0 };

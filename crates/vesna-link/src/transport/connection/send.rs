@@ -13,6 +13,7 @@ use crate::congestion::pacer::Lead;
 use crate::context::Context;
 use crate::event::Transport;
 use crate::io::socket::Socket;
+use crate::timing::BULK_LINGER;
 use crate::transport::carrier::Class;
 use crate::transport::quic::envelope::MAX_SEALED_LEN;
 use crate::transport::quic::framing::{ORDERED_STREAM_COUNT, get_stream_index};
@@ -50,7 +51,8 @@ const TCP_SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
 impl Connection {
     pub(crate) fn start_iteration(&mut self, now: Instant, lead: Lead) {
         let round_trip = self.session.quic.connection.as_ref().map(|quic| quic.min_rtt());
-        self.path.advance(now, round_trip.unwrap_or_default(), lead);
+        let has_bulk = self.get_ungranted_len() > 0 || now < self.last_bulk_time + BULK_LINGER;
+        self.path.advance(now, round_trip.unwrap_or_default(), lead, has_bulk);
     }
 
     /// Returns whether the link can take a message on `lane` in this iteration.

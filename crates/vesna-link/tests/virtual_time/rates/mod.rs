@@ -174,9 +174,22 @@ fn steady_download_leaves_the_unused_limit_to_idle_friends() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: idle friends keep their shares")]
-fn known_issue_idle_friends_starve_searches_under_a_small_download_limit() {
-    assert!(measure_search_ratio(200) >= 0.98, "known issue: idle friends keep their shares");
+fn searches_pass_beside_idle_friends_under_a_small_download_limit() {
+    assert!(measure_search_ratio(200) >= 0.98, "idle friends keep their shares");
+}
+
+#[test]
+fn download_starts_beside_searches_that_exceed_the_download_limit() {
+    let mut star = Star::new(3, Line::FIBER, &[Line::FIBER]);
+    star.network.nodes[0].search_len = 0;
+    star.network.nodes[1].search_len = 4000;
+    let limits = RateLimits { upload_bits_per_s: None, download_bits_per_s: Some(400_000) };
+    star.network.nodes[0].links.set_rate_limits(limits);
+    star.network.run_for(10.0);
+    star.set_bulk(1, 1);
+    star.network.run_for(30.0);
+    let received_len = star.network.get_friend(star.ends[0][0]).received_bulk_len;
+    assert_ratio(received_len as f64 * 8.0 / 30.0, 400e3, 0.35, 0.5);
 }
 
 #[test]
