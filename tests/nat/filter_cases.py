@@ -15,6 +15,7 @@ from cases import (
     wait_for_transport,
 )
 from network import PORT, Host, Network, wait_until
+from shutdown_cases import DISCOVERY_PORT, add_lan_host, wait_for_discovery_state
 
 # Drops an address's TCP for good after its fourth `ClientHello` at more than one in 400 ms.
 HANDSHAKE_LIMIT_RULES = """
@@ -207,6 +208,23 @@ def test_beacons_for_a_friend_with_a_proxy_punch_no_hole(network: Network) -> No
     dial_count = anna.read_counter()
     wait_until(lambda: anna.read_counter() > dial_count + 6, "Anna has dialed again")
     assert [router.read_counter() for router in routers] == [0, 0]
+
+
+def test_discovery_and_a_typed_address_do_not_bypass_a_proxy(network: Network) -> None:
+    anna, boris = add_lan_host(network, "anna"), add_lan_host(network, "boris")
+    anna.start()
+    boris.start()
+    make_friends(anna, boris)
+    anna.run_vesna("proxy", "set", "127.0.0.1:9", "--friend", "boris")
+    boris.start_counter("meta l4proto udp ip saddr 192.168.77.11")
+    anna.start_counter(f"udp dport {DISCOVERY_PORT} ip saddr 192.168.77.12")
+    wait_until(lambda: not boris.get_friend(anna)["online"], "the link is down")
+    anna.run_vesna("friend", "address", "boris", "192.168.77.12")
+    for host in (anna, boris):
+        host.run_vesna("friend", "discover", "--enable")
+        wait_for_discovery_state(host, "running")
+    wait_until(lambda: anna.read_counter() >= 2, "Anna has received two broadcasts")
+    assert boris.read_counter() == 0 and not anna.get_friend(boris)["online"]
 
 
 def test_restored_backup_keeps_the_proxy_of_a_friend(network: Network) -> None:

@@ -37,7 +37,7 @@ pub struct Config {
     /// The disk space for copies of other users' files. Zero, the default, is no mirror.
     #[serde(rename = "mirror_quota_gb", with = "crate::gigabytes")]
     pub mirror_quota_bytes: u64,
-    /// Whether to ask the home router, by UPnP, to forward the port.
+    /// Whether to ask the home router, by PCP, NAT-PMP or UPnP, to forward the port.
     ///
     /// It lets a friend behind a symmetric NAT connect. It is off by default because it announces
     /// the port to the local network and leaves an entry in the router. Turn it on when a friend

@@ -1,21 +1,21 @@
-//! Asks the home router, by UPnP, to forward the node's port for UDP and TCP.
+//! Asks the home router, by PCP, NAT-PMP or UPnP, to forward the node's port for UDP and TCP.
 
+mod pcp;
+mod upnp;
+
+use std::error::Error;
 use std::net::{IpAddr, SocketAddr};
 use std::thread;
 use std::time::Duration;
 
-use igd_next::PortMappingProtocol::{TCP, UDP};
-use igd_next::SearchOptions;
-use igd_next::aio::Gateway;
-use igd_next::aio::tokio::{Tokio, search_gateway};
-
 use crate::PortMapping;
-use crate::interfaces::{bypasses_listen_address, find_default_ip, find_source_ip};
+use crate::interfaces::{bypasses_listen_address, find_default_ip};
 
 /// After a crash, the entry stays in the router for this long at most.
 const LEASE_DURATION_S: u32 = 20 * 60;
 
-/// The period of renewals and of retries.
+/// The period of renewals and of retries. A short lease is renewed after a quarter of its duration.
+const MIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5 * 60);
 
 /// The period of checks for an IPv4 default route, after an attempt has failed without one, as when
@@ -25,12 +25,20 @@ const ROUTE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a shutdown waits for the router to delete the entries.
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// An entry in the router.
+/// The entries in the router.
 struct Mapping {
-    gateway: Gateway<Tokio>,
+    lease: Lease,
     external_address: SocketAddr,
     local_ip: IpAddr,
     tcp_failure: Option<String>,
+    /// What the router has granted, which may be less than [`LEASE_DURATION_S`].
+    lease_duration_s: u32,
+}
+
+/// What renews and removes a [`Mapping`].
+enum Lease {
+    Pcp(pcp::Lease),
+    Upnp(upnp::Lease),
 }
 
 /// Keeps a mapping alive from a thread of its own. Dropping it removes the mapping.
@@ -58,10 +66,9 @@ impl PortMapper {
             };
             let mut mapping: Option<Mapping> = None;
             loop {
-                let external_port =
-                    mapping.as_ref().map_or(listen, |old| old.external_address).port();
                 let mut awaits_route = !has_ipv4_default_route();
-                match runtime.block_on(add_mapping(listen, external_port)) {
+                let mut interval = RENEWAL_INTERVAL;
+                match runtime.block_on(add_mapping(listen, mapping.as_ref())) {
                     Ok(new) => {
                         report(
                             PortMapping::Mapped {
@@ -70,19 +77,21 @@ impl PortMapper {
                             },
                             Some(new.local_ip),
                         );
+                        let duration = Duration::from_secs(new.lease_duration_s.into());
+                        interval = (duration / 4).clamp(MIN_RENEWAL_INTERVAL, RENEWAL_INTERVAL);
                         (mapping, awaits_route) = (Some(new), false);
                     }
                     Err(error) => report_failure(error.to_string()),
                 }
-                if !wait_for_next_attempt(&stop_receiver, awaits_route) {
+                if !wait_for_next_attempt(&stop_receiver, interval, awaits_route) {
                     break;
                 }
             }
-            if let Some(Mapping { gateway, external_address, .. }) = mapping {
-                let remove_port = |protocol| gateway.remove_port(protocol, external_address.port());
-                // If this fails, the lease expires.
-                let _ =
-                    runtime.block_on(async { tokio::join!(remove_port(UDP), remove_port(TCP)) });
+            // If this fails, the lease expires.
+            match mapping.map(|mapping| mapping.lease) {
+                Some(Lease::Pcp(lease)) => runtime.block_on(lease.remove()),
+                Some(Lease::Upnp(lease)) => runtime.block_on(lease.remove()),
+                None => {}
             }
         });
         Self { stop_sender, exit_receiver }
@@ -99,11 +108,15 @@ fn has_ipv4_default_route() -> bool {
     find_default_ip().is_some_and(|ip| ip.is_ipv4())
 }
 
-/// Waits for [`RENEWAL_INTERVAL`], or with `awaits_route` only until there is an IPv4 default route.
+/// Waits for `duration`, or with `awaits_route` only until there is an IPv4 default route.
 /// Returns false as soon as `stop_receiver` is disconnected.
-fn wait_for_next_attempt(stop_receiver: &flume::Receiver<()>, awaits_route: bool) -> bool {
-    let interval = if awaits_route { ROUTE_CHECK_INTERVAL } else { RENEWAL_INTERVAL };
-    for _ in 0..RENEWAL_INTERVAL.as_secs() / interval.as_secs() {
+fn wait_for_next_attempt(
+    stop_receiver: &flume::Receiver<()>,
+    duration: Duration,
+    awaits_route: bool,
+) -> bool {
+    let interval = if awaits_route { ROUTE_CHECK_INTERVAL } else { duration };
+    for _ in 0..duration.as_secs() / interval.as_secs() {
         if stop_receiver.recv_timeout(interval) != Err(flume::RecvTimeoutError::Timeout) {
             return false;
         }
@@ -114,31 +127,26 @@ fn wait_for_next_attempt(stop_receiver: &flume::Receiver<()>, awaits_route: bool
     true
 }
 
-/// Maps `external_port` to `listen`, or any external port if that one is taken.
-async fn add_mapping(
-    listen: SocketAddr,
-    external_port: u16,
-) -> Result<Mapping, Box<dyn std::error::Error>> {
+/// Renews `old`, or maps the port of `listen` anew. PCP and NAT-PMP come first, since they ask only
+/// the gateway, and UPnP's search reaches the whole local network.
+async fn add_mapping(listen: SocketAddr, old: Option<&Mapping>) -> Result<Mapping, Box<dyn Error>> {
     if bypasses_listen_address(listen) {
-        return Err("`listen` is not an address of the default route, on which UPnP runs".into());
+        return Err(
+            "`listen` is not an address of the default route, on which the router is".into()
+        );
     }
-    let gateway = (search_gateway(SearchOptions::default()).await)
-        .map_err(|error| format!("no router answers UPnP: {error}"))?;
-    let local_ip = match listen.ip() {
-        ip if ip.is_unspecified() => find_source_ip(gateway.addr.ip())?,
-        ip => ip,
+    let external_port = old.map_or(listen, |old| old.external_address).port();
+    let pcp_result = match old.map(|old| &old.lease) {
+        // A second protocol would find the port taken.
+        Some(Lease::Upnp(_)) if let Ok(new) = upnp::add_mapping(listen, external_port).await => {
+            return Ok(new);
+        }
+        Some(Lease::Pcp(lease)) => pcp::add_mapping(listen, external_port, Some(lease)).await,
+        _ => pcp::add_mapping(listen, external_port, None).await,
     };
-    let local_address = SocketAddr::new(local_ip, listen.port());
-    let external_ip = gateway.get_external_ip().await?;
-    // Routers show and log the descriptions, so these do not name the program.
-    let external_port =
-        match gateway.add_port(UDP, external_port, local_address, LEASE_DURATION_S, "UDP").await {
-            Ok(()) => external_port,
-            Err(_) => gateway.add_any_port(UDP, local_address, LEASE_DURATION_S, "UDP").await?,
-        };
-    let tcp_result =
-        gateway.add_port(TCP, external_port, local_address, LEASE_DURATION_S, "TCP").await;
-    let tcp_failure = tcp_result.err().map(|error| error.to_string());
-    let external_address = SocketAddr::new(external_ip, external_port);
-    Ok(Mapping { gateway, external_address, local_ip, tcp_failure })
+    match pcp_result {
+        Ok(new) => Ok(new),
+        Err(pcp_error) => (upnp::add_mapping(listen, external_port).await)
+            .map_err(|error| format!("PCP and NAT-PMP: {pcp_error}; UPnP: {error}").into()),
+    }
 }

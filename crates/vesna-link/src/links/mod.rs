@@ -113,6 +113,9 @@ impl Links {
     pub fn add_friend(&mut self, now: Instant, mut friend: Friend) {
         match find_peer(&mut self.peers, friend.get_link()) {
             Some(peer) => {
+                // An address from the user is dialed even if the friend last had a proxy.
+                peer.friend.is_proxied &=
+                    friend.addresses.iter().all(|address| peer.friend.addresses.contains(address));
                 peer.friend.addresses = friend.addresses;
                 peer.dial_now(now);
             }

@@ -10,7 +10,7 @@ export const SETTINGS = {
   "settings.noLimit": "No limit",
   "settings.limitHint":
     "The limits cover all of Vesna’s traffic, including what it passes on for others. A low upload limit slows your own searches too.",
-  "settings.portMapping": "Open a port on my router (UPnP)",
+  "settings.portMapping": "Open a port on my router (UPnP, PCP, NAT-PMP)",
   "settings.portMappingHint":
     "Try this when a friend cannot connect. It leaves an entry in the router that others on your local network can see.",
   "settings.mapping.pending": "Waiting for the router.",
@@ -19,7 +19,8 @@ export const SETTINGS = {
   "settings.mapping.udpOnly":
     "The router has opened the port for UDP only. Friends whose network blocks UDP cannot reach you.",
   "settings.mapping.mapped": "The router has opened the port.",
-  "settings.mapping.failed": "The router did not open the port. Turn on UPnP in its settings.",
+  "settings.mapping.failed":
+    "The router did not open the port. Turn on UPnP, PCP or NAT-PMP in its settings.",
   "settings.address": "My address for invites",
   "settings.automatic": "Automatic",
   "settings.addressHint":

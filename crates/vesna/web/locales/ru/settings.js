@@ -10,7 +10,7 @@ export const SETTINGS = {
   "settings.noLimit": "Без лимита",
   "settings.limitHint":
     "Лимиты действуют на весь трафик программы, в том числе на пересылаемый для других. Низкий лимит отдачи замедляет и ваш поиск.",
-  "settings.portMapping": "Открыть порт на роутере (UPnP)",
+  "settings.portMapping": "Открыть порт на роутере (UPnP, PCP, NAT-PMP)",
   "settings.portMappingHint":
     "Включите, если друг не может соединиться. В роутере останется запись, видимая другим в вашей локальной сети.",
   "settings.mapping.pending": "Ждём ответа роутера.",
@@ -19,7 +19,8 @@ export const SETTINGS = {
   "settings.mapping.udpOnly":
     "Роутер открыл порт только для UDP. Друзья, у которых UDP заблокирован, не смогут к вам подключиться.",
   "settings.mapping.mapped": "Роутер открыл порт.",
-  "settings.mapping.failed": "Роутер не открыл порт. Включите UPnP в его настройках.",
+  "settings.mapping.failed":
+    "Роутер не открыл порт. Включите UPnP, PCP или NAT-PMP в его настройках.",
   "settings.address": "Мой адрес для приглашений",
   "settings.automatic": "Автоматически",
   "settings.addressHint":
