@@ -119,6 +119,10 @@ function addFeed(name, ...options) {
 async function downloadEpisodes(...members) {
   const { hash } = await owner.sendRequest("POST", "follows/show", { link });
   await owner.sendRequest("POST", "downloads", { hash, members });
+  await waitForEpisodes(...members);
+}
+
+async function waitForEpisodes(...members) {
   await waitUntil("the episodes are saved", async () => {
     const { downloads } = await owner.sendRequest("GET", "downloads");
     const isSaved = (name) =>
@@ -301,6 +305,7 @@ test("a device learns no path, friend or share, and names no path", async () => 
 });
 
 test("gpodder and mpv get the downloaded episodes of a feed, and nothing else", async () => {
+  await waitForEpisodes(FIRST_NAME, "Episode 2.wav");
   await clickButton(ownerPage, "Add a podcast feed");
   const dialog = ownerPage.getByRole("dialog");
   await dialog.getByLabel("Name").fill("gpodder");

@@ -96,7 +96,7 @@ async fn list_saved_files(app: App) -> JsonResult<DownloadInventory> {
 }
 
 async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<WipeReport> {
-    app.devices.remove_all();
+    app.devices.remove_all().await;
     run_to_completion(move || {
         let directory = app.data_directory.blocking_lock();
         let records = wipe::DownloadRecords::read(&directory);

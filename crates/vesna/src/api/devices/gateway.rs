@@ -79,9 +79,9 @@ impl Gateway {
     }
 
     /// Ends all access at once, since a wipe may take long to stop the node. It saves nothing.
-    pub(in crate::api) fn remove_all(&self) {
+    pub(in crate::api) async fn remove_all(&self) {
         *self.get_records() = Records::default();
-        self.reset_connections(|_| true);
+        self.close_listeners().await;
     }
 
     /// Ends every device's connections, and every pairing code, for a lock.

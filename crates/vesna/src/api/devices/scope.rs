@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use axum::extract::{DefaultBodyLimit, Path, Request};
-use axum::http::{HeaderMap, Method, StatusCode};
+use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
@@ -14,6 +14,7 @@ use axum::{Extension, Json, Router};
 use futures_util::StreamExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
+use tokio::task::spawn_blocking;
 use vesna_node::{ContentHash, Download, Link, PublisherKey, SearchOptions, SearchUpdate};
 
 use super::DeviceError;
@@ -134,12 +135,12 @@ async fn show_collection(
     Ok(Json(select_fields(listing, LISTING_FIELDS)))
 }
 
-async fn list_downloads(app: App) -> JsonResult<Value> {
-    Ok(describe_downloads(app.node.list_downloads().await?))
+async fn list_downloads(app: App) -> Result<Response, ApiError> {
+    send_downloads(app.node.list_downloads().await?).await
 }
 
-async fn list_begun_downloads(app: App) -> JsonResult<Value> {
-    Ok(describe_downloads(playback::list_begun_downloads(app).await?.downloads))
+async fn list_begun_downloads(app: App) -> Result<Response, ApiError> {
+    send_downloads(playback::list_begun_downloads(app).await?.downloads).await
 }
 
 async fn get_download(app: App, Path(id): Path<u64>) -> JsonResult<Value> {
@@ -154,20 +155,22 @@ async fn find_next_episode(app: App, id: Path<u64>) -> JsonResult<Option<Value>>
 }
 
 async fn start_download(app: App, Input(item): Input<DownloadItem>) -> JsonResult<Value> {
-    let Json(mut list) = start_downloads(app, Input(ItemList { items: vec![item] })).await?;
-    Ok(Json(list["downloads"][0].take()))
+    Ok(Json(select_fields(request_items(app, vec![item]).await?.pop(), DOWNLOAD_FIELDS)))
+}
+
+async fn start_downloads(app: App, Input(list): Input<ItemList>) -> Result<Response, ApiError> {
+    send_downloads(request_items(app, list.items).await?).await
 }
 
 /// A device names no output, so each file goes where a stranger's name for it would put it.
-async fn start_downloads(app: App, Input(list): Input<ItemList>) -> JsonResult<Value> {
-    let mut items = list.items;
+async fn request_items(app: App, mut items: Vec<DownloadItem>) -> Result<Vec<Download>, ApiError> {
     check_items(&app, &items).await?;
     follows::resolve_stable_links(&app, &mut items).await?;
     // A redirect may have led to one of the user's own collections.
     check_items(&app, &items).await?;
     let list =
         downloads::start_downloads(app, Input(DownloadBatch { items, output: None })).await?;
-    Ok(describe_downloads(list.downloads))
+    Ok(list.downloads)
 }
 
 async fn start_playback(app: App, Input(item): Input<DownloadItem>) -> JsonResult<Value> {
@@ -221,9 +224,12 @@ fn replace_publisher_name(name: &mut Option<String>, key: Option<PublisherKey>) 
     *name = key.map(|key| format!("…{}", &key[key.len() - KEY_SUFFIX_LEN..]));
 }
 
-fn describe_downloads(downloads: Vec<Download>) -> Json<Value> {
-    let describe = |download| select_fields(download, DOWNLOAD_FIELDS);
-    Json(Value::from_iter([("downloads", Value::from_iter(downloads.into_iter().map(describe)))]))
+/// The page polls the list every second, so a long one must not hold up the streams on the API's thread.
+async fn send_downloads(downloads: Vec<Download>) -> Result<Response, ApiError> {
+    let encode = |download| select_fields(download, DOWNLOAD_FIELDS).to_string();
+    let items = spawn_blocking(move || Vec::from_iter(downloads.into_iter().map(encode)).join(","));
+    let body = format!("{{\"downloads\":[{}]}}", items.await.map_err(ApiError::io)?);
+    Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
 }
 
 /// Returns only the `fields` of `object`, which are separated by spaces.
