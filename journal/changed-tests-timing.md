@@ -1,12 +1,13 @@
 # Tests that depended on the machine's speed
 
 The first three failed on a slow or loaded machine. The last two failed when all processes were stopped for 1 to 4 s at random, every 3 to 12 s.
-The causes are from reading the code. The last two changes have had no independent review.
+The causes are from reading the code. A review judged the first versions of the last two changes weaker than the tests that they replaced:
+one empty search of three kept the expected failure, and the first offline continuation could fail with any message.
 
 | Test | Race | Change |
 | --- | --- | --- |
 | `search_counts_the_sources_of_a_hash_and_names_its_download` | The query reached an entry before a holder's subscription. | It searches until both holders answer. |
 | `requests_for_one_hash_share_a_transfer` | The same race repeated a locator, which the test counted. | With the source stopped, a second request must have the first one's chunks. |
 | `the page sets up an encrypted identity, and stops the node` | It read the autostart entry's temporary file. | It waits for the final name. |
-| `known_issue_wrong_clock_finds_nothing_through_a_leaf_entry` | A query that precedes the leaf's second status has the right date, so the defect did not show. | Three searches must all find the file. |
-| `continuation_while_offline_keeps_the_search` | Late hits of the first search made the offline continuation succeed. | It collects those first. The next continuation must still fail, and every file must come once. |
+| `known_issue_wrong_clock_finds_nothing_through_a_leaf_entry` | A query that precedes the leaf's second status has the right date, so the defect did not show. | The first search is discarded. The next two must agree, and find the file. |
+| `continuation_while_offline_keeps_the_search` | Late hits of the first search made the offline continuation succeed. | It collects those first. No continuation may succeed without a result, the first and the second failure must have the message, and every file must come once. |

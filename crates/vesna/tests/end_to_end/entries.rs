@@ -119,7 +119,9 @@ fn known_issue_wrong_clock_finds_nothing_through_a_leaf_entry() {
     searcher.run(&[]);
     searcher.wait_for_friends();
     // The first query can precede the leaf's status that follows the searcher's clock.
-    let is_found = (0..3).all(|_| !searcher.query_json(&["search", "interview"]).is_empty());
+    let [_, is_found, is_found_again] =
+        [(); 3].map(|()| !searcher.query_json(&["search", "interview"]).is_empty());
+    assert_eq!(is_found, is_found_again, "the second and the third search disagree");
     assert!(is_found, "known issue: a wrong clock finds nothing through a leaf entry");
 }
 

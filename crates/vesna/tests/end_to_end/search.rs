@@ -103,13 +103,23 @@ fn incomplete_list_says_so_and_continues_without_repeats() {
     assert_eq!(results.len(), FILE_COUNT);
 }
 
-/// Adds further pages of the search for `word` to `results`, until the node has none to continue.
-fn append_remaining_pages(node: &TestNode, word: &str, results: &mut Vec<Value>) {
+/// The outcome of a search's continuations.
+struct Pages {
+    /// The continuations that succeeded without a result.
+    empty_count: usize,
+    /// The message of the continuation that failed.
+    error: String,
+}
+
+/// Adds further pages of the search for `word` to `results`, until a continuation fails.
+fn append_remaining_pages(node: &TestNode, word: &str, results: &mut Vec<Value>) -> Pages {
+    let mut empty_count = 0;
     loop {
         let output = node.build_command(&["search", word, "--more", "--json"]).output().unwrap();
         if !output.status.success() {
-            return;
+            return Pages { empty_count, error: String::from_utf8(output.stderr).unwrap() };
         }
+        empty_count += usize::from(output.stdout.is_empty());
         let lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
         results.extend(lines.map(Result::unwrap));
     }
@@ -146,7 +156,8 @@ fn continuation_while_offline_keeps_the_search() {
     boris.stop_process();
     wait_until(|| anna.query_json(&["friend", "list"])[0]["online"] == false);
     // Hits that arrived after the first search had ended are still delivered.
-    append_remaining_pages(&anna, "новости", &mut results);
+    let Pages { empty_count, error } = append_remaining_pages(&anna, "новости", &mut results);
+    assert!(empty_count == 0 && error.contains("the network was not searched"), "{error}");
     assert!(results.len() < FILE_COUNT);
     anna.expect_failure(&["search", "новости", "--more"], "the network was not searched");
     boris.run(&[]);
