@@ -8,6 +8,7 @@ mod breakdown;
 mod catalog;
 mod client;
 mod deposits;
+mod dilation;
 mod disk;
 mod driver;
 mod generate;
@@ -31,11 +32,13 @@ use std::fs;
 use std::net::{IpAddr, Ipv4Addr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::SystemTime;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, value_parser};
 use vesna_scenario::{Report, Scenario, read_history};
 
+use dilation::Dilation;
 use disk::DiskUsage;
 use generate::GenerateArgs;
 use merge::{HISTORY_FILE_NAME, SCENARIO_FILE_NAME, create_output, merge_shards, open_input};
@@ -105,6 +108,10 @@ struct RunArgs {
     /// adds. The requests count towards the nodes' CPU time
     #[arg(long)]
     count_queries: bool,
+    /// Slows the clocks of the nodes and the harness by this factor, so that a machine holds that
+    /// many times the nodes
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..))]
+    dilation: u8,
 }
 
 #[derive(Args)]
@@ -158,6 +165,8 @@ fn main() -> ExitCode {
 }
 
 fn run_scenario(args: &RunArgs) -> Result<()> {
+    let origin_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().try_into()?;
+    Dilation { factor: args.dilation, origin_s }.activate();
     let scenario = read_scenario(&args.scenario)?;
     let work_directory =
         tempfile::TempDir::with_prefix_in("vesna-testnet-", args.create_work_root()?)?;
@@ -203,6 +212,11 @@ fn print_disk_usage(
 }
 
 fn run_shard(args: &ShardArgs) -> Result<()> {
+    ensure!(
+        args.run.dilation == 1 || (args.start_time.is_some() && args.launch_time.is_none()),
+        "--dilation needs --start-time, and excludes --launch-time"
+    );
+    Dilation { factor: args.run.dilation, origin_s: args.start_time.unwrap_or(0) }.activate();
     let scenario = read_scenario(&args.run.scenario)?;
     // The name is predictable, so that `--resume` finds what a killed shard left.
     let run_id = args.start_time.unwrap_or_else(std::process::id);

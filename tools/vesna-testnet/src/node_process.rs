@@ -12,6 +12,7 @@ use vesna_link::UdpSocket;
 use vesna_node::{Config, Node};
 use vesna_scenario::{Line, NodeId};
 
+use crate::dilation::Dilation;
 use crate::line::{EmulatedSocket, LineControl};
 
 /// The files of one node.
@@ -47,6 +48,7 @@ pub(crate) struct NodeSettings {
     pub(crate) mirror_bytes: u64,
     pub(crate) share_downloads: bool,
     pub(crate) mtu: usize,
+    pub(crate) dilation: Dilation,
 }
 
 /// Runs the node in `directory` until SIGTERM, or until the process `harness_pid` ends.
@@ -57,8 +59,10 @@ pub(crate) fn run_node_process(directory: &Path, harness_pid: i32) -> Result<()>
     logger.with_writer(std::io::stderr).init();
 
     let paths = NodePaths::new(directory.to_owned());
-    let NodeSettings { listen, line, friends, mtu, mirror_bytes, share_downloads, .. } =
-        serde_json::from_slice(&fs::read(&paths.settings)?)?;
+    let NodeSettings {
+        listen, line, friends, mtu, mirror_bytes, share_downloads, dilation, ..
+    } = serde_json::from_slice(&fs::read(&paths.settings)?)?;
+    dilation.activate();
     let control = LineControl::open(&paths.line_control, friends.len())?;
     let socket = UdpSocket::bind(listen).with_context(|| format!("cannot bind {listen}"))?;
     let addresses = friends.into_iter().map(|(_, address)| address).collect();

@@ -18,6 +18,7 @@ use vesna_scenario::{Graph, NodeId, Scenario};
 
 use crate::audit::record_stray_files;
 use crate::catalog::Catalog;
+use crate::dilation::Dilation;
 use crate::disk::DiskUsage;
 use crate::driver::{Driver, NodeHandle};
 use crate::line::{LineControl, SampledLine};
@@ -179,6 +180,7 @@ impl Shard<'_> {
                 mirror_bytes: scenario.mirror_bytes.get(&id).copied().unwrap_or(0),
                 share_downloads: scenario.download_sharers.contains(&id),
                 mtu: self.mtu,
+                dilation: Dilation::get(),
             },
         };
         Ok((0..)

@@ -7,6 +7,7 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use vesna_scenario::NodeId;
 
+use crate::dilation::Dilation;
 use crate::line::{Counter, SampledLine};
 use crate::settling::Settling;
 
@@ -137,7 +138,8 @@ impl MachineSample {
     pub(crate) fn compute_time_percents(&self, earlier: &Self) -> TimePercents {
         let get_change = |get: fn(&Self) -> u64| get(self).saturating_sub(get(earlier)) as f64;
         let total_ticks = get_change(|sample| sample.total_ticks).max(1.0);
-        let elapsed_us = ((self.time - earlier.time).as_micros() as f64).max(1.0);
+        let elapsed = (self.time - earlier.time) * Dilation::get().factor.into();
+        let elapsed_us = (elapsed.as_micros() as f64).max(1.0);
         TimePercents {
             user: 100.0 * get_change(|sample| sample.user_ticks) / total_ticks,
             kernel: 100.0 * get_change(|sample| sample.kernel_ticks) / total_ticks,

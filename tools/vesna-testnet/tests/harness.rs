@@ -150,6 +150,21 @@ fn shards_merge_into_one_history() {
 }
 
 #[test]
+fn dilated_run_takes_longer_and_no_timed_wait_spins() {
+    let directory = tempfile::tempdir().unwrap();
+    write_scenario(directory.path(), 3, 15, &[build_fetch(0)]);
+    let began = Instant::now();
+    let arguments = "run input.jsonl --output-directory out --work-directory work --dilation 3";
+    assert!(spawn_harness(directory.path(), arguments).wait().unwrap().success());
+    assert!(began.elapsed() > Duration::from_secs(45));
+    let history = load_history(directory.path());
+    assert_delivered(&history);
+    // A deadline that is not converted has passed on the real clock, so its thread never blocks.
+    let is_spinning = |event| matches!(event, HistoryEvent::NodeStats(stats) if stats.cpu_s > 5.0);
+    assert!(!history.into_iter().any(is_spinning));
+}
+
+#[test]
 fn no_node_outlives_harness() {
     for signal in [Signal::INT, Signal::KILL] {
         let directory = tempfile::tempdir().unwrap();
