@@ -1,5 +1,6 @@
 //! The steps of the commands on collections that wait for the network.
 
+mod browse_cache;
 mod fetched;
 mod listing;
 mod polling;
@@ -11,9 +12,10 @@ use std::time::Duration;
 
 use serde::Serialize;
 use vesna_downloads::EditionRank;
-use vesna_proto::{ContentHash, StallReason, Time};
+use vesna_proto::{ContentHash, Resume, StallReason, Time};
 use vesna_store::{Collection, JobQueue, PublisherError};
 
+pub(crate) use self::browse_cache::BrowseCache;
 pub(crate) use self::fetched::FetchedCollections;
 pub use self::listing::{EditionListing, FollowStatus, ListedFile};
 pub(crate) use self::polling::poll_follows;
@@ -41,7 +43,7 @@ pub(crate) enum EditionError {
         "no entry friend is online or the monthly quota is used up, so the link cannot be looked up"
     )]
     EditionOffline,
-    #[error("the link is that of a catalog, which `vesna mirror follow` takes")]
+    #[error("the link is that of a catalog, which `vesna browse` and `vesna mirror follow` take")]
     UnexpectedCatalog,
     #[error(
         "episodes are fetched ahead only from a known publisher whose key is not revoked; see `vesna publisher add`"
@@ -77,27 +79,35 @@ pub(crate) struct Editions {
     jobs: JobQueue,
     /// Whether the user has opened the page since the polling thread last took this.
     pub(crate) is_page_opened: bool,
+    pub(crate) browse_cache: BrowseCache,
 }
 
 /// A file that is being fetched into memory.
 struct Fetch {
     deadline: Time,
+    /// Its expected size, and the chunks that it skips.
+    resume: Option<Resume>,
     responders: Vec<Responder<Vec<u8>>>,
 }
 
 impl Editions {
     pub(crate) fn new() -> Self {
-        let jobs = JobQueue::new("edition", 1);
-        Self { resolutions: Vec::new(), fetches: HashMap::new(), jobs, is_page_opened: false }
+        Self {
+            resolutions: Vec::new(),
+            fetches: HashMap::new(),
+            jobs: JobQueue::new("edition", 1),
+            is_page_opened: false,
+            browse_cache: BrowseCache::default(),
+        }
     }
 
     pub(crate) fn resolve_link(
         &mut self,
         context: &mut Context,
-        link: StableLink,
+        known: Resolution,
         responder: Responder<Resolved>,
     ) {
-        let id = context.resolver.start(&mut context.protocol, context.time, Resolution::new(link));
+        let id = context.resolver.start(&mut context.protocol, context.time, known);
         self.resolutions.push((id, responder));
     }
 
@@ -131,8 +141,24 @@ impl Editions {
                 );
             });
         }
-        context.protocol.start_fetch(context.time, hash);
-        let fetch = Fetch { deadline: context.time + FETCH_TIMEOUT, responders: Vec::new() };
+        self.start_fetch(context, hash, None, responder);
+    }
+
+    /// Fetches `hash` from the network, even if this node has it. The result has zeros in place of
+    /// the chunks of `resume`.
+    pub(crate) fn start_fetch(
+        &mut self,
+        context: &mut Context,
+        hash: ContentHash,
+        resume: Option<Resume>,
+        responder: Responder<Vec<u8>>,
+    ) {
+        if self.fetches.get(&hash).is_some_and(|running| running.resume != resume) {
+            return responder.send(Err(EditionError::CollectionNotFound.into()));
+        }
+        context.protocol.start_fetch(context.time, hash, resume.clone());
+        let fetch =
+            Fetch { deadline: context.time + FETCH_TIMEOUT, resume, responders: Vec::new() };
         self.fetches.entry(hash).or_insert(fetch).responders.push(responder);
     }
 
@@ -151,6 +177,7 @@ impl Editions {
             let stored = context.protocol.storage().library().read_fetched_collection(&hash);
             self.finish_fetch(hash, &stored.ok_or(error));
         }
+        self.browse_cache.remove_expired(context.time);
         context.resolver.handle_timeout(&mut context.protocol, context.time);
         for (id, responder) in std::mem::take(&mut self.resolutions) {
             match context.resolver.take_result(id) {

@@ -1,5 +1,6 @@
 //! The commands that a running node accepts. Each component's are in a module of its name.
 
+mod browse;
 mod catalogs;
 mod collections;
 mod deposits;
@@ -16,6 +17,7 @@ mod playback;
 mod prefetch;
 mod searches;
 
+pub use self::browse::{CatalogDirectory, DirectoryRequest};
 pub use self::editions::FetchedCollection;
 pub use self::exports::{CopyUpdate, ImportSummary};
 pub use self::playback::ContentStream;

@@ -52,7 +52,10 @@ pub use friends::{
     ProxyDescription, ProxyRequest, find_named_friend,
 };
 pub use handle::mirror_import::{ImportProblem, ImportState, ImportStatus};
-pub use handle::{ContentStream, CopyUpdate, FetchedCollection, Handle, ImportSummary};
+pub use handle::{
+    CatalogDirectory, ContentStream, CopyUpdate, DirectoryRequest, FetchedCollection, Handle,
+    ImportSummary,
+};
 pub use library::ShareProgress;
 pub use local_network::LocalNetwork;
 pub use mirror::{FollowedCatalog, MirrorStatus};
@@ -73,12 +76,12 @@ pub use vesna_downloads::{
     Membership, NewRequest, Playback, Presence, Removal, Selection,
 };
 pub use vesna_link::{Proxy, Transport};
-pub use vesna_proto::mirror::CopyState;
+pub use vesna_proto::mirror::{CopyState, IndexEntry, IndexListing, IndexTotals};
 pub use vesna_proto::terms::Rank;
 pub use vesna_proto::{BreakReason, ContentHash, DownloadError, FileInfo, Role, StallReason, Tags};
 pub use vesna_store::{
     Announcement, CatalogChange, CatalogHealth, CatalogUpdate, CopyProgress, CopyStage,
-    EditionStatus, ExportSummary, FileAtRisk, OwnCatalog, Resolution, StableLink,
+    EditionStatus, ExportSummary, FileAtRisk, OwnCatalog, Resolution, SavedCatalog, StableLink,
 };
 pub use vesna_store::{
     CollectionCause, CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind,

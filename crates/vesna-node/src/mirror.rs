@@ -231,7 +231,7 @@ impl Mirror {
         self.subscription.as_ref().is_some_and(|it| find_catalog(&it.resolution).is_some())
     }
 
-    fn find_resolution(&self, link: &StableLink) -> Option<&Resolution> {
+    pub(crate) fn find_resolution(&self, link: &StableLink) -> Option<&Resolution> {
         Some(&self.subscription.as_ref()?.resolution).filter(|resolution| resolution.link == *link)
     }
 

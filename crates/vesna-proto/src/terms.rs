@@ -17,6 +17,7 @@ mod inflection;
 mod items;
 mod path_date;
 mod query;
+mod recording_date;
 mod romanization;
 mod spelling;
 mod stem;
@@ -32,6 +33,7 @@ pub use self::fields::cut_text;
 pub(crate) use self::fields::{cut_name, is_cut, list_fields};
 use self::file_text::FileText;
 pub use self::query::{Mismatch, Query, Rank};
+pub(crate) use self::recording_date::find_recording_date;
 pub use self::title::{Ordinal, Title};
 use crate::{FileInfo, Term};
 

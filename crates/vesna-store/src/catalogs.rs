@@ -1,11 +1,13 @@
 //! The catalogs that this node's user maintains.
 //!
-//! The library signs and offers each one's edition. Their shards are in a [`CopyStore`], and are
-//! offered by hash. A change stores its shards, then publishes the edition, and then deletes the
-//! shards that it replaced, so a crash leaves the old catalog or the new one.
+//! The library signs and offers each one's edition. Their shards and index nodes are in a
+//! [`CopyStore`], and are offered by hash. A change stores those, then publishes the edition, and then
+//! deletes the ones that it replaced, so a crash leaves the old catalog or the new one.
 
 mod health;
+mod index;
 mod retention;
+mod saved;
 mod session;
 
 use std::collections::HashSet;
@@ -21,6 +23,7 @@ use vesna_proto::mirror::{Catalog, CatalogTotals, CopyState, Shard, ShardSource}
 use vesna_proto::{ContentHash, FileInfo};
 
 pub use self::health::{CatalogHealth, CatalogSample, FileAtRisk};
+pub use self::saved::SavedCatalog;
 use self::session::EditingSession;
 pub use self::session::{CatalogChange, CatalogUpdate};
 use crate::collection::normalize_title;
@@ -78,12 +81,17 @@ pub enum CatalogError {
         "{path:?} is missing or damaged; restore it, or give up the copies by emptying the directory `mirror` beside it"
     )]
     MirrorKeyLost { path: PathBuf },
+    #[error("at most {max_count} catalogs can be saved; `vesna browse LINK --remove` removes one")]
+    TooManySavedCatalogs { max_count: usize },
+    #[error("this catalog is neither saved nor suggested; `vesna browse` lists those")]
+    CatalogNotSaved,
 }
 
 impl CatalogError {
     pub(crate) fn kind(&self) -> ErrorKind {
         match self {
             Self::CatalogUnknown
+            | Self::CatalogNotSaved
             | Self::CatalogShardsNotFound { .. }
             | Self::CatalogLacksFile { .. } => ErrorKind::NotFound,
             Self::CatalogTitleTaken { .. }
@@ -108,6 +116,8 @@ pub struct Catalogs {
     is_stopping: AtomicBool,
     /// The title of the catalog that was last changed, and the time of that.
     last_change: Mutex<Option<(String, Instant)>>,
+    /// Held while a row of [`saved`] is read and changed.
+    saved_lock: Mutex<()>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -138,6 +148,7 @@ impl Catalogs {
             session: Mutex::new(None),
             is_stopping: AtomicBool::new(false),
             last_change: Mutex::default(),
+            saved_lock: Mutex::default(),
         })
     }
 
@@ -174,7 +185,7 @@ impl Catalogs {
         let catalog = decode_catalog(edition.body())?;
         let mut session = EditingSession::resume(cached_session.take(), &catalog, shards)?;
         let (added_count, removed) = session.apply_change(shards, change)?;
-        self.store_shards(shards, &session.editor.finish())?;
+        self.finish_session(shards, &mut session, &catalog)?;
         self.document.update(|document| {
             document.removed.retain(|file| !session.editor.is_listed(&file.hash));
             document.removed.extend(removed.iter().cloned());
@@ -268,7 +279,8 @@ impl Catalogs {
             (session.editor.inherit_withdrawals(shards, &replaced, is_rollback && has_all_shards))
                 .add_context("read", shards.path())?;
         }
-        self.store_shards(shards, &session.editor.finish())?;
+        // Mirrors delete replaced nodes at once, and a seized key may have forged the others.
+        self.finish_session(shards, &mut session, &Catalog::default())?;
         self.publish_session(title, &session)
     }
 
@@ -295,14 +307,14 @@ impl Catalogs {
         self.shards.get()
     }
 
-    /// Returns whether `hash` is that of an edition or a shard. It does not block.
+    /// Returns whether `hash` is that of an edition, a shard or a node of an index. It does not block.
     pub(crate) fn has_part(&self, hash: &ContentHash) -> bool {
         self.shards().is_some_and(|shards| shards.find_by_locator(&hash.to_locator()).is_some())
             || self.library.list_collection_files().iter().any(|(file, _)| file.hash == *hash)
     }
 
-    /// Returns the content of an edition or a shard.
-    pub(crate) fn read_part(&self, hash: &ContentHash) -> Option<Vec<u8>> {
+    /// Returns the content of an edition, a shard or a node of an index.
+    pub fn read_part(&self, hash: &ContentHash) -> Option<Vec<u8>> {
         self.library.read_collection(hash).or_else(|| self.shards()?.read_content(hash).ok())
     }
 
@@ -327,6 +339,17 @@ impl Catalogs {
         (contents.iter().map(write_shard).collect::<io::Result<Vec<_>>>())
             .and_then(|descriptions| shards.commit_copies(&descriptions))
             .add_context("write in", shards.path())
+    }
+
+    /// Stores the changed shards of `session`, and its index, which it derives from that of `previous`.
+    fn finish_session(
+        &self,
+        shards: &CopyStore,
+        session: &mut EditingSession,
+        previous: &Catalog,
+    ) -> Result<(), Error> {
+        self.store_shards(shards, &session.editor.finish())?;
+        session::convert_result(index::update_index(&mut session.editor, previous, shards), shards)
     }
 
     fn publish_session(&self, title: &str, session: &EditingSession) -> Result<OwnCatalog, Error> {
@@ -354,7 +377,7 @@ impl Catalogs {
         let edition = self.library.publish_catalog(title, totals, &catalog.encode())?;
         let mut referenced = HashSet::new();
         for edition in self.list_editions() {
-            referenced.extend(decode_catalog(edition.body())?.iter_shard_hashes());
+            referenced.extend(decode_catalog(edition.body())?.iter_part_hashes());
         }
         for copy in shards.list_copies() {
             if !referenced.contains(&copy.file.hash) {

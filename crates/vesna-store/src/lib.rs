@@ -31,7 +31,7 @@ mod tree_file;
 pub use atomic_file::{REPLACEMENT_SUFFIX, create_file, replace_file};
 pub use catalogs::{
     CatalogChange, CatalogError, CatalogHealth, CatalogSample, CatalogUpdate, Catalogs, FileAtRisk,
-    OwnCatalog,
+    OwnCatalog, SavedCatalog,
 };
 pub use collection::{
     Announcement, COLLECTION_MAGIC, COLLECTION_SUFFIX, Collection, CollectionClaim,

@@ -3,7 +3,8 @@
 //! A code is the Crockford base 32 form of a 4-byte checksum and, under a keystream that is derived
 //! from the checksum: the body's length (2 bytes) and the body. The body is the version (1), the
 //! invite's public key (32), the inviter's fingerprint (16), the expiry in Unix minutes (4), a list
-//! of addresses, and padding. So no symbol of a code is fixed, and its length varies.
+//! of addresses, a suggestion after its length (1), and padding of zeros, in which an empty suggestion
+//! may end. So no symbol of a code is fixed, and its length varies.
 
 use std::fmt;
 use std::str::FromStr;
@@ -29,7 +30,7 @@ const MAX_PADDING_GROUP_COUNT: u8 = 3;
 /// Keeps a code short enough for a QR code that a phone can read.
 const MAX_ADDRESS_COUNT: usize = 6;
 
-/// Above the longest body, which has six host names.
+/// Above the longest body, which has six host names and a suggestion.
 const MAX_BODY_LEN: usize = 2048;
 
 /// A word with this many symbols, digits among them, is taken for a part of a code.
@@ -53,6 +54,8 @@ pub struct Invite {
     pub(crate) public_key: InviteKey,
     pub(crate) expiry_time: u64,
     pub(crate) addresses: Vec<Address>,
+    /// What the inviter suggests, which the link layer does not interpret. Only 255 bytes are encoded.
+    pub suggestion: Vec<u8>,
 }
 
 /// Why an invite cannot be accepted.
@@ -90,7 +93,7 @@ impl Invite {
     ) -> Self {
         addresses.truncate(MAX_ADDRESS_COUNT);
         let expiry_time = expiry_time.div_ceil(60).min(u32::MAX.into()) * 60;
-        Self { fingerprint, public_key, expiry_time, addresses }
+        Self { fingerprint, public_key, expiry_time, addresses, suggestion: Vec::new() }
     }
 
     /// Returns the inviter's fingerprint.
@@ -112,7 +115,9 @@ impl Invite {
         let public_key = InviteKey(reader.read_array()?);
         let fingerprint = Fingerprint(reader.read_array()?);
         let expiry_time = u64::from(reader.read_u32()?) * 60;
-        Ok(Self::new(fingerprint, public_key, expiry_time, reader.read_list(Address::read)?))
+        let addresses = reader.read_list(Address::read)?;
+        let suggestion = reader.read_list(Reader::read_u8).unwrap_or_default();
+        Ok(Self { suggestion, ..Self::new(fingerprint, public_key, expiry_time, addresses) })
     }
 }
 
@@ -122,6 +127,10 @@ impl fmt::Display for Invite {
         body.extend(((self.expiry_time / 60) as u32).to_be_bytes());
         body.push(self.addresses.len() as u8);
         self.addresses.iter().for_each(|address| address.write(&mut body));
+        if let len @ 1.. = self.suggestion.len().min(u8::MAX.into()) {
+            body.push(len as u8);
+            body.extend(&self.suggestion[..len]);
+        }
         let padding_count = usize::from(self.public_key.0[0] % (MAX_PADDING_GROUP_COUNT + 1));
         let group_count = (HEADER_LEN + body.len()).div_ceil(GROUP_LEN) + padding_count;
         body.resize(group_count * GROUP_LEN - HEADER_LEN, 0);

@@ -6,9 +6,9 @@ use vesna_proto::LinkId;
 
 use super::format::FriendRecord;
 use super::{Friend, FriendAction, FriendState, Friends, ProxyRequest};
-use crate::Error;
 use crate::context::{Context, get_unix_time};
 use crate::error::friends::FriendError;
+use crate::{Error, StableLink};
 
 /// Short, because a code stays in a messenger, where whoever reads it first can redeem it.
 const INVITE_LIFETIME_S: u64 = 24 * 60 * 60;
@@ -57,6 +57,16 @@ pub struct Invite {
     pub addresses: Vec<String>,
     /// Whether one of them may be dialed from outside the local network.
     pub has_public_address: bool,
+}
+
+impl Invite {
+    /// Makes the code suggest the catalog `link`, which whoever reads the code then knows.
+    pub fn suggest_catalog(&mut self, link: &StableLink) -> Result<(), Error> {
+        let mut invite: vesna_link::Invite = self.code.parse().map_err(FriendError::from)?;
+        invite.suggestion = link.to_bytes();
+        self.code = invite.to_string();
+        Ok(())
+    }
 }
 
 impl Friends {

@@ -150,7 +150,7 @@ impl Handle {
         })
     }
 
-    fn get_catalogs(&self) -> Result<Arc<Catalogs>, Error> {
+    pub(super) fn get_catalogs(&self) -> Result<Arc<Catalogs>, Error> {
         self.call(Command::Mirror, |_, context| Ok(context.protocol.storage().catalogs().clone()))
             .wait()
     }

@@ -35,7 +35,7 @@ impl Handle {
     pub fn resolve_link(&self, link: StableLink) -> Reply<Resolved> {
         self.run_procedure(|handle| {
             let resolved = (handle.call_editions(|editions, context, responder| {
-                editions.resolve_link(context, link, responder);
+                editions.resolve_link(context, Resolution::new(link), responder);
             }))
             .wait()?;
             (handle.query_library(move |library| {
@@ -284,11 +284,11 @@ fn parse_collection(content: &[u8]) -> Result<Collection, Error> {
 }
 
 /// Returns whether `error` says that a lookup has failed for lack of an entry.
-fn is_offline(error: &Error) -> bool {
+pub(super) fn is_offline(error: &Error) -> bool {
     error.reason == Error::from(EditionError::EditionOffline).reason
 }
 
 /// Returns whether `error` says only that no holder has answered.
-fn is_unreachable(error: &Error) -> bool {
+pub(super) fn is_unreachable(error: &Error) -> bool {
     error.kind == ErrorKind::NotFound
 }

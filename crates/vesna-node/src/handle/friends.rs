@@ -4,7 +4,7 @@ use crate::command::Command;
 use crate::context::Context;
 use crate::documents::Document;
 use crate::friends::Friends;
-use crate::{EntryList, Error, Friend, FriendName, Handle, Invite, Proxy, Reply};
+use crate::{EntryList, Error, Friend, FriendName, Handle, Invite, Proxy, Reply, StableLink};
 
 impl Handle {
     /// Creates an invite for a friend to be listed as `name`.
@@ -13,8 +13,22 @@ impl Handle {
     }
 
     /// Stores the inviter as the friend `name` and starts dialling, without waiting for the link.
+    /// A catalog that the code suggests is recorded, and not looked up until the user confirms it.
     pub fn accept_invite(&self, name: FriendName, code: String) -> Reply<Friend> {
-        self.change_friends(move |friends, context| friends.accept_invite(context, &name, &code))
+        let invite = code.parse::<vesna_link::Invite>().ok();
+        let reply = self
+            .change_friends(move |friends, context| friends.accept_invite(context, &name, &code));
+        let Some(link) = invite.and_then(|it| StableLink::from_bytes(&it.suggestion)) else {
+            return reply;
+        };
+        self.run_procedure(move |handle| {
+            let friend = reply.wait()?;
+            // The friend is stored, so the command has succeeded.
+            if let Err(error) = handle.get_catalogs()?.save_catalog(&link, false) {
+                tracing::warn!(cause = ?error.kind(), "cannot store the catalog that an invite suggests");
+            }
+            Ok(friend)
+        })
     }
 
     /// Returns the friends and the open invites, sorted by name.

@@ -158,7 +158,7 @@ impl EditingSession {
     }
 }
 
-fn convert_result<T>(result: io::Result<T>, shards: &CopyStore) -> Result<T, Error> {
+pub(super) fn convert_result<T>(result: io::Result<T>, shards: &CopyStore) -> Result<T, Error> {
     let value = result.allow_missing().add_context("update", shards.path())?;
     value.ok_or(CatalogError::CatalogIncomplete.into())
 }

@@ -38,6 +38,18 @@ impl StableLink {
         check_title(&title).is_ok().then(|| (Self::new(key, &title), rest))
     }
 
+    /// Returns the key and the title, in at most 192 bytes.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [&self.key.0, self.title.as_bytes()].concat()
+    }
+
+    /// Reads what [`Self::to_bytes`] has returned.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (key, title) = bytes.split_first_chunk()?;
+        let title = str::from_utf8(title).ok().filter(|title| check_title(title).is_ok())?;
+        Some(Self::new(PublisherKey(*key), title))
+    }
+
     /// Reads a link that this or an earlier release has stored.
     fn from_stored(text: &str) -> Option<Self> {
         let text = text.strip_prefix("vesna:")?;

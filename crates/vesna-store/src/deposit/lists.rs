@@ -9,7 +9,7 @@ use std::io;
 use std::path::PathBuf;
 
 use vesna_deposit::{Depositor, FileKind, FileState, LibraryFile, LibraryState};
-use vesna_proto::mirror::ShardSource;
+use vesna_proto::mirror::{IndexNode, Shard};
 use vesna_proto::tree::Tree;
 use vesna_proto::{ContentHash, FileInfo};
 
@@ -226,7 +226,12 @@ impl DepositStore {
 
     fn describe_shard(&self, hash: &ContentHash) -> Option<LibraryFile> {
         let shards = self.sources.catalogs.shards()?;
-        let members = shards.read_shard(hash).ok()?.files().iter().map(|file| file.hash).collect();
+        let content = shards.read_content(hash).ok()?;
+        // A node of the index is deposited as a shard, and so is released only with its members.
+        let members = match IndexNode::has_prefix(&content) {
+            true => IndexNode::decode(&content).ok()?.list_members(),
+            false => Shard::decode(&content).ok()?.files().iter().map(|file| file.hash).collect(),
+        };
         Some(LibraryFile {
             file: shards.get_description(hash)?.file,
             kind: FileKind::Shard,

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
-use vesna_proto::mirror::{Catalog, CopyTable, MirrorState, Shard, StoredCopy, TaskStorage};
+use vesna_proto::mirror::{
+    Catalog, CopyTable, IndexNode, MirrorState, Shard, StoredCopy, TaskStorage,
+};
 use vesna_proto::{ContentHash, FileInfo};
 
 use super::{SharedMirror, log_failure, to_stored_copy};
@@ -64,6 +66,10 @@ impl TaskStorage for BlockingMirror<'_> {
 
     fn read_shard(&self, hash: &ContentHash) -> Option<Shard> {
         Shard::decode(&self.read_content(hash)?).ok()
+    }
+
+    fn is_index_node(&self, hash: &ContentHash) -> bool {
+        self.read_content(hash).is_some_and(|content| IndexNode::has_prefix(&content))
     }
 
     fn set_metadata_hashes(&mut self, hashes: BTreeSet<ContentHash>) {

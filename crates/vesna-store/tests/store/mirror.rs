@@ -170,7 +170,7 @@ fn catalog_lists_the_two_newest_editions_of_a_link_and_keeps_no_replaced_shard()
         fixture = fixture.restart(|_| {});
         assert_eq!(fixture.add_to_catalog(vec![edition.clone()]), expected_count);
     }
-    assert_eq!(list_files(&fixture.get_path("data/catalogs")).len(), 1);
+    assert_eq!(list_files(&fixture.get_path("data/catalogs")).len(), 2, "a shard and a root");
     let catalog =
         Catalog::decode(fixture.store.catalogs().find_edition(None).unwrap().body()).unwrap();
     let shard = fixture.start_mirror().read_shard(catalog.iter_shard_hashes().next().unwrap());

@@ -79,7 +79,7 @@ pub(super) async fn resolve_stable_links(
     Ok(())
 }
 
-fn parse_stable_link(text: &str) -> Result<StableLink, LinkError> {
+pub(super) fn parse_stable_link(text: &str) -> Result<StableLink, LinkError> {
     text.parse::<Link>()?.into_stable()
 }
 

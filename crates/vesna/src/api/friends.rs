@@ -8,12 +8,21 @@ use serde::{Deserialize, Serialize};
 use vesna_node::{Friend, FriendName, Invite};
 
 use super::error::ApiError;
+use super::follows::parse_stable_link;
 use super::routes::{App, AppRouter, Input, JsonResult};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NameRequest {
     pub name: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct InviteRequest {
+    #[serde(flatten)]
+    pub name: FriendName,
+    pub catalog: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,8 +81,13 @@ async fn list_friends(app: App) -> JsonResult<FriendList> {
     Ok(Json(FriendList { friends: app.node.list_friends().await? }))
 }
 
-async fn create_invite(app: App, Input(name): Input<FriendName>) -> JsonResult<InviteResponse> {
-    let invite = app.node.create_invite(name).await?;
+async fn create_invite(
+    app: App,
+    Input(request): Input<InviteRequest>,
+) -> JsonResult<InviteResponse> {
+    let catalog = request.catalog.as_deref().map(parse_stable_link).transpose()?;
+    let mut invite = app.node.create_invite(request.name).await?;
+    catalog.iter().try_for_each(|link| invite.suggest_catalog(link))?;
     Ok(Json(InviteResponse { qr_rows: encode_qr_rows(&invite.code)?, invite }))
 }
 

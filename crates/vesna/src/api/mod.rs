@@ -3,6 +3,7 @@
 //! It listens on loopback only; other devices get the separate routers of `devices`. Whoever can read the [`Endpoint`] file owns the node; other users
 //! of the machine and other sites in the owner's browser get nothing but the page's assets.
 
+mod browse;
 mod catalogs;
 mod client;
 mod collections;

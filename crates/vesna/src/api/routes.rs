@@ -41,6 +41,7 @@ pub(super) type JsonResult<T> = Result<Json<T>, ApiError>;
 
 pub(super) fn build_router(state: Arc<AppState>) -> Router {
     Router::new()
+        .merge(super::browse::build_router())
         .merge(super::collections::build_router())
         .merge(super::content::build_router())
         .merge(super::deposits::build_router())

@@ -1,5 +1,6 @@
 //! The bodies of requests, and of the responses that are not plain `vesna_node` types.
 
+pub use super::browse::*;
 pub use super::catalogs::*;
 pub use super::collections::*;
 pub use super::deposits::*;

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use clap::{Parser, Subcommand, ValueHint};
 
 use super::{
-    backup, catalog, collection, deposit, download, entry, follow, friend, get, lifecycle, listen,
-    mirror, passphrase, publisher, search, service, share, start, web, wipe,
+    backup, browse, catalog, collection, deposit, download, entry, follow, friend, get, lifecycle,
+    listen, mirror, passphrase, publisher, search, service, share, start, web, wipe,
 };
 
 /// Search and share recordings anonymously, connected only to friends
@@ -70,6 +70,8 @@ pub(super) enum Command {
     Publisher(publisher::PublisherCommand),
     /// Search the network, and print the results
     Search(search::SearchArguments),
+    /// List a directory of a catalog: its stations, programmes, years or recordings
+    Browse(browse::BrowseArguments),
     /// Download files or collections, or resume their downloads, and print their paths
     Get(get::GetArguments),
     /// Download a recording, and write it to stdout while it arrives, as for `| mpv -`

@@ -86,7 +86,9 @@ pub(super) fn run_command(client: &Client, command: CatalogCommand, format: Form
             let request = CatalogRequest { title, planned_bytes };
             let catalog: OwnCatalog = client.post("catalogs/create", &request)?;
             format.print_result(&catalog, &catalog.stable_link)?;
-            print_notice("Mirrors follow it with `vesna mirror follow LINK`.");
+            print_notice(
+                "Mirrors follow it with `vesna mirror follow LINK`, and listeners browse it.",
+            );
             Ok(())
         }
         CatalogCommand::Add(arguments) => {

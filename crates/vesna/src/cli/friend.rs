@@ -22,8 +22,8 @@ use super::output::{
 use super::proxy::{ProxyOptions, describe_proxy};
 use crate::api::Client;
 use crate::api::types::{
-    AcceptRequest, AddressRequest, FriendList, InviteResponse, NameRequest, StatusResponse,
-    VerifyRequest,
+    AcceptRequest, AddressRequest, FriendList, InviteRequest, InviteResponse, NameRequest,
+    StatusResponse, VerifyRequest,
 };
 
 /// How long `accept` waits for the link. The node goes on dialling afterwards.
@@ -39,7 +39,13 @@ const QUIET_ZONE_WIDTH: u32 = 4;
 #[derive(Subcommand)]
 pub(super) enum FriendCommand {
     /// Print a single-use code to send to a friend
-    Invite(NameArguments),
+    Invite {
+        #[command(flatten)]
+        name: NameArguments,
+        /// Suggest this catalog for browsing; whoever reads the code learns its link
+        #[arg(long, value_name = "LINK")]
+        catalog: Option<String>,
+    },
     /// Redeem a friend's code
     Accept {
         #[command(flatten)]
@@ -110,7 +116,9 @@ impl NameArguments {
 
 pub(super) fn run_command(client: &Client, command: FriendCommand, format: Format) -> Result<()> {
     match command {
-        FriendCommand::Invite(name) => create_invite(client, name.build_request()?, format),
+        FriendCommand::Invite { name, catalog } => {
+            create_invite(client, &InviteRequest { name: name.build_request()?, catalog }, format)
+        }
         FriendCommand::Accept { name, code } => {
             accept_invite(client, name.build_request()?, code.join(" "), format)
         }
@@ -132,8 +140,8 @@ pub(super) fn run_command(client: &Client, command: FriendCommand, format: Forma
     }
 }
 
-fn create_invite(client: &Client, name: FriendName, format: Format) -> Result<()> {
-    let InviteResponse { invite, qr_rows } = client.post_secret("friends/invite", &name)?;
+fn create_invite(client: &Client, request: &InviteRequest, format: Format) -> Result<()> {
+    let InviteResponse { invite, qr_rows } = client.post_secret("friends/invite", request)?;
     if io::stderr().is_terminal() {
         print_qr_code(&qr_rows);
     }
@@ -203,7 +211,7 @@ fn accept_invite(
             "{name} is one of your entries. {ENTRY_NOTICE} See `vesna entry`."
         ));
     }
-    Ok(())
+    super::browse::print_suggestions(client)
 }
 
 fn verify_friend(client: &Client, mut request: VerifyRequest, format: Format) -> Result<()> {

@@ -5,6 +5,7 @@
 
 mod args;
 mod backup;
+mod browse;
 mod catalog;
 mod collection;
 mod deposit;
@@ -118,6 +119,9 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
             publisher::run_command(&connect()?, &find_directory()?, command, format)
         }
         Command::Search(arguments) => search::run_search(&connect_to_network()?, arguments, format),
+        Command::Browse(arguments) => {
+            browse::run_browse(&connect()?.without_timeout(), arguments, format)
+        }
         Command::Get(arguments) => get::run_get(&connect_to_network()?, arguments, format),
         Command::Listen(arguments) => {
             listen::run_listen(&connect_to_network()?.without_timeout(), arguments, format)

@@ -252,7 +252,7 @@ pub(super) fn parse_result_line(line: &str) -> Option<ContentHash> {
     hash.parse().ok().filter(|_| is_size || (first, second) == ("signed", "by"))
 }
 
-fn format_duration(duration_s: u32) -> String {
+pub(super) fn format_duration(duration_s: u32) -> String {
     match (duration_s / 3600, duration_s / 60 % 60, duration_s % 60) {
         (0, minutes, seconds) => format!("{minutes}:{seconds:02}"),
         (hours, minutes, seconds) => format!("{hours}:{minutes:02}:{seconds:02}"),

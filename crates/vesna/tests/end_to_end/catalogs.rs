@@ -182,7 +182,7 @@ fn custodian_serves_the_catalog_of_a_maintainer_that_answers_nobody() {
     wait_until(|| custodian.query_json(&["status"])[0]["deposit_request_count"] == 1);
     custodian.expect_success(&["deposit", "accept", "previous", "--quota-gb", "0.01"]);
     wait_until(|| {
-        maintainer.query_json(&["deposit", "status"])[0]["own"]["released"]["file_count"] == 3
+        maintainer.query_json(&["deposit", "status"])[0]["own"]["released"]["file_count"] == 4
     });
     remove_node(&mut maintainer, &custodian);
     start_mirror(&mirror, &link);

@@ -194,7 +194,7 @@ fn release_right_after_a_change_of_the_catalog_releases_its_newest_edition() {
     publisher.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
     publisher.expect_success(&["catalog", "add", &hashes[0]]);
     start_deposit(publisher, custodian);
-    wait_for_deposit(publisher, "complete", [0, 0, 4, 0]);
+    wait_for_deposit(publisher, "complete", [0, 0, 5, 0]);
     publisher.expect_success(&["catalog", "add", &hashes[1]]);
     assert!(read_notices(publisher, &["catalog", "remove", &hashes[0]]).contains("custodian"));
     publisher.expect_success(&["deposit", "release"]);

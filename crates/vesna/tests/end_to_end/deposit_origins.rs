@@ -267,7 +267,7 @@ fn catalog_that_names_a_file_withdrawn_before_its_release_is_withheld() {
     let public_hash = publisher.share_file("public.mp3", b"public");
     publisher.expect_success(&["catalog", "add", &public_hash]);
     start_deposit(publisher, custodian);
-    wait_for_deposit(publisher, "complete", [0, 0, 3, 0]);
+    wait_for_deposit(publisher, "complete", [0, 0, 4, 0]);
 
     let hash = add_file("witness");
     publisher.expect_success(&["share", "remove", "radio/witness.mp3"]);
@@ -277,8 +277,8 @@ fn catalog_that_names_a_file_withdrawn_before_its_release_is_withheld() {
     release_files();
     assert_eq!(
         get_status(publisher)["own"]["withheld"]["file_count"],
-        4,
-        "two editions and shards"
+        6,
+        "two editions, shards and roots"
     );
 
     publisher.expect_success(&["catalog", "remove", &hash]);
@@ -292,10 +292,10 @@ fn deposit_waiting_catalog(publisher: &TestNode, custodian: &TestNode) -> String
     publisher.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
     publisher.expect_success(&["catalog", "add", &publisher.share_file("public.mp3", b"public")]);
     start_deposit(publisher, custodian);
-    wait_for_deposit(publisher, "complete", [0, 0, 3, 0]);
+    wait_for_deposit(publisher, "complete", [0, 0, 4, 0]);
     let hash = publisher.share_file("witness.mp3", b"witness");
     publisher.expect_success(&["catalog", "add", &hash]);
-    wait_for_deposit(publisher, "complete", [0, 3, 3, 0]);
+    wait_for_deposit(publisher, "complete", [0, 4, 4, 0]);
     hash
 }
 
@@ -305,7 +305,7 @@ fn withdrawal_of_a_missing_file_withholds_its_catalog_at_once() {
         let [publisher, custodian] = &start_line();
         let hash = deposit_waiting_catalog(publisher, custodian);
         fs::remove_file(publisher.resolve_path("radio/witness.mp3")).unwrap();
-        wait_for_deposit(publisher, "complete", [0, 0, 3, 1]);
+        wait_for_deposit(publisher, "complete", [0, 0, 4, 1]);
         if has_confirmed_hashes {
             let body = serde_json::json!({"confirmed_hashes": [hash]}).to_string();
             send_as_owner(publisher, "DELETE /api/deposits/own/missing", &[], &body);
@@ -314,7 +314,7 @@ fn withdrawal_of_a_missing_file_withholds_its_catalog_at_once() {
         }
         wait_until_complete(publisher);
         let withheld_count = get_status(publisher)["own"]["withheld"]["file_count"].take();
-        assert_eq!(withheld_count, 2, "the catalog and its shard are not withheld");
+        assert_eq!(withheld_count, 3, "the catalog, its shard and its index are not withheld");
     }
 }
 
@@ -323,7 +323,7 @@ fn removal_of_a_deleted_file_withholds_its_catalog() {
     let [publisher, custodian, stranger] = &start_line();
     deposit_waiting_catalog(publisher, custodian);
     fs::remove_file(publisher.resolve_path("radio/witness.mp3")).unwrap();
-    wait_for_deposit(publisher, "complete", [0, 0, 3, 1]);
+    wait_for_deposit(publisher, "complete", [0, 0, 4, 1]);
     publisher.expect_success(&["share", "remove", "radio/witness.mp3"]);
     wait_until_complete(publisher);
     publisher.expect_success(&["deposit", "release"]);

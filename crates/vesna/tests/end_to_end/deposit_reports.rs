@@ -17,12 +17,12 @@ fn status_and_release_name_the_hashes_that_withhold_a_catalog() {
     publisher.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
     publisher.expect_success(&["catalog", "add", &publisher.share_file("public.mp3", b"public")]);
     start_deposit(publisher, custodian);
-    wait_for_deposit(publisher, "complete", [0, 0, 3, 0]);
+    wait_for_deposit(publisher, "complete", [0, 0, 4, 0]);
     let mut hashes =
         ["first.mp3", "second.mp3"].map(|name| publisher.share_file(name, name.as_bytes()));
     hashes.sort();
     publisher.expect_success(&["catalog", "add", &hashes[0], &hashes[1]]);
-    wait_for_deposit(publisher, "complete", [0, 4, 3, 0]);
+    wait_for_deposit(publisher, "complete", [0, 5, 4, 0]);
     assert!(get_removal_hashes(publisher, "status").is_empty());
 
     for path in ["radio/first.mp3", "radio/second.mp3"] {

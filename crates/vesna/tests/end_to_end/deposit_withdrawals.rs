@@ -78,7 +78,7 @@ fn offered_catalog_keeps_its_shards_until_its_successor_is_released() {
     };
     add_file(&maintainer, "Эфир 1.mp3");
     start_deposit(&maintainer, &custodian);
-    wait_for_deposit(&maintainer, "complete", [0, 0, 3, 0]);
+    wait_for_deposit(&maintainer, "complete", [0, 0, 4, 0]);
 
     // Shards that cannot be loaded are as absent as those that are not loaded yet.
     let [path, moved_path] = ["data/catalogs", "moved"].map(|path| maintainer.resolve_path(path));
@@ -86,17 +86,17 @@ fn offered_catalog_keeps_its_shards_until_its_successor_is_released() {
     fs::rename(&path, &moved_path).unwrap();
     maintainer.run(&[]);
     wait_until_complete(&maintainer);
-    assert_eq!(count_stored_files(&custodian), 3);
+    assert_eq!(count_stored_files(&custodian), 4);
     maintainer.stop_process();
     let _ = fs::remove_dir(&path);
     fs::rename(&moved_path, &path).unwrap();
     maintainer.run(&[]);
 
     add_file(&maintainer, "Эфир 2.mp3");
-    wait_for_deposit(&maintainer, "complete", [0, 3, 3, 0]);
+    wait_for_deposit(&maintainer, "complete", [0, 4, 4, 0]);
     maintainer.expect_success(&["deposit", "release"]);
-    wait_for_deposit(&maintainer, "complete", [0, 0, 4, 0]);
-    assert_eq!(count_stored_files(&custodian), 4);
+    wait_for_deposit(&maintainer, "complete", [0, 0, 5, 0]);
+    assert_eq!(count_stored_files(&custodian), 5);
 }
 
 #[test]
@@ -479,14 +479,14 @@ fn restored_catalog_keeps_an_earlier_waiting_edition_unless_it_is_a_rollback() {
         start_deposit(&maintainer, &custodian);
         wait_for_deposit(&maintainer, "complete", [0, 0, 1, 0]);
         let mut editions = maintainer.query_json(&["catalog", "list"]);
-        for (name, waiting_count) in [("Эфир 1.mp3", 3), ("Эфир 2.mp3", 6)] {
+        for (name, waiting_count) in [("Эфир 1.mp3", 4), ("Эфир 2.mp3", 8)] {
             let hash = maintainer.share_file(name, name.as_bytes());
             maintainer.expect_success(&["catalog", "add", &hash]);
             wait_for_deposit(&maintainer, "complete", [0, waiting_count, 1, 0]);
             editions.extend(maintainer.query_json(&["catalog", "list"]));
         }
         restore_backup(&mut maintainer);
-        wait_for_deposit(&maintainer, "complete", [0, 6, 1, 5]);
+        wait_for_deposit(&maintainer, "complete", [0, 8, 1, 5]);
         let source = &editions[0][if is_rollback { "hash" } else { "stable_link" }];
         maintainer.expect_success(&["catalog", "restore", source.as_str().unwrap()]);
         let has_edition = |edition: &serde_json::Value| {
@@ -724,7 +724,7 @@ fn catalog_waits_for_a_recording_that_exceeds_the_quota() {
     hashes.retain(|hash| *hash != marker_hash);
     assert_eq!(hashes, old_hashes, "the catalog is released first");
     custodian.expect_success(&["deposit", "accept", "previous", "--quota-gb", "1"]);
-    wait_for_deposit(maintainer, "complete", [0, 0, 4, 0]);
+    wait_for_deposit(maintainer, "complete", [0, 0, 5, 0]);
 }
 
 #[test]
@@ -735,27 +735,27 @@ fn new_custodian_offers_a_catalog_whose_successor_waits() {
     wait_for_deposit(maintainer, "complete", [0, 0, 1, 0]);
     maintainer.expect_success(&["catalog", "add", &maintainer.share_file("Эфир 1.mp3", b"first")]);
     maintainer.expect_success(&["deposit", "release"]);
-    wait_for_deposit(maintainer, "complete", [0, 0, 3, 0]);
+    wait_for_deposit(maintainer, "complete", [0, 0, 4, 0]);
     maintainer.expect_success(&["catalog", "add", &maintainer.share_file("Эфир 2.mp3", b"second")]);
-    wait_for_deposit(maintainer, "complete", [0, 3, 3, 0]);
+    wait_for_deposit(maintainer, "complete", [0, 4, 4, 0]);
     maintainer.stop_process();
     maintainer.run(&[]);
     maintainer.wait_for_friends();
-    wait_for_deposit(maintainer, "complete", [0, 3, 3, 0]);
+    wait_for_deposit(maintainer, "complete", [0, 4, 4, 0]);
     successor.expect_success(&["mirror", "quota", "1"]);
     maintainer.expect_success(&["deposit", "request", "previous"]);
     wait_until(|| get_status(successor)["requests"] == json!(["next"]));
     successor.expect_success(&["deposit", "accept", "next", "--quota-gb", "1"]);
     wait_until_complete(maintainer);
     let released_count = get_status(maintainer)["own"]["released"]["file_count"].take();
-    assert_eq!(released_count, 3);
+    assert_eq!(released_count, 4);
 
-    // The release of the successor deletes the old shard at the maintainer too.
+    // The release of the successor deletes the old shard and root at the maintainer too.
     let count_shards = || count_files_below(&maintainer.resolve_path("data/catalogs"));
     let old_count = count_shards();
     maintainer.expect_success(&["deposit", "release"]);
-    wait_for_deposit(maintainer, "complete", [0, 0, 4, 0]);
-    wait_until(|| count_shards() == old_count - 1);
+    wait_for_deposit(maintainer, "complete", [0, 0, 5, 0]);
+    wait_until(|| count_shards() == old_count - 2);
 }
 
 #[test]
@@ -784,17 +784,17 @@ fn new_custodian_gets_a_released_catalog_that_only_the_former_one_had() {
     wait_for_deposit(maintainer, "complete", [0, 0, 1, 0]);
     let edition = maintainer.query_json(&["catalog", "list"]).remove(0);
     maintainer.expect_success(&["catalog", "add", &maintainer.share_file("Эфир 1.mp3", b"first")]);
-    wait_for_deposit(maintainer, "complete", [0, 3, 1, 0]);
+    wait_for_deposit(maintainer, "complete", [0, 4, 1, 0]);
     maintainer.stop_process();
     delete_manifest(maintainer);
     maintainer.run(&[]);
     maintainer.wait_for_friends();
-    wait_for_deposit(maintainer, "complete", [0, 3, 1, 0]);
+    wait_for_deposit(maintainer, "complete", [0, 4, 1, 0]);
     successor.expect_success(&["mirror", "quota", "1"]);
     maintainer.expect_success(&["deposit", "request", "previous"]);
     wait_until(|| get_status(successor)["requests"] == json!(["next"]));
     successor.expect_success(&["deposit", "accept", "next", "--quota-gb", "1"]);
-    wait_for_deposit(maintainer, "complete", [0, 3, 1, 0]);
+    wait_for_deposit(maintainer, "complete", [0, 4, 1, 0]);
     let files = maintainer.query_json(&["deposit", "files"]);
     let released = files.iter().find(|file| file["state"] == "released").unwrap();
     assert_eq!(released["hash"], edition["hash"]);
@@ -855,16 +855,16 @@ fn emptied_custodian_gets_a_superseded_catalog_from_before_a_lost_manifest() {
     maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
     maintainer.expect_success(&["catalog", "add", &maintainer.share_file("Эфир 1.mp3", b"first")]);
     start_deposit(maintainer, custodian);
-    wait_for_deposit(maintainer, "complete", [0, 0, 3, 0]);
+    wait_for_deposit(maintainer, "complete", [0, 0, 4, 0]);
     maintainer.expect_success(&["catalog", "add", &maintainer.share_file("Эфир 2.mp3", b"second")]);
-    wait_for_deposit(maintainer, "complete", [0, 3, 3, 0]);
+    wait_for_deposit(maintainer, "complete", [0, 4, 4, 0]);
     maintainer.stop_process();
     delete_manifest(maintainer);
     maintainer.run(&[]);
     maintainer.wait_for_friends();
-    wait_for_deposit(maintainer, "complete", [0, 3, 3, 0]);
+    wait_for_deposit(maintainer, "complete", [0, 4, 4, 0]);
     replace_deposit_disk(maintainer, custodian);
     wait_until_complete(maintainer);
-    assert_eq!(count_stored_files(custodian), 6, "the released catalog is lost");
-    wait_for_deposit(maintainer, "complete", [0, 3, 3, 0]);
+    assert_eq!(count_stored_files(custodian), 8, "the released catalog is lost");
+    wait_for_deposit(maintainer, "complete", [0, 4, 4, 0]);
 }

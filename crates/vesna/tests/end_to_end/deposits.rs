@@ -302,7 +302,7 @@ fn custodian_follows_a_catalog_that_is_deposited_with_it() {
     let link = maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
     maintainer.expect_success(&["catalog", "add", &hash]);
     start_deposit(maintainer, custodian);
-    wait_for_deposit(maintainer, "complete", [0, 0, 3, 0]);
+    wait_for_deposit(maintainer, "complete", [0, 0, 4, 0]);
     custodian.expect_success(&["mirror", "follow", link.trim()]);
     wait_until(|| custodian.query_json(&["mirror", "status"])[0]["copy_count"] == 1);
 }

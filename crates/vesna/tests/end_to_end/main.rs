@@ -3,6 +3,7 @@
 
 mod api;
 mod backup;
+mod browse;
 mod catalog_health;
 mod catalog_integrity;
 mod catalog_rollback;

@@ -443,13 +443,13 @@ fn restored_maintainer_continues_from_the_edition_that_waits_at_its_custodian() 
     start_deposit(&maintainer, &custodian);
     wait_for_deposit(&maintainer, "complete", [0, 0, 1, 0]);
     maintainer.expect_success(&["catalog", "add", &maintainer.share_file("1.mp3", b"first")]);
-    wait_for_deposit(&maintainer, "complete", [0, 3, 1, 0]);
+    wait_for_deposit(&maintainer, "complete", [0, 4, 1, 0]);
     let mut restored = export_to_new_home(&maintainer);
     maintainer.kill();
     import_and_run(&mut restored);
     let early_output = restored.build_command(&["catalog", "restore", &link]).output().unwrap();
     restored.expect_success(&["friend", "restore", "next"]);
-    wait_for_deposit(&restored, "complete", [0, 3, 1, 3]);
+    wait_for_deposit(&restored, "complete", [0, 4, 1, 3]);
     assert_eq!(restored.query_json(&["catalog", "restore", &link])[0]["file_count"], 1);
     assert!(String::from_utf8_lossy(&early_output.stderr).contains("custodian is online"));
 }

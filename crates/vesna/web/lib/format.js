@@ -70,6 +70,16 @@ export function formatTimeSpan(seconds) {
 }
 
 /**
+ * Like `formatTimeSpan`, but in hours at most.
+ * @param {number} seconds
+ */
+export function formatPlayingTime(seconds) {
+  const { unitSeconds, format } = TIME_FORMATS[1];
+  if (seconds < 1.5 * unitSeconds) return formatTimeSpan(seconds);
+  return format.format(Math.round(seconds / unitSeconds));
+}
+
+/**
  * Formats a playing time as `m:ss` or `h:mm:ss`.
  * @param {number} seconds
  */

@@ -4,6 +4,7 @@ import { createSvgElement } from "./dom.js";
 
 const PATHS = {
   search: "M4 10.5a6.5 6.5 0 1 0 13 0a6.5 6.5 0 1 0-13 0M15.5 15.5L20.5 20.5",
+  browse: "M4 4h6.5v6.5H4zM13.5 4H20v6.5h-6.5zM4 13.5h6.5V20H4zM13.5 13.5H20V20h-6.5z",
   download: "M12 4v11M7.5 10.5L12 15l4.5-4.5M5 19.5h14",
   library: "M5 4.5v15M10 4.5v15M14.5 5.5l4.5 14",
   friends:

@@ -1,6 +1,7 @@
 // English messages, one file for each feature. `stall.*`, `failure.*`, `friend.*` and `error.*` end
 // in a reason of the API.
 
+import { BROWSE } from "./en/browse.js";
 import { COMMON } from "./en/common.js";
 import { DEPOSITS } from "./en/deposits.js";
 import { DISK } from "./en/disk.js";
@@ -20,6 +21,7 @@ import { SHARES } from "./en/shares.js";
 import { STARTUP } from "./en/startup.js";
 
 export const ENGLISH = {
+  ...BROWSE,
   ...COMMON,
   ...DEPOSITS,
   ...DISK,

@@ -1,5 +1,6 @@
 // Russian messages, one file for each feature.
 
+import { BROWSE } from "./ru/browse.js";
 import { COMMON } from "./ru/common.js";
 import { DEPOSITS } from "./ru/deposits.js";
 import { DISK } from "./ru/disk.js";
@@ -20,6 +21,7 @@ import { STARTUP } from "./ru/startup.js";
 
 /** @type {import("../lib/i18n.js").Catalog} */
 export const RUSSIAN = {
+  ...BROWSE,
   ...COMMON,
   ...DEPOSITS,
   ...DISK,

@@ -14,6 +14,7 @@ import {
   describeError,
   setButtonLabel,
 } from "../lib/widgets.js";
+import { openCatalog } from "./browse/catalogs.js";
 import { shortenTitle } from "./downloads/row.js";
 import { showDownload } from "./downloads/show.js";
 import { COLLECTION_SUFFIX, copyLink } from "./file.js";
@@ -125,6 +126,10 @@ class EditionPanel {
       }
     } catch (error) {
       if (signal.aborted) return;
+      if (error instanceof ApiError && error.reason === "unexpected_catalog") {
+        this.close();
+        return openCatalog(link);
+      }
       // What was stored must not stay on the screen as verified after a revocation.
       setChildren(this.element, this.#alert);
       setChildren(this.#alert, ...describeError(error));

@@ -17,6 +17,8 @@ export function createGuide() {
   const shareStep = createStep(2, "guide.share", "guide.shareText", shareButton);
   const mirrorButton = createButton("mirror.setUp", openMirrorDialog);
   const mirrorStep = createStep(3, "mirror.guide", "mirror.purpose", mirrorButton);
+  const showBrowseView = () => (location.hash = "browse");
+  const browseButton = createButton("browse.start", showBrowseView, { icon: "browse" });
   const steps = createElement(
     "section",
     { className: "card stack guide", hidden: true },
@@ -27,7 +29,7 @@ export function createGuide() {
       friendStep,
       shareStep,
       mirrorStep,
-      createStep(4, "guide.search", "guide.searchText"),
+      createStep(4, "guide.search", "guide.searchText", browseButton),
     ),
   );
   const introduction = createEmptyState("shield", "search.intro", "search.introText");

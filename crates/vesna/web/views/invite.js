@@ -2,7 +2,7 @@
 
 import { ApiError, sendRequest } from "../lib/api.js";
 import { createBox, createElement, createSvgElement, setText } from "../lib/dom.js";
-import { formatDate } from "../lib/format.js";
+import { formatDate, sanitizeClaim } from "../lib/format.js";
 import { translate, translateCode } from "../lib/i18n.js";
 import { friends, status } from "../lib/resources.js";
 import {
@@ -15,6 +15,7 @@ import {
   createNotice,
   setButtonLabel,
 } from "../lib/widgets.js";
+import { listConfirmedCatalogs, savedCatalogs } from "./browse/catalogs.js";
 import { ProxyFields } from "./proxy.js";
 import { showSafetyNumber } from "./safety.js";
 
@@ -33,12 +34,19 @@ export function createInviteButtons() {
 function openInviteDialog() {
   const dialog = new Dialog(translate("invite.make"));
   const nameFields = new NameFields();
+  const options = listConfirmedCatalogs().map(({ link, title }) =>
+    createElement("option", { value: link }, sanitizeClaim(title)),
+  );
+  const noOption = createElement("option", { value: "" }, translate("browse.inviteNone"));
+  const select = createElement("select", { autocomplete: "off" }, noOption, ...options);
+  const catalogField = createField("browse.invite", select, { hint: "browse.inviteHint" });
   dialog.show(
     createForm({
-      fields: [...nameFields.elements, createTrustNotice()],
+      fields: [...nameFields.elements, options.length > 0 && catalogField, createTrustNotice()],
       submitLabel: "invite.create",
       async onSubmit() {
-        showInvite(dialog, await nameFields.post("/api/friends/invite", {}));
+        const body = { catalog: select.value || null };
+        showInvite(dialog, await nameFields.post("/api/friends/invite", body));
       },
     }),
   );
@@ -63,6 +71,7 @@ function openAcceptDialog() {
       submitLabel: "invite.connect",
       async onSubmit() {
         const { name } = await nameFields.post("/api/friends/accept", { code: codeInput.value });
+        savedCatalogs.refresh();
         dialog.show(
           createConnectionWatcher(dialog, name),
           createElement("p", { className: "muted" }, translate("invite.background")),

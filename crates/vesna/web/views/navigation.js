@@ -40,7 +40,7 @@ export function startNavigation(routes, main, search, ...banners) {
 }
 
 /**
- * @param {"search" | "downloads" | "library" | "friends" | "settings"} name
+ * @param {"search" | "browse" | "downloads" | "library" | "friends" | "settings"} name
  * @param {{ element: HTMLElement, activate: (signal: AbortSignal) => void }} view `signal` is
  *   aborted when the user leaves the view.
  */

@@ -106,14 +106,14 @@ function comparePaths(left, right) {
 /**
  * One button leads from the download to its progress, so it keeps the keyboard focus.
  * @param {Result} initial
- * @param {(hash: string, isSelected: boolean, isRange: boolean) => void} onSelect
+ * @param {(hash: string, isSelected: boolean, isRange: boolean) => void} [onSelect] Adds a checkbox.
  * @returns {Row<Result>}
  */
 export function createResultRow(initial, onSelect) {
   let current = initial;
   const checkbox = createElement("input", {
     type: "checkbox",
-    onclick: (event) => onSelect(current.file.hash, checkbox.checked, event.shiftKey),
+    onclick: (event) => onSelect?.(current.file.hash, checkbox.checked, event.shiftKey),
   });
   const lines = createBox("row-lines");
   const button = createButton("search.download", () => selectAction(current).run(), {
@@ -127,7 +127,7 @@ export function createResultRow(initial, onSelect) {
   const actions = [playButton, button, openButton, createCopyLinkButton(() => current.file)];
   return {
     element: createRowElement(
-      createElement("label", { className: "row-select" }, checkbox),
+      onSelect && createElement("label", { className: "row-select" }, checkbox),
       [lines],
       actions,
     ),

@@ -15,6 +15,7 @@ import {
   createViewHeader,
   describeError,
 } from "../lib/widgets.js";
+import { createCatalogCards, savedCatalogs } from "./browse/catalogs.js";
 import { createContinueSection } from "./continue.js";
 import { editionPanel } from "./edition.js";
 import { createFollowSection } from "./follows.js";
@@ -62,6 +63,7 @@ export class SearchView {
   #suggestions = createBox("cluster suggestions");
   #noResults = createEmptyState("search", "search.none", "search.noneHint");
   #begun = createContinueSection();
+  #catalogs = IS_DEVICE ? createBox("") : createCatalogCards(true);
   #follows = IS_DEVICE ? createBox("") : createFollowSection((link) => this.submitText(link));
   #guide = IS_DEVICE ? createBox("") : createGuide();
   element = createBox(
@@ -91,6 +93,7 @@ export class SearchView {
     this.#claims,
     this.#noResults,
     this.#begun,
+    this.#catalogs,
     this.#follows,
     this.#guide,
   );
@@ -106,6 +109,7 @@ export class SearchView {
     downloads.subscribe(() => this.#render(), signal);
     downloads.subscribe(dropRemovedPlaybacks, signal);
     begunDownloads.refresh();
+    savedCatalogs.refresh();
     this.#render();
   }
 
@@ -229,7 +233,9 @@ export class SearchView {
     this.#finished.hidden = state !== "complete" || count === 0 || isFull;
     this.#claims.hidden = count === 0 || state === "link";
     this.#noResults.hidden = state !== "complete" || count > 0;
-    this.#begun.hidden = this.#follows.hidden = this.#guide.hidden = state !== "idle";
+    for (const section of [this.#begun, this.#catalogs, this.#follows, this.#guide]) {
+      section.hidden = state !== "idle";
+    }
   }
 }
 

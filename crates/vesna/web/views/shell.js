@@ -4,6 +4,7 @@ import { createBox, createElement, setChildren, setText } from "../lib/dom.js";
 import { translate } from "../lib/i18n.js";
 import { status } from "../lib/resources.js";
 import { toastRegion } from "../lib/widgets.js";
+import { BrowseView } from "./browse.js";
 import { createDepositAlerts } from "./deposits/alerts.js";
 import { DownloadsView } from "./downloads.js";
 import { createAlerts } from "./entries.js";
@@ -23,13 +24,14 @@ export function showApplication(link) {
   const downloadCount = createElement("span", { className: "count", hidden: true });
   const routes = [
     createRoute("search", search),
+    createRoute("browse", new BrowseView()),
     createRoute("downloads", new DownloadsView()),
     createRoute("library", new LibraryView()),
     createRoute("friends", new FriendsView()),
     createRoute("settings", new SettingsView()),
   ];
   routes[0].anchor.append(createNewEpisodeCount((link) => search.submitText(link)));
-  routes[1].anchor.append(downloadCount);
+  routes[2].anchor.append(downloadCount);
   const connection = createElement("a", { className: "connection", href: "#friends" });
   const alerts = createAlerts();
   const depositAlerts = createDepositAlerts();

@@ -1,7 +1,8 @@
 //! The formats of a catalog and of its shards.
 //!
 //! ```text
-//! catalog: version (1) | planned bytes (8) | slot count (4) | slots
+//! catalog: 1, or 2 and an index | planned bytes (8) | slot count (4) | slots
+//! index:   the root node | node count (4) | nodes, each a hash (32) and a size (4)
 //! slot:    0 if it is empty, or: 1, or 2 for priority | hash (32) | size (4) | footprint (8)
 //! shard:   version (1) | file count (2) | files | withdrawal count (2) | fingerprints (12 each)
 //! file:    hash (32) | size (8) | duration (4) | six texts as in a hit, each after a length byte
@@ -15,13 +16,17 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::CopyState;
+use super::index::Index;
+use super::{CopyState, NodeReference};
 use crate::FileKind;
 use crate::terms::{cut_name, cut_text, list_fields};
 use crate::wire::{DecodeError, Reader};
 use crate::{ContentHash, FileInfo, MAX_FILE_SIZE, Tags};
 
 const VERSION: u8 = 1;
+
+/// The version of a catalog that has an index.
+const INDEXED_VERSION: u8 = 2;
 
 /// The most slots of a catalog. All of them fit into an edition.
 pub(super) const MAX_SHARD_COUNT: usize = 180_000;
@@ -59,6 +64,8 @@ pub struct Catalog {
     pub planned_bytes: u64,
     /// By [`ShardIndex`].
     pub(super) slots: Vec<Option<ShardEntry>>,
+    /// `None` before the first change, and in the editions of releases up to 0.2.1.
+    pub(super) index: Option<Index>,
 }
 
 /// What a catalog says about one shard.
@@ -92,7 +99,7 @@ impl ShardEntry {
 impl Catalog {
     /// Decodes the body of a catalog's edition.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let mut reader = read_version(bytes)?;
+        let (index, mut reader) = read_index(bytes, Index::read)?;
         let planned_bytes = reader.read_u64()?;
         let slot_count = check_limit(reader.read_u32()? as usize, MAX_SHARD_COUNT, "slot count")?;
         let read_slot = |_| match check_limit(reader.read_u8()?, 2, "slot kind")? {
@@ -105,12 +112,18 @@ impl Catalog {
             })),
         };
         let slots = (0..slot_count).map(read_slot).collect::<Result<_, DecodeError>>()?;
-        reader.finish().map(|()| Self { planned_bytes, slots })
+        reader.finish().map(|()| Self { planned_bytes, slots, index })
+    }
+
+    /// Returns the root of the index, if there is one, from the first 37 bytes of an edition's body.
+    pub fn decode_index_root(bytes: &[u8]) -> Result<Option<NodeReference>, DecodeError> {
+        Ok(read_index(bytes, NodeReference::read)?.0)
     }
 
     /// Returns the body of an edition of this catalog.
     pub fn encode(&self) -> Vec<u8> {
-        let mut output = vec![VERSION];
+        let mut output = vec![if self.index.is_some() { INDEXED_VERSION } else { VERSION }];
+        self.index.iter().for_each(|index| index.write(&mut output));
         output.extend(self.planned_bytes.to_be_bytes());
         output.extend((self.slots.len() as u32).to_be_bytes());
         for slot in &self.slots {
@@ -127,6 +140,16 @@ impl Catalog {
     /// Returns the hashes of the encoded shards.
     pub fn iter_shard_hashes(&self) -> impl Iterator<Item = ContentHash> {
         self.iter_entries().map(|(_, entry)| entry.hash)
+    }
+
+    /// Returns the nodes of the index.
+    pub fn iter_index_nodes(&self) -> impl Iterator<Item = NodeReference> {
+        self.index.iter().flat_map(Index::iter_nodes)
+    }
+
+    /// Returns the hashes of all that the edition needs: the shards, and the nodes of the index.
+    pub fn iter_part_hashes(&self) -> impl Iterator<Item = ContentHash> {
+        self.iter_shard_hashes().chain(self.iter_index_nodes().map(|node| node.hash))
     }
 
     /// Returns the hashes of the ordinary shards that list a file. They list each file once.
@@ -204,18 +227,7 @@ impl Shard {
     pub fn encode(&self) -> Vec<u8> {
         let mut output = vec![VERSION];
         output.extend((self.files.len() as u16).to_be_bytes());
-        for file in &self.files {
-            output.extend(file.hash.0);
-            output.extend(file.size.to_be_bytes());
-            output.extend(file.tags.duration_s.to_be_bytes());
-            for (index, text) in list_fields(file).into_iter().enumerate() {
-                let printable = text.replace(char::is_control, " ");
-                let cut = if index == 0 { cut_name } else { cut_text };
-                let text = cut(&printable, u8::MAX.into());
-                output.push(text.len() as u8);
-                output.extend(text.bytes());
-            }
-        }
+        self.files.iter().for_each(|file| write_file(file, &mut output));
         output.extend((self.withdrawals.len() as u16).to_be_bytes());
         output.extend(self.withdrawals.iter().flat_map(|fingerprint| fingerprint.0));
         output
@@ -248,7 +260,36 @@ fn read_version(bytes: &[u8]) -> Result<Reader<'_>, DecodeError> {
     }
 }
 
-fn read_file(reader: &mut Reader<'_>) -> Result<FileInfo, DecodeError> {
+/// Reads a catalog's version, and with `read_fields` the start of its index, if it has one.
+fn read_index<'a, T>(
+    bytes: &'a [u8],
+    read_fields: fn(&mut Reader<'_>) -> Result<T, DecodeError>,
+) -> Result<(Option<T>, Reader<'a>), DecodeError> {
+    let Some(rest) = bytes.strip_prefix(&[INDEXED_VERSION]) else {
+        return Ok((None, read_version(bytes)?));
+    };
+    let mut reader = Reader::new(rest);
+    Ok((Some(read_fields(&mut reader)?), reader))
+}
+
+pub(super) fn write_file(file: &FileInfo, output: &mut Vec<u8>) {
+    output.extend(file.hash.0);
+    output.extend(file.size.to_be_bytes());
+    output.extend(file.tags.duration_s.to_be_bytes());
+    for (index, text) in list_fields(file).into_iter().enumerate() {
+        let printable = text.replace(char::is_control, " ");
+        let cut = if index == 0 { cut_name } else { cut_text };
+        write_text(&cut(&printable, u8::MAX.into()), output);
+    }
+}
+
+/// `text` has at most 255 bytes.
+pub(super) fn write_text(text: &str, output: &mut Vec<u8>) {
+    output.push(text.len() as u8);
+    output.extend(text.bytes());
+}
+
+pub(super) fn read_file(reader: &mut Reader<'_>) -> Result<FileInfo, DecodeError> {
     let hash = ContentHash(reader.read_array()?);
     let (size, duration_s) = (reader.read_u64()?, reader.read_u32()?);
     let (name, directory) = (reader.read_text()?, reader.read_text()?);

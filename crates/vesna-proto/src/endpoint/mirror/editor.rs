@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use super::catalog::{
     Fingerprint, MAX_ENTRY_COUNT, MAX_SHARD_COUNT, ShardEntry, ShardIndex, get_link_tag,
 };
+use super::index::Index;
 use super::placement::PRIORITY_DIVISOR;
-use super::{Catalog, CopyState, Shard};
+use super::{Catalog, CopyState, IndexStore, Shard};
 use crate::{ContentHash, FileInfo};
 
 /// The footprint at which a shard is full, unless that gives the planned size fewer than
@@ -91,7 +92,7 @@ impl CatalogEditor {
     /// Starts an empty catalog.
     pub fn new(planned_bytes: u64) -> Self {
         Self {
-            catalog: Catalog { planned_bytes, slots: Vec::new() },
+            catalog: Catalog { planned_bytes, ..Catalog::default() },
             totals: CatalogTotals::default(),
             locations: BTreeMap::new(),
             priority_locations: BTreeMap::new(),
@@ -296,6 +297,17 @@ impl CatalogEditor {
         }
         self.expire_priority_shards(|index| changed.contains_key(&index));
         contents
+    }
+
+    /// Brings the index up to date, once `store` has the shards of [`Self::finish`]. It changes that
+    /// of `previous`, which is the catalog before those, or builds one if that has none.
+    pub fn update_index(
+        &mut self,
+        store: &mut dyn IndexStore,
+        previous: &Catalog,
+    ) -> io::Result<()> {
+        self.catalog.index = Some(Index::build(&self.catalog, previous, store)?);
+        Ok(())
     }
 
     /// Empties the oldest priority shards with files, apart from those that `is_kept`, until the rest fit.

@@ -76,7 +76,8 @@ pub(super) struct Listing {
     pub(super) placement: Placement,
     /// The edition in force.
     edition: Option<ContentHash>,
-    /// The newest edition, the edition in force, and the selected shards in both: the size of each.
+    /// The newest edition, the edition in force, the selected shards in both, and the selected nodes
+    /// of the index in force: the size of each.
     pub(super) metadata: BTreeMap<ContentHash, (u64, CopyClass)>,
     /// The files that are neither settled nor in the backlog.
     pub(super) files: BTreeMap<ContentHash, ListedFile>,
@@ -188,6 +189,11 @@ impl Listing {
         self.find_rank(&hash).is_some()
             || self.edition == Some(hash)
             || (copy.file.name.is_empty() && self.metadata.contains_key(&hash))
+    }
+
+    pub(super) fn is_index_node(&self, copy: &StoredCopy) -> bool {
+        !copy.is_file()
+            && matches!(self.metadata.get(&copy.file.hash), Some((_, CopyClass::IndexNode)))
     }
 
     /// Returns the newest version of the first shard that lists the file `hash`.
@@ -345,6 +351,10 @@ impl ListingReader {
             listing.edition = Some(*edition);
             listing.placement =
                 Placement::new(catalog, &state.secret, quota_bytes, &state.repair.shards);
+            // These come first, so that no shard or edition that is also named as a node counts as one.
+            for node in listing.placement.index_nodes.clone() {
+                listing.metadata.insert(node.hash, (node.size.into(), CopyClass::IndexNode));
+            }
             // A stored shard is retained even if the state was lost, or written without this disk.
             let held = catalog.iter_entries().filter(|(index, entry)| {
                 state.shards.contains_key(index)

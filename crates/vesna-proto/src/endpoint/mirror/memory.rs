@@ -5,8 +5,8 @@ use std::io;
 use std::sync::Arc;
 
 use super::{
-    Catalog, CatalogEditor, CopyState, CopyTable, MirrorState, MirrorStorage, Publication, Shard,
-    ShardSource, Space, StoredCopy, Task, TaskStorage,
+    Catalog, CatalogEditor, CopyState, CopyTable, IndexNode, IndexStore, MirrorState,
+    MirrorStorage, Publication, Shard, ShardSource, Space, StoredCopy, Task, TaskStorage,
 };
 use crate::{ChunkSet, ContentHash, FileInfo, Resume, WriteError, tree};
 
@@ -45,6 +45,17 @@ impl ShardSource for MemoryCatalog {
     fn read_shard(&self, hash: &ContentHash) -> io::Result<Shard> {
         let content = self.contents.get(hash).ok_or(io::ErrorKind::NotFound)?;
         Shard::decode(content).map_err(io::Error::other)
+    }
+}
+
+impl IndexStore for MemoryCatalog {
+    fn read_node(&mut self, hash: &ContentHash) -> io::Result<Vec<u8>> {
+        Ok(self.contents.get(hash).ok_or(io::ErrorKind::NotFound)?.clone())
+    }
+
+    fn write_node(&mut self, content: &[u8]) -> io::Result<()> {
+        self.contents.insert(ContentHash::from_content(content), content.to_vec());
+        Ok(())
     }
 }
 
@@ -221,5 +232,9 @@ impl TaskStorage for MemoryMirror {
 
     fn read_shard(&self, hash: &ContentHash) -> Option<Shard> {
         self.catalog.read_shard(hash).ok()
+    }
+
+    fn is_index_node(&self, hash: &ContentHash) -> bool {
+        self.catalog.contents.get(hash).is_some_and(|content| IndexNode::has_prefix(content))
     }
 }

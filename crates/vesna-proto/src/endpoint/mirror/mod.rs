@@ -13,6 +13,7 @@
 mod agent;
 mod catalog;
 mod editor;
+mod index;
 mod listing;
 mod memory;
 mod omission;
@@ -33,6 +34,10 @@ mod urgent;
 pub(crate) use agent::{Agent, measure_load};
 pub use catalog::{Catalog, Shard};
 pub use editor::{CatalogEditor, CatalogTotals, ShardSource};
+pub use index::{
+    IndexEntry, IndexListing, IndexNode, IndexStore, IndexTotals, LookupError, NodeReference,
+    list_directory,
+};
 pub use memory::{MemoryCatalog, MemoryMirror};
 pub use pace::Load;
 pub use policy::{

@@ -9,9 +9,9 @@
 
 use std::collections::BTreeSet;
 
-use super::Catalog;
 use super::catalog::{ShardEntry, ShardIndex};
 use super::queue::RESERVE_DIVISOR;
+use super::{Catalog, CopyState, NodeReference};
 use crate::ContentHash;
 
 /// The shares of the quota for shards by weight, and for priority shards. Repair gets the rest.
@@ -35,6 +35,9 @@ const LISTING_DIVISOR: u64 = 256;
 const MIN_LISTING_LIMIT: u64 = 32 << 20;
 const MAX_LISTING_LIMIT: u64 = 2 << 30;
 
+/// The nodes of the index may take one part in this many of the quota.
+const INDEX_DIVISOR: u64 = 64;
+
 /// The slots after the last that the next priority file may get: it can open an ordinary shard first.
 const NEXT_SLOT_COUNT: usize = 2;
 
@@ -45,6 +48,7 @@ pub(super) struct Placement {
     pub(super) shards: Vec<(ShardIndex, ShardEntry)>,
     /// The number of shards at the end of `shards` that are only retained.
     retained_count: usize,
+    pub(super) index_nodes: Vec<NodeReference>,
     pub(super) offers_catalog: bool,
     /// The hash of the shard to which priority files are being added, if the catalog has one.
     pub(super) newest_priority_shard: Option<ContentHash>,
@@ -121,6 +125,7 @@ impl Placement {
             placement.select_shard(index, entry, placement.max_ordinary_bytes);
         }
         placement.ordinary_bytes = placement.selected_bytes;
+        placement.select_index_nodes(catalog, secret, priority_threshold, quota_bytes);
         let lists = catalog.iter_entries().filter(|(_, entry)| entry.is_withdrawal_list());
         let mut priority_shards = list_lightest(true, priority_threshold);
         priority_shards.retain(|(_, entry)| !entry.is_withdrawal_list());
@@ -172,6 +177,34 @@ impl Placement {
         self.max_ordinary_bytes.saturating_sub(self.ordinary_bytes) / 2
     }
 
+    /// Takes the nodes whose weight is below `threshold`, in the space that ordinary shards leave.
+    /// A mirror that offers the catalog takes its root too, so that an edition is found with it.
+    fn select_index_nodes(
+        &mut self,
+        catalog: &Catalog,
+        secret: &[u8; 32],
+        threshold: f64,
+        quota_bytes: u64,
+    ) {
+        let root = catalog.index.as_ref().map(|index| index.root).filter(|_| self.offers_catalog);
+        let add_weight = |node: NodeReference| {
+            let node_secret = blake3::keyed_hash(secret, &node.hash.0).into();
+            (if Some(node) == root { 0.0 } else { derive_weights(&node_secret, 1)[0] }, node)
+        };
+        let mut nodes = Vec::from_iter(catalog.iter_index_nodes().map(add_weight));
+        nodes.retain(|&(weight, _)| weight < threshold);
+        nodes.sort_by(|left, right| left.0.total_cmp(&right.0));
+        let limit_bytes = (self.selected_bytes + quota_bytes / INDEX_DIVISOR)
+            .min(quota_bytes - quota_bytes / RESERVE_DIVISOR);
+        for (_, node) in nodes {
+            let footprint = CopyState::Offered.compute_footprint(node.size.into());
+            if self.selected_bytes + footprint <= limit_bytes {
+                self.selected_bytes += footprint;
+                self.index_nodes.push(node);
+            }
+        }
+    }
+
     fn select_shard(&mut self, index: ShardIndex, entry: ShardEntry, limit_bytes: u64) {
         let selected_bytes = self.selected_bytes + entry.footprint;
         let listing_size = self.listing_size + u64::from(entry.size);
@@ -205,7 +238,7 @@ mod tests {
         let entry = ShardEntry { hash, size: 10_000, footprint: 2 << 30, is_priority: false };
         let priority = Some(ShardEntry { is_priority: true, ..entry });
         let create_catalog =
-            |slots: &[_]| Catalog { planned_bytes: 130 << 40, slots: slots.into() };
+            |slots: &[_]| Catalog { planned_bytes: 130 << 40, slots: slots.into(), index: None };
         let slots = [priority, Some(entry), priority, Some(entry), Some(entry), priority];
         let (mut watcher_count, mut taker_count) = (0, 0);
         for index in 0..5400u32 {
@@ -231,7 +264,7 @@ mod tests {
             footprint: 1 << 27,
             is_priority: false,
         };
-        let catalog = Catalog { planned_bytes: 5 << 30, slots: vec![Some(entry); 40] };
+        let catalog = Catalog { planned_bytes: 5 << 30, slots: vec![Some(entry); 40], index: None };
         for (quota_bytes, expected_count) in [(400 << 30, 0), (8 << 30, 8), (1 << 30, 0)] {
             let placement = Placement::new(&catalog, &[7; 32], quota_bytes, &BTreeSet::new());
             assert_eq!(placement.skipped_shards.len(), expected_count);

@@ -56,6 +56,7 @@ pub(super) enum CopyClass {
     HiddenShard,
     Shard,
     PriorityFile,
+    IndexNode,
     File,
 }
 

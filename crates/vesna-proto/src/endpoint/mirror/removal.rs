@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::listing::{Copies, Listing, SettledBytes};
 use super::queue::{CopyClass, RESERVE_DIVISOR};
-use super::{CopyState, Space, StoredCopy, TaskStorage};
+use super::{CopyState, IndexNode, Space, StoredCopy, TaskStorage};
 use crate::{ContentHash, FileInfo};
 
 /// The uptime for which a removal can be undone.
@@ -252,6 +252,25 @@ fn offer_copy(storage: &mut dyn TaskStorage, copy: &StoredCopy, description: Opt
     }
 }
 
+/// Returns the nodes of indexes that `listing` lacks. They may name a withdrawn file, and a maintainer
+/// can build them again, so they have no grace period and no limit.
+///
+/// Only its content makes a copy a node. Otherwise a seized key could name any copy as one.
+pub(super) fn select_replaced_nodes(
+    storage: &dyn TaskStorage,
+    copies: &Copies,
+    listing: &Listing,
+) -> Vec<ContentHash> {
+    let replaced = copies.values().filter(|copy| {
+        !copy.is_file()
+            && copy.state != CopyState::Partial
+            && copy.file.size <= IndexNode::MAX_SIZE.into()
+            && !listing.contains(copy)
+            && storage.is_index_node(&copy.file.hash)
+    });
+    replaced.map(|copy| copy.file.hash).collect()
+}
+
 /// Returns the copies to delete so that the rest fit into `space`, the least useful first.
 ///
 /// No copy starts unless it fits, so only the user and the disk can cause a file's eviction. No
@@ -282,6 +301,7 @@ pub(super) fn select_evicted(
         (
             copy.state != CopyState::Partial,
             copy.is_damaged,
+            !listing.is_index_node(copy),
             listing.contains(copy) && !is_retained,
             copy.state == CopyState::Legacy && rank.is_none(),
             is_retained,

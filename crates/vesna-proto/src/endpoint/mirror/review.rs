@@ -11,7 +11,7 @@ use rand::rngs::StdRng;
 
 use super::listing::{Backlog, Copies, Listing, ListingReader, SettledBytes};
 use super::queue::{CopyClass, CopyQueue};
-use super::removal::select_evicted;
+use super::removal::{select_evicted, select_replaced_nodes};
 use super::{CopyState, MirrorState, Publication, Space, StoredCopy, TaskStorage};
 use crate::{ContentHash, FileInfo};
 
@@ -91,6 +91,10 @@ impl Review {
         let mut deleted: Vec<_> = resized.map(|(file, _)| file.hash).collect();
         // A crash or a failing disk may have interrupted a purge.
         deleted.extend(copies.keys().filter(|hash| state.is_purged(hash)));
+        // Until an edition has been read, as after a lost state, it may name any node.
+        if reader.catalog().is_some() || publication.edition.is_none() {
+            deleted.extend(select_replaced_nodes(storage, &copies, &listing));
+        }
         delete_copies(storage, &mut copies, deleted);
         let evicted =
             select_evicted(&copies, &settled_bytes, &listing, *space, &mut state.arrivals);
@@ -109,7 +113,8 @@ impl Review {
             state.repair.start_round(state.uptime, catalog, &listing.placement, rng);
         }
         storage.save_state(state);
-        storage.set_metadata_hashes(listing.metadata.keys().copied().collect());
+        let needed = listing.metadata.iter().filter(|(_, (_, kind))| *kind != CopyClass::IndexNode);
+        storage.set_metadata_hashes(needed.map(|(hash, _)| *hash).collect());
 
         let deferred = listing.select_deferred(&copies, *space);
         let missing = listed.filter(|(file, _)| {

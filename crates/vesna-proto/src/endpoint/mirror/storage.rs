@@ -36,6 +36,11 @@ pub trait TaskStorage: CopyTable {
     /// Reads the shard in the complete copy of `hash`, or `None` if it holds none.
     fn read_shard(&self, hash: &ContentHash) -> Option<Shard>;
 
+    /// Returns whether the complete copy of `hash` holds a [node of an index](super::IndexNode).
+    fn is_index_node(&self, _hash: &ContentHash) -> bool {
+        false
+    }
+
     /// Sets the `hashes` of the editions and shards that are needed. They may use the disk's last
     /// free space, since they bring the catalog's withdrawals.
     fn set_metadata_hashes(&mut self, _hashes: BTreeSet<ContentHash>) {}

@@ -131,5 +131,5 @@ impl Library {
 
 fn list_shards(content: &[u8]) -> Option<Vec<ContentHash>> {
     let (_, body) = Edition::split_catalog(content)?;
-    Some(Catalog::decode(body).ok()?.iter_shard_hashes().collect())
+    Some(Catalog::decode(body).ok()?.iter_part_hashes().collect())
 }

@@ -131,7 +131,7 @@ export const COLLECTIONS = {
   "error.collection_not_found": "Nobody who is online has this collection. Try again later.",
   "error.edition_offline":
     "No entry friend is online, or your monthly traffic limit is used up, so the link cannot be opened.",
-  "error.unexpected_catalog": "This is the link of a catalog. It is meant for a mirror.",
+  "error.unexpected_catalog": "This is the link of a catalog. Open it in Browse.",
   "error.damaged_stable_link":
     "The link is incomplete or mistyped. Copy all of it again, on one line.",
   "error.unexpected_stable_link": "This is a permanent link. The link of one file is needed here.",

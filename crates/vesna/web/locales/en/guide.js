@@ -8,5 +8,5 @@ export const GUIDE = {
     "Choose a folder. Others can find and download its files without being told whose they are.",
   "guide.search": "Search and listen",
   "guide.searchText":
-    "Type a few words above, but nothing personal: the words are not secret. A recording can be played once it is downloaded and verified.",
+    "Type a few words above, but nothing personal: the words are not secret. Or browse the archive by station, programme and year.",
 };

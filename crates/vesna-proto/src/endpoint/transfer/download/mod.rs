@@ -127,7 +127,8 @@ impl Download {
         owner: Owner,
         resume: Option<Resume>,
     ) -> Self {
-        let discovery = Discovery::new(context.now, resume.is_some(), context.rng);
+        let is_resumed = resume.is_some() && owner != Owner::Memory;
+        let discovery = Discovery::new(context.now, is_resumed, context.rng);
         let progress = resume.map(|resume| (resume.size, ChunkProgress::from_resume(resume)));
         Self {
             hash,
