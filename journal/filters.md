@@ -45,11 +45,17 @@ Only the token in the `ClientHello` tells who dials. A backup that is older than
 ## The label
 
 One freeze cannot be told from an outage. The evidence is that handshakes keep succeeding and connections keep going silent: three in a row, each within 15 s, to one
-process. Two would report UDP that TCP then replaces. Counting bytes was rejected, because an idle link moves few in an hour. A filter that resets connections, or one
+process. Two would report UDP that TCP then replaces. A trial with a limit of 20 kB in both directions together showed that the
+link then never comes up on TCP, so a handshake that goes silent after TLS counts too. Counting bytes was rejected, because an idle link moves few in an hour. A filter that resets connections, or one
 that freezes UDP where TCP cannot connect, gets no label: the second leaves one freeze, since the flow's ports stay the same.
 
 ## Port mapping
 
 `crab_nat` has PCP and NAT-PMP, and `netdev`, which the node already had, finds the gateway. UPnP stays with `igd-next`, so nothing was replaced. `crab_nat`'s own
-fallback tries NAT-PMP only if the gateway answers "unsupported version". The node tries it after any failure, which also covers a restart after a crash: PCP refuses
-a new nonce until the old lease ends. Storing the nonce would have left an identifier in every router that the node visits.
+fallback tries NAT-PMP only if the gateway answers "unsupported version". The node tries it after any failure, which also covers a restart after a crash, when a gateway may refuse
+the new nonce until the old lease ends. miniupnpd 2.3.1 accepted it, so that refusal is untested. Storing the nonce would have left an identifier in every router that the node visits.
+
+## Found in review
+
+A link through a proxy on the local network counted as proof that its interface reaches the internet. After a VPN had dropped, an invite would then have had
+the public addresses that the VPN hid. Such links are now left out of everything that publishes an address.

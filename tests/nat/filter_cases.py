@@ -9,8 +9,10 @@ from pathlib import Path
 from cases import (
     count_beacons,
     fetch_file,
+    list_invite_addresses,
     make_friends,
     start_triangle,
+    start_vpn,
     wait_for_link,
     wait_for_transport,
 )
@@ -30,12 +32,12 @@ table ip handshake_limit {
 }
 """
 
-# Drops each flow, on UDP and on TCP, once it has had 25 packets.
+# Drops each flow, on UDP and on TCP, once it has passed a limit.
 FREEZE_RULES = """
 table ip freeze {
     chain forward {
         type filter hook forward priority mangle
-        ct packets > 25 drop
+        LIMIT drop
     }
 }
 """
@@ -227,6 +229,25 @@ def test_discovery_and_a_typed_address_do_not_bypass_a_proxy(network: Network) -
     assert boris.read_counter() == 0 and not anna.get_friend(boris)["online"]
 
 
+def test_link_through_a_proxy_publishes_no_address(network: Network) -> None:
+    anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
+    hidden_ip = "192.0.2.77"
+    anna.configure(f"address add {hidden_ip}/24 dev eth0")
+    start_vpn(anna)
+    anna.router.run("nft", "flush chain inet router input")
+    start_proxy(anna.router)
+    anna.start()
+    vera.start()
+    options = ["--proxy", f"{anna.router.lan_ip}:1080", *write_password(network)]
+    anna.accept_invite(vera, vera.create_invite(anna), *options)
+    wait_for_link(anna, vera)
+    fetch_file(vera, anna)
+    # The VPN drops. Its kill switch would still let the local network, and so the proxy, pass.
+    anna.configure("link del vpn0", f"route replace default via {anna.router.lan_ip}")
+    assert list_invite_addresses(anna, "boris") == [f"192.168.1.2:{PORT}"]
+    assert not any(map(vera.has_stored_text, ["10.8.0.2", "192.168.1.2", hidden_ip]))
+
+
 def test_restored_backup_keeps_the_proxy_of_a_friend(network: Network) -> None:
     anna, restored = network.add_home_host("anna"), network.add_home_host("restored")
     vera, proxy = network.add_public_host("vera"), network.add_public_host("proxy")
@@ -284,13 +305,15 @@ def test_obfs4_recipe_of_the_manual_connects(network: Network) -> None:
     assert counters == ["0", "0"]
 
 
-def test_link_that_freezes_is_reported_as_filtered(network: Network) -> None:
+def test_link_that_freezes_is_reported_as_filtered(
+    network: Network, limit: str = "ct packets > 25"
+) -> None:
     anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
     anna.start()
     vera.start()
     make_friends(vera, anna)
     anna.stop()
-    anna.router.run("nft", "-f", "-", stdin_text=FREEZE_RULES)
+    anna.router.run("nft", "-f", "-", stdin_text=FREEZE_RULES.replace("LIMIT", limit))
     # Only a flow that starts after the rule has its packets counted.
     anna.router.run("conntrack", "--flush")
     anna.start()
@@ -299,6 +322,10 @@ def test_link_that_freezes_is_reported_as_filtered(network: Network) -> None:
     anna.router.run("nft", "delete", "table", "ip", "freeze")
     wait_until(lambda: anna.get_status()["filtered_friends"] == [], "the report has ended")
     wait_for_link(anna, vera)
+
+
+def test_handshake_that_freezes_is_reported_as_filtered(network: Network) -> None:
+    test_link_that_freezes_is_reported_as_filtered(network, "ct bytes > 20000")
 
 
 def test_outage_is_not_reported_as_filtered(network: Network) -> None:

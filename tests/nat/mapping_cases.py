@@ -97,5 +97,10 @@ def test_short_pcp_lease_is_renewed(network: Network) -> None:
     _, boris = start_gateway(network, "pcp")
     boris.start(port_mapping=True)
     log_path = network.directory / "miniupnpd.log"
-    wait_until(lambda: len(re.findall("PCP MAP: added", log_path.read_text())) >= 4, "a renewal")
+
+    def list_nonces() -> list[str]:
+        return re.findall("PCP MAP: added .* 'PCP MAP (.*)'", log_path.read_text())
+
+    wait_until(lambda: len(list_nonces()) >= 4, "both mappings are renewed")
+    assert len(set(list_nonces())) == 2
     assert len(boris.router.list_port_mappings()) == 2

@@ -33,9 +33,8 @@ impl Links {
 
     /// Updates `confirmed_interface_names`, unless no interface qualifies now.
     fn update_confirmed_interfaces(&mut self, has_had_link: bool) {
-        let connections = self.peers.iter().filter_map(|peer| peer.connection.as_deref());
         let has_remote_link = |own: &InterfaceAddress| {
-            connections.clone().any(|connection| {
+            self.iter_direct_connections().any(|connection| {
                 let observed_ip = connection.observed_address.map(|address| address.ip());
                 let local_ip =
                     connection.arrival_ip.or(connection.report_arrival_ip).or(observed_ip);
@@ -84,7 +83,7 @@ impl Links {
         let addresses = self.iter_interfaces().filter(|own| own.interface_name == name);
         let is_interface_private =
             addresses.map(|own| &own.address).chain(&self.mapped_address).all(is_private);
-        self.peers.iter().filter_map(|peer| peer.connection.as_deref()).any(|connection| {
+        self.iter_direct_connections().any(|connection| {
             self.find_interface_name(connection) == Some(name)
                 && (is_interface_private || self.is_remote(connection))
         })
@@ -107,7 +106,7 @@ impl Links {
                 (ips.all(is_published) && !self.is_public_neighbor(observer))
                     .then_some(Observation { observer, observed, is_trusted })
             };
-        let connections = self.peers.iter().filter_map(|peer| peer.connection.as_deref());
+        let connections = self.iter_direct_connections();
         connections.filter_map(get_observation).collect()
     }
 
@@ -119,6 +118,12 @@ impl Links {
 
     fn is_public_neighbor(&self, peer: SocketAddr) -> bool {
         !is_private(&peer) && self.iter_interfaces().any(|own| own.is_in_subnet(peer.ip()))
+    }
+
+    /// A link through a proxy says nothing of this node's address, or of which interface is blocked.
+    fn iter_direct_connections(&self) -> impl Iterator<Item = &Connection> {
+        let peers = self.peers.iter().filter(|peer| peer.get_proxy(&self.context).is_none());
+        peers.filter_map(|peer| peer.connection.as_deref())
     }
 
     fn iter_interfaces(&self) -> impl Iterator<Item = &InterfaceAddress> {

@@ -8,7 +8,6 @@ use std::time::Instant;
 use super::{Links, iter_unpaused, may_answer_from};
 use crate::congestion::rate::EPOCH;
 use crate::event::{Event, Transport};
-use crate::friend::own_addresses::UNKNOWN_ADDRESS;
 use crate::io::socket::{ReceivedBatch, Socket, TcpMode};
 use crate::links::download_limit::{DIVISION_INTERVAL, divide_limit};
 use crate::peer::{Arrival, Peer};
@@ -164,7 +163,7 @@ impl Links {
             });
             let peer = &mut self.peers[index];
             let own = if peer.proxy.is_some() { Vec::new() } else { own.clone() };
-            let observed = peer.get_address().unwrap_or(UNKNOWN_ADDRESS);
+            let observed = peer.get_address().unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into());
             let signal = Signal::Addresses { observed, own };
             let Some(connection) = &mut peer.connection else { continue };
             if connection.advertisement.as_ref() != Some(&signal) {

@@ -166,6 +166,12 @@ impl Peer {
                 }
                 Ok(None) => self.handshakes.push(handshake),
                 Err(reason) => {
+                    let group = handshake.session.carrier.as_tcp();
+                    if reason == OfflineReason::NoReply
+                        && group.is_some_and(|group| group.is_established())
+                    {
+                        self.freezes.record_freeze(now);
+                    }
                     self.set_offline_reason(now, reason);
                     self.record_traffic(&handshake.session);
                     handshake.session.close(now, reason, context);

@@ -43,8 +43,12 @@ impl FreezeSeries {
     /// first, this end has been waiting for less than [`LINK_TIMEOUT`].
     pub(super) fn record_loss(&mut self, now: Instant, last_ack_time: Instant) {
         if now >= last_ack_time + LINK_TIMEOUT / 2 && !self.is_stable(last_ack_time) {
-            (self.freeze_count, self.last_freeze_time) = (self.freeze_count + 1, now);
+            self.record_freeze(now);
         }
+    }
+
+    pub(super) fn record_freeze(&mut self, now: Instant) {
+        (self.freeze_count, self.last_freeze_time) = (self.freeze_count + 1, now);
     }
 
     /// `last_ack_time` is that of the current connection, if there is one.

@@ -14,7 +14,7 @@ use vesna_proto::{Beacon, LinkId};
 
 use crate::context::Context;
 use crate::event::{Event, LinkStatus, OfflineReason, Transport};
-use crate::friend::own_addresses::{UNKNOWN_ADDRESS, is_dialable};
+use crate::friend::own_addresses::is_dialable;
 use crate::friend::proxy::Proxy;
 use crate::friend::record::Friend;
 use crate::friend::serials::get_next_serial;
@@ -206,11 +206,7 @@ impl Peer {
         while let Some(signal) = connection.session.signals.pop_front() {
             match signal {
                 Signal::Hello(_) => return Err(OfflineReason::Malformed),
-                Signal::Addresses { mut observed, own } => {
-                    if self.proxy.is_some() {
-                        // The friend sees the proxy, whose address the others must not be told.
-                        observed = UNKNOWN_ADDRESS;
-                    }
+                Signal::Addresses { observed, own } => {
                     if connection.observed_address.replace(observed) != Some(observed) {
                         connection.report_arrival_ip =
                             connection.arrival_ip.or(connection.report_arrival_ip);

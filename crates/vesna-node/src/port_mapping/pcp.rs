@@ -63,7 +63,7 @@ pub(super) async fn add_mapping(
     Ok(Mapping { lease, external_address, local_ip, tcp_failure, lease_duration_s })
 }
 
-/// Tries NAT-PMP after any failure of PCP: some gateways ignore an unknown version, and PCP refuses
+/// Tries NAT-PMP after any failure of PCP: some gateways ignore an unknown version, and PCP may refuse
 /// to replace the mapping of a process that has crashed.
 async fn map_port(
     gateway: IpAddr,

@@ -12,7 +12,8 @@ import { Dialog, createField, createForm, createInput, createNotice } from "../l
 export class ProxyFields {
   #address = createInput({ placeholder: translate("settings.noProxy") });
   #username = createInput();
-  #password = createInput({ type: "password" });
+  // With "off", a browser would fill in a saved passphrase.
+  #password = createInput({ type: "password", autocomplete: "new-password" });
   #target = createInput();
 
   /**

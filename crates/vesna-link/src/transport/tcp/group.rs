@@ -230,6 +230,11 @@ impl StreamGroup {
             && self.streams.iter().all(TlsStream::is_writable)
     }
 
+    /// Returns whether the friend has completed TLS on a connection that is still open.
+    pub(crate) fn is_established(&self) -> bool {
+        self.streams.iter().any(TlsStream::is_established)
+    }
+
     pub(crate) fn is_closed(&self) -> bool {
         let count = if self.has_reply { 1 } else { self.streams.len() };
         self.streams[..count].iter().all(TlsStream::is_closed)
