@@ -33,6 +33,10 @@ const MAX_WINDOW: usize = 2 << 20;
 /// The rest of the second lets bulk start.
 const SEARCH_SHARES: (f64, f64) = (0.5, 0.75);
 
+/// The bytes of control and search messages that wait for a flush, or for a friend's stream credit.
+/// Further ones stay in the caller's queues, which bound their bytes and their age.
+const MAX_PRIORITY_LEN: usize = 256 << 10;
+
 pub(crate) struct Path {
     link: LinkId,
     pub(super) controller: RateController,
@@ -106,7 +110,7 @@ impl Path {
 
     /// Returns whether a control message may follow `queued_len` bytes of priority messages.
     pub(crate) fn has_control_budget(&self, queued_len: usize) -> bool {
-        self.pacer.get_priority_budget() > queued_len
+        self.pacer.get_priority_budget().min(MAX_PRIORITY_LEN) > queued_len
             && self.get_window() + MIN_WINDOW > self.in_flight_bytes + queued_len
     }
 
@@ -268,5 +272,20 @@ impl Path {
     fn get_window(&self) -> usize {
         let duration = self.min_round_trip.as_secs_f64() + WINDOW_SLACK;
         ((self.pacer.get_rate() * duration) as usize).clamp(MIN_WINDOW, MAX_WINDOW)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fast_link_queues_at_most_256_kib_of_priority_messages() {
+        let now = Instant::now();
+        let mut path = Path::new(now, LinkId::from_bytes([1; 6]));
+        path.controller.set_estimates(100e6, 100e6);
+        path.advance(now, Duration::from_millis(20), Lead::default(), false);
+        assert!(path.has_control_budget(255 << 10));
+        assert!(!path.has_control_budget(256 << 10) && !path.has_search_budget(256 << 10));
     }
 }

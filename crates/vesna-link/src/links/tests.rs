@@ -115,6 +115,18 @@ fn bulk_messages_whose_packets_are_all_missing_take_no_buffer() {
 }
 
 #[test]
+fn messages_beyond_the_stream_credit_are_not_copied() {
+    let now = Instant::now();
+    let mut nodes = create_star::<2>(now);
+    wait_for_reasons(now, &mut nodes, &[None]);
+    let session = &mut nodes[0].links.peers[0].connection.as_mut().unwrap().session;
+    (0..100).for_each(|_| session.streams.push(1, &[0; MAX_MESSAGE_LEN]));
+    let end = session.streams.get_outbox(1).as_ptr_range().end;
+    assert_eq!([session.write_stream(1), session.write_stream(1)], [1 << 20, 0]);
+    assert_eq!(session.streams.get_outbox(1).as_ptr_range().end, end);
+}
+
+#[test]
 fn a_link_without_stream_credit_takes_no_uplink_budget() {
     let now = Instant::now();
     let mut nodes = create_star::<2>(now);

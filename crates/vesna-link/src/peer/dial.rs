@@ -77,7 +77,7 @@ impl Peer {
     ) {
         for Handshake { session, is_dialer, .. } in &mut self.handshakes {
             let class = Class::Handshake { is_dialer: *is_dialer };
-            session.write_stream(SIGNAL_STREAM, usize::MAX);
+            session.write_stream(SIGNAL_STREAM);
             session.send_packets(now, usize::MAX, class, socket, context);
         }
     }

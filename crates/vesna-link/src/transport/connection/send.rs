@@ -140,9 +140,8 @@ impl Connection {
         let class = if is_bulk { Class::Bulk } else { Class::Priority };
         let payload_len = self.session.quic.get_mtu() - PACKET_OVERHEAD;
         let is_backlog_granted = send_quota == self.quic_backlog;
-        let mut written_len: usize = (0..ORDERED_STREAM_COUNT)
-            .map(|index| self.session.write_stream(index, usize::MAX))
-            .sum();
+        let mut written_len: usize =
+            (0..ORDERED_STREAM_COUNT).map(|index| self.session.write_stream(index)).sum();
         let total_len = written_len + send_quota + BATCH_OVERHEAD;
         let packet_count = total_len.div_ceil(payload_len);
         if send_quota > 0 && is_backlog_granted {

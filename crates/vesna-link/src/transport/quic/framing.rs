@@ -74,26 +74,17 @@ impl Streams {
         self.outboxes[index].len()
     }
 
-    /// Gives QUIC at most `max_len` bytes of an outbox, and returns how many it took.
-    pub(crate) fn write(
-        &mut self,
-        connection: &mut Connection,
-        index: usize,
-        max_len: usize,
-    ) -> usize {
+    /// Gives QUIC the bytes of an outbox for which it has credit, and returns how many those are.
+    pub(crate) fn write(&mut self, connection: &mut Connection, index: usize) -> usize {
         let outbox = &mut self.outboxes[index];
-        let len = max_len.min(outbox.len());
-        if len == 0 {
+        if outbox.is_empty() {
             return 0;
         }
         let id = StreamId::new(connection.side(), Dir::Uni, index as u64);
-        let mut chunks = [outbox.split_to(len).freeze()];
-        let written = connection.send_stream(id).write_chunks(&mut chunks);
-        let written_len = written.map_or(0, |written| written.bytes);
-        if written_len < len {
-            *outbox = [&chunks[0][..], outbox].concat().as_slice().into();
-        } else if outbox.is_empty() {
-            // An empty buffer would keep its allocation alive after QUIC has released it.
+        // QUIC gets a copy, since a slice would keep the whole outbox until it is acknowledged.
+        let written_len = connection.send_stream(id).write(outbox).unwrap_or(0);
+        outbox.advance(written_len);
+        if outbox.is_empty() {
             *outbox = BytesMut::new();
         }
         written_len
@@ -139,6 +130,11 @@ impl Streams {
     #[cfg(test)]
     pub(crate) fn measure_bulk_inbox(&self) -> (usize, usize) {
         (self.bulk_inbox.len(), self.bulk_inbox.iter().map(|(_, message)| message.capacity()).sum())
+    }
+
+    #[cfg(test)]
+    pub(crate) fn get_outbox(&self, index: usize) -> &[u8] {
+        &self.outboxes[index]
     }
 
     pub(crate) fn get_bulk_outbox_len(&self) -> usize {

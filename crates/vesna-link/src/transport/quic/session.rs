@@ -207,9 +207,9 @@ impl Session {
         self.streams.push(SIGNAL_STREAM, &signal.encode());
     }
 
-    /// Gives QUIC at most `max_len` bytes of a stream's outbox, and returns how many it took.
-    pub(crate) fn write_stream(&mut self, index: usize, max_len: usize) -> usize {
-        let write = |connection| self.streams.write(connection, index, max_len);
+    /// Gives QUIC what it takes of a stream's outbox, and returns that length.
+    pub(crate) fn write_stream(&mut self, index: usize) -> usize {
+        let write = |connection| self.streams.write(connection, index);
         self.quic.connection.as_mut().map_or(0, write)
     }
 
