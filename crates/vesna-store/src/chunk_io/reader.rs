@@ -17,8 +17,9 @@ use crate::{EventQueue, JobQueue};
 /// Announced chunks wait unread while this many are buffered: 2 MB, or 170 ms at 100 Mbit/s.
 const MAX_PREFETCHED_COUNT: usize = 128;
 
-/// A miss also reads the announced chunks that follow it, until this many are buffered.
-const MAX_BUFFERED_COUNT: usize = 256;
+/// A miss also reads the announced chunks that follow it, until this many are buffered. That leaves
+/// room for one full request.
+const MAX_BUFFERED_COUNT: usize = MAX_PREFETCHED_COUNT + 64;
 const MAX_ANNOUNCED_COUNT: usize = 4096;
 
 /// The free slots for which a full buffer waits before it reads on. Each batch costs a wake-up.
@@ -26,6 +27,9 @@ const REFILL_COUNT: usize = 32;
 
 /// A chunk that has not been taken for this long was dropped by the transmit queue.
 const CHUNK_LIFETIME: Duration = Duration::from_secs(1);
+
+/// A circuit that waits for a chunk takes it within this time. An older one gives way to a miss.
+const MIN_EVICTION_AGE: Duration = Duration::from_millis(100);
 
 /// The most files that are read at once.
 const THREAD_COUNT: usize = 4;
@@ -190,6 +194,11 @@ impl ChunkReader {
         if !self.slots.contains_key(&key) {
             self.announce_chunk(Instant::now(), key);
         }
+        if self.buffered_count >= MAX_BUFFERED_COUNT
+            && matches!(self.slots.get(&key), Some(Slot { state: State::Announced, .. }))
+        {
+            self.evict_oldest_chunk();
+        }
         let max_len = MAX_BUFFERED_COUNT.saturating_sub(self.buffered_count).max(1);
         let run = (index..=u32::MAX).take(max_len).map(|index| (hash, index));
         let keys = run.take_while(|key| self.reserve_slot(key)).collect();
@@ -198,6 +207,17 @@ impl ChunkReader {
             && !std::mem::replace(is_awaited, true)
         {
             self.shared.promote_read(key);
+        }
+    }
+
+    /// Frees the buffer of the chunk that has been ready for longest, unless a circuit may wait for it.
+    fn evict_oldest_chunk(&mut self) {
+        let ready = self.slots.values_mut().filter(|slot| matches!(slot.state, State::Ready(_)));
+        if let Some(slot) = ready.min_by_key(|slot| slot.changed_at)
+            && slot.changed_at.elapsed() >= MIN_EVICTION_AGE
+        {
+            slot.state = State::Announced;
+            self.buffered_count -= 1;
         }
     }
 
@@ -319,6 +339,19 @@ mod tests {
         reader.collect_results();
         reader.remove_expired(Instant::now() + CHUNK_LIFETIME);
         assert!(reader.slots.is_empty() && reader.announced.is_empty());
+    }
+
+    #[test]
+    fn misses_replace_the_chunks_that_no_circuit_has_taken() {
+        let (events, hash) = (Arc::new(EventQueue::new(|| {})), ContentHash([1; 32]));
+        let mut reader = ChunkReader::new(events, Box::new(|_, _, _| Ok(())));
+        for index in 0..3 * MAX_BUFFERED_COUNT as u32 {
+            assert_eq!(reader.take_chunk(&hash, index, &mut Vec::new()), Err(ReadError::Pending));
+            reader.jobs.wait_until_idle();
+            reader.collect_results();
+            reader.slots.get_mut(&(hash, index)).unwrap().changed_at -= MIN_EVICTION_AGE;
+        }
+        assert_eq!(reader.buffered_count, MAX_BUFFERED_COUNT);
     }
 
     const SLOW_FILE: ContentHash = ContentHash([1; 32]);

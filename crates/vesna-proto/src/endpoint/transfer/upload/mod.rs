@@ -34,7 +34,8 @@ const MAX_CIRCUITS_PER_FILE: usize = 4;
 
 /// The circuits on which this node is the source.
 pub(crate) struct Uploads {
-    uploads: BTreeMap<CircuitId, Upload>,
+    /// Boxed, since the tree's nodes are half empty, and each input moves its circuit out and in.
+    uploads: BTreeMap<CircuitId, Box<Upload>>,
     inputs: DelayQueue<(CircuitId, Input)>,
     /// The circuits whose chunks wait for the storage.
     blocked: BTreeSet<CircuitId>,
@@ -74,7 +75,7 @@ impl Uploads {
             let path = Path::from_reverse(link, cell.reverse.clone(), hops, context.rng);
             new_upload = Some(Upload::new(context, label, (token, grant), nonce, path));
         }
-        let upload = new_upload.as_mut().or(self.uploads.get_mut(&id));
+        let upload = new_upload.as_mut().or(self.uploads.get_mut(&id).map(Box::as_mut));
         let upload = upload.ok_or(DropReason::UnknownCircuit)?;
         if !context.router.is_issued_for(origin, &upload.ticket) {
             return Err(DropReason::WrongRoute);
@@ -178,7 +179,8 @@ impl Uploads {
     }
 
     fn insert(&mut self, id: CircuitId, upload: Upload) -> Result<(), DropReason> {
-        let same_ticket = self.uploads.iter().filter(|(_, other)| other.ticket == upload.ticket);
+        let uploads = self.uploads.iter().map(|(id, other)| (id, &**other));
+        let same_ticket = uploads.clone().filter(|(_, other)| other.ticket == upload.ticket);
         let same_file = same_ticket.clone().filter(|(_, it)| it.claim.hash == upload.claim.hash);
         if same_file.count() >= MAX_CIRCUITS_PER_FILE {
             return Err(DropReason::OverLimit);
@@ -188,14 +190,14 @@ impl Uploads {
             let closed = same_ticket.filter(|(_, other)| other.is_closed()).min_by_key(get_rank);
             Some(closed.ok_or(DropReason::OverLimit)?)
         } else if self.uploads.len() == MAX_UPLOAD_COUNT {
-            self.uploads.iter().min_by_key(get_rank)
+            uploads.min_by_key(get_rank)
         } else {
             None
         };
         if let Some((&evicted_id, _)) = evicted {
             self.uploads.remove(&evicted_id);
         }
-        self.uploads.insert(id, upload);
+        self.uploads.insert(id, upload.into());
         Ok(())
     }
 }
