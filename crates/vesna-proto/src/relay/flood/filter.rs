@@ -2,8 +2,11 @@
 //!
 //! Its size is fixed. An entry holds a keyed fingerprint of a query ID, a coarse time, one flag and
 //! a keyed checksum of the query's route. It names no link. Entries are overwritten with zeros
-//! within 56 s. A full bucket refuses new queries and never evicts a seen one, because a forgotten
-//! query would flood again.
+//! within 56 s. If all buckets of a new query are full, the filter refuses it and never evicts a seen
+//! one, because a forgotten query would flood again.
+//!
+//! The buckets form *levels* that double in size. A query has one bucket in each, and takes the first
+//! free entry. So the pages of a level take no memory until the load needs it.
 
 use std::hash::Hasher;
 use std::time::Duration;
@@ -23,14 +26,14 @@ const SEEN_STEP_COUNT: u64 = 52 * 4;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(4);
 
-/// An entry is `fingerprint (22 bits) | seen (1) | step modulo 512 (9)`, or zero if free.
-const STEP_MASK: u32 = 0x1ff;
-const SEEN_FLAG: u32 = 0x200;
-const FINGERPRINT_MASK: u32 = !0x3ff;
+/// The state of an entry is `seen (1 bit) | step modulo 32,768 (15)`.
+const STEP_MASK: u16 = 0x7fff;
+const SEEN_FLAG: u16 = 0x8000;
 
-/// The entries of a bucket, and of each of its two halves.
 const BUCKET_LEN: usize = 16;
-const HALF_LEN: usize = BUCKET_LEN / 2;
+
+/// The last level has half of the buckets, and the first two have the same number.
+const LEVEL_COUNT: u32 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lookup {
@@ -42,11 +45,10 @@ pub(super) enum Lookup {
 }
 
 pub(super) struct Filter {
-    /// The first halves of all buckets, and then the second ones. Only an overload writes to those,
-    /// so their pages otherwise take no memory.
-    halves: Vec<[u32; HALF_LEN]>,
+    /// For each entry, the fingerprint of its query's ID, or zero if it is free.
+    fingerprints: Vec<[u32; BUCKET_LEN]>,
+    states: Vec<u16>,
     /// For each entry of a seen query, the checksum of its ID and the carry of its route.
-    /// Those of all buckets' first entries come first, for the same reason.
     checksums: Vec<u32>,
     hasher: SipHasher13,
     /// When the last sweep was. `None` while the filter is empty.
@@ -55,16 +57,25 @@ pub(super) struct Filter {
 
 impl Filter {
     pub(super) fn new(bucket_count: usize, key: [u8; 16]) -> Self {
-        let halves = vec![[0; HALF_LEN]; 2 * bucket_count];
-        let checksums = vec![0; BUCKET_LEN * bucket_count];
-        Self { halves, checksums, hasher: SipHasher13::new_with_key(&key), swept_at: None }
+        Self {
+            fingerprints: vec![[0; BUCKET_LEN]; bucket_count],
+            states: vec![0; BUCKET_LEN * bucket_count],
+            checksums: vec![0; BUCKET_LEN * bucket_count],
+            hasher: SipHasher13::new_with_key(&key),
+            swept_at: None,
+        }
     }
 
     pub(super) fn look_up(&mut self, now: Time, id: QueryId) -> Lookup {
-        match self.find_entry(now, id).map(|(index, _)| self.halves.as_flattened()[index]) {
+        match self.find_entry(now, id) {
             None => Lookup::Refused,
-            Some(entry) if entry == 0 || is_stale_request(entry, to_step(now)) => Lookup::Absent,
-            Some(_) => Lookup::Requested,
+            Some((index, fingerprint))
+                if self.fingerprints.as_flattened()[index] == fingerprint
+                    && !is_stale_request(self.states[index], to_step(now)) =>
+            {
+                Lookup::Requested
+            }
+            Some(_) => Lookup::Absent,
         }
     }
 
@@ -74,10 +85,10 @@ impl Filter {
     /// Returns whether it has marked it.
     pub(super) fn mark_requested(&mut self, now: Time, id: QueryId) -> bool {
         let Some((index, fingerprint)) = self.find_entry(now, id) else { return false };
-        let entry = &mut self.halves.as_flattened_mut()[index];
-        let is_new = *entry & FINGERPRINT_MASK != fingerprint;
+        let stored = &mut self.fingerprints.as_flattened_mut()[index];
+        let is_new = std::mem::replace(stored, fingerprint) != fingerprint;
         if is_new {
-            *entry = fingerprint | to_step(now) as u32 & STEP_MASK;
+            self.states[index] = to_step(now) as u16 & STEP_MASK;
         }
         is_new
     }
@@ -85,20 +96,18 @@ impl Filter {
     /// Marks a query whose route has `carry` as seen, and returns whether it is new.
     pub(super) fn mark_seen(&mut self, now: Time, id: QueryId, carry: &Carry) -> bool {
         let Some((index, fingerprint)) = self.find_entry(now, id) else { return false };
-        self.halves.as_flattened_mut()[index] =
-            fingerprint | SEEN_FLAG | to_step(now) as u32 & STEP_MASK;
-        let checksum_index = to_checksum_index(index, self.get_bucket_count());
-        self.checksums[checksum_index] = self.compute_checksum(id, carry);
+        self.fingerprints.as_flattened_mut()[index] = fingerprint;
+        self.states[index] = SEEN_FLAG | to_step(now) as u16 & STEP_MASK;
+        self.checksums[index] = self.compute_checksum(id, carry);
         true
     }
 
     /// Returns whether the query `id` was seen with a route that has `carry`.
     pub(super) fn has_seen(&self, id: QueryId, carry: &Carry) -> bool {
-        let (bucket_index, fingerprint) = self.locate(id);
-        let is_match = |entry: u32| entry & !STEP_MASK == fingerprint | SEEN_FLAG;
-        self.find_in_bucket(bucket_index, is_match).is_some_and(|index| {
-            self.checksums[to_checksum_index(index, self.get_bucket_count())]
-                == self.compute_checksum(id, carry)
+        let (position, fingerprint) = self.locate(id);
+        self.find_fingerprint(position, fingerprint).is_some_and(|index| {
+            self.states[index] & SEEN_FLAG != 0
+                && self.checksums[index] == self.compute_checksum(id, carry)
         })
     }
 
@@ -107,14 +116,14 @@ impl Filter {
         // Ages are taken at a step that no entry is newer than, so a long pause cannot wrap them.
         let newest_step = to_step(swept_at + SWEEP_INTERVAL);
         let max_age = SEEN_STEP_COUNT.saturating_sub(to_step(now) - newest_step);
-        let (bucket_count, mut has_entries) = (self.get_bucket_count(), false);
-        let halves = self.halves.iter_mut().enumerate();
-        for (half_index, half) in halves.filter(|(_, half)| **half != [0; HALF_LEN]) {
-            for (index, entry) in (half_index * HALF_LEN..).zip(half) {
-                if *entry != 0 && get_age(*entry, newest_step) < max_age {
+        let mut has_entries = false;
+        let buckets = self.fingerprints.iter_mut().enumerate();
+        for (bucket_index, bucket) in buckets.filter(|(_, bucket)| **bucket != [0; BUCKET_LEN]) {
+            for (index, fingerprint) in (bucket_index * BUCKET_LEN..).zip(bucket) {
+                if *fingerprint != 0 && get_age(self.states[index], newest_step) < max_age {
                     has_entries = true;
-                } else if *entry != 0 {
-                    (*entry, self.checksums[to_checksum_index(index, bucket_count)]) = (0, 0);
+                } else if *fingerprint != 0 {
+                    (*fingerprint, self.states[index], self.checksums[index]) = (0, 0, 0);
                 }
             }
         }
@@ -126,7 +135,7 @@ impl Filter {
     }
 
     pub(super) fn count_entries(&self) -> usize {
-        self.halves.as_flattened().iter().filter(|&&entry| entry != 0).count()
+        self.fingerprints.as_flattened().iter().filter(|&&fingerprint| fingerprint != 0).count()
     }
 
     /// Returns the index of the entry that marks `id` as requested, or else of a free one, and the
@@ -136,32 +145,43 @@ impl Filter {
     fn find_entry(&mut self, now: Time, id: QueryId) -> Option<(usize, u32)> {
         self.handle_timeout(now);
         self.swept_at.get_or_insert(now);
-        let (bucket_index, fingerprint) = self.locate(id);
-        let is_match = |entry| entry & FINGERPRINT_MASK == fingerprint;
-        let is_stale = |entry| is_stale_request(entry, to_step(now));
-        let index = (self.find_in_bucket(bucket_index, is_match))
-            .or_else(|| self.find_in_bucket(bucket_index, |entry| entry == 0))
-            .or_else(|| self.find_in_bucket(bucket_index, is_stale))?;
-        (self.halves.as_flattened()[index] & SEEN_FLAG == 0).then_some((index, fingerprint))
+        let (position, fingerprint) = self.locate(id);
+        let find_stale_request = || {
+            let to_indexes = |bucket_index| (bucket_index * BUCKET_LEN..).take(BUCKET_LEN);
+            (self.iter_buckets(position).flat_map(to_indexes))
+                .find(|&index| is_stale_request(self.states[index], to_step(now)))
+        };
+        let index = (self.find_fingerprint(position, fingerprint))
+            .or_else(|| self.find_fingerprint(position, 0))
+            .or_else(find_stale_request)?;
+        (self.states[index] & SEEN_FLAG == 0).then_some((index, fingerprint))
     }
 
-    /// Returns the index, among all entries, of a bucket's first one for which `is_match` is true.
-    fn find_in_bucket(&self, bucket_index: usize, is_match: impl Fn(u32) -> bool) -> Option<usize> {
-        [bucket_index, self.get_bucket_count() + bucket_index].into_iter().find_map(|half_index| {
-            let offset = self.halves[half_index].iter().position(|&entry| is_match(entry))?;
-            Some(half_index * HALF_LEN + offset)
+    /// Returns the index of the first entry with `fingerprint` in the buckets at `position`.
+    fn find_fingerprint(&self, position: u32, fingerprint: u32) -> Option<usize> {
+        self.iter_buckets(position).find_map(|bucket_index| {
+            let bucket = &self.fingerprints[bucket_index];
+            // Unlike `position`, this compares the whole bucket at once.
+            bucket.contains(&fingerprint).then_some(())?;
+            Some(bucket_index * BUCKET_LEN + bucket.iter().position(|&own| own == fingerprint)?)
         })
     }
 
-    fn get_bucket_count(&self) -> usize {
-        self.halves.len() / 2
+    /// Returns the index of one bucket of each level, smallest level first.
+    fn iter_buckets(&self, position: u32) -> impl Iterator<Item = usize> {
+        (0..LEVEL_COUNT).filter_map(move |level| {
+            let end = self.fingerprints.len() >> (LEVEL_COUNT - 1 - level);
+            let start = if level == 0 { 0 } else { end / 2 };
+            // With the same bits in each level, a full bucket would overflow into only one or two.
+            let offset = (u64::from(position.rotate_left(6 * level)) * (end - start) as u64) >> 32;
+            (start < end).then_some(start + offset as usize)
+        })
     }
 
-    /// Returns the index of the bucket of `id`, and its fingerprint.
-    fn locate(&self, id: QueryId) -> (usize, u32) {
+    /// Returns the value that selects the buckets of `id`, and its fingerprint.
+    fn locate(&self, id: QueryId) -> (u32, u32) {
         let digest = self.hasher.hash(&id.to_be_bytes());
-        let bucket_index = ((digest >> 32) * self.get_bucket_count() as u64) >> 32;
-        (bucket_index as usize, (digest as u32 & FINGERPRINT_MASK).max(SEEN_FLAG << 1))
+        ((digest >> 32) as u32, (digest as u32).max(1))
     }
 
     fn compute_checksum(&self, id: QueryId, carry: &Carry) -> u32 {
@@ -172,22 +192,16 @@ impl Filter {
     }
 }
 
-fn to_checksum_index(entry_index: usize, bucket_count: usize) -> usize {
-    let half_index = entry_index / HALF_LEN;
-    let index_in_bucket = half_index / bucket_count * HALF_LEN + entry_index % HALF_LEN;
-    index_in_bucket * bucket_count + half_index % bucket_count
-}
-
-fn is_stale_request(entry: u32, step: u64) -> bool {
-    entry & SEEN_FLAG == 0 && get_age(entry, step) >= REQUESTED_STEP_COUNT
+fn is_stale_request(state: u16, step: u64) -> bool {
+    state & SEEN_FLAG == 0 && get_age(state, step) >= REQUESTED_STEP_COUNT
 }
 
 fn to_step(time: Time) -> u64 {
     time.as_micros() / STEP.as_micros() as u64
 }
 
-fn get_age(entry: u32, step: u64) -> u64 {
-    ((step as u32).wrapping_sub(entry) & STEP_MASK).into()
+fn get_age(state: u16, step: u64) -> u64 {
+    ((step as u16).wrapping_sub(state) & STEP_MASK).into()
 }
 
 #[cfg(test)]
@@ -241,7 +255,7 @@ mod tests {
     fn query_with_the_fingerprint_of_a_seen_one_is_refused_and_confirms_no_route() {
         let mut filter = Filter::new(1, [1; 16]);
         let mut ids_by_fingerprint = std::collections::HashMap::new();
-        let find_pair = |id| Some((ids_by_fingerprint.insert(filter.locate(id), id)?, id));
+        let find_pair = |id| Some((ids_by_fingerprint.insert(filter.locate(id).1, id)?, id));
         let (seen_id, other_id) = (0..).find_map(find_pair).unwrap();
         assert!(filter.mark_seen(Time::ZERO, seen_id, &CARRY));
         assert!(!filter.mark_seen(Time::ZERO, other_id, &CARRY));
@@ -251,15 +265,17 @@ mod tests {
     }
 
     #[test]
-    fn reference_peak_leaves_the_second_halves_unwritten() {
-        let bucket_count = crate::Tuning::default().filter_bucket_count;
-        let mut filter = Filter::new(bucket_count, [1; 16]);
-        assert!(
-            (0..400 * 56).filter(|&id| filter.mark_seen(Time::ZERO, id, &CARRY)).count() > 22_000
-        );
-        let is_zero = |values: &[u32]| values.iter().all(|&value| value == 0);
-        assert!(is_zero(filter.halves[bucket_count..].as_flattened()));
-        assert!(is_zero(&filter.checksums[HALF_LEN * bucket_count..]));
+    fn written_memory_follows_the_load_up_to_the_admitted_rate() {
+        let tuning = crate::Tuning::default();
+        let max_rate = tuning.max_queries_per_s as u64;
+        for (rate, max_bytes) in [(400, 500_000), (1600, 2_000_000), (max_rate, 4_000_000)] {
+            let mut filter = Filter::new(tuning.filter_bucket_count, [1; 16]);
+            let refused = (0..rate * 56).filter(|&id| !filter.mark_seen(Time::ZERO, id, &CARRY));
+            assert!(refused.count() <= if rate == max_rate { 100 } else { 0 });
+            let last_index = filter.states.iter().rposition(|&state| state != 0).unwrap();
+            let written_bytes = last_index * size_of::<u32>() * 2 + last_index * size_of::<u16>();
+            assert!(written_bytes <= max_bytes, "{written_bytes} bytes at {rate} queries a second");
+        }
     }
 
     #[test]
