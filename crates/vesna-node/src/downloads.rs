@@ -231,7 +231,8 @@ impl DownloadDriver {
     }
 
     pub(crate) fn handle_library_change(&mut self, now: Instant) {
-        self.library_check_time.get_or_insert(now + LIBRARY_CHECK_DELAY);
+        let delay = self.machine.scale_check_interval(LIBRARY_CHECK_DELAY);
+        self.library_check_time.get_or_insert(now + delay);
     }
 
     /// Runs what is due, and what other threads have made possible.
