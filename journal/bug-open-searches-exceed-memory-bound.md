@@ -1,4 +1,4 @@
-# Many open searches exceed the memory bound (open)
+# Many open searches exceed the memory bound (partly fixed)
 
 **Found by** [the checker](history-checker.md), and again with a script that opens searches through the API and does not read them.
 
@@ -12,7 +12,13 @@ broad searches, which was not measured again, and up to 138 MB against a target 
 [cut concurrent searches short](bug-common-limit-truncates-searches.md), and was removed. A lower limit on searches would refuse those that
 the test network's flooder and overload presets issue.
 
+**Fix.** Searches that find the same description share it, with each other and with the record of recent results. A path is parsed only for
+a list that is ordered, its series' name is stored only if it differs, and a collection's claim is boxed.
+
+**What remains.** Different results still add up, and only each search has a limit. That has no test: it needs tens of thousands of files
+on other nodes, since a node's own files raise its bound.
+
 **Related.** The tag parser [can panic](library-index.md#the-tag-parser-can-panic) on a damaged file, which is caught. A failed allocation
 in it could not be caught. No file that causes one is known, so it has no test.
 
-**Test.** `known_issue_many_open_searches_exceed_the_memory_bound`, expected to fail.
+**Test.** `many_open_searches_stay_within_the_memory_bound`, which was the known issue's test.

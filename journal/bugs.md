@@ -39,7 +39,7 @@ Their tests are expected to fail.
 | [A custodian of 0.2.0 halves the daily releases](bug-old-custodian-halves-the-daily-releases.md) | `known_issue_custodian_that_counts_editions_halves_the_daily_releases` |
 | [An old passphrase and an old copy open later data](bug-old-passphrase-opens-later-data.md) | `known_issue_old_passphrase_and_old_copy_open_later_data` |
 | [One member can crowd out others](bug-one-member-crowds-out-others.md) | `known_issue_one_member_takes_most_of_a_holders_uplink` |
-| [Many open searches exceed the memory bound](bug-open-searches-exceed-memory-bound.md) | `known_issue_many_open_searches_exceed_the_memory_bound` |
+| [Many open searches exceed the memory bound](bug-open-searches-exceed-memory-bound.md) | See the file |
 | [After `deposit stop`, the original of an edited file cannot be withdrawn](bug-original-cannot-be-withdrawn-after-a-stop.md) | `known_issue_original_that_is_edited_after_a_stop_cannot_be_withdrawn` |
 | [Copying a shared file over a download unshares it](bug-own-file-copied-over-a-download-is-unshared.md) | `known_issue_own_file_is_copied_over_a_download` |
 | [A word that is searched every 4 s gets incomplete lists](bug-page-queries-make-a-word-common.md) | See the file |

@@ -4,6 +4,7 @@
 //! minutes, so that the user can ask for more, and sends no query until then. Any other is forgotten
 //! with its text when its stream ends.
 
+mod claims;
 mod editions;
 mod naming;
 mod order;
@@ -18,6 +19,7 @@ use vesna_proto::terms::Query;
 use vesna_proto::{FileInfo, SearchId, SearchState as PagingState};
 use vesna_store::EditionStatus;
 
+use self::claims::Claims;
 use self::results::{Hit, Results};
 pub use self::updates::{
     SearchAlias, SearchOptions, SearchProgress, SearchResult, SearchRow, SearchState, SearchUpdate,
@@ -46,18 +48,12 @@ const MAX_SEARCH_COUNT: usize = 4096;
 const MAX_SUSPENDED_COUNT: usize = 8;
 const SUSPENSION_LIFETIME: Duration = Duration::from_secs(9 * 60);
 
-/// How long a result can give its name to a download: as long as its route is valid.
-const CLAIM_LIFETIME: Duration = Duration::from_secs(10 * 60);
-
-/// The results whose names are remembered. The oldest is forgotten first.
-const MAX_CLAIM_COUNT: usize = 4000;
-
 #[derive(Default)]
 pub(crate) struct Searches {
     running: BTreeMap<SearchId, (Search, Subscriber)>,
     /// With their expiry times, oldest first.
     suspended: VecDeque<(Instant, Search)>,
-    claims: VecDeque<Claim>,
+    claims: Claims,
     is_online: bool,
 }
 
@@ -83,18 +79,11 @@ struct Subscriber {
     latest_end: Instant,
 }
 
-/// The description under which the user last saw a file.
-struct Claim {
-    file: FileInfo,
-    expiry_time: Instant,
-}
-
 impl Searches {
     /// Adds to `request` the name and the tags under which a recent search showed its hash.
     pub(crate) fn describe_request(&self, request: &mut crate::NewRequest) {
-        let claim = self.claims.iter().rfind(|claim| claim.file.hash == request.hash);
-        if let Some(Claim { file, .. }) = claim {
-            let FileInfo { name, directory, size, tags, .. } = file.clone();
+        if let Some(file) = self.claims.find_file(&request.hash) {
+            let FileInfo { name, directory, size, tags, .. } = FileInfo::clone(file);
             request.default_label.get_or_insert(Label { name, directory, size: Some(size) });
             request.tags = Some(tags.into());
         }
@@ -102,7 +91,7 @@ impl Searches {
 
     /// Removes the text and the results of every search that has ended.
     pub(crate) fn remove_ended(&mut self, context: &mut Context) {
-        self.claims.clear();
+        self.claims = Claims::default();
         self.suspended.drain(..).for_each(|(_, search)| context.protocol.stop_search(search.id));
     }
 
@@ -110,7 +99,7 @@ impl Searches {
         (self.running.values())
             .map(|(_, subscriber)| subscriber.get_timeout())
             .chain(self.suspended.front().map(|&(expiry_time, _)| expiry_time))
-            .chain(self.claims.front().map(|claim| claim.expiry_time))
+            .chain(self.claims.poll_timeout())
             .min()
     }
 
@@ -154,15 +143,18 @@ impl Searches {
         source_count: u32,
     ) {
         let Some(search) = self.find_search(id) else { return };
-        if search.is_network_only && source_count == 0 {
+        let is_network_only = search.is_network_only;
+        if is_network_only && source_count == 0 {
             return;
         }
         let store = context.protocol.storage();
-        let collection = store.library().extract_claim(&mut file);
+        let collection = store.library().extract_claim(&mut file).map(Box::new);
         let publisher = (collection.as_ref())
             .filter(|claim| claim.edition_status == EditionStatus::Current)
             .and_then(|claim| store.library().find_publisher_name(claim.publisher_key?));
-        let is_held = !search.is_network_only && store.library().has_file(&file.hash);
+        let is_held = !is_network_only && store.library().has_file(&file.hash);
+        let file = self.claims.intern_file(file);
+        let Some(search) = self.find_search(id) else { return };
         search.results.add_hit(Hit { file, collection, publisher, is_held, source_count });
         self.publish_updates(context, id);
     }
@@ -190,7 +182,7 @@ impl Searches {
         while let Some((_, search)) = self.suspended.pop_front_if(|(expiry, _)| *expiry <= now) {
             context.protocol.stop_search(search.id);
         }
-        while self.claims.pop_front_if(|claim| claim.expiry_time <= now).is_some() {}
+        self.claims.remove_expired(now);
     }
 
     fn find_search(&mut self, id: SearchId) -> Option<&mut Search> {
@@ -256,16 +248,12 @@ impl Searches {
 
         let mut is_connected = !subscriber.sender.is_disconnected();
         while let Some(result) = search.results.poll_change() {
-            if self.claims.back().is_none_or(|claim| claim.file != result.file) {
-                self.claims.drain(..(self.claims.len() + 1).saturating_sub(MAX_CLAIM_COUNT));
-                let expiry_time = now + CLAIM_LIFETIME;
-                self.claims.push_back(Claim { file: result.file.clone(), expiry_time });
-            }
+            self.claims.insert(now, result.file.clone());
             is_connected &= subscriber.sender.send(SearchUpdate::Result(Box::new(result)));
         }
         if let Some(order) = order {
             let is_fruitless = search.results.is_empty() && (is_final || !is_waiting);
-            let recent_files = self.claims.iter().rev().map(|claim| &claim.file);
+            let recent_files = self.claims.iter_newest_first();
             let suggestions = match is_fruitless && !search.is_network_only {
                 true => suggestions::list_suggestions(context, search, recent_files),
                 false => Vec::new(),

@@ -2,7 +2,9 @@
 //!
 //! Anyone who sees a query can forge hits for it, so everything that a hit adds is bounded.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use vesna_proto::terms::{Query, Rank};
 use vesna_proto::{ContentHash, FileInfo, Tags};
@@ -28,8 +30,8 @@ const MAX_SOURCE_COUNT: u32 = 99;
 const MAX_NEAR_MISS_COUNT: usize = 32;
 
 pub(super) struct Hit {
-    pub(super) file: FileInfo,
-    pub(super) collection: Option<CollectionClaim>,
+    pub(super) file: Arc<FileInfo>,
+    pub(super) collection: Option<Box<CollectionClaim>>,
     pub(super) publisher: Option<String>,
     pub(super) is_held: bool,
     /// The distinct hits for the file that the same query has had, or 0 for this node's own file.
@@ -38,13 +40,11 @@ pub(super) struct Hit {
 
 struct ListedFile {
     result: SearchResult,
-    /// Parsed on arrival, so that ordering thousands of results does not stall the loop.
-    path: EpisodePath,
+    path: ParsedPath,
     /// The other descriptions, best rank first. Those of the same rank may replace that of `result`.
     alternatives: Vec<Alternative>,
-    /// The directory and the name that the file has in its series, which are reported for its own.
-    directory: String,
-    name: String,
+    /// The directory and the name that the file has in its series, if it has others of its own.
+    series_path: Option<Box<(String, String)>>,
     /// Whether the file is in `Results::changes`.
     is_pending: bool,
     /// The value of `Results::continuation_count` when the file was first reported.
@@ -52,9 +52,19 @@ struct ListedFile {
 }
 
 struct Alternative {
-    file: FileInfo,
-    path: EpisodePath,
+    file: Arc<FileInfo>,
+    path: ParsedPath,
     rank: Rank,
+}
+
+/// The path of a description, which only a list that is ordered parses.
+#[derive(Default)]
+struct ParsedPath(OnceCell<Box<EpisodePath>>);
+
+impl ParsedPath {
+    fn get_or_parse(&self, file: &FileInfo) -> &EpisodePath {
+        self.0.get_or_init(|| EpisodePath::parse(&file.directory, &file.name).into())
+    }
 }
 
 pub(super) struct Results {
@@ -71,6 +81,8 @@ pub(super) struct Results {
     newest_editions: NewestEditions,
     has_omissions: bool,
     is_exhausted: bool,
+    /// Whether [`Self::update_order`] has been called.
+    is_ordered: bool,
 }
 
 impl Results {
@@ -87,6 +99,7 @@ impl Results {
             newest_editions: NewestEditions::default(),
             has_omissions: false,
             is_exhausted: false,
+            is_ordered: false,
         }
     }
 
@@ -96,7 +109,7 @@ impl Results {
             Err(mismatch) => {
                 if mismatch.missing_words.len() == 1 && self.near_misses.len() < MAX_NEAR_MISS_COUNT
                 {
-                    self.near_misses.push(hit.file);
+                    self.near_misses.push(Arc::unwrap_or_clone(hit.file));
                 }
                 return;
             }
@@ -111,10 +124,9 @@ impl Results {
         if let Some(known) = self.results.get_mut(&hash) {
             let previous = known.result.clone();
             let other = merge_result(&mut known.result, result);
-            let FileInfo { directory, name, .. } = &known.result.file;
+            let FileInfo { directory, name, .. } = &*known.result.file;
             if (directory, name) != (&previous.file.directory, &previous.file.name) {
-                known.path = EpisodePath::parse(directory, name);
-                (known.directory, known.name) = (directory.clone(), name.clone());
+                (known.path, known.series_path) = (ParsedPath::default(), None);
             }
             if self.alternative_count < MAX_ALTERNATIVE_COUNT {
                 self.alternative_count += usize::from(known.add_alternative(other));
@@ -123,26 +135,26 @@ impl Results {
                 known.mark_pending(&mut self.changes);
             }
         } else if self.try_reserve(rank) {
-            let (directory, name) = (result.file.directory.clone(), result.file.name.clone());
-            let path = EpisodePath::parse(&directory, &name);
-            let alternatives = Vec::new();
-            let (is_pending, first_stream_index) = (true, None);
             let listed = ListedFile {
                 result,
-                path,
-                alternatives,
-                directory,
-                name,
-                is_pending,
-                first_stream_index,
+                path: ParsedPath::default(),
+                alternatives: Vec::new(),
+                series_path: None,
+                is_pending: true,
+                first_stream_index: None,
             };
             self.results.insert(hash, listed.into());
             self.changes.push_back(hash);
+        }
+        // Parsing thousands of paths at the next ordering would stall the loop.
+        if let Some(listed) = self.results.get(&hash).filter(|_| self.is_ordered) {
+            listed.iter_paths().for_each(drop);
         }
     }
 
     /// Returns all results in order. Those that get their series' name or directory become changes.
     pub(super) fn update_order(&mut self) -> Vec<SearchRow> {
+        self.is_ordered = true;
         let indexes = select_names(&self.list_paths());
         for (listed, index) in self.results.values_mut().zip(indexes) {
             if let Some(index) = index.checked_sub(1) {
@@ -162,15 +174,15 @@ impl Results {
             (listed.iter_alternatives()).map(move |Alternative { file, path, .. }| Listing {
                 result,
                 file,
-                path,
+                path: path.get_or_parse(file),
             })
         });
         let placements = order_results(&Vec::from_iter(results), &Vec::from_iter(alternatives));
         let apply_placement = |Placement { row, directory, name }| {
             if let Some(listed) = self.results.get_mut(&row.hash).filter(|_| row.alias.is_none())
-                && (&listed.directory, &listed.name) != (&directory, &name)
+                && listed.get_reported_path() != (&directory, &name)
             {
-                (listed.directory, listed.name) = (directory, name);
+                listed.series_path = Some((directory, name).into());
                 listed.mark_pending(&mut self.changes);
             }
             row
@@ -193,8 +205,10 @@ impl Results {
             let stream_index = *listed.first_stream_index.get_or_insert(self.continuation_count);
             if stream_index >= self.min_stream_index {
                 let mut result = listed.result.clone();
-                result.file.directory.clone_from(&listed.directory);
-                result.file.name.clone_from(&listed.name);
+                if let Some(path) = listed.series_path.as_deref() {
+                    let file = Arc::make_mut(&mut result.file);
+                    (file.directory, file.name) = path.clone();
+                }
                 add_other_name(&mut result, &listed.result.file);
                 return Some(result);
             }
@@ -230,10 +244,8 @@ impl Results {
     /// Returns the paths of each result that have its rank, the current one first.
     fn list_paths(&self) -> Vec<Vec<&EpisodePath>> {
         let files = self.results.values().map(|listed| {
-            let has_same_rank = |other: &&Alternative| other.rank == listed.result.rank;
-            let alternatives = listed.iter_alternatives().take_while(has_same_rank);
-            let alternatives = alternatives.map(|other| &other.path);
-            [&listed.path].into_iter().chain(alternatives).collect()
+            let paths = listed.iter_paths().take_while(|&(rank, _)| rank == listed.result.rank);
+            paths.map(|(_, path)| path).collect()
         });
         files.collect()
     }
@@ -261,6 +273,22 @@ impl Results {
 }
 
 impl ListedFile {
+    /// Returns the directory and the name under which the file is reported.
+    fn get_reported_path(&self) -> (&String, &String) {
+        match self.series_path.as_deref() {
+            Some((directory, name)) => (directory, name),
+            None => (&self.result.file.directory, &self.result.file.name),
+        }
+    }
+
+    /// Returns the rank and the path of the result, and then those of its alternatives.
+    fn iter_paths(&self) -> impl Iterator<Item = (Rank, &EpisodePath)> {
+        let alternatives = (self.iter_alternatives())
+            .map(|other| (other.rank, other.path.get_or_parse(&other.file)));
+        let own = (self.result.rank, self.path.get_or_parse(&self.result.file));
+        [own].into_iter().chain(alternatives)
+    }
+
     /// Returns the alternatives, unless the result has become a collection's.
     fn iter_alternatives(&self) -> impl Iterator<Item = &Alternative> {
         self.alternatives.iter().filter(|_| is_plain(&self.result))
@@ -270,14 +298,15 @@ impl ListedFile {
     /// Returns whether it was kept.
     fn add_alternative(&mut self, other: SearchResult) -> bool {
         let files = self.alternatives.iter().map(|known| &known.file).chain([&self.result.file]);
-        let is_new = files.map(format_path).all(|path| path != format_path(&other.file));
+        let is_new =
+            files.map(|file| format_path(file)).all(|path| path != format_path(&other.file));
         let is_kept = is_new
             && is_plain(&other)
             && other.file.size == self.result.file.size
             && self.alternatives.len() < MAX_OTHER_NAME_COUNT;
         if is_kept {
             let SearchResult { file, rank, .. } = other;
-            let path = EpisodePath::parse(&file.directory, &file.name);
+            let path = ParsedPath::default();
             let index = self.alternatives.partition_point(|known| known.rank <= rank);
             self.alternatives.insert(index, Alternative { file, path, rank });
         }
@@ -313,8 +342,8 @@ fn merge_result(known: &mut SearchResult, mut other: SearchResult) -> SearchResu
 /// Adds the path of `other` to `result`, and its tags if `result` has none.
 fn absorb_description(result: &mut SearchResult, other: &FileInfo) {
     add_other_name(result, other);
-    if is_plain(result) && result.file.tags == Tags::default() {
-        result.file.tags.clone_from(&other.tags);
+    if is_plain(result) && result.file.tags == Tags::default() && other.tags != Tags::default() {
+        Arc::make_mut(&mut result.file).tags.clone_from(&other.tags);
     }
 }
 
@@ -350,7 +379,7 @@ mod tests {
     fn create_hit(number: usize, name: &str, source_count: u32) -> Hit {
         let hash = ContentHash(blake3::hash(&number.to_le_bytes()).into());
         let (name, directory, tags) = (name.to_owned(), String::new(), Tags::default());
-        let file = FileInfo { hash, name, directory, size: 1, tags };
+        let file = FileInfo { hash, name, directory, size: 1, tags }.into();
         Hit { file, collection: None, publisher: None, is_held: false, source_count }
     }
 
@@ -389,7 +418,7 @@ mod tests {
         for (number, path) in hits {
             let (directory, name) = path.rsplit_once('/').unwrap();
             let mut hit = create_hit(number, &format!("{name}.mp3"), 1);
-            hit.file.directory = directory.to_owned();
+            Arc::make_mut(&mut hit.file).directory = directory.to_owned();
             results.add_hit(hit);
         }
         let rows = results.update_order();
@@ -555,7 +584,7 @@ mod tests {
         {
             for is_tagged_first in [true, false] {
                 let mut hits = [tagged_name, plain_name].map(|name| create_hit(0, name, 1));
-                hits[0].file.tags = tags.clone();
+                Arc::make_mut(&mut hits[0].file).tags = tags.clone();
                 hits.rotate_left(usize::from(!is_tagged_first));
                 let mut results = Results::new(Query::parse("Сахаров"));
                 hits.into_iter().for_each(|hit| results.add_hit(hit));

@@ -1,5 +1,6 @@
 //! What a search is started with, and what it reports.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -42,7 +43,7 @@ pub enum SearchUpdate {
 pub struct SearchResult {
     /// The description that a known publisher has signed, or else one of the best rank.
     #[serde(flatten)]
-    pub file: FileInfo,
+    pub file: Arc<FileInfo>,
     /// How well `file` matches the query.
     pub rank: Rank,
     /// The other names that hits gave this hash, each with its directory. None beside `publisher`.
@@ -52,7 +53,7 @@ pub struct SearchResult {
     /// Whether this node already has the file.
     pub is_held: bool,
     /// What the file lists, if it is a collection.
-    pub collection: Option<CollectionClaim>,
+    pub collection: Option<Box<CollectionClaim>>,
     /// The user's name for the publisher that has signed the collection. No revocation was looked up.
     pub publisher: Option<String>,
 }

@@ -133,8 +133,8 @@ fn check_argument(text: &str) -> Result<String> {
 
 fn convert_result(SearchResult { file, .. }: SearchResult) -> DownloadItem {
     DownloadItem {
-        name: Some(file.name),
-        directory: Some(file.directory),
+        name: Some(file.name.clone()),
+        directory: Some(file.directory.clone()),
         size: Some(file.size),
         // A repeated search may get its answer from a holder that has another name or directory.
         is_default_name: true,

@@ -6,6 +6,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::io::{self, IsTerminal};
+use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
@@ -185,8 +186,9 @@ fn report_outcome(progress: &SearchProgress, results: &ResultsByHash) -> Result<
     }
     // In an incomplete list, a gap says nothing about the network.
     let rows = progress.order.iter().filter(|_| progress.state == SearchState::Complete);
-    let mut gaps = rows
-        .filter_map(|row| Some((row.gap?, apply_alias(results.get(&row.hash)?, row).file.name)));
+    let mut gaps = rows.filter_map(|row| {
+        Some((row.gap?, apply_alias(results.get(&row.hash)?, row).file.name.clone()))
+    });
     for (Gap { first, last }, name) in gaps.by_ref().take(MAX_GAP_NOTICE_COUNT) {
         print_notice(match first == last {
             true => format!("Gap: number {first} was not found, before \"{name}\"."),
@@ -209,7 +211,8 @@ fn report_outcome(progress: &SearchProgress, results: &ResultsByHash) -> Result<
 fn apply_alias(result: &SearchResult, row: &SearchRow) -> SearchResult {
     let mut result = result.clone();
     if let Some(SearchAlias { directory, name }) = row.alias.clone() {
-        (result.file.directory, result.file.name, result.other_names) = (directory, name, vec![]);
+        let file = Arc::make_mut(&mut result.file);
+        (file.directory, file.name, result.other_names) = (directory, name, vec![]);
     }
     result
 }
@@ -268,7 +271,8 @@ mod tests {
     fn create_result(name: &str, rank: Rank) -> SearchResult {
         let (name, directory, tags) = (name.to_owned(), String::new(), Tags::default());
         SearchResult {
-            file: FileInfo { hash: ContentHash([0; 32]), name, directory, size: 5_000_000, tags },
+            file: FileInfo { hash: ContentHash([0; 32]), name, directory, size: 5_000_000, tags }
+                .into(),
             rank,
             other_names: Vec::new(),
             source_count: 1,
@@ -282,7 +286,7 @@ mod tests {
     fn description_omits_absent_tags() {
         let mut result = create_result("a.mp3", Rank::Exact);
         assert!(describe_result(&result, false).ends_with("0    5.00 MB  a.mp3"));
-        result.file.tags =
+        Arc::make_mut(&mut result.file).tags =
             Tags { artist: "Иванов".to_owned(), duration_s: 3725, ..Tags::default() };
         assert!(describe_result(&result, false).ends_with("a.mp3  [Иванов, 1:02:05]"));
     }

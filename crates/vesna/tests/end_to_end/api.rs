@@ -389,8 +389,7 @@ fn read_anonymous_bytes(node: &TestNode) -> usize {
 
 #[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "known issue: open searches")]
-fn known_issue_many_open_searches_exceed_the_memory_bound() {
+fn many_open_searches_stay_within_the_memory_bound() {
     const FILE_COUNT: usize = 1000;
     const MAX_BYTES: usize = 50_000_000 + 750 * FILE_COUNT;
     let node = TestNode::start();
@@ -417,5 +416,5 @@ fn known_issue_many_open_searches_exceed_the_memory_bound() {
         max_bytes = max_bytes.max(read_anonymous_bytes(&node));
     }
     let count = connections.len();
-    assert!(max_bytes <= MAX_BYTES, "known issue: open searches, {count}, take {max_bytes} bytes");
+    assert!(max_bytes <= MAX_BYTES, "{count} open searches take {max_bytes} bytes");
 }

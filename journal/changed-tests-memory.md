@@ -1,0 +1,7 @@
+# Tests that changed with the work on memory
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| `known_issue_many_open_searches_exceed_the_memory_bound` | It is `many_open_searches_stay_within_the_memory_bound`, and must pass. Its workload and limit are the same. | Fixed |
+| `reference_peak_leaves_the_second_halves_unwritten` | Replaced by `written_memory_follows_the_load_up_to_the_admitted_rate`, which allows 0.5 MB at the peak instead of 2.1, and no refusal instead of 400. | The duplicate filter has levels instead of halves. |
+| `query_with_the_fingerprint_of_a_seen_one_is_refused_and_confirms_no_route` | It looks for two equal fingerprints, and not for equal results of `locate`. | `locate` now returns 32 bits of position, which a filter of one bucket ignores. |
