@@ -288,7 +288,10 @@ impl Custodian {
         let is_online = !self.connections.is_empty();
         if is_online && self.has_come_online {
             self.has_come_online = false;
-            let is_overdue = self.inventories.values().any(|it| it.is_batch_due(unix_s));
+            let is_overdue = self
+                .inventories
+                .values()
+                .any(|it| it.is_batch_due(unix_s) || it.iter_due_keys(unix_s).next().is_some());
             self.release_at = if is_overdue { now + WITHDRAWAL_WINDOW } else { now };
         }
         let may_release = is_online && self.release_at <= now;

@@ -116,6 +116,10 @@ pub(crate) struct Entry {
     /// It is [`Visibility::Excluded`] until a command names it, whatever the library offers.
     pub(crate) is_withdrawn: bool,
     pub(crate) timing: Timing,
+    /// If present, the custodian releases the file at this time, in Unix seconds, whatever its `timing`.
+    /// A list has the latest one of its members that were unreleased when it was added.
+    #[serde(default)]
+    pub(crate) release_unix_s: Option<u64>,
     /// How often the file was pinned or unpinned. It is pinned while this is odd.
     pub(crate) pin_change_count: u32,
     /// The files that a list names, sorted.
@@ -227,6 +231,7 @@ impl Entry {
             visibility: Visibility::Visible,
             is_withdrawn: false,
             timing: Timing::Scheduled,
+            release_unix_s: None,
             pin_change_count: 0,
             members: Vec::new(),
             replaced_keys: Vec::new(),

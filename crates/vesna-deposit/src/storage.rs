@@ -127,6 +127,11 @@ pub trait DepositorStorage {
         Some(file.file.directory.as_bytes().to_vec())
     }
 
+    /// Returns when the recording `file` is to be released, in Unix seconds, if not by the schedule.
+    fn find_release_time(&self, _file: &LibraryFile) -> Option<u64> {
+        None
+    }
+
     /// Returns whether the recording `file` is in a subdirectory of a share that hides directory names.
     fn has_hidden_directory(&self, file: &LibraryFile) -> bool;
 

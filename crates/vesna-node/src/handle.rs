@@ -15,12 +15,14 @@ mod mirror;
 pub(crate) mod mirror_import;
 mod playback;
 mod prefetch;
+mod publications;
 mod searches;
 
 pub use self::browse::{CatalogDirectory, DirectoryRequest};
 pub use self::editions::FetchedCollection;
 pub use self::exports::{CopyUpdate, ImportSummary};
 pub use self::playback::ContentStream;
+pub use self::publications::{PublishReport, PublishResult};
 use std::sync::Arc;
 
 use vesna_store::PassphraseVerifier;

@@ -54,7 +54,7 @@ pub use friends::{
 pub use handle::mirror_import::{ImportProblem, ImportState, ImportStatus};
 pub use handle::{
     CatalogDirectory, ContentStream, CopyUpdate, DirectoryRequest, FetchedCollection, Handle,
-    ImportSummary,
+    ImportSummary, PublishReport, PublishResult,
 };
 pub use library::ShareProgress;
 pub use local_network::LocalNetwork;
@@ -86,6 +86,7 @@ pub use vesna_store::{
 pub use vesna_store::{
     CollectionCause, CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind,
     KnownPublisher, LocalFile as LibraryFile, Offer, Omission, OmissionPage, OmissionReason,
-    OwnCollection, Page as LibraryPage, Preview, PreviewFile, PreviewItem, PublisherKey, Share,
-    ShareOptions, ShareRemoval, StreamBlock,
+    OwnCollection, Page as LibraryPage, Preview, PreviewFile, PreviewItem, PublicationStage,
+    PublicationStatus, PublishOptions, PublisherKey, Share, ShareOptions, ShareRemoval,
+    StreamBlock,
 };

@@ -273,7 +273,7 @@ pub(crate) fn normalize_title(title: &str) -> String {
     if composed.len() <= MAX_TITLE_LEN { composed } else { title.trim().to_owned() }
 }
 
-fn check_title(title: &str) -> Result<(), CollectionError> {
+pub(crate) fn check_title(title: &str) -> Result<(), CollectionError> {
     if title.trim().is_empty() || title.len() > MAX_TITLE_LEN || title.contains(char::is_control) {
         return Err(CollectionError::CollectionTitle { max_len: MAX_TITLE_LEN });
     }

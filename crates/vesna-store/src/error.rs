@@ -133,6 +133,9 @@ pub enum Error {
     Export(#[from] crate::ExportError),
     #[error(transparent)]
     #[serde(untagged)]
+    Publication(#[from] crate::PublicationError),
+    #[error(transparent)]
+    #[serde(untagged)]
     Publisher(#[from] crate::PublisherError),
 }
 
@@ -200,6 +203,7 @@ impl Error {
             Self::Publisher(error) => error.kind(),
             Self::Catalog(error) => error.kind(),
             Self::Export(error) => error.kind(),
+            Self::Publication(error) => error.kind(),
             Self::ContentMismatch => ErrorKind::Corrupt,
             Self::Io { cause, .. } if is_disk_full(cause) => ErrorKind::DiskFull,
             Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound => {

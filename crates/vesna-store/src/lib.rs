@@ -71,8 +71,9 @@ pub use library::{
     Acceptance, CollectionCause, CollectionState, CommandClient, CommandEffect, CommandListener,
     ContentReader, Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, ImportPlan,
     Library, LibraryBackup, LibraryEntry, LocalFile, Offer, Omission, OmissionPage, OmissionReason,
-    OwnCollection, Page, Prefetch, Preview, PreviewFile, PreviewItem, RECORDING_EXTENSIONS, Share,
-    ShareOptions, ShareRemoval, ShareRule, Suspension, Totals, is_hidden, is_recording,
+    OwnCollection, Page, Prefetch, Preview, PreviewFile, PreviewItem, PublicationError,
+    PublicationStage, PublicationStatus, PublishOptions, PublishOutcome, RECORDING_EXTENSIONS,
+    Share, ShareOptions, ShareRemoval, ShareRule, Suspension, Totals, is_hidden, is_recording,
     provision_shares, state as library_state,
 };
 pub use link_text::{decode_link_text, encode_link_text};

@@ -39,6 +39,7 @@ mod plan;
 mod prepared_terms;
 mod preview;
 mod provision;
+mod publications;
 mod reader;
 mod request;
 mod rules;
@@ -97,6 +98,9 @@ pub(crate) use self::paths::serialize_path_lossily;
 use self::plan::{PlannedFile, PreviewedFiles, SharePlan};
 pub use self::preview::{Preview, PreviewFile, PreviewItem};
 pub use self::provision::provision_shares;
+pub use self::publications::{
+    PublicationError, PublicationStage, PublicationStatus, PublishOptions, PublishOutcome,
+};
 use self::reader::OpenFile;
 pub use self::request::ShareOptions;
 use self::rules::Rules;
@@ -145,6 +149,8 @@ pub struct Library {
     pruned_revision: AtomicU64,
     /// The files that the last preview showed.
     previewed_files: Mutex<Arc<PreviewedFiles>>,
+    /// Locked while publications are changed. It has the time before which none is completed.
+    publication_retry_time: Mutex<Option<Instant>>,
     download_lookup: RwLock<Option<Weak<dyn DownloadLookup>>>,
     /// The cached files outside the shares, until [`Self::start_indexer`].
     unclaimed_files: Mutex<HashMap<Arc<OsStr>, ScannedFile>>,
@@ -196,6 +202,7 @@ impl Library {
             open_files: Mutex::new((Lru::new(), 0)),
             stamp_checker: StampChecker::new(),
             previewed_files: Mutex::default(),
+            publication_retry_time: Mutex::default(),
             download_lookup: RwLock::default(),
             unclaimed_files: Mutex::new(unclaimed_files),
             share_downloads: AtomicBool::new(share_downloads),

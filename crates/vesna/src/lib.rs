@@ -14,6 +14,7 @@ mod paths;
 mod process;
 mod service;
 mod setup;
+mod typed_time;
 mod web;
 mod wipe;
 

@@ -127,10 +127,12 @@ pub(super) struct Inventory {
     /// Only [`Self::put_slot`] and [`Self::take_slot`] change it, and they keep the fields below current.
     pub(super) slots: BTreeMap<RowKey, Slot>,
     pub(super) keys_by_hash: BTreeMap<ContentHash, RowKey>,
-    /// The available entries that are not released, in their order.
+    /// The available entries that are not released and have no time of their own, in their order.
     pub(super) waiting: BTreeSet<(u64, RowKey)>,
     /// Those of `waiting` that need no release time.
     pub(super) immediate: BTreeSet<(u64, RowKey)>,
+    /// The other available entries that are not released, by their times.
+    pub(super) timed: BTreeSet<(u64, RowKey)>,
     digest: Digest,
     unlisted_count: usize,
     stored_count: usize,
@@ -160,6 +162,7 @@ impl Inventory {
             keys_by_hash: BTreeMap::new(),
             waiting: BTreeSet::new(),
             immediate: BTreeSet::new(),
+            timed: BTreeSet::new(),
             digest: Digest::default(),
             unlisted_count: 0,
             stored_count: 0,
@@ -347,9 +350,13 @@ impl Inventory {
             }
         }
         if let Some(entry) = slot.get_available_entry().filter(|_| !slot.held.is_released) {
-            self.waiting.insert((entry.order, key));
-            if entry.timing >= Timing::Immediate {
-                self.immediate.insert((entry.order, key));
+            if let Some(unix_s) = entry.release_unix_s {
+                self.timed.insert((unix_s, key));
+            } else {
+                self.waiting.insert((entry.order, key));
+                if entry.timing >= Timing::Immediate {
+                    self.immediate.insert((entry.order, key));
+                }
             }
         }
         self.slots.insert(key, slot);
@@ -366,6 +373,7 @@ impl Inventory {
             self.keys_by_hash.remove(&entry.file.hash);
             self.waiting.remove(&(entry.order, key));
             self.immediate.remove(&(entry.order, key));
+            self.timed.remove(&(entry.release_unix_s.unwrap_or_default(), key));
             if slot.is_stored {
                 self.stored_count -= 1;
                 self.used_bytes -= compute_footprint(entry.file.size);

@@ -16,6 +16,11 @@ impl Inventory {
         self.account.clock.is_batch_due(self.account.schedule, unix_s)
     }
 
+    /// Returns the unreleased entries whose own times have come.
+    pub(super) fn iter_due_keys(&self, unix_s: u64) -> impl Iterator<Item = RowKey> {
+        self.timed.iter().take_while(move |&&(time, _)| time <= unix_s).map(|&(_, key)| key)
+    }
+
     /// Releases the batch that is due, if `may_release`. Returns whether any file was released.
     ///
     /// A delayed batch has the files that waited when it was found due. An old state may find a
@@ -26,7 +31,7 @@ impl Inventory {
         unix_s: u64,
         may_release: bool,
     ) -> bool {
-        let waiting_count = self.waiting.len();
+        let waiting_count = self.waiting.len() + self.timed.len();
         let mut account = self.account.clone();
         account.clock.record_reading(account.schedule, unix_s);
         if !self.is_batch_due(unix_s) {
@@ -36,7 +41,14 @@ impl Inventory {
                 self.commit_changes(storage, account, Vec::new()).ok();
             }
         } else if self.has_disk {
-            let batch = self.overdue_batch.take().unwrap_or_else(|| self.select_batch());
+            let mut batch = self.overdue_batch.take().unwrap_or_else(|| self.select_batch());
+            // An update may have given a file of a delayed batch its own time.
+            batch.retain(|key| {
+                self.slots
+                    .get(key)
+                    .and_then(|slot| slot.held.row.entry())
+                    .is_some_and(|entry| entry.release_unix_s.is_none())
+            });
             let keys = self.filter_releasable(&batch);
             account.recent_releases.splice(..0, keys.iter().copied());
             account.recent_releases.truncate(MAX_RECENT_RELEASE_COUNT);
@@ -45,8 +57,12 @@ impl Inventory {
                 self.overdue_batch = Some(batch);
             }
         }
+        let timed_keys = self.filter_releasable(&Vec::from_iter(self.iter_due_keys(unix_s)));
+        if may_release && !timed_keys.is_empty() {
+            self.release_files(storage, self.account.clone(), timed_keys);
+        }
         self.release_immediate_files(storage);
-        self.waiting.len() < waiting_count
+        self.waiting.len() + self.timed.len() < waiting_count
     }
 
     /// Releases the files that need no release time. After a failure, the next check tries again.

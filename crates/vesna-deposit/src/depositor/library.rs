@@ -198,6 +198,7 @@ impl Replica {
             self.modify_record(key, |record| {
                 if let Some(entry) = record.row.entry_mut() {
                     entry.timing = entry.timing.max(timing);
+                    entry.release_unix_s = entry.release_unix_s.max(old_entry.release_unix_s);
                     entry.set_pinned(old_entry.is_pinned());
                     record.was_released |= slot.record.was_released;
                 }
@@ -319,7 +320,10 @@ impl Replica {
         let has_hidden_directory =
             file.kind == FileKind::Recording && storage.has_hidden_directory(&file);
         let directory = storage.find_directory(&file).filter(|_| !file.file.directory.is_empty());
+        let release_unix_s =
+            storage.find_release_time(&file).filter(|_| file.kind == FileKind::Recording);
         let mut entry = build_entry(&self.keys, file, 0);
+        entry.release_unix_s = release_unix_s;
         entry.directory_tag = directory.map_or(0, |path| self.keys.compute_directory_tag(&path));
         if has_hidden_directory {
             entry.directory_names = DirectoryNames::Hidden;
@@ -336,6 +340,10 @@ impl Replica {
             entry.order = self.take_order();
             if entry.kind == FileKind::Collection {
                 entry.directory_names = self.find_directory_names(storage, &entry);
+                let members = entry.members.iter().filter_map(|key| self.slots.get(key));
+                let waiting =
+                    members.filter(|slot| !slot.record.was_released).filter_map(Slot::entry);
+                entry.release_unix_s = waiting.filter_map(|member| member.release_unix_s).max();
             } else if entry.kind == FileKind::Recording {
                 self.inherit_release_position(storage, &mut entry);
             }
@@ -349,6 +357,7 @@ impl Replica {
         Entry {
             order: old.order,
             timing: old.timing.max(entry.timing),
+            release_unix_s: entry.release_unix_s.max(old.release_unix_s),
             replaced_keys: if entry.timing == Timing::Replacement {
                 entry.replaced_keys
             } else {

@@ -233,6 +233,7 @@ fn merge_versions(local: &Slot, remote: &Row) -> Row {
             entry.visibility = entry.visibility.max(remote_entry.visibility);
         }
         if local.epoch == remote.epoch {
+            entry.release_unix_s = local_entry.release_unix_s.max(remote_entry.release_unix_s);
             entry.pin_change_count =
                 local_entry.pin_change_count.max(remote_entry.pin_change_count);
             if !is_confirmed && entry.rename_digest == 0 {

@@ -130,6 +130,15 @@ pub struct DepositProgress {
 }
 
 impl Depositor {
+    /// Returns a visible file that the custodian is to release only after `unix_s`.
+    pub fn find_embargoed_file(&self, unix_s: u64) -> Option<&FileInfo> {
+        let mut entries = self.find_current()?.replica.iter_entries().map(|(_, entry)| entry);
+        let is_embargoed = |entry: &&Entry| {
+            !entry.is_list() && entry.is_visible() && entry.release_unix_s > Some(unix_s)
+        };
+        entries.find(is_embargoed).map(|entry| &entry.file)
+    }
+
     /// Returns what the depositor and its custodian are doing. It takes constant time.
     pub fn get_state(&self) -> SessionState {
         let Some(Deposit { replica, session }) = self.find_current() else {

@@ -2,6 +2,7 @@
 
 mod faults;
 mod padding;
+mod times;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -70,6 +70,7 @@ pub(crate) struct Disk {
     pub(crate) is_share_absent: bool,
     /// The collections that have a moved member.
     pub(crate) outdated_lists: BTreeSet<ContentHash>,
+    pub(crate) release_times: BTreeMap<ContentHash, u64>,
     pub(crate) depositor: DepositorState,
     pub(crate) custodian: CustodianState,
     pub(crate) copies: BTreeMap<ContentHash, StoredCopy>,
@@ -228,6 +229,10 @@ impl DepositorStorage for Disk {
             _ if file.condition == Condition::Deleted => LibraryState::Missing,
             Decision::Accepted => LibraryState::Offered(file.described.clone()),
         }
+    }
+
+    fn find_release_time(&self, file: &LibraryFile) -> Option<u64> {
+        self.release_times.get(&file.file.hash).copied()
     }
 
     fn has_hidden_directory(&self, file: &LibraryFile) -> bool {

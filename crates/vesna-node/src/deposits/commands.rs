@@ -30,6 +30,12 @@ impl DepositWorker {
 
     pub(crate) fn stop_deposit(&mut self) -> Result<(), Error> {
         self.check_custodian()?;
+        self.read_library();
+        if let Some(file) = self.deposits.depositor.find_embargoed_file(crate::get_unix_time()) {
+            let error =
+                vesna_store::PublicationError::PublicationNotDue { path: file.name.clone().into() };
+            return Err(vesna_store::Error::from(error).into());
+        }
         self.set_custodian(None)
     }
 

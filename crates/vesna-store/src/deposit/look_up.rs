@@ -115,6 +115,10 @@ impl DepositorStorage for DepositStore {
         Some(path.parent()?.as_os_str().as_encoded_bytes().to_vec())
     }
 
+    fn find_release_time(&self, file: &LibraryFile) -> Option<u64> {
+        self.sources.library.find_release_time(&file.file.hash)
+    }
+
     fn has_hidden_directory(&self, file: &LibraryFile) -> bool {
         let Some(Location { path, directory_depth }) = Location::decode(&file.location) else {
             return false;

@@ -232,7 +232,7 @@ impl Library {
     }
 
     /// Scans `root`, and reads its unread files without a quiet period.
-    fn index_path(&self, root: &Path, progress: &Progress<'_>) -> Result<(), Error> {
+    pub(super) fn index_path(&self, root: &Path, progress: &Progress<'_>) -> Result<(), Error> {
         self.scan_paths(Some(&[root.to_owned()]));
         let (mut unread_paths, mut current_count) = (Vec::new(), 0);
         let slots = self.iter_slots(Some(root), |slot| match slot.facts.observation {
@@ -306,7 +306,8 @@ impl Library {
         let file = content.filter(|file| file.hash() == hash).map(HashedFile::from);
         drop(table);
         let is_taken =
-            transaction.rules.find_share(path).is_some_and(|share| share.takes_path(path));
+            transaction.rules.find_share(path).is_some_and(|share| share.takes_path(path))
+                && !transaction.rules.is_scheduled(path, Some(hash));
         let Some(file) = file.filter(|_| is_taken && transaction.find_exclusion(&hash).is_none())
         else {
             return Ok(false);
@@ -344,6 +345,7 @@ impl Transaction<'_> {
             was_accepted: accepted_content == Some(self.rules.key.hash_content(&file.hash)),
             has_shared_type: share.takes_path(path),
             is_download: self.library.is_download(path, Some(&file.hash)),
+            is_scheduled: self.rules.is_scheduled(path, Some(file.hash)),
             is_flagged: file.is_flagged,
         };
         let result = request.check_candidate(&candidate);

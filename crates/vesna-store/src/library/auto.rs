@@ -109,6 +109,7 @@ impl Library {
                 HiddenNameGuard::new(self, rules, &outermost_share.unwrap_or(&share).path)
             });
             let is_accepted = !file.is_flagged
+                && !rules.is_scheduled(path, Some(file.hash))
                 && devices.get_device(&share) == Some(stamp.device)
                 && self.is_own_directory(&share)
                 && self.is_new_content(&file.hash)

@@ -13,6 +13,7 @@ mod export;
 mod fetched;
 mod following;
 mod offering;
+mod programme;
 mod record;
 mod removal;
 mod revision;

@@ -192,7 +192,11 @@ impl FileTable {
         let is_needed = discard_obsolete_facts(&mut slot.facts, coverage);
         slot.status = Status::default();
         if is_needed {
-            slot.status = compute_status(&slot.facts, coverage, |hash| self.find_exclusion(hash));
+            let hash = slot.facts.get_content().map(ScannedFile::hash);
+            let is_scheduled = self.rules.is_scheduled(slot.path(), hash);
+            slot.status = compute_status(&slot.facts, coverage, is_scheduled, |hash| {
+                self.find_exclusion(hash)
+            });
         }
         self.count_slot(&slot, 1);
 

@@ -36,6 +36,8 @@ pub enum OmissionReason {
     BeingWritten,
     /// The user withdrew it.
     Withdrawn,
+    /// `publish` accepts it at a later time.
+    Scheduled,
     /// It was accepted, and is no longer on its disk.
     Missing,
     /// It is a download, or a copy of one, that the user has not added to the library.

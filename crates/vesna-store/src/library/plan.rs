@@ -246,6 +246,7 @@ impl Library {
                 .rules
                 .find_share(path)
                 .is_some_and(|share| share.takes_path(path)),
+            is_scheduled: plan.rules.is_scheduled(path, hash),
             is_download: self.is_download(path, hash.as_ref()),
             is_flagged: file.disclosures.iter().any(Disclosure::needs_review),
         })

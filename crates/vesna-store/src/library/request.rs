@@ -78,6 +78,8 @@ pub(super) struct Candidate<'a> {
     pub(super) has_shared_type: bool,
     pub(super) is_download: bool,
     pub(super) is_flagged: bool,
+    /// Whether it waits for the time of a publication.
+    pub(super) is_scheduled: bool,
 }
 
 impl Library {
@@ -198,6 +200,9 @@ impl Request {
     /// Returns why the command does not accept `file`.
     pub(super) fn check_candidate(&self, file: &Candidate<'_>) -> Result<(), OmissionReason> {
         let has_entry = file.hash.is_some() && file.hash == file.entry.map(|entry| entry.hash);
+        if file.is_scheduled && !has_entry {
+            return Err(OmissionReason::Scheduled);
+        }
         let is_known = has_entry || file.was_accepted;
         if !(file.has_shared_type
             || is_known

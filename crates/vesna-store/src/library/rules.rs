@@ -10,7 +10,8 @@ use super::fingerprint::{Fingerprint, FingerprintKey};
 use super::names;
 use super::stamp::Stamp;
 use super::state::{
-    KEY, REPLACED_CONTENTS, SHARES, ShareRule, UNNAMED_DIRECTORIES, WITHDRAWN_PATHS,
+    KEY, PUBLICATIONS, Publication, REPLACED_CONTENTS, SHARES, ShareRule, UNNAMED_DIRECTORIES,
+    WITHDRAWN_PATHS,
 };
 use crate::error::IoResultExt;
 use crate::{Changeset, DataDirectory, Error};
@@ -25,6 +26,7 @@ pub(super) struct Rules {
     withdrawn_paths: BTreeSet<Fingerprint>,
     unnamed_directories: BTreeSet<Fingerprint>,
     pub(super) replaced_contents: BTreeMap<Fingerprint, u32>,
+    pub(super) publications: Vec<Publication>,
 }
 
 /// What the rules say about a path.
@@ -55,6 +57,7 @@ impl Rules {
             _ = rules.unnamed_directories.insert(path)
         })?;
         rules.replaced_contents.extend(directory.load_rows(REPLACED_CONTENTS)?);
+        rules.publications = directory.get_row(PUBLICATIONS, &())?.unwrap_or_default();
         Ok(rules)
     }
 
@@ -72,6 +75,9 @@ impl Rules {
         ] {
             old.difference(new).for_each(|path| changes.delete(table, path));
             new.difference(old).for_each(|path| changes.put(table, path, &()));
+        }
+        if self.publications != stored.publications {
+            changes.set(PUBLICATIONS, &(), Some(&self.publications).filter(|all| !all.is_empty()));
         }
         for key in stored.replaced_contents.keys().chain(self.replaced_contents.keys()) {
             let share_id = self.replaced_contents.get(key);

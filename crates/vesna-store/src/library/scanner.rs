@@ -62,6 +62,7 @@ impl Library {
                     if watcher.is_fallback_scan_due() {
                         periodic_at = Instant::now();
                     }
+                    self.advance_publications();
                     polled_at = Instant::now();
                     self.announce_changes();
                     self.maintain_collections();

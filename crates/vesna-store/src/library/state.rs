@@ -33,6 +33,12 @@ pub const REPLACED_CONTENTS: Table<Fingerprint, u32> = Table::new("replaced_cont
 /// The paths that have no entry, and yet are not new.
 pub const KNOWN_PATHS: Table<Fingerprint, KnownPath> = Table::new("known_paths");
 
+/// The files that `publish` has named.
+pub const PUBLICATIONS: Table<(), Vec<Publication>> = Table::new("publications");
+
+/// The flagged metadata values that `publish` has accepted, by the directory of their programme.
+pub const ACCEPTED_VALUES: Table<Fingerprint, Vec<Fingerprint>> = Table::new("accepted_values");
+
 /// The tables of a backup. They name no file and offer none, so a restore undoes no withdrawal.
 pub const BACKUP_TABLES: [&str; 4] =
     [KEY.name(), WITHDRAWN_PATHS.name(), EXCLUSIONS.name(), UNNAMED_DIRECTORIES.name()];
@@ -80,6 +86,32 @@ pub struct Entry {
     /// Whether the file was on a disk that is mounted inside its share.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_on_inner_disk: bool,
+}
+
+/// A file that is to be accepted, and listed in a signed collection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Publication {
+    /// Its canonical path.
+    #[serde(with = "crate::path_format")]
+    pub path: PathBuf,
+    /// Its content. No other one is published.
+    pub hash: ContentHash,
+    /// The directory of the collection.
+    #[serde(with = "crate::path_format")]
+    pub directory: PathBuf,
+    /// The title of the collection.
+    pub title: String,
+    /// Whether the collection is made for it. Otherwise the collection's removal cancels it.
+    pub is_new: bool,
+    /// When it becomes public, in seconds since the Unix epoch.
+    pub unix_s: u64,
+    /// Whether the user has given `unix_s`. If not, a custodian follows its schedule.
+    pub has_time: bool,
+    /// Whether the clock was last seen past `unix_s`. Until then, no other command accepts the path or
+    /// the content.
+    pub is_due: bool,
+    /// Whether an edition with the file is signed.
+    pub is_signed: bool,
 }
 
 /// Why a content is not offered.

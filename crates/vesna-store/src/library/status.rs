@@ -128,6 +128,7 @@ pub(super) struct Status {
 pub(super) fn compute_status<'a>(
     facts: &PathFacts,
     coverage: Coverage,
+    is_scheduled: bool,
     find_exclusion: impl Fn(&ContentHash) -> Option<&'a Exclusion>,
 ) -> Status {
     let content = facts.get_content();
@@ -162,6 +163,7 @@ pub(super) fn compute_status<'a>(
         (Observation::Absent, _) if coverage == Coverage::Withdrawn => None,
         _ if coverage == Coverage::Withdrawn => Some(OmissionReason::Withdrawn),
         _ if !is_shared => None,
+        (_, Some(_)) if is_scheduled => Some(OmissionReason::Scheduled),
         (_, Some(_)) if is_withdrawn_copy => Some(OmissionReason::WithdrawnCopy),
         (_, Some(file)) => classify_pending_file(file, facts),
         (Observation::Unread(file), _) => file.reason,

@@ -90,6 +90,8 @@ pub(super) struct Transaction<'a> {
     /// The shares whose directories have been compared with their entries, by their IDs.
     pub(super) checked_share_ids: HashSet<u32>,
     pub(super) effect: CommandEffect,
+    /// The rows of other tables, which the library does not keep in memory.
+    pub(super) other_changes: Changeset,
     /// Whether a waiting withdrawal ends it with [`Error::Preempted`], once it is large.
     pub(super) is_preemptible: bool,
 }
@@ -114,6 +116,7 @@ impl Library {
             copied_hashes: HashSet::new(),
             checked_share_ids: HashSet::new(),
             effect: CommandEffect::default(),
+            other_changes: Changeset::default(),
             is_preemptible: false,
         }
     }
@@ -200,7 +203,7 @@ impl Transaction<'_> {
 
     /// Returns the rows of the rules and of the listeners. It is empty only if no row changes.
     fn encode_other_changes(&self) -> Changeset {
-        let mut changes = Changeset::default();
+        let mut changes = self.other_changes.clone();
         self.rules.write_difference(&self.library.get_rules(), &mut changes);
         if !changes.is_empty() || self.count_file_changes() > 0 {
             changes.put(KEY, &(), &self.rules.key);

@@ -432,6 +432,8 @@ impl Transaction<'_> {
                 self.withdraw_file(&file, withdrawn_path, &mut files);
                 removed_entries.extend(file.entry.map(|entry| (file.path, entry)));
             }
+            let (publications, hashes) = (&mut self.rules.publications, &self.effect.withdrawn);
+            publications.retain(|own| !own.path.starts_with(root) && !hashes.contains(&own.hash));
             self.remove_entries(removed_entries);
             self.changed_roots.push(root.clone());
             self.effect.withdrawn_paths.push(root.clone());

@@ -25,6 +25,7 @@ mod mirror;
 mod playback;
 mod proof;
 mod proxy;
+mod publications;
 mod routes;
 mod search;
 mod secrets;

@@ -56,6 +56,7 @@ pub(super) fn build_router(state: Arc<AppState>) -> Router {
         .merge(super::mirror::build_router())
         .merge(super::playback::build_router())
         .merge(super::proxy::build_router())
+        .merge(super::publications::build_router())
         .merge(super::search::build_router())
         .merge(super::secrets::build_router())
         .merge(super::settings::build_router())

@@ -15,6 +15,7 @@ pub use super::login::*;
 pub use super::mirror::*;
 pub use super::playback::*;
 pub use super::proxy::*;
+pub use super::publications::*;
 pub use super::search::*;
 pub use super::secrets::*;
 pub use super::shares::*;

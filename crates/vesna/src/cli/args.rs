@@ -6,7 +6,7 @@ use clap::{Parser, Subcommand, ValueHint};
 
 use super::{
     backup, browse, catalog, collection, deposit, download, entry, follow, friend, get, lifecycle,
-    listen, mirror, passphrase, publisher, search, service, share, start, web, wipe,
+    listen, mirror, passphrase, publish, publisher, search, service, share, start, web, wipe,
 };
 
 /// Search and share recordings anonymously, connected only to friends
@@ -65,6 +65,8 @@ pub(super) enum Command {
     /// Listen on a phone, or in a podcast app
     #[command(subcommand)]
     Device(super::device::DeviceCommand),
+    /// Add a recording to your signed programme, now or at a given time
+    Publish(publish::PublishArguments),
     /// Name the keys whose collections are marked as verified, and manage your own
     #[command(subcommand)]
     Publisher(publisher::PublisherCommand),

@@ -22,6 +22,7 @@ mod mirror;
 pub(crate) mod output;
 pub(crate) mod passphrase;
 mod proxy;
+mod publish;
 mod publisher;
 mod search;
 mod service;
@@ -115,6 +116,9 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         }
         Command::Collection(command) => collection::run_command(&connect()?, command, format),
         Command::Follow(command) => follow::run_command(&connect_to_network()?, command, format),
+        Command::Publish(arguments) => {
+            publish::run_publish(&connect()?.without_timeout(), arguments, format)
+        }
         Command::Publisher(command) => {
             publisher::run_command(&connect()?, &find_directory()?, command, format)
         }

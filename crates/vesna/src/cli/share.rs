@@ -13,6 +13,7 @@ use vesna_node::{
     ShareProgress, ShareRemoval,
 };
 
+pub(super) use self::preview::describe_kind;
 use super::make_absolute;
 use super::output::{
     Format, ProgressDisplay, format_count, format_size, is_interactive, print_notice,

@@ -60,6 +60,8 @@ mod operator;
 #[cfg(unix)]
 mod pending;
 mod privacy;
+#[cfg(target_os = "linux")]
+mod publications;
 mod relays;
 #[cfg(unix)]
 mod renamed_shares;

@@ -13,6 +13,7 @@ import { GUIDE } from "./en/guide.js";
 import { LOCAL } from "./en/local.js";
 import { MIRROR } from "./en/mirror.js";
 import { PLAYER } from "./en/player.js";
+import { PUBLISH } from "./en/publish.js";
 import { SEARCH } from "./en/search.js";
 import { SESSION } from "./en/session.js";
 import { SETTINGS } from "./en/settings.js";
@@ -33,6 +34,7 @@ export const ENGLISH = {
   ...LOCAL,
   ...MIRROR,
   ...PLAYER,
+  ...PUBLISH,
   ...SEARCH,
   ...SESSION,
   ...SETTINGS,

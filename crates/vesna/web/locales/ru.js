@@ -12,6 +12,7 @@ import { GUIDE } from "./ru/guide.js";
 import { LOCAL } from "./ru/local.js";
 import { MIRROR } from "./ru/mirror.js";
 import { PLAYER } from "./ru/player.js";
+import { PUBLISH } from "./ru/publish.js";
 import { SEARCH } from "./ru/search.js";
 import { SESSION } from "./ru/session.js";
 import { SETTINGS } from "./ru/settings.js";
@@ -33,6 +34,7 @@ export const RUSSIAN = {
   ...LOCAL,
   ...MIRROR,
   ...PLAYER,
+  ...PUBLISH,
   ...SEARCH,
   ...SESSION,
   ...SETTINGS,

@@ -77,7 +77,7 @@ impl Library {
     }
 
     /// Refuses a `title` that the user may not have meant for the successor of `previous`.
-    fn check_title(
+    pub(super) fn check_title(
         &self,
         previous: Option<&Offering>,
         title: &str,
@@ -162,7 +162,7 @@ impl Library {
     }
 
     /// Returns the offered files below `root`, with the numbers in their names in order.
-    fn list_members(&self, root: &Path) -> Result<Vec<CollectionMember>, Error> {
+    pub(super) fn list_members(&self, root: &Path) -> Result<Vec<CollectionMember>, Error> {
         let mut members = Vec::new();
         for LocalFile { file, path: full_path, .. } in self.list_offered_files(root) {
             let Some(path) = name_member(root, &full_path) else { continue };

@@ -93,6 +93,9 @@ impl Library {
             return Ok(result);
         }
         let effect = describe_effect(&old_offerings, &offerings, ending);
+        for directory in &effect.removed_collections {
+            crate::library::publications::erase_accepted_values(self, directory, &mut changes);
+        }
         // The listeners see one command at a time.
         let journal = self.journal.lock();
         let listeners = journal.list_listeners();

@@ -31,7 +31,7 @@ pub(super) const ASF_SIGNATURE: &[u8; 4] = b"\x30\x26\xb2\x75";
 pub(super) const MATROSKA_SIGNATURE: &[u8; 4] = b"\x1a\x45\xdf\xa3";
 
 /// The most bytes that are read of one element, which may include a picture.
-const MAX_ELEMENT_LEN: u64 = 1 << 20;
+pub(super) const MAX_ELEMENT_LEN: u64 = 1 << 20;
 
 /// The most elements that are visited in one list. Matroska has one for every few seconds.
 const MAX_ELEMENT_COUNT: usize = 1 << 14;

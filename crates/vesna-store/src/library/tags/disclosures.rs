@@ -8,7 +8,7 @@ use std::path::Path;
 
 use positioned_io::ReadAt;
 use serde::{Deserialize, Serialize};
-use vesna_proto::Tags;
+use vesna_proto::{ContentHash, Tags};
 
 use super::shadowed::ShownText;
 use super::{Field, RawTags, UNCHECKED, containers, is_blank, libraries};
@@ -17,6 +17,9 @@ use crate::panic::confine_panic;
 
 /// The longest text that is shown, in bytes.
 const MAX_TEXT_LEN: usize = 300;
+
+/// Starts the value of a picture whose bytes were read.
+const PICTURE_PREFIX: &str = "\0blake3 ";
 
 /// The offset of a signature, the signature and the name.
 type Format = (usize, &'static [u8], &'static str);
@@ -61,6 +64,9 @@ pub struct Disclosure {
     /// Its values, shortened. Empty for a picture. For a file that was not checked, the name of its
     /// format if that is known to hold metadata.
     pub text: String,
+    /// The hash of its kind and its whole values, if those are known.
+    #[serde(skip)]
+    pub digest: Option<ContentHash>,
 }
 
 impl Disclosure {
@@ -157,6 +163,7 @@ pub(super) fn read_disclosures(
         return vec![Disclosure {
             kind: Unchecked,
             text: find_format(file).unwrap_or_default().into(),
+            digest: None,
         }];
     };
     shown_text.flag_other_values(&mut raw_tags);
@@ -164,8 +171,9 @@ pub(super) fn read_disclosures(
         let field = Field::Disclosure(kind);
         let pairs = raw_tags.sets.iter().flatten().filter(|pair| pair.0 == field);
         let values: Vec<&str> = pairs.map(|pair| pair.1.as_str()).collect();
+        let digest = compute_digest(kind, &values);
         if kind == Picture {
-            return (!values.is_empty()).then(|| Disclosure { kind, text: String::new() });
+            return (!values.is_empty()).then(|| Disclosure { kind, text: String::new(), digest });
         }
         // Two parsers may read one 8-bit text, and only one of them undamaged.
         let is_intact = |text: &&str| !text.contains(char::REPLACEMENT_CHARACTER);
@@ -176,12 +184,35 @@ pub(super) fn read_disclosures(
         if text.len() > MAX_TEXT_LEN {
             text.replace_range(text.floor_char_boundary(MAX_TEXT_LEN).., "…");
         }
-        (!text.is_empty()).then_some(Disclosure { kind, text })
+        (!text.is_empty()).then_some(Disclosure { kind, text, digest })
     };
     [Location, Comment, Owner, Picture, Unchecked, Encoder]
         .into_iter()
         .filter_map(describe_kind)
         .collect()
+}
+
+/// Returns the value of a picture with `data` and `description`.
+pub(super) fn describe_picture(data: &[u8], description: &str) -> (Field, String) {
+    let value = format!("{PICTURE_PREFIX}{} {description}", blake3::hash(data));
+    (Field::Disclosure(DisclosureKind::Picture), value)
+}
+
+/// Returns `None` if other metadata could give the same `values`: an object that is not parsed, a
+/// picture that is not read, or a value that may be cut.
+fn compute_digest(kind: DisclosureKind, values: &[&str]) -> Option<ContentHash> {
+    let is_known = match kind {
+        DisclosureKind::Unchecked => false,
+        DisclosureKind::Picture => {
+            !values.contains(&"") && values.iter().any(|value| value.starts_with(PICTURE_PREFIX))
+        }
+        _ => true,
+    };
+    let is_whole =
+        values.iter().all(|value| (value.len() as u64) < containers::MAX_ELEMENT_LEN / 2);
+    let values = std::collections::BTreeSet::from_iter(values);
+    let bytes = postcard::to_vec(&(kind, values)).ok().filter(|_| is_known && is_whole)?;
+    Some(ContentHash::from_content(&bytes))
 }
 
 /// Returns the name of the [`Format`] that matches `file`.

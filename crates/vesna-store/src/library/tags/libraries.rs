@@ -11,6 +11,7 @@ use lofty::tag::{ItemKey, TagItem, TagType};
 use symphonia::core::io::MediaSourceStream;
 use symphonia::core::meta::{MetadataRevision, RawValue, Tag};
 
+use super::disclosures::describe_picture;
 use super::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED, containers};
 
 /// The most seeks that parsing one file may make, which take about a millisecond from the page
@@ -43,7 +44,7 @@ pub(super) fn read_with_symphonia(file: &File) -> Option<RawTags> {
         let track_tags = revision.per_track.iter().flat_map(|track| &track.metadata.tags);
         let track_pictures = revision.per_track.iter().flat_map(|track| &track.metadata.visuals);
         let pictures = (revision.media.visuals.iter().chain(track_pictures))
-            .map(|_| (Field::Disclosure(DisclosureKind::Picture), String::new()));
+            .map(|visual| describe_picture(&visual.data, &format!("{:?}", visual.tags)));
         let tags = revision.media.tags.iter().chain(track_tags).flat_map(convert_symphonia_tag);
         tags.chain(pictures).collect()
     };
@@ -113,7 +114,7 @@ fn convert_lofty_item(item: &TagItem) -> Option<(Field, String)> {
     Some((field, item.value().text()?.to_owned()))
 }
 
-/// Returns one empty value for each embedded picture, and the user-defined fields and embedded
+/// Returns one value for each embedded picture, and the user-defined fields and embedded
 /// objects of ID3, which Symphonia does not read from AAC, WAV or AIFF.
 pub(super) fn read_skipped_fields(file: &File) -> Option<RawTags> {
     if containers::has_too_many_id3_frames(file) {
@@ -122,8 +123,9 @@ pub(super) fn read_skipped_fields(file: &File) -> Option<RawTags> {
     let options = ParseOptions::new().read_properties(false).max_junk_bytes(MAX_PADDING_LEN);
     let mut audio = parse_audio(file, options)?;
     let pictures = audio.tags().iter().flat_map(|tag| tag.pictures());
-    let mut set: TagSet =
-        pictures.map(|_| (Field::Disclosure(DisclosureKind::Picture), String::new())).collect();
+    let mut set: TagSet = pictures
+        .map(|picture| describe_picture(picture.data(), picture.description().unwrap_or_default()))
+        .collect();
     let frames = audio.remove(TagType::Id3v2).into_iter().flat_map(Id3v2Tag::from);
     set.extend(frames.filter_map(|frame| {
         match frame {

@@ -208,7 +208,7 @@ fn list_flags(content: &[u8]) -> Vec<(DisclosureKind, String)> {
     file.write_all(content).unwrap();
     let disclosures = read_metadata(&file, Path::new("a.mp3"), true).1.into_iter();
     let flags = disclosures.filter(|disclosure| disclosure.kind != DisclosureKind::Encoder);
-    flags.map(|Disclosure { kind, text }| (kind, text)).collect()
+    flags.map(|Disclosure { kind, text, .. }| (kind, text)).collect()
 }
 
 #[track_caller]

@@ -35,6 +35,7 @@ pub(super) fn describe_reason(reason: OmissionReason) -> &'static str {
         OmissionReason::TooLarge => "larger than 64 GiB",
         OmissionReason::BeingWritten => "still being written",
         OmissionReason::Withdrawn => "withdrawn (`vesna share add` offers it again)",
+        OmissionReason::Scheduled => "waiting for its time (`vesna publish --list`)",
         OmissionReason::Download => "a download (`vesna share add FILE` or --downloads shares it)",
         OmissionReason::SymbolicLink => "a symbolic link",
         OmissionReason::SpecialFile => "a pipe, socket or device",

@@ -183,11 +183,12 @@ fn describe_file(file: &PreviewFile) -> impl Iterator<Item = String> {
     if !texts.is_empty() {
         line += &format!("  [{}]", texts.join(", "));
     }
-    let disclosures = file.disclosures.iter().map(|disclosure @ Disclosure { kind, text }| {
-        let mark = if is_warning(disclosure) { '!' } else { ' ' };
-        let separator = if text.is_empty() { "" } else { ": " };
-        format!("  {mark} {}{separator}{text}", describe_kind(*kind))
-    });
+    let disclosures =
+        file.disclosures.iter().map(|disclosure @ Disclosure { kind, text, .. }| {
+            let mark = if is_warning(disclosure) { '!' } else { ' ' };
+            let separator = if text.is_empty() { "" } else { ": " };
+            format!("  {mark} {}{separator}{text}", describe_kind(*kind))
+        });
     std::iter::once(line).chain(disclosures)
 }
 
@@ -196,7 +197,7 @@ fn is_warning(disclosure: &Disclosure) -> bool {
     disclosure.kind != DisclosureKind::Encoder
 }
 
-fn describe_kind(kind: DisclosureKind) -> &'static str {
+pub(in crate::cli) fn describe_kind(kind: DisclosureKind) -> &'static str {
     match kind {
         DisclosureKind::Location => "location",
         DisclosureKind::Unchecked => "content not checked",

@@ -21,6 +21,7 @@ import { DirectoryPicker } from "../directory-picker.js";
 import { openExportDialog } from "../export.js";
 import { copyLink } from "../file.js";
 import { acceptPendingFiles } from "./preview.js";
+import { openPublishDialog } from "./publish.js";
 import { isOffered, library, refreshLibrary } from "./state.js";
 
 /** @import { Row } from "../../lib/dom.js" */
@@ -158,6 +159,9 @@ function createCollectionRow(collection) {
     });
   const copyButton = createIconButton("file.copyLink", "link", () => copyLink(getLink(collection)));
   const actions = [
+    collection.stable_link &&
+      !collection.is_fetched &&
+      createIconButton("publish.title", "plus", () => openPublishDialog(collection)),
     copyButton,
     collection.stable_link &&
       createIconButton("disk.export", "directory", () => openExportDialog(getLink(collection))),

@@ -6,7 +6,7 @@ import { Resource, downloads, status } from "../../lib/resources.js";
 /**
  * @typedef {"changed" | "unreviewed" | "pending" | "withdrawn_copy" |
  *   "disk_absent" | "data_disk_full" | "unreadable" | "too_large" |
- *   "being_written" | "withdrawn" | "missing" | "download" | "symbolic_link" |
+ *   "being_written" | "withdrawn" | "scheduled" | "missing" | "download" | "symbolic_link" |
  *   "special_file" | "data_directory" | "hidden" | "recycle_bin" | "temporary" |
  *   "not_recording"} OmissionReason
  */

@@ -1,0 +1,80 @@
+//! The flagged metadata values that the user has accepted for each programme.
+
+use std::path::Path;
+
+use vesna_proto::ContentHash;
+
+use super::PublicationError;
+use crate::error::IoResultExt;
+use crate::library::fingerprint::Fingerprint;
+use crate::library::open::open_regular_file;
+use crate::library::stamp::Stamp;
+use crate::library::state::ACCEPTED_VALUES;
+use crate::library::{Disclosure, Library, compute_file_hash, tags};
+use crate::{Changeset, Error};
+
+/// A programme's values that are remembered, the most recently used ones.
+const MAX_VALUE_COUNT: usize = 100;
+
+/// What `publish` has read of a file.
+pub(super) struct Review {
+    pub(super) hash: ContentHash,
+    /// The flagged metadata that was not accepted for the programme before.
+    pub(super) disclosures: Vec<Disclosure>,
+    programme: Fingerprint,
+    /// The flagged metadata that can be recognized in another file.
+    values: Vec<Fingerprint>,
+}
+
+impl Library {
+    /// Reads the hash and the metadata of one version of `path`, an episode in `directory`.
+    pub(super) fn review_file(&self, path: &Path, directory: &Path) -> Result<Review, Error> {
+        let stamp = Stamp::read(path).filter(|stamp| stamp.size > 0);
+        let file = open_regular_file(path).add_context("read", path)?;
+        let (_, mut disclosures) = tags::read_metadata(&file, path, true);
+        let hash =
+            compute_file_hash(path, || self.schedule.is_stopping()).add_context("read", path)?;
+        if stamp.is_none()
+            || stamp.map(|old| old.state()) != Stamp::read(path).map(|new| new.state())
+        {
+            return Err(PublicationError::PublicationChanged { path: path.to_owned() }.into());
+        }
+        let key = self.get_rules().key;
+        let programme = key.hash_path(directory);
+        let accepted = self.directory.get_row(ACCEPTED_VALUES, &programme)?.unwrap_or_default();
+        let to_value = |disclosure: &Disclosure| Some(key.hash_content(&disclosure.digest?));
+        disclosures.retain(Disclosure::needs_review);
+        let values = disclosures.iter().filter_map(to_value).collect();
+        // The user has seen the metadata of the same content, whether or not it has a digest.
+        let rules = self.get_rules();
+        let is_known = rules.publications.iter().any(|own| own.hash == hash)
+            || self.find_entry(&hash).is_some();
+        disclosures.retain(|own| {
+            !is_known && to_value(own).is_none_or(|value| !accepted.contains(&value))
+        });
+        Ok(Review { hash, disclosures, programme, values })
+    }
+
+    pub(super) fn store_accepted_values(
+        &self,
+        review: Review,
+        changes: &mut Changeset,
+    ) -> Result<(), Error> {
+        let Review { programme, mut values, .. } = review;
+        let mut earlier = self.directory.get_row(ACCEPTED_VALUES, &programme)?.unwrap_or_default();
+        earlier.retain(|value| !values.contains(value));
+        values.extend(earlier);
+        values.truncate(MAX_VALUE_COUNT);
+        changes.set(ACCEPTED_VALUES, &programme, Some(&values).filter(|all| !all.is_empty()));
+        Ok(())
+    }
+}
+
+/// Adds the deletion of what was accepted for the programme of `directory` to `changes`.
+pub(in crate::library) fn erase_accepted_values(
+    library: &Library,
+    directory: &Path,
+    changes: &mut Changeset,
+) {
+    changes.delete(ACCEPTED_VALUES, &library.get_rules().key.hash_path(directory));
+}

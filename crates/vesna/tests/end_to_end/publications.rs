@@ -1,0 +1,169 @@
+//! `publish`. A node's clock is moved past the time, so that no test races against it.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::deposits::{search_names, start_deposit, wait_for_deposit};
+use crate::editions::{get_stable_link, publish_episode, show_files};
+use crate::harness::{TestNode, start_line, wait_until};
+
+const SECOND_PATH: &str = "radio/Эфир/2.mp3";
+
+fn restart_after_days(node: &mut TestNode, day_count: i32) {
+    node.kill();
+    node.set_clock_offset(day_count);
+    node.run(&[]);
+}
+
+/// Like [`TestNode::expect_failure`], for a command that prints notices before its error.
+fn expect_refusal(node: &TestNode, arguments: &[&str], expected: &str) {
+    let output = node.build_command(arguments).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        !output.status.success() && stderr.lines().last().unwrap().contains(expected),
+        "{stderr}"
+    );
+}
+
+fn list_offered_names(node: &TestNode) -> Vec<Value> {
+    node.query_json(&["share", "files"]).iter().map(|file| file["name"].clone()).collect()
+}
+
+fn count_listed_files(node: &TestNode) -> Value {
+    node.query_json(&["collection", "list"])[0]["file_count"].clone()
+}
+
+fn list_stages(node: &TestNode) -> Vec<Value> {
+    node.query_json(&["publish", "--list"]).iter().map(|row| row["stage"].clone()).collect()
+}
+
+/// Returns an MP3 file with an ID3v2.3 tag that has `comment` and a cover with the bytes `picture`.
+fn create_tagged_episode(number: u8, comment: &str, picture: &[u8]) -> Vec<u8> {
+    let create_frame = |id: &[u8], body: Vec<u8>| {
+        [id, &(body.len() as u32).to_be_bytes(), &[0, 0], &body].concat()
+    };
+    let frames = [
+        create_frame(b"COMM", [b"\0eng\0", comment.as_bytes()].concat()),
+        create_frame(b"APIC", [b"\0image/jpeg\0\x03\0\xff\xd8\xff\xe0", picture].concat()),
+    ]
+    .concat();
+    let size = [0, 0, (frames.len() >> 7) as u8, (frames.len() & 127) as u8];
+    let audio = [&[0xff, 0xfb, 0x90, 0][..], &[number; 413]].concat().repeat(4);
+    [&b"ID3\x03\0\0"[..], &size, &frames, &audio].concat()
+}
+
+#[test]
+fn no_command_offers_a_file_before_its_time() {
+    let [mut publisher, listener] = start_line();
+    let link = get_stable_link(&publish_episode(&publisher, "1.mp3"));
+    publisher.write_file(SECOND_PATH, b"second");
+    let mut command = publisher.build_command(&["publish", SECOND_PATH, "--at", "tomorrow", "6pm"]);
+    let stdout = String::from_utf8(command.env("TZ", "<+05>-5").output().unwrap().stdout).unwrap();
+    assert!(stdout.contains(" 18:00 UTC+05:00. This node must run then."), "{stdout}");
+
+    publisher.write_file("radio/copy.mp3", b"second");
+    publisher.expect_success(&["share", "add", "radio", "--auto", "--flagged"]);
+    expect_refusal(&publisher, &["share", "add", SECOND_PATH], "waiting for its time");
+    expect_refusal(&publisher, &["share", "accept", "radio/copy.mp3"], "waiting for its time");
+    publisher.expect_success(&["collection", "create", "radio/Эфир"]);
+    publisher.write_file(SECOND_PATH, b"edited");
+    publisher.expect_success(&["collection", "create", "radio/Эфир"]);
+    wait_until(|| list_stages(&publisher) == ["changed"]);
+    publisher.write_file(SECOND_PATH, b"second");
+    publisher.expect_success(&["share", "accept"]);
+    assert_eq!(list_offered_names(&publisher), ["1.mp3"]);
+    assert_eq!(count_listed_files(&publisher), 1);
+
+    publisher.write_file("radio/Эфир/draft.txt", b"draft");
+    restart_after_days(&mut publisher, 3);
+    wait_until(|| list_stages(&publisher).is_empty());
+    assert_eq!(count_listed_files(&publisher), 2);
+    restart_after_days(&mut publisher, 0);
+    listener.wait_for_friends();
+    assert_eq!(show_files(&listener, &link), ["2.mp3", "1.mp3"]);
+}
+
+#[test]
+fn withdrawal_cancels_a_publication_and_an_edit_is_not_published() {
+    let mut publisher = TestNode::start();
+    publish_episode(&publisher, "1.mp3");
+    publisher.expect_failure(&["publish", "radio/Эфир/1.mp3", "--at", "in 2h"], "accepted already");
+    for name in ["2.mp3", "3.mp3", "4.mp3"] {
+        let path = format!("radio/Эфир/{name}");
+        publisher.write_file(&path, name.as_bytes());
+        publisher.expect_success(&["publish", &path, "--at", "in 2h"]);
+    }
+    publisher.write_file("radio/Эфир/pending.mp3", b"pending");
+    publisher.write_file("radio/Эфир/3.mp3", b"edited");
+    publisher.expect_success(&["share", "remove", SECOND_PATH]);
+    publisher.expect_success(&["share", "remove", "radio/Эфир/4.mp3"]);
+    publisher.expect_success(&["publish", "radio/Эфир/4.mp3", "--at", "in 3h"]);
+    assert_eq!(list_offered_names(&publisher), ["1.mp3"]);
+    restart_after_days(&mut publisher, 1);
+    wait_until(|| list_stages(&publisher) == ["changed"]);
+    assert_eq!(list_offered_names(&publisher), ["1.mp3", "4.mp3"]);
+    assert_eq!(count_listed_files(&publisher), 2);
+}
+
+#[test]
+fn accepted_metadata_is_remembered_for_its_programme_only() {
+    let publisher = TestNode::start();
+    fs::create_dir(publisher.resolve_path("radio")).unwrap();
+    publisher.expect_success(&["share", "add", "radio"]);
+    let long_comment = "a".repeat(400);
+    let write_episode = |path: &str, number, comment: &str, picture: &[u8]| {
+        publisher.write_file(path, &create_tagged_episode(number, comment, picture));
+    };
+    write_episode("radio/news/1.mp3", 1, &long_comment, b"logo");
+    publisher.expect_failure(&["publish", "radio/news/1.mp3"], "give --title");
+    let arguments = ["publish", "radio/news/1.mp3", "--title", "News"];
+    publisher.expect_failure(&arguments, "…\", picture; nothing was published");
+    assert!(list_offered_names(&publisher).is_empty());
+    publisher.expect_success(&[&arguments[..], &["--flagged"]].concat());
+
+    write_episode("radio/news/2.mp3", 2, &long_comment, b"logo");
+    let stdout = publisher.expect_success(&["publish", "radio/news/2.mp3"]);
+    assert_eq!(stdout, "Listeners of \"News\" can get it now.\n");
+    write_episode("radio/news/3.mp3", 3, &long_comment, b"face");
+    publisher.expect_failure(&["publish", "radio/news/3.mp3"], "programme: picture;");
+    write_episode("radio/news/3.mp3", 3, &format!("{long_comment} by Anna"), b"logo");
+    publisher.expect_failure(&["publish", "radio/news/3.mp3"], "programme: comment");
+    write_episode("radio/other/1.mp3", 4, &long_comment, b"logo");
+    publisher.expect_failure(&["publish", "radio/other/1.mp3", "--title", "Other"], "new to its");
+    assert_eq!(count_listed_files(&publisher), 2);
+
+    publisher.write_file("outside.mp3", b"outside");
+    publisher.expect_failure(&["publish", "outside.mp3"], "not a file in a shared directory");
+    publisher.expect_failure(&["publish", "radio/news/3.mp3", "--at", "soon"], "is not a time");
+    let arguments = ["publish", "radio/other/1.mp3", "--title", "News", "--flagged"];
+    publisher.expect_failure(&arguments, "has this title");
+    assert_eq!(list_offered_names(&publisher), ["1.mp3", "2.mp3"]);
+}
+
+#[test]
+fn custodian_releases_a_file_at_its_time_while_the_publisher_is_offline() {
+    let [mut publisher, mut custodian, listener] = start_line();
+    let link = get_stable_link(&publish_episode(&publisher, "1.mp3"));
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+    publisher.expect_success(&["deposit", "schedule", "--daily", "12:00"]);
+    publisher.write_file(SECOND_PATH, b"second");
+    let report = publisher.query_json(&["publish", SECOND_PATH, "--at", "in 3 days"]).remove(0);
+    assert_eq!(report["available_unix_s"], report["release_unix_s"]);
+    assert_eq!((&report["stable_link"], &report["stage"]), (&json!(link), &json!("signed")));
+    wait_for_deposit(&publisher, "complete", [0, 2, 2, 0]);
+    expect_refusal(&publisher, &["deposit", "stop"], "not to be public yet");
+    publisher.expect_failure(&["collection", "export", &link, "."], "not to be public yet");
+
+    // The command releases only the other file.
+    publisher.share_file("Эфир first.mp3", b"first");
+    wait_for_deposit(&publisher, "complete", [0, 3, 2, 0]);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_for_deposit(&publisher, "complete", [0, 2, 3, 0]);
+    publisher.kill();
+    restart_after_days(&mut custodian, 4);
+    listener.wait_for_friends();
+    wait_until(|| search_names(&listener).contains(&"2.mp3".into()));
+    assert_eq!(show_files(&listener, &link), ["2.mp3", "1.mp3"]);
+}

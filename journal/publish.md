@@ -1,0 +1,32 @@
+# `publish FILE --at TIME`
+
+## The problem
+
+An editor's nightly command failed on 2 of 2 nights, since each episode had the programme's cover and comment. With a custodian, tonight's episode waited until
+Monday, or took the one daily time. Without one, nothing could be prepared ahead.
+
+## Who waits
+
+| Option | Outcome |
+| --- | --- |
+| Accept now, and hide the file and its edition until the time | Every reader of the library would need the rule: searches, groups, catalogs, mirror imports, exports. One that is missed is a leak. |
+| Always accept at the time | With a custodian, the editor must be online then, which is what a custodian is there to hide. |
+| Hand the file over after the last scheduled release before the time | It needs no new field, but a backlog, an overdue batch or `deposit release` would publish it early. |
+| **Without a custodian, accept at the time; with one, accept now, and put the time into the manifest** | Chosen. A file that is not accepted needs no rule in any reader, and a depositor's node serves nobody. Only `deposit stop` and `collection export` need a guard. |
+
+The command commits one row, from which the acceptance and the signature follow, also after a crash. What would refuse the signature is checked before that.
+The row blocks its path and its content, so that neither an edit nor a copy gets out through the nightly `collection create`.
+
+A time that a custodian may have cannot be changed in place: a postponement that has not arrived would be confirmed and not hold. A withdrawal has the
+same delay, but `deposit status` already reports that one.
+
+## What is remembered
+
+A keyed hash of all values of one kind, for each programme. The first plan was the preview's text. That is cut at 300 bytes, and is empty for a picture, so one
+accepted logo would have accepted every later photograph. A picture now counts by the hash of its bytes. Metadata that is not read in full, such as a video track
+or an embedded object, is asked about each time.
+
+## Times
+
+The reader is our own, on `jiff`, since it must take Russian too. Each doubt goes to the later time or to an error: a repeated hour
+at the end of summer time, a date with slashes, a bare `6`, and a time that has just passed, which means "I am late" and not "tomorrow".

@@ -1,0 +1,52 @@
+// Publishing an episode at a given time.
+
+import assert from "node:assert/strict";
+import { copyFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { checkLayout, clickButton, openView, useBrowser } from "./support/browser.js";
+import { createLine, createWave, waitUntil } from "./support/network.js";
+
+const SAMPLE = "../../crates/vesna-store/tests/samples/disclosures/picture.mp3";
+
+const openPage = useBrowser();
+let node;
+
+before(async () => {
+  [node] = await createLine(1);
+  const directory = await node.writeFiles({ "1.wav": createWave(1, 301) });
+  await node.runCommand("share", "add", directory);
+  await node.runCommand("collection", "create", directory, "--sign", "--title", "Эфир");
+  await copyFile(new URL(SAMPLE, import.meta.url), join(directory, "<b>2.mp3"));
+  await waitUntil("the file is read", async () => {
+    const { omissions } = await node.sendRequest("GET", "shares/omissions");
+    return omissions[0]?.reason === "unreviewed";
+  });
+});
+after(() => node.destroy());
+
+test("an episode gets a time after a review of its picture, and is withdrawn", async () => {
+  const page = await openPage(node);
+  const dialog = page.getByRole("dialog");
+  const listPublications = async () => (await node.sendRequest("GET", "publications")).publications;
+  await openView(page, "library");
+  await clickButton(page, "Publish an episode");
+  await dialog.getByLabel("Time").fill("soon");
+  await clickButton(dialog, "Publish");
+  await dialog.getByText("“soon” is not a time").waitFor();
+  await dialog.getByLabel("Time").fill("tomorrow 18:00 UTC");
+  await clickButton(dialog, "Publish");
+  await dialog.getByText("Embedded picture").waitFor();
+  assert.deepEqual(await listPublications(), []);
+  await clickButton(dialog, "Accept and publish");
+  await dialog.getByText("Vesna must run on this computer then").waitFor();
+  assert.equal((await listPublications())[0].release_unix_s % 86_400, 18 * 3600);
+
+  await clickButton(dialog, "Close");
+  await clickButton(page, "Publish an episode");
+  assert.equal(await dialog.locator(".row-title").innerText(), "<b>2.mp3");
+  await checkLayout(page, "publish");
+  await clickButton(dialog, "Withdraw");
+  await dialog.locator(".row-title").waitFor({ state: "detached" });
+  assert.deepEqual(await listPublications(), []);
+});
