@@ -301,7 +301,7 @@ impl Links {
         address: SocketAddr,
     ) -> Option<Beacon> {
         let peer = find_peer(&mut self.peers, link)
-            .filter(|peer| peer.get_proxy(&self.context).is_none())?;
+            .filter(|peer| peer.get_proxy(&self.context).is_none() && !peer.friend.is_proxied)?;
         peer.seal_beacon(now, &[address], &mut self.context)
     }
 
