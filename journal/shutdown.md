@@ -30,3 +30,6 @@ A typed address is added to those of the invite, since those work again when the
 | When the manifest is written | First in a new directory, last in an old one | Always last: an unplugged stick then has no export, and no missing file to name. Always first: an interrupted update destroys a valid export. |
 | Which local files | Only those in the collection's own directories | Any file with a listed hash would let a list's author have a private file put on the stick. |
 | Which link is shown | A followed one or a known publisher's, before the stick's own | Anyone can redirect a key to the publisher's, and later away from it. |
+
+One run of a debug build on tmpfs, on a busy machine: 500 MB in 10 files are exported in 0.5 s and imported in 0.6 s, and `cp` takes 0.35 s. 3,000 files of 2 kB take
+0.2 s and 4.9 s, and 10,000 take 0.5 s and 20 s. So small files cost an import 2 ms each, in the path that saves any download. No real stick was timed.

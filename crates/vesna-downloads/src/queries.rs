@@ -138,6 +138,15 @@ impl Downloads {
         Some((id, self.get_collection(id)?.request.output_path.as_deref()))
     }
 
+    /// Returns the directory of a collection with `hash` whose files are not missing.
+    pub fn find_collection_directory(&self, hash: ContentHash) -> Option<&Path> {
+        let mut entries = self.entries.iter_by_hash(hash);
+        let entry = entries.find(|own| {
+            own.get_collection().is_some() && own.state != crate::DownloadState::Missing
+        })?;
+        Some(&entry.get_collection()?.directory)
+    }
+
     /// Returns the directory of each collection, cleared or not.
     pub fn list_collection_directories(&self) -> Vec<PathBuf> {
         self.entries.collections_by_directory.keys().cloned().collect()

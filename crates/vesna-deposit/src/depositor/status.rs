@@ -119,6 +119,9 @@ pub struct DepositProgress {
     pub withdrawal_count: usize,
     /// The number of hidings, renames and other changes that the custodian has not confirmed.
     pub pending_change_count: usize,
+    /// The number of unreleased recordings that have a time of their own.
+    #[serde(default)]
+    pub timed_count: usize,
     /// Whether the waiting files are released as soon as none is queued, and not by the schedule.
     pub has_backlog: bool,
     /// Whether padding hides the end of the last transfer while the custodian is online.
@@ -185,6 +188,7 @@ impl Depositor {
             is_list_lost: false,
             withdrawal_count: 0,
             pending_change_count: 0,
+            timed_count: 0,
             has_backlog: false,
             is_padding: false,
             quota_bytes: None,
@@ -215,6 +219,10 @@ impl Depositor {
             progress.pending_change_count =
                 keys.chain(replica.iter_unsent(Priority::Change)).count();
         }
+        let unreleased = replica.iter_entries().filter(|(slot, _)| !slot.record.was_released);
+        progress.timed_count = unreleased
+            .filter(|(_, it)| it.release_unix_s.is_some() && it.is_visible() && !it.is_list())
+            .count();
         progress.sent_bytes = session.uploader.get_sent_bytes();
         progress.is_list_lost = replica.header.is_list_lost;
         progress.has_backlog = replica.header.phase == Phase::Backlog;

@@ -25,8 +25,7 @@ impl DownloadDriver {
         if let Some(edition) = edition.filter(|edition| edition.hash == hash) {
             self.fetched_collections.handle_started(&edition.to_file_info());
         }
-        let mut downloads = self.machine.list_by_hash(hash).into_iter();
-        downloads.rfind(|own| own.collection.is_some() && own.state != DownloadState::Missing)?.path
+        self.machine.find_collection_directory(hash).map(Into::into)
     }
 
     /// Lets the downloads that wait for the network take their content from `source`.

@@ -15,6 +15,7 @@ use vesna_proto::ContentHash;
 pub(super) use self::review::erase_accepted_values;
 use super::acceptance::{HashedFile, ShareDevices};
 use super::hashing::Progress;
+use super::hidden_names::HiddenNameGuard;
 use super::paths::{restore_case, serialize_path_lossily};
 use super::rules::Rules;
 use super::state::Publication;
@@ -171,6 +172,9 @@ impl Library {
         if self.find_hashed_file(&publication).is_none() {
             return Err(PublicationError::PublicationChanged { path }.into());
         }
+        if let Err(error) = self.check_hidden_names(&self.get_rules(), &path) {
+            return self.update_publication(&publication, |_| false).and(Err(error));
+        }
         let mut status = self.describe_publication(&publication);
         if publication.is_due || self.has_custodian() {
             self.complete_publication(&publication)?;
@@ -310,6 +314,7 @@ impl Library {
             drop(transaction);
             return self.update_publication(publication, |_| false);
         }
+        self.check_hidden_names(&transaction.rules, path)?;
         transaction.effect.named.push(*hash);
         transaction.insert_entry(&file, &mut ShareDevices::default());
         transaction.commit()?;
@@ -322,6 +327,14 @@ impl Library {
             (own.is_new, own.is_signed) = (false, own.is_signed || own.path == *path);
         }
         transaction.commit()
+    }
+
+    /// Fails if the file at `path` may be in a renamed directory whose name a share hides.
+    fn check_hidden_names(&self, rules: &Rules, path: &Path) -> Result<(), Error> {
+        let Some(share) = rules.iter_enclosing_shares(path).last() else { return Ok(()) };
+        let moved_path =
+            HiddenNameGuard::new(self, rules, &share.path).find_moved_share(rules, path);
+        moved_path.map_or(Ok(()), |path| Err(Error::UnnamedShareMissing { path }))
     }
 
     /// Durably applies `update` to the row of `publication`, and erases it unless that returns `true`.

@@ -152,6 +152,22 @@ fn old_edition_undoes_no_retraction_and_no_revocation() {
 }
 
 #[test]
+fn repeated_import_keeps_the_directory_of_the_first() {
+    let (publisher, listener) = (TestNode::start(), TestNode::start());
+    let link = get_stable_link(&publish_episode(&publisher, "1.mp3"));
+    let export = export_link(&publisher, &link, "stick");
+    listener.expect_success(&[
+        "collection",
+        "import",
+        export.to_str().unwrap(),
+        "--output",
+        "radio",
+    ]);
+    let directory = get_download_directory(&import_directory(&listener, &export));
+    assert_eq!(directory, listener.resolve_path("radio/Эфир"));
+}
+
+#[test]
 fn import_completes_a_download_that_waits_for_the_network() {
     let (publisher, listener) = (TestNode::start(), TestNode::start());
     let collection = publish_episode(&publisher, "1.mp3");

@@ -142,6 +142,23 @@ fn accepted_metadata_is_remembered_for_its_programme_only() {
 }
 
 #[test]
+fn renamed_directory_with_a_hidden_name_is_not_published() {
+    let publisher = TestNode::start();
+    publish_episode(&publisher, "1.mp3");
+    publisher.write_file("radio/Эфир/guests/Anna/a.mp3", b"a");
+    publisher.expect_success(&["share", "add", "radio/Эфир/guests", "--no-directory-names"]);
+    let [old, new] =
+        ["guests", "moved"].map(|name| publisher.resolve_path("radio/Эфир").join(name));
+    fs::rename(old, new).unwrap();
+    publisher.write_file("radio/Эфир/moved/Anna/b.mp3", b"b");
+    wait_until(|| list_offered_names(&publisher) == ["1.mp3"]);
+    publisher
+        .expect_failure(&["publish", "radio/Эфир/moved/Anna/b.mp3"], "hides its directory names");
+    assert!(list_stages(&publisher).is_empty());
+    assert_eq!(count_listed_files(&publisher), 1);
+}
+
+#[test]
 fn custodian_releases_a_file_at_its_time_while_the_publisher_is_offline() {
     let [mut publisher, mut custodian, listener] = start_line();
     let link = get_stable_link(&publish_episode(&publisher, "1.mp3"));
@@ -153,6 +170,7 @@ fn custodian_releases_a_file_at_its_time_while_the_publisher_is_offline() {
     assert_eq!(report["available_unix_s"], report["release_unix_s"]);
     assert_eq!((&report["stable_link"], &report["stage"]), (&json!(link), &json!("signed")));
     wait_for_deposit(&publisher, "complete", [0, 2, 2, 0]);
+    assert!(publisher.expect_success(&["deposit", "status"]).contains("1 file, released only at"));
     expect_refusal(&publisher, &["deposit", "stop"], "not to be public yet");
     publisher.expect_failure(&["collection", "export", &link, "."], "not to be public yet");
 

@@ -129,6 +129,13 @@ fn describe_own_deposit(own: &OwnDeposit) -> Vec<Row> {
         ("Waiting", format!("{}; {release}", describe_totals(progress.waiting))),
         ("Queued", format!("{}; {sent} sent", describe_totals(progress.queued))),
     ];
+    if progress.timed_count > 0 {
+        let files = format_count(progress.timed_count as u64, "file");
+        rows.push((
+            "Timed",
+            format!("{files}, released only at the times in `vesna publish --list`"),
+        ));
+    }
     if let Some((used_bytes, quota_bytes)) = progress.used_bytes.zip(progress.quota_bytes) {
         rows.push((
             "Quota",

@@ -24,6 +24,7 @@ export const PUBLISH = {
   "publish.signed": "waits for the custodian",
   "publish.changed": "changed or missing: publish it again",
   "publish.overdue": "overdue: publish it again to see why",
+  "publish.timed": "Files that wait for a time of their own instead: {count}",
   "publish.cancel": "Withdraw",
   "omission.scheduled": "Waits for its time",
 

@@ -26,6 +26,7 @@ export const PUBLISH = {
   "publish.signed": "выйдет у хранителя",
   "publish.changed": "изменена или пропала: опубликуйте её снова",
   "publish.overdue": "задерживается: опубликуйте её снова, чтобы узнать причину",
+  "publish.timed": "Файлов, которые выйдут не по расписанию, а в своё время: {count}",
   "publish.cancel": "Отозвать",
   "omission.scheduled": "Ждёт своего времени",
 

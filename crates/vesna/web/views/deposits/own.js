@@ -144,6 +144,7 @@ function listFacts(own) {
         sent: formatSize(own.sent_bytes),
       }),
     translate(own.has_backlog ? "deposit.backlog" : "deposit.nextRelease", release),
+    own.timed_count > 0 && translate("publish.timed", { count: own.timed_count }),
     own.quota_bytes !== null && translate("deposit.quota", quota),
     own.withdrawal_count > 0 && translate("deposit.withdrawals", { count: own.withdrawal_count }),
     own.pending_change_count > 0 &&

@@ -25,6 +25,7 @@ import { Resource, status } from "../../lib/resources.js";
  * @property {FileTotals} withdrawn
  * @property {string[]} catalog_blocking_hashes
  * @property {number} sent_bytes
+ * @property {number} timed_count
  * @property {number} withdrawal_count
  * @property {number} pending_change_count
  * @property {boolean} has_backlog
