@@ -42,6 +42,8 @@ const SCOPE = [
   "POST /api/search",
   "POST /api/links",
   "POST /api/links/format",
+  "POST /api/browse",
+  "GET /api/browse/catalogs",
   "POST /api/collections/show",
   "GET /api/downloads",
   "POST /api/downloads",
@@ -57,7 +59,7 @@ const SCOPE = [
 
 const openPage = useBrowser();
 const openPhonePage = useBrowser({ executablePath: lan.chromiumPath });
-let owner, publisher, link, origin, ownerPage, phone;
+let owner, publisher, link, catalogLink, origin, ownerPage, phone;
 
 before(async () => {
   [owner, publisher] = await createLine(2);
@@ -65,6 +67,9 @@ before(async () => {
   await publisher.runCommand("share", "add", directory);
   const args = ["collection", "create", directory, "--sign", "--title", TITLE, "--json"];
   link = JSON.parse(await publisher.runCommand(...args)).stable_link;
+  catalogLink = await publisher.runCommand("catalog", "create", "Archive", "--planned-gb", "1");
+  await publisher.runCommand("catalog", "add", await publisher.getHash(FIRST_NAME));
+  await owner.sendRequest("POST", "browse/save", { link: catalogLink });
   await owner.shareFiles({ "Episode confidential.wav": createWave(1, 305) });
   await owner.runCommand("publisher", "add", "Boris", link);
   await owner.runCommand("follow", "add", link);
@@ -226,6 +231,20 @@ test("the phone plays a result and an episode, and continues after a reload", as
   assert.deepEqual(refusedUrls, []);
 });
 
+test("the phone browses the catalog that the owner has saved", async () => {
+  await clickButton(phone, "Close the player");
+  await openView(phone, "browse");
+  assert.equal(await findRow(phone, "Archive").getByRole("button").count(), 1);
+  await findRow(phone, "Archive").getByRole("button").click();
+  await clickButton(findRow(phone, FIRST_NAME), "Play");
+  await waitForAudio(
+    phone,
+    (await owner.sendRequest("GET", "playback")).downloads[0].playback.position_s,
+  );
+  await checkLayout(phone, "devices-phone-browse");
+  await clickButton(phone, "Close the player");
+});
+
 test("a device reaches only the listed routes, and nobody else reaches any", async () => {
   const token = await pairDevice("scope");
   const pairingCode = (await owner.runCommand("device", "add", "unpaired")).split("=")[1];
@@ -265,11 +284,29 @@ test("a device learns no path, friend or share, and names no path", async () => 
   const sharedHash = await owner.getHash("Episode confidential.wav");
   const search = (query) =>
     callApi(token, "POST", "search", { query, timeout_s: 3, progress: true });
+  const ownLinks = {
+    browse: await owner.runCommand("catalog", "create", "Own", "--planned-gb", "1"),
+    "collections/show": JSON.parse(
+      await owner.runCommand(
+        "collection",
+        "create",
+        join(owner.homeDirectory, "Recordings"),
+        "--sign",
+        "--json",
+      ),
+    ).stable_link,
+  };
+  const ownResponses = Object.entries(ownLinks).map(([path, link]) =>
+    callApi(token, "POST", path, { link }),
+  );
   const responses = await Promise.all([
+    callApi(token, "POST", "browse", { link: catalogLink }),
     ...["episode", "confidential", "confidental"].map(search),
     callApi(token, "POST", "collections/show", { link }),
     callApi(token, "GET", "playback"),
   ]);
+  for (const response of ownResponses)
+    assert.equal(JSON.parse((await response).text).reason, "device_refused");
   for (const path of [`content/${sharedHash}`, `content/stream/${sharedHash}`]) {
     const absent = await callApi(token, "GET", path.replace(sharedHash, "0".repeat(64)));
     assert.deepEqual(await callApi(token, "GET", path), absent);

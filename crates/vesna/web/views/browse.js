@@ -1,6 +1,6 @@
 // Walks a catalog by station, programme and year. No link and no path is in a URL or in storage.
 
-import { sendRequest } from "../lib/api.js";
+import { IS_DEVICE, sendRequest } from "../lib/api.js";
 import { KeyedList, createBox, createElement, setChildren, setText } from "../lib/dom.js";
 import { formatPlayingTime, formatSize, sanitizeClaim } from "../lib/format.js";
 import { translate } from "../lib/i18n.js";
@@ -201,13 +201,15 @@ export class BrowseView {
         "browse",
         [createElement("span", { className: "row-title" }, sanitizeClaim(title))],
         () => this.#openCatalog(link),
-        createIconButton("browse.remove", "close", () => changeCatalog("remove", link)),
+        !IS_DEVICE &&
+          createIconButton("browse.remove", "close", () => changeCatalog("remove", link)),
       ),
     );
     setChildren(this.#catalogList, ...rows);
     this.#catalogList.hidden = rows.length === 0;
     this.#introduction.hidden = savedCatalogs.value?.length !== 0;
-    this.#saveButton.hidden = !link || catalogs.some((catalog) => catalog.link === link);
+    this.#saveButton.hidden =
+      IS_DEVICE || !link || catalogs.some((catalog) => catalog.link === link);
   }
 
   #renderRows() {

@@ -3,6 +3,7 @@
 import { createBox, createElement, setChildren } from "../lib/dom.js";
 import { downloads } from "../lib/resources.js";
 import { toastRegion } from "../lib/widgets.js";
+import { BrowseView } from "./browse.js";
 import { DownloadsView } from "./downloads.js";
 import { createBrand, createGate, createLanguageSelect } from "./gate.js";
 import { createRoute, startNavigation } from "./navigation.js";
@@ -11,7 +12,11 @@ import { SearchView } from "./search.js";
 
 export function showDeviceApplication() {
   const search = new SearchView();
-  const routes = [createRoute("search", search), createRoute("downloads", new DownloadsView())];
+  const routes = [
+    createRoute("search", search),
+    createRoute("browse", new BrowseView()),
+    createRoute("downloads", new DownloadsView()),
+  ];
   const main = createElement("main", { tabIndex: -1 });
   const shell = createBox(
     "shell",

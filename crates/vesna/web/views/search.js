@@ -63,7 +63,7 @@ export class SearchView {
   #suggestions = createBox("cluster suggestions");
   #noResults = createEmptyState("search", "search.none", "search.noneHint");
   #begun = createContinueSection();
-  #catalogs = IS_DEVICE ? createBox("") : createCatalogCards(true);
+  #catalogs = createCatalogCards(true);
   #follows = IS_DEVICE ? createBox("") : createFollowSection((link) => this.submitText(link));
   #guide = IS_DEVICE ? createBox("") : createGuide();
   element = createBox(

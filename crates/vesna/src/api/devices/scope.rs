@@ -24,7 +24,7 @@ use crate::api::error::ApiError;
 use crate::api::guard::{get_bearer_token, iter_query_tokens};
 use crate::api::routes::{App, AppRouter, AppState, Input, JsonResult, stream_lines};
 use crate::api::types::{
-    CollectionLinkRequest, DownloadBatch, DownloadItem, LoginCode, SearchRequest,
+    BrowseRequest, CollectionLinkRequest, DownloadBatch, DownloadItem, LoginCode, SearchRequest,
 };
 use crate::api::{content, downloads, follows, playback, search};
 
@@ -47,6 +47,10 @@ const SEARCH_RESULT_FIELDS: &str = "hash name directory size title artist album 
     rank other_names source_count publisher collection.file_count collection.total_size \
     collection.publisher_key collection.stable_link collection.edition_status";
 const SEARCH_PROGRESS_FIELDS: &str = "search_id state is_final can_continue suggestions order";
+const CATALOG_DIRECTORY_FIELDS: &str = "link title publisher file_count total_size duration_s \
+    entries.kind entries.name entries.number entries.first_name entries.last_name \
+    entries.file_count entries.total_size entries.duration_s entries.hash entries.directory \
+    entries.size entries.title entries.artist entries.album entries.date";
 const LISTING_FIELDS: &str = "title hash stable_link publisher_key publisher edition_status \
     is_unchecked files.path files.name files.hash files.size files.link files.is_retracted";
 
@@ -61,6 +65,8 @@ pub(super) fn build_router(app: &Arc<AppState>) -> AppRouter {
         .route("/api/search", post(start_search))
         .route("/api/links", post(search::find_links))
         .route("/api/links/format", post(search::format_link))
+        .route("/api/browse", post(browse_catalog))
+        .route("/api/browse/catalogs", get(list_saved_catalogs))
         .route("/api/collections/show", post(show_collection))
         .route("/api/downloads", get(list_downloads).post(start_download))
         .route("/api/downloads/batch", post(start_downloads))
@@ -124,13 +130,34 @@ async fn start_search(app: App, Input(search): Input<SearchRequest>) -> Result<R
     })))
 }
 
+async fn browse_catalog(app: App, Input(request): Input<BrowseRequest>) -> JsonResult<Value> {
+    let link = follows::parse_stable_link(&request.link)?;
+    let result = app.node.browse_catalog(link.clone(), request.directory).await;
+    // An own catalog is read from the disk, with what is not released yet.
+    check_not_shared(&app, vec![Link::Stable(link.clone())]).await?;
+    let mut directory = result?;
+    replace_publisher_name(&mut directory.publisher, Some(link.key));
+    Ok(Json(select_fields(directory, CATALOG_DIRECTORY_FIELDS)))
+}
+
+/// A suggestion comes from a friend's invite, and only the owner can confirm it.
+async fn list_saved_catalogs(app: App) -> JsonResult<Value> {
+    let mut catalogs = app.node.list_saved_catalogs().await?;
+    catalogs.retain(|catalog| catalog.is_confirmed);
+    Ok(Json(json!({ "catalogs": select_fields(catalogs, "link title is_confirmed") })))
+}
+
 async fn show_collection(
     app: App,
     Input(request): Input<CollectionLinkRequest>,
 ) -> JsonResult<Value> {
     let link: Link = request.link.parse()?;
-    check_not_shared(&app, vec![link.clone()]).await?;
-    let mut listing = app.node.show_collection(link).await?;
+    let result = app.node.show_collection(link.clone()).await;
+    // The lookup may have found a redirect to one of the user's own links.
+    let newest_link = result.as_ref().ok().and_then(|listing| listing.stable_link.clone());
+    check_not_shared(&app, [link].into_iter().chain(newest_link.map(Link::Stable)).collect())
+        .await?;
+    let mut listing = result?;
     replace_publisher_name(&mut listing.publisher, listing.publisher_key);
     Ok(Json(select_fields(listing, LISTING_FIELDS)))
 }
