@@ -193,6 +193,8 @@ def test_friend_with_a_proxy_is_never_contacted_directly(network: Network) -> No
     vera.start()
     wait_for_problem(vera, anna, "no_response")
     assert (anna.read_counter(), vera.read_counter()) == (0, 0)
+    vera.run_vesna("friend", "address", "anna", f"{anna.public_ip}:{PORT}")
+    wait_until(lambda: anna.read_counter() > 0, "Vera has dialed the address that she typed")
 
     anna.run_vesna("proxy", "remove", "--friend", "vera")
     wait_for_transport(anna, vera, "udp")
