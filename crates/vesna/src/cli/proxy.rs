@@ -66,7 +66,8 @@ pub(super) fn run_command(client: &Client, command: ProxyCommand) -> Result<()> 
         ProxyCommand::Set { proxy, friend, options } => (friend, options.build_request(proxy)?),
         ProxyCommand::Remove { friend } => (friend, ProxyRequest::default()),
     };
-    let outcome = if proxy.address.is_empty() { "removed" } else { "set" };
+    let outcome =
+        if proxy.address.is_empty() { "removed" } else { "set, and no earlier backup has it" };
     let owner = friend.clone().unwrap_or_else(|| "the node".to_owned());
     client.post_secret::<()>("proxy", &SetProxyRequest { friend, proxy })?;
     print_notice(format_args!("The proxy for {owner} is {outcome}. See `vesna friend list`."));

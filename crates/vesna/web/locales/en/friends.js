@@ -42,7 +42,7 @@ export const FRIENDS = {
   "proxy.friendTitle": "Proxy for {name}",
   "proxy.nodeTitle": "Proxy for all friends",
   "proxy.friendHint":
-    "Such as 127.0.0.1:1080. This friend is then never contacted directly, and needs an open port. Clear all fields to stop using the proxy.",
+    "Such as 127.0.0.1:1080. This friend is then never contacted directly, and needs an open port. Make a new backup afterwards. Clear all fields to stop using the proxy.",
   "proxy.username": "Proxy user",
   "proxy.password": "Proxy password",
   "proxy.setPassword": "Password…",
