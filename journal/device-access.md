@@ -22,6 +22,7 @@ second way in widens what a neighbour or a stolen phone can learn.
 - Leaving out the routes of shares did not hide the shares. A search lists the node's own files, marks held ones, suggests words from the library
   and from the owner's other searches, and can continue one of those. A device's search now has none of that.
 - A request for a hash copies it from the library, and a link of the user's own shows the edition from the disk. Both are refused for a device.
+- Refusing the user's own *links* was not enough, since anybody can sign a redirect to the user's key. The check is now on the edition that a link resolves to.
 
 ## Open
 
@@ -29,6 +30,7 @@ That refusal tells a device that the node shares a file or publishes a link that
 content that may be unreleased. A stranger's collection that lists a shared file still gets that file copied. Hiding all this needs a stored "network only" mark on a
 request, which its members, the stream and the lookup of editions all obey. The manual and the pairing dialog state the limit.
 
+Under Wine, access works on a network without a router. With one it stays closed, since Wine's `SendARP` is a stub, so Windows is untested there.
 No real phone was tried. Chromium was, with its certificate warning; Safari may refuse media under an accepted certificate.
 
 ## Measurements

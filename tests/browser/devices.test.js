@@ -234,6 +234,7 @@ test("the phone plays a result and an episode, and continues after a reload", as
 test("the phone browses the catalog that the owner has saved", async () => {
   await clickButton(phone, "Close the player");
   await openView(phone, "browse");
+  await findRow(phone, "Archive").waitFor();
   assert.equal(await findRow(phone, "Archive").getByRole("button").count(), 1);
   await findRow(phone, "Archive").getByRole("button").click();
   await clickButton(findRow(phone, FIRST_NAME), "Play");
@@ -299,14 +300,15 @@ test("a device learns no path, friend or share, and names no path", async () => 
   const ownResponses = Object.entries(ownLinks).map(([path, link]) =>
     callApi(token, "POST", path, { link }),
   );
+  ownResponses.push(callApi(token, "POST", "downloads", { hash: ownLinks["collections/show"] }));
   const responses = await Promise.all([
     callApi(token, "POST", "browse", { link: catalogLink }),
     ...["episode", "confidential", "confidental"].map(search),
     callApi(token, "POST", "collections/show", { link }),
     callApi(token, "GET", "playback"),
   ]);
-  for (const response of ownResponses)
-    assert.equal(JSON.parse((await response).text).reason, "device_refused");
+  const reasons = (await Promise.all(ownResponses)).map(({ text }) => JSON.parse(text).reason);
+  assert.deepEqual(reasons, ["index_not_found", "device_refused", "device_refused"]);
   for (const path of [`content/${sharedHash}`, `content/stream/${sharedHash}`]) {
     const absent = await callApi(token, "GET", path.replace(sharedHash, "0".repeat(64)));
     assert.deepEqual(await callApi(token, "GET", path), absent);

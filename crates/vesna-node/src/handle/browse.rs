@@ -26,6 +26,9 @@ pub struct DirectoryRequest {
     pub part: Vec<usize>,
     /// Whether to search for a newer edition even if the last search is recent.
     pub refresh: bool,
+    /// Whether an own catalog counts as unreachable. It may list files that are not released.
+    #[serde(skip)]
+    pub excludes_own: bool,
 }
 
 /// A directory of a catalog.
@@ -183,8 +186,11 @@ impl Browser<'_> {
     fn list_directory(
         &self,
         edition: &Announcement,
-        DirectoryRequest { path, part, .. }: &DirectoryRequest,
+        DirectoryRequest { path, part, excludes_own, .. }: &DirectoryRequest,
     ) -> Result<IndexListing, Error> {
+        if *excludes_own && self.is_own(edition) {
+            return Err(BrowseError::IndexNotFound.into());
+        }
         let malformed = || Error::from(vesna_store::Error::from(CatalogError::CatalogMalformed));
         Collection::check_size(edition.size).map_err(|_| malformed())?;
         // An edition has megabytes, and names the root in its first chunk.

@@ -4,7 +4,7 @@ use serde_json::Value;
 
 use crate::command::Command;
 use crate::documents::Document;
-use crate::{Error, Handle, Link, Reply, StableLink};
+use crate::{ContentHash, Error, Handle, Reply};
 
 impl Handle {
     /// Returns what [`Self::set_device_records`] has stored, or `null`.
@@ -20,29 +20,13 @@ impl Handle {
         })
     }
 
-    /// Returns whether one of `links` names an own collection or catalog, or a shared file that is no
-    /// download. It follows the redirects that the node knows.
-    pub async fn has_own_content(&self, links: Vec<Link>) -> Result<bool, Error> {
-        let has_stable_link = links.iter().any(|link| matches!(link, Link::Stable(_)));
-        let catalogs = if has_stable_link { self.list_catalogs().await? } else { Vec::new() };
+    /// Returns whether one of `hashes` is an own collection, or a shared file that is no download.
+    pub async fn has_own_content(&self, mut hashes: Vec<ContentHash>) -> Result<bool, Error> {
         let reply = self.query_library(move |library| {
             let collections = library.list_collections();
-            let resolve = |link: &StableLink| {
-                (library.get_resolution(link.clone()).get_last_key(), link.title.clone())
-            };
-            let own_links = collections.iter().filter_map(|own| own.claim.stable_link.as_ref());
-            let own_links = Vec::from_iter(
-                own_links.chain(catalogs.iter().map(|own| &own.stable_link)).map(resolve),
-            );
-            let has_own_collection = links.iter().any(|link| match link {
-                Link::Content(link) => collections.iter().any(|own| own.hash == link.hash),
-                Link::Stable(link) => own_links.contains(&resolve(link)),
-            });
-            let held_hashes = links.into_iter().filter_map(|link| match link {
-                Link::Content(link) => library.has_file(&link.hash).then_some(link.hash),
-                Link::Stable(_) => None,
-            });
-            Ok((has_own_collection, Vec::from_iter(held_hashes)))
+            let has_own_collection = collections.iter().any(|own| hashes.contains(&own.hash));
+            hashes.retain(|hash| library.has_file(hash));
+            Ok((has_own_collection, hashes))
         });
         let (has_own_collection, held_hashes) = reply.await?;
         let reply = self.call(Command::Downloads, move |downloads, _| {

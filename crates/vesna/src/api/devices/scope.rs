@@ -15,7 +15,9 @@ use futures_util::StreamExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use tokio::task::spawn_blocking;
-use vesna_node::{ContentHash, Download, Link, PublisherKey, SearchOptions, SearchUpdate};
+use vesna_node::{
+    ContentHash, ContentLink, DirectoryRequest, Download, PublisherKey, SearchOptions, SearchUpdate,
+};
 
 use super::DeviceError;
 use super::records::Grant;
@@ -132,10 +134,8 @@ async fn start_search(app: App, Input(search): Input<SearchRequest>) -> Result<R
 
 async fn browse_catalog(app: App, Input(request): Input<BrowseRequest>) -> JsonResult<Value> {
     let link = follows::parse_stable_link(&request.link)?;
-    let result = app.node.browse_catalog(link.clone(), request.directory).await;
-    // An own catalog is read from the disk, with what is not released yet.
-    check_not_shared(&app, vec![Link::Stable(link.clone())]).await?;
-    let mut directory = result?;
+    let request = DirectoryRequest { excludes_own: true, ..request.directory };
+    let mut directory = app.node.browse_catalog(link.clone(), request).await?;
     replace_publisher_name(&mut directory.publisher, Some(link.key));
     Ok(Json(select_fields(directory, CATALOG_DIRECTORY_FIELDS)))
 }
@@ -151,13 +151,8 @@ async fn show_collection(
     app: App,
     Input(request): Input<CollectionLinkRequest>,
 ) -> JsonResult<Value> {
-    let link: Link = request.link.parse()?;
-    let result = app.node.show_collection(link.clone()).await;
-    // The lookup may have found a redirect to one of the user's own links.
-    let newest_link = result.as_ref().ok().and_then(|listing| listing.stable_link.clone());
-    check_not_shared(&app, [link].into_iter().chain(newest_link.map(Link::Stable)).collect())
-        .await?;
-    let mut listing = result?;
+    let mut listing = app.node.show_collection(request.link.parse()?).await?;
+    check_not_shared(&app, vec![listing.hash]).await?;
     replace_publisher_name(&mut listing.publisher, listing.publisher_key);
     Ok(Json(select_fields(listing, LISTING_FIELDS)))
 }
@@ -191,10 +186,10 @@ async fn start_downloads(app: App, Input(list): Input<ItemList>) -> Result<Respo
 
 /// A device names no output, so each file goes where a stranger's name for it would put it.
 async fn request_items(app: App, mut items: Vec<DownloadItem>) -> Result<Vec<Download>, ApiError> {
-    check_items(&app, &items).await?;
     follows::resolve_stable_links(&app, &mut items).await?;
-    // A redirect may have led to one of the user's own collections.
     check_items(&app, &items).await?;
+    // The node would follow it later, perhaps by a redirect to one of the user's own collections.
+    items.iter_mut().for_each(|item| item.stable_link = None);
     let list =
         downloads::start_downloads(app, Input(DownloadBatch { items, output: None })).await?;
     Ok(list.downloads)
@@ -233,13 +228,13 @@ async fn check_downloaded(app: &App, hash: ContentHash) -> Result<(), ApiError> 
 }
 
 async fn check_items(app: &App, items: &[DownloadItem]) -> Result<(), ApiError> {
-    let texts = items.iter().flat_map(|item| [&item.hash].into_iter().chain(&item.stable_link));
-    check_not_shared(app, texts.map(|text| text.parse()).collect::<Result<_, _>>()?).await
+    let hashes = items.iter().map(|item| item.hash.parse().map(|link: ContentLink| link.hash));
+    check_not_shared(app, hashes.collect::<Result<_, _>>()?).await
 }
 
 /// The node would take the content of its own shares from the disk, and not from the network.
-async fn check_not_shared(app: &App, links: Vec<Link>) -> Result<(), ApiError> {
-    match app.node.has_own_content(links).await? {
+async fn check_not_shared(app: &App, hashes: Vec<ContentHash>) -> Result<(), ApiError> {
+    match app.node.has_own_content(hashes).await? {
         true => Err(DeviceError::DeviceRefused.into()),
         false => Ok(()),
     }
