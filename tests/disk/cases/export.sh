@@ -46,25 +46,29 @@ test_export_to_a_full_disk_keeps_the_earlier_edition() {
     expect_import
 }
 
-# Usage: pause_source_at PATTERN. Stops the source's process once a path matches PATTERN.
-pause_source_at() {
-    until compgen -G "$1" >/dev/null; do kill -0 "$export_pid" || fail "export: $(<output)"; done
-    kill -STOP "${pids[source]}"
+# Starts a node on which each flush takes half a second, so that a copy can be interrupted.
+start_slow_node() {
+    start_node "$1" strace --daemonize --follow-forks --seccomp-bpf --output /dev/null \
+        --trace fsync --inject fsync:delay_exit=500000
+}
+
+# Usage: pause_node_at NAME PATTERN COMMAND_PID. Stops the node once a path matches PATTERN.
+pause_node_at() {
+    until compgen -G "$2" >/dev/null; do kill -0 "$3" || fail "the command ended: $(<output)"; done
+    kill -STOP "${pids[$1]}"
 }
 
 test_export_that_was_unplugged_is_refused_and_then_completed() {
-    local number
+    local number export_pid
     mkdir series
     for number in {1..6}; do head --bytes 10M /dev/urandom >"series/$number.mp3"; done
     sign_series
     mount_image stick 128M
-    # Each flush takes half a second, so that the export cannot end before it is interrupted.
     kill_node source
-    start_node source strace --daemonize --follow-forks --seccomp-bpf --output /dev/null \
-        --trace fsync --inject fsync:delay_exit=500000
+    start_slow_node source
     run_quietly source collection export "$link" stick &
     export_pid=$!
-    pause_source_at 'stick/*/2.mp3'
+    pause_node_at source 'stick/*/2.mp3' $export_pid
     kill_node source
     ! wait $export_pid || fail "an interrupted export has succeeded"
     discard_unflushed_writes stick
@@ -74,5 +78,26 @@ test_export_that_was_unplugged_is_refused_and_then_completed() {
     run_quietly source collection export "$link" stick || fail "export: $(<output)"
     discard_unflushed_writes stick
     [[ $(find stick/News* -type f | wc -l) == 7 ]] || fail "the export has other files"
+    expect_import
+}
+
+test_import_that_was_unplugged_names_its_file_and_is_completed() {
+    local number import_pid
+    mkdir series stick && mount -t tmpfs tmpfs stick
+    for number in {1..12}; do head --bytes 1M /dev/urandom >"series/$number.mp3"; done
+    sign_series
+    run_quietly source collection export "$link" stick
+    kill_node listener
+    start_slow_node listener
+    run_quietly listener collection import stick --output imported &
+    import_pid=$!
+    pause_node_at listener 'imported/*/*.mp3' $import_pid
+    mount -t tmpfs tmpfs stick
+    kill -CONT "${pids[listener]}"
+    ! wait $import_pid || fail "an interrupted import has succeeded"
+    expect_message '.mp3" was not imported'
+    umount stick
+    kill_node listener
+    start_node listener
     expect_import
 }
