@@ -22,7 +22,7 @@ pub struct Log {
     pub summaries: Vec<(Duration, NodeId, Target)>,
     /// Cells and errors.
     pub cells: Vec<(Duration, NodeId, Message)>,
-    /// The answers to its own offers, and the time that each took.
+    /// The answers to its own offers, and the time that each took. A second request counts as *send*.
     pub answers: Vec<(Duration, NodeId, Answer, Duration)>,
 }
 
@@ -49,6 +49,8 @@ pub struct ScriptedRelay {
     steps: BTreeMap<(Duration, usize), (NodeId, Step)>,
     step_count: usize,
     unanswered: BTreeMap<NodeId, VecDeque<Offer>>,
+    /// The offers that a friend may still request, if another friend is overdue.
+    deferred: BTreeMap<(NodeId, QueryId), Offer>,
     requested_ids: HashSet<QueryId>,
 }
 
@@ -98,15 +100,30 @@ impl ScriptedRelay {
         self.send_message(time, friend, Channel::Relay, &SearchMessage::Batch(batch));
     }
 
+    fn handle_answer(&mut self, now: Duration, friend: NodeId, offer: Offer, answer: Answer) {
+        self.log.answers.push((now, friend, answer, now - offer.sent_at));
+        match (answer, &offer.query) {
+            (Answer::Send, Some(query)) => {
+                let batch = Batch { queries: vec![Query::clone(query)], ..Batch::default() };
+                self.send_batch(now + offer.delay, friend, batch);
+            }
+            (Answer::Later, Some(query)) => {
+                self.deferred.insert((friend, query.body.compute_id()), offer);
+            }
+            _ => {}
+        }
+    }
+
     fn handle_batch(&mut self, now: Duration, friend: NodeId, batch: Batch) {
         self.log.offers.extend(batch.offers.iter().map(|&id| (now, friend, id)));
         self.log.queries.extend(batch.queries.into_iter().map(|query| (now, friend, query)));
         for answer in batch.answers {
             let Some(offer) = self.unanswered.entry(friend).or_default().pop_front() else { break };
-            self.log.answers.push((now, friend, answer, now - offer.sent_at));
-            if let Some(query) = offer.query.filter(|_| answer == Answer::Send) {
-                let batch = Batch { queries: vec![*query], ..Batch::default() };
-                self.send_batch(now + offer.delay, friend, batch);
+            self.handle_answer(now, friend, offer, answer);
+        }
+        for id in batch.requests {
+            if let Some(offer) = self.deferred.remove(&(friend, id)) {
+                self.handle_answer(now, friend, offer, Answer::Send);
             }
         }
         let answer_offer = |id| match self.requests_queries && self.requested_ids.insert(id) {

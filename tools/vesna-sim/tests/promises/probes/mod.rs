@@ -19,6 +19,7 @@ mod confinement;
 mod denial;
 mod ends;
 mod holders;
+mod late_copies;
 mod limits;
 mod searchers;
 
