@@ -17,11 +17,15 @@ static FULL_DOWNLINK: LazyLock<Flags> = LazyLock::new(|| run_full_downlink(false
 
 /// Returns the findings with the shipped tuning, and without the defences.
 fn run_experiment(experiment: Experiment, node_count: u32) -> [Findings; 2] {
-    [Tuning::default(), remove_defences(&Tuning::default())].map(|tuning| {
-        let findings = Benchmark::new(node_count, 1).run(experiment, &tuning);
-        println!("{findings}");
-        findings
-    })
+    [Tuning::default(), remove_defences(&Tuning::default())]
+        .map(|tuning| run_tuned_experiment(experiment, node_count, &tuning))
+}
+
+fn run_tuned_experiment(experiment: Experiment, node_count: u32, tuning: &Tuning) -> Findings {
+    let benchmark = Benchmark { late_probe_count: 4, ..Benchmark::new(node_count, 1) };
+    let findings = benchmark.run(experiment, tuning);
+    println!("{findings}");
+    findings
 }
 
 fn run_full_downlink(has_deposits: bool) -> Flags {
@@ -76,6 +80,26 @@ fn no_friend_names_a_searcher() {
 }
 
 #[test]
+fn no_friend_names_a_waiting_downloader() {
+    let shipped = run_tuned_experiment(Experiment::Waiting, 200, &Tuning::default());
+    let Row { entry, graph_known, .. } = find_row(&shipped, "WaitingDownloader: all");
+    assert!(graph_known.by_friends.total > 100.0 && graph_known.by_friends.right == 0.0);
+    // Timing does single out some entries, which would be the downloaders in a network without them.
+    assert!(entry.right >= 10.0 && entry.right > entry.wrong);
+}
+
+#[test]
+fn virtual_hops_hide_the_entries_of_lists_and_group_tickets() {
+    let [shipped, undefended] = run_experiment(Experiment::Directory, 200);
+    assert_eq!(shipped.rows.len(), 4);
+    for Row { guesser, graph_known, .. } in &shipped.rows {
+        assert!(compute_advantage(&undefended, guesser) >= 0.98, "{guesser}");
+        assert!(compute_advantage(&shipped, guesser) <= 0.4, "{guesser}");
+        assert!(graph_known.by_friends.compute_recall() <= 0.005, "{guesser}");
+    }
+}
+
+#[test]
 fn altered_slots_find_the_entry_of_a_searcher_only_without_virtual_hops() {
     const GUESSER: &str = "InducedSearcher: altered slots";
     let [shipped, undefended] = run_experiment(Experiment::AlteredSlots, 150);
@@ -92,6 +116,15 @@ fn repeated_queries_find_the_entry_of_a_holder_only_without_virtual_hops() {
     assert_eq!(find_row(shipped, "Holder: late delivery").graph_known.by_friends.right, 0.0);
     // No defence hides a weak line from a friend that downloads from it. The guesser must see that.
     assert!(find_row(shipped, "Holder: entry granted").graph_known.by_friends.right > 0.0);
+}
+
+#[test]
+fn late_delivery_finds_every_entry_only_without_second_requests() {
+    const GUESSER: &str = "Holder: late delivery";
+    let tuning = Tuning { request_timeout_factor: 100.0, ..Tuning::default() };
+    let undefended = run_tuned_experiment(Experiment::Holders, 300, &tuning);
+    assert!(compute_advantage(&undefended, GUESSER) >= 0.9);
+    assert!(compute_advantage(&HOLDERS[0], GUESSER) <= 0.4);
 }
 
 #[test]

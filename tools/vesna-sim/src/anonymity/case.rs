@@ -12,6 +12,9 @@ pub(super) enum Role {
     Downloader,
     /// It serves another node's download.
     Source,
+    /// The same two, for whole directories that a search has listed.
+    DirectoryDownloader,
+    DirectorySource,
     /// It shares a file that the observer asks for.
     Holder,
     /// It downloads a file from the observer.
@@ -58,8 +61,16 @@ pub(super) enum Feature {
     MaxLateDelay,
     /// How much later the holder's hits arrive, on any link, if the neighbour gets the query late.
     LateHitDelay,
+    /// The same two for the longest delivery delay alone, and only on the neighbour's link.
+    LatestHitCount,
+    LatestHitDelay,
+    /// The queries that the neighbour took from the observer, and whose hit arrived on another link.
+    MissCount,
 
     MinRoundTrip,
+    /// That, and the erased slots, of the requests for lists alone.
+    ListRoundTrip,
+    ListErasedSlots,
     /// The median and the 90th percentile of the round trips, less their minimum.
     MedianJitter,
     HighJitter,
@@ -159,6 +170,10 @@ impl Samples {
     pub(super) fn get_quantile(&self, share: f32) -> f32 {
         let index = (self.0.len().saturating_sub(1) as f32 * share).round() as usize;
         self.0.get(index).copied().unwrap_or(f32::NAN)
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
     }
 
     pub(super) fn get_min(&self) -> f32 {

@@ -26,6 +26,8 @@ pub(super) struct Flow {
     /// Not visible to the observer: that end, and the other one.
     pub(super) user: Option<NodeId>,
     pub(super) other_end: Option<NodeId>,
+    /// Whether it fetches a list, and not a file.
+    pub(super) is_list: bool,
     /// The time from the query to the hit on whose route the circuit was opened.
     hit_delay: Option<Duration>,
     /// The reverse routes that were sent and have not returned.
@@ -44,6 +46,7 @@ impl Flow {
             role,
             user: None,
             other_end: None,
+            is_list: false,
             hit_delay: None,
             sent_routes: VecDeque::new(),
             erased_slot_count: f32::NAN,
@@ -52,6 +55,19 @@ impl Flow {
             peak_window_bytes: 0,
             marks: Vec::new(),
         }
+    }
+
+    /// Combines the measurements of `flows`, which lead to one end. Each has its own peak rate.
+    pub(super) fn merge<'a>(role: Role, flows: impl Iterator<Item = &'a Self>) -> Self {
+        let mut merged = Self::new(role);
+        for flow in flows {
+            merged.hit_delay = merged.hit_delay.into_iter().chain(flow.hit_delay).min();
+            merged.erased_slot_count = merged.erased_slot_count.min(flow.erased_slot_count);
+            merged.round_trips.extend(&flow.round_trips);
+            merged.peak_window_bytes = merged.peak_window_bytes.max(flow.peak_window_bytes);
+            merged.marks.extend(&flow.marks);
+        }
+        merged
     }
 
     /// Writes what was measured on the circuit's cells.
@@ -71,8 +87,9 @@ impl Flow {
         features[PeakRate] = self.peak_window_bytes as f32 * 8e-6 / RATE_WINDOW.as_secs_f32();
     }
 
-    /// Writes what was measured on the routes, and on the hit.
-    pub(super) fn write_route_features(&self, features: &mut Features) {
+    /// Writes that, and what was measured on the routes and on the hit.
+    pub(super) fn write_all_features(&self, features: &mut Features) {
+        self.write_features(features);
         features[Feature::ErasedSlots] = self.erased_slot_count;
         features[Feature::MinHitDelay] =
             self.hit_delay.map_or(f32::NAN, |delay| delay.as_secs_f32());
@@ -107,6 +124,8 @@ pub(super) struct CircuitLog {
     queries: VecDeque<(Duration, QueryRoute)>,
     /// The delay of each hit that was received, and its route to the source.
     hits: Vec<(Duration, Route)>,
+    /// The time of each hit that was sent, and that route.
+    sent_hits: Vec<(Duration, Route)>,
 }
 
 impl CircuitLog {
@@ -121,7 +140,13 @@ impl CircuitLog {
     }
 
     fn new(channels: [Channel; 2]) -> Self {
-        Self { flows: BTreeMap::new(), channels, queries: VecDeque::new(), hits: Vec::new() }
+        Self {
+            flows: BTreeMap::new(),
+            channels,
+            queries: VecDeque::new(),
+            hits: Vec::new(),
+            sent_hits: Vec::new(),
+        }
     }
 
     fn record_queries(&mut self, now: Duration, message: &Message) {
@@ -140,25 +165,37 @@ impl CircuitLog {
         let (kind, (reverse, marks)) = (cell.kind?, cell.read_rest().ok()?);
         let find_time =
             |time: &Duration, route: &[u8]| is_same_route(route, cell.forward).then_some(*time);
+        if kind == Kind::Hit && !is_received {
+            self.sent_hits.push((now, reverse));
+            return None;
+        }
         if kind == Kind::Hit {
-            let mut queries = self.queries.iter().filter(|_| is_received);
-            let sent_at = queries.find_map(|(time, route)| find_time(time, &route.0))?;
+            let sent_at =
+                self.queries.iter().find_map(|(time, route)| find_time(time, &route.0))?;
             self.hits.push((now - sent_at, reverse));
             return None;
         }
-        let is_from_source = matches!(kind, Kind::Status | Kind::Data);
+        let is_from_source =
+            matches!(kind, Kind::Status | Kind::Data | Kind::ShortListPage | Kind::ListPage);
         let role = if is_from_source == is_received { Role::Source } else { Role::Downloader };
         let flow = self.flows.entry((cell.label, friend)).or_insert_with(|| Flow::new(role));
         if kind == Kind::Data {
             flow.record_data(now, marks, message.bytes.len());
         }
+        flow.is_list |= kind == Kind::ListRequest;
         if is_received {
+            // A searcher requests a list as soon as its hit arrives, which is a round trip too.
+            if kind == Kind::ListRequest && flow.user.is_none() {
+                let hit =
+                    self.sent_hits.iter().find(|(_, route)| is_same_route(&route.0, cell.forward));
+                flow.sent_routes.extend(hit.cloned());
+            }
             flow.user = Some(message.origin);
             flow.record_returned_route(now, cell.forward);
         } else {
             flow.other_end = Some(message.origin);
             flow.sent_routes.push_back((now, reverse));
-            if kind == Kind::Open {
+            if matches!(kind, Kind::Open | Kind::ListRequest) {
                 flow.hit_delay = flow.hit_delay.or_else(|| {
                     self.hits.iter().find_map(|(delay, route)| find_time(delay, &route.0))
                 });

@@ -9,14 +9,11 @@ use forust_ml::{GradientBooster, Matrix};
 use super::case::{Feature, Features};
 use crate::NodeId;
 
-const FOLD_COUNT: u32 = 2;
+const FOLD_COUNT: u32 = 4;
 const TREE_COUNT: usize = 60;
 const TREE_DEPTH: usize = 4;
 const LEARNING_RATE: f32 = 0.2;
 const BIN_COUNT: u16 = 128;
-
-/// The least curvature in a leaf, with true samples of weight 1. It keeps trees from memorizing.
-const MIN_LEAF_WEIGHT: f32 = 8.0;
 
 /// The most weight of false samples per true one. Rarer true ones would take many more trees.
 const MAX_IMBALANCE: f64 = 20.0;
@@ -30,14 +27,21 @@ pub(super) struct Sample {
 }
 
 /// Returns the odds that each sample's label is true.
-pub(super) fn estimate_odds(samples: &[Sample], features: &[Feature]) -> Vec<f64> {
-    let get_fold = |sample: &Sample| sample.observer.count_ones() % FOLD_COUNT;
+///
+/// `min_leaf_weight` is the least curvature in a leaf, which keeps trees from memorizing. A true
+/// sample starts with 0.045 where true ones are rare, and with 0.25 at most.
+pub(super) fn estimate_odds(
+    samples: &[Sample],
+    features: &[Feature],
+    min_leaf_weight: f32,
+) -> Vec<f64> {
+    let get_fold = |sample: &Sample| sample.observer % FOLD_COUNT;
     let mut scores = vec![0.0; samples.len()];
     for fold in 0..FOLD_COUNT {
         let (test, mut training): (Vec<&Sample>, Vec<_>) =
             samples.iter().partition(|sample| get_fold(sample) == fold);
         training.retain(|sample| sample.label.is_some());
-        let Some(model) = Model::train(&training, features) else { continue };
+        let Some(model) = Model::train(&training, features, min_leaf_weight) else { continue };
         let slots = scores.iter_mut().zip(samples).filter(|(_, sample)| get_fold(sample) == fold);
         slots.zip(model.predict_scores(&test)).for_each(|((slot, _), value)| *slot = value);
     }
@@ -89,7 +93,7 @@ struct Model {
 
 impl Model {
     /// Returns `None` unless there are both true and false samples.
-    fn train(samples: &[&Sample], features: &[Feature]) -> Option<Self> {
+    fn train(samples: &[&Sample], features: &[Feature], min_leaf_weight: f32) -> Option<Self> {
         let sum_weights = |label| -> f64 {
             samples
                 .iter()
@@ -116,7 +120,7 @@ impl Model {
             .set_max_depth(TREE_DEPTH)
             .set_learning_rate(LEARNING_RATE)
             .set_nbins(BIN_COUNT)
-            .set_min_leaf_weight(MIN_LEAF_WEIGHT)
+            .set_min_leaf_weight(min_leaf_weight)
             .set_parallel(false);
         let values = collect_columns(samples, &features);
         let matrix = Matrix::new(&values, samples.len(), features.len());
@@ -153,7 +157,7 @@ mod tests {
                 Sample { observer: index / 8, features, label, weight }
             })
             .collect();
-        let odds = estimate_odds(&samples, &[Feature::ErasedSlots]);
+        let odds = estimate_odds(&samples, &[Feature::ErasedSlots], 8.0);
         assert!((2.7..3.3).contains(&odds[0]) && odds[1] < 1e-3, "{:?}", &odds[..2]);
     }
 }

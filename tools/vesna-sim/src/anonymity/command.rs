@@ -29,6 +29,9 @@ pub struct Arguments {
     /// Takes a random half of the nodes offline.
     #[arg(long)]
     evening: bool,
+    /// The queries that each friend of an observer gets late, in the experiment `holders`.
+    #[arg(long, default_value_t = Benchmark::LATE_PROBE_COUNT)]
+    late_probes: usize,
     /// Seeds the network and the workloads.
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -49,8 +52,11 @@ impl Arguments {
         }
         rayon::ThreadPoolBuilder::new().num_threads(self.threads).build_global()?;
 
-        let benchmark =
-            Benchmark { is_evening: self.evening, ..Benchmark::new(self.nodes, self.seed) };
+        let benchmark = Benchmark {
+            is_evening: self.evening,
+            late_probe_count: self.late_probes,
+            ..Benchmark::new(self.nodes, self.seed)
+        };
         let is_selected = |experiment: &&Experiment| {
             self.experiments.is_empty() || self.experiments.contains(experiment)
         };

@@ -32,8 +32,10 @@ const SUMMARIES: &[Feature] = &[
 const SLOTS: &[Feature] = &[ErasedSlots];
 const TIMING: &[Feature] =
     &[MinHitDelay, MeanHitDelay, MinRoundTrip, MedianJitter, HighJitter, ExcessRoundTrip];
+const LISTS: &[Feature] = &[ListRoundTrip, ListErasedSlots, MinHitDelay];
 const REPEATS: &[Feature] = &[LinkShare, ErasedSlots, MinHitDelay, MeanHitDelay];
-const LATE_DELIVERY: &[Feature] = &[LateHitCount, MaxLateDelay, LateHitDelay];
+const LATE_DELIVERY: &[Feature] =
+    &[LateHitCount, MaxLateDelay, LateHitDelay, LatestHitCount, LatestHitDelay, MissCount];
 const MARKS: &[Feature] = &[MaxSpareRate, MeanQueueDelay, SpareRateOverUplink];
 const RATES: &[Feature] = &[PeakRate, PeakRateOverUplink, PeakRateOverDownlink];
 const ANSWERS: &[Feature] = &[AnswerDelayRise];
@@ -59,6 +61,10 @@ pub(super) const GUESSERS: &[Guesser] = &[
     define(Source, "slots", &[SLOTS]),
     define(Source, "timing", &[TIMING]),
     define(Source, "all", &[SLOTS, TIMING, MARKS, RATES]),
+    define(DirectoryDownloader, "lists", &[LISTS]),
+    define(DirectoryDownloader, "all", &[LISTS, SLOTS, TIMING, MARKS, RATES]),
+    define(DirectorySource, "lists", &[LISTS]),
+    define(DirectorySource, "all", &[LISTS, SLOTS, TIMING, MARKS, RATES]),
     define(Holder, "repeats", &[REPEATS]),
     define(Holder, "late delivery", &[REPEATS, LATE_DELIVERY]),
     define(Holder, "all", &[REPEATS, LATE_DELIVERY, ANSWERS, TIMING, MARKS, RATES]),

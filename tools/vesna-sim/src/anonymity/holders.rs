@@ -1,23 +1,22 @@
 //! The experiment in which observers look for the sole holder of a file.
 //!
-//! An observer repeats a query through all its friends at once, and then for each friend with
-//! that friend served late, by several delays. Every node near the observer, and a sample of the others, has a file
-//! that matches, so that one flood probes for all of them. Then the observer exchanges a file with
-//! each client of its friends, in both directions.
+//! An observer sends the probes of [`super::late_delivery`].
+//! Every node near the observer, and a sample of the others, has a file that matches, so that one
+//! flood probes for all of them. Then the observer exchanges a file with each client of its friends,
+//! in both directions.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rand::RngExt;
-use vesna_proto::wire::Query;
 use vesna_scenario::generate::UNFETCHED_SIZE;
 
+use super::ScriptedRelay;
 use super::case::{Act, Case, Evidence, Feature, Features, Role, Samples};
 use super::circuit_log::CircuitLog;
 use super::fields::{count_erased_slots, format_word, is_same_route};
-use super::testbed::{START_TIME, Testbed};
+use super::late_delivery::{LONGEST_DELAYS, PROBE_INTERVAL, Probe, Prober, REPEAT_COUNT, Response};
+use super::testbed::Testbed;
 use super::transfers::{Observer, get_observer, measure_transfers};
-use super::{ScriptedRelay, build_query};
 use crate::{Message, Network, NodeId};
 
 const OBSERVER_SHARE: f64 = 0.05;
@@ -26,54 +25,56 @@ pub(super) const MAX_OBSERVER_COUNT: usize = 150;
 /// The number of holders that stand for the nodes at 3 hops, and for those beyond.
 const SAMPLED_HOLDER_COUNT: usize = 40;
 
-const REPEAT_COUNT: u32 = 4;
-const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 const DRAIN_TIME: Duration = Duration::from_secs(8);
-
-/// The longest delay after which a friend still takes the query shows the most.
-const LATE_DELAYS_MS: [u64; 4] = [120, 220, 350, 650];
 
 /// The size of a file that may be downloaded, in bytes.
 pub(super) const FILE_SIZE: u64 = 5_000_000;
-
-/// The friend that gets a query late, and the delay.
-type LateDelivery = (NodeId, Duration);
 
 /// One observer's plan.
 struct Plan {
     observer: NodeId,
     /// The act of each holder, whose index is that of its file, and its weight.
     holders: BTreeMap<NodeId, (Act, f64)>,
-    /// Each query, when it is offered, and who gets it late.
-    probes: Vec<(Query, Duration, Option<LateDelivery>)>,
+    prober: Prober,
 }
 
 /// What an observer reads from one hit.
 struct Hit {
     /// The friend that delivered it.
     friend: NodeId,
-    late: Option<LateDelivery>,
     delay_s: f32,
     erased_slot_count: f32,
     spare_mbit: f32,
 }
 
-pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
+/// The hits of one holder, by the index of their probe.
+type Hits = BTreeMap<usize, Hit>;
+
+pub(super) fn run(testbed: &mut Testbed, late_probe_count: usize) -> (Vec<Evidence>, String) {
     let observers = draw_observers(testbed, MAX_OBSERVER_COUNT);
-    let plans: Vec<Plan> =
-        observers.iter().map(|&observer| Plan::draw(testbed, observer, &observers)).collect();
+    let mut plans: Vec<Plan> = observers
+        .iter()
+        .map(|&observer| Plan::draw(testbed, observer, &observers, late_probe_count))
+        .collect();
     let add_probe_file =
         |&observer: &NodeId| (observer, testbed.add_file(None, observer, FILE_SIZE));
     let probe_files: BTreeMap<_, _> = observers.iter().map(add_probe_file).collect();
     let mut network = testbed.create_network(&observers);
     for plan in &plans {
-        let relay = plan.script_relay(testbed);
+        let relay = ScriptedRelay::default();
         let observer = Observer { relay, circuits: CircuitLog::for_endpoint() };
         network.node_mut(plan.observer).set_interceptor(observer);
     }
     testbed.start_network(&mut network);
-    let probe_times = plans.iter().flat_map(|plan| &plan.probes).map(|&(_, time, _)| time);
-    network.run_until(probe_times.max().unwrap_or_default() + DRAIN_TIME);
+    let mut is_probing = true;
+    while std::mem::take(&mut is_probing) {
+        for Plan { observer, prober, .. } in &mut plans {
+            is_probing |=
+                prober.send_probe(testbed, &mut get_observer(&mut network, *observer).relay);
+        }
+        network.run_for(PROBE_INTERVAL);
+    }
+    network.run_for(DRAIN_TIME);
 
     let mut cases: Vec<Case> =
         plans.iter().flat_map(|plan| plan.build_cases(testbed, &mut network)).collect();
@@ -111,8 +112,13 @@ pub(super) fn draw_observers(testbed: &mut Testbed, max_count: usize) -> Vec<Nod
 }
 
 impl Plan {
-    /// Draws the holders and the probes, and adds the files.
-    fn draw(testbed: &mut Testbed, observer: NodeId, observers: &[NodeId]) -> Self {
+    /// Draws the holders, and adds their files.
+    fn draw(
+        testbed: &mut Testbed,
+        observer: NodeId,
+        observers: &[NodeId],
+        late_probe_count: usize,
+    ) -> Self {
         let mut holders = BTreeMap::new();
         for (user, weight) in testbed.sample_users(observer, observers, SAMPLED_HOLDER_COUNT) {
             let is_near = |&entry: &NodeId| testbed.are_friends(observer, entry);
@@ -121,97 +127,107 @@ impl Plan {
             let index = testbed.add_file(Some(&format_common_word(observer)), user, size);
             holders.insert(user, (Act { index, user }, weight));
         }
-
-        let late_friends = testbed.graph.friends(observer).iter().flat_map(|&friend| {
-            LATE_DELAYS_MS.map(|delay_ms| Some((friend, Duration::from_millis(delay_ms))))
-        });
-        let start = START_TIME + PROBE_INTERVAL.mul_f64(testbed.rng.random());
-        let probes =
-            (0..).zip((0..REPEAT_COUNT).map(|_| None).chain(late_friends)).map(|(round, late)| {
-                let query = build_query(&mut testbed.rng, &format_common_word(observer));
-                (query, start + PROBE_INTERVAL * round, late)
-            });
-        Self { observer, holders, probes: probes.collect() }
-    }
-
-    fn script_relay(&self, testbed: &Testbed) -> ScriptedRelay {
-        let mut relay = ScriptedRelay::default();
-        for (query, time, late) in &self.probes {
-            for &friend in testbed.graph.friends(self.observer) {
-                let late = late.filter(|&(late_friend, _)| late_friend == friend);
-                let delay = late.map_or(Duration::ZERO, |(_, delay)| delay);
-                relay.offer_query(*time, friend, query, delay);
-            }
-        }
-        relay
+        let prober = Prober::new(testbed, observer, format_common_word(observer), late_probe_count);
+        Self { observer, holders, prober }
     }
 
     /// Returns a case for each holder and each friend that delivered one of its hits.
     fn build_cases(&self, testbed: &Testbed, network: &mut Network) -> Vec<Case> {
         let log = std::mem::take(&mut get_observer(network, self.observer).relay.log);
-        let mut hits = BTreeMap::<NodeId, Vec<Hit>>::new();
+        let mut hits = BTreeMap::<NodeId, Hits>::new();
         for (time, friend, message) in &log.cells {
             hits.entry(message.origin).or_default().extend(self.read_hit(*time, *friend, message));
         }
+        let friends = testbed.graph.friends(self.observer).iter();
+        let list_taken_probes = |friend| {
+            let probes = self.prober.probes.iter().enumerate();
+            let taken =
+                probes.filter(|(_, probe)| probe.read_response(&log, friend) == Response::Taken);
+            Vec::from_iter(taken.map(|(index, _)| index))
+        };
+        let taken_probes =
+            BTreeMap::from_iter(friends.map(|&friend| (friend, list_taken_probes(friend))));
         let mut cases = Vec::new();
         for (holder, hits) in &hits {
             let Some(&(act, weight)) = self.holders.get(holder) else { continue };
-            let own_hits =
-                hits.iter().filter(|hit| hit.late.is_none() || hit.is_late_at(hit.friend));
-            for friend in BTreeSet::from_iter(own_hits.map(|hit| hit.friend)) {
+            for friend in BTreeSet::from_iter(hits.values().map(|hit| hit.friend)) {
                 let mut case = Case { weight, ..testbed.create_case(act, self.observer, friend) };
-                write_features(hits, friend, &mut case.features);
+                self.write_hit_features(hits, friend, &mut case.features);
+                self.write_miss_features(hits, friend, &taken_probes[&friend], &mut case.features);
                 cases.push(case);
             }
         }
         cases
     }
 
-    fn read_hit(&self, time: Duration, friend: NodeId, message: &Message) -> Option<Hit> {
+    fn read_hit(&self, time: Duration, friend: NodeId, message: &Message) -> Option<(usize, Hit)> {
         let cell = message.parse_header()?;
-        let (query, sent_at, late) =
-            self.probes.iter().find(|(query, ..)| is_same_route(&query.route.0, cell.forward))?;
-        Some(Hit {
+        let is_answered = |probe: &Probe| is_same_route(&probe.query.route.0, cell.forward);
+        let index = self.prober.probes.iter().position(is_answered)?;
+        let Probe { query, sent_at, .. } = &self.prober.probes[index];
+        let hit = Hit {
             friend,
-            late: *late,
             delay_s: (time - *sent_at).as_secs_f32(),
             erased_slot_count: count_erased_slots(&query.route.0, cell.forward),
             spare_mbit: cell.read_rest().ok()?.1.get_spare_rate() as f32 * 8e-6,
-        })
+        };
+        Some((index, hit))
     }
-}
 
-impl Hit {
-    fn is_late_at(&self, friend: NodeId) -> bool {
-        self.late.is_some_and(|(late_friend, _)| late_friend == friend)
+    /// Writes what all `hits` of one holder say about `friend`.
+    fn write_hit_features(&self, hits: &Hits, friend: NodeId, features: &mut Features) {
+        use Feature::*;
+        let collect = |is_selected: &dyn Fn(&Probe, &Hit) -> bool, get: fn(&Hit) -> f32| {
+            let hits =
+                hits.iter().filter(|&(&index, hit)| is_selected(&self.prober.probes[index], hit));
+            hits.map(|(_, hit)| get(hit)).collect::<Samples>()
+        };
+        let get_delay = |hit: &Hit| hit.delay_s;
+        let is_late = |probe: &Probe| probe.get_delays(friend).is_some();
+        let delays = collect(&|probe, hit| hit.friend == friend && probe.late.is_none(), get_delay);
+        features[LinkShare] = delays.len() as f32 / REPEAT_COUNT as f32;
+        features[MinHitDelay] = delays.get_min();
+        features[MeanHitDelay] = delays.compute_mean();
+        let is_own = |probe: &Probe, hit: &Hit| {
+            hit.friend == friend && (probe.late.is_none() || is_late(probe))
+        };
+        // Not the least: one in 256 erased slots keeps its value.
+        features[ErasedSlots] = collect(&is_own, |hit| hit.erased_slot_count).get_quantile(0.25);
+        features[MaxSpareRate] = collect(&is_own, |hit| hit.spare_mbit).get_quantile(1.0);
+
+        let is_latest = |probe: &Probe, hit: &Hit| {
+            hit.friend == friend && probe.get_delays(friend) == Some(LONGEST_DELAYS)
+        };
+        let latest_delays = collect(&is_latest, get_delay);
+        features[LatestHitCount] = latest_delays.len() as f32;
+        features[LatestHitDelay] = latest_delays.compute_mean() - delays.compute_mean();
+        let [delayed, usual] = [true, false].map(|is_delayed| {
+            collect(&|probe, _| is_late(probe) == is_delayed, get_delay).compute_mean()
+        });
+        features[LateHitDelay] = delayed - usual;
     }
-}
 
-/// Writes what all `hits` of one holder say about `friend`.
-fn write_features(hits: &[Hit], friend: NodeId, features: &mut Features) {
-    use Feature::*;
-    let collect = |is_selected: &dyn Fn(&Hit) -> bool, get: fn(&Hit) -> f32| -> Samples {
-        hits.iter().filter(|hit| is_selected(hit)).map(get).collect()
-    };
-    let is_repeat = |hit: &Hit| hit.friend == friend && hit.late.is_none();
-    let is_late = |hit: &Hit| hit.friend == friend && hit.is_late_at(friend);
-    let is_either = |hit: &Hit| is_repeat(hit) || is_late(hit);
-    let delays = collect(&is_repeat, |hit| hit.delay_s);
-    features[LinkShare] =
-        hits.iter().filter(|hit| is_repeat(hit)).count() as f32 / REPEAT_COUNT as f32;
-    features[MinHitDelay] = delays.get_min();
-    features[MeanHitDelay] = delays.compute_mean();
-    // Not the least: one in 256 erased slots keeps its value.
-    features[ErasedSlots] = collect(&is_either, |hit| hit.erased_slot_count).get_quantile(0.25);
-    features[MaxSpareRate] = collect(&is_either, |hit| hit.spare_mbit).get_quantile(1.0);
-
-    let late_delays = hits.iter().filter(|hit| is_late(hit)).filter_map(|hit| Some(hit.late?.1));
-    features[LateHitCount] = late_delays.clone().count() as f32;
-    features[MaxLateDelay] = late_delays.max().unwrap_or_default().as_secs_f32();
-    let [delayed, usual] = [true, false].map(|is_delayed| {
-        collect(&|hit| hit.is_late_at(friend) == is_delayed, |hit| hit.delay_s).compute_mean()
-    });
-    features[LateHitDelay] = delayed - usual;
+    /// Writes for which of the `taken_probes` of `friend` the holder's hit took another link.
+    fn write_miss_features(
+        &self,
+        hits: &Hits,
+        friend: NodeId,
+        taken_probes: &[usize],
+        features: &mut Features,
+    ) {
+        use Feature::*;
+        let (passed, missed): (Vec<usize>, Vec<_>) = (taken_probes.iter())
+            .filter(|index| hits.contains_key(index))
+            .partition(|index| hits[index].friend == friend);
+        let late_delays = passed.iter().filter_map(|&index| {
+            let delays = self.prober.probes[index].get_delays(friend)?;
+            Some((delays.offer + delays.delivery).as_secs_f32())
+        });
+        let late_delays: Samples = late_delays.collect();
+        features[MissCount] = missed.len() as f32;
+        features[LateHitCount] = late_delays.len() as f32;
+        features[MaxLateDelay] = late_delays.get_quantile(1.0);
+    }
 }
 
 /// Returns the word that all files for `observer` have. No file has such an index.

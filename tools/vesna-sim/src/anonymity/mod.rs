@@ -15,10 +15,12 @@ mod circuits;
 mod classifier;
 mod command;
 mod depositors;
+mod directories;
 mod fields;
 mod flags;
 mod guesser;
 mod holders;
+mod late_delivery;
 mod line_probes;
 mod naming;
 mod report;
@@ -53,6 +55,10 @@ pub enum Experiment {
     AlteredSlots,
     /// Every node logs the circuits that it carries.
     Circuits,
+    /// The same, while users list a directory and download all its files with one ticket.
+    Directory,
+    /// The same, for four directories of one source.
+    Directories,
     /// Observers search for a file repeatedly, deliver the query late, and exchange files with users.
     Holders,
     /// Observers watch a friend's uplink while a colluder downloads a file.
@@ -102,15 +108,27 @@ pub struct Benchmark {
     pub has_deposits: bool,
     /// Whether the publishers of [`Experiment::Backlog`] pad their transfers.
     pub has_padding: bool,
+    /// The queries that each friend of an observer gets late, in [`Experiment::Holders`].
+    pub late_probe_count: usize,
 }
 
 impl Benchmark {
     /// The fewest nodes among which observers have distant ones to confuse their friends with.
     pub const MIN_NODE_COUNT: u32 = 128;
 
+    /// The default of [`Self::late_probe_count`].
+    pub const LATE_PROBE_COUNT: usize = 12;
+
     /// Describes a network of `node_count` nodes, at least [`Self::MIN_NODE_COUNT`], on mixed lines.
     pub fn new(node_count: u32, seed: u64) -> Self {
-        Self { node_count, seed, is_evening: false, has_deposits: false, has_padding: true }
+        Self {
+            node_count,
+            seed,
+            is_evening: false,
+            has_deposits: false,
+            has_padding: true,
+            late_probe_count: Self::LATE_PROBE_COUNT,
+        }
     }
 
     /// Runs `experiment` with `tuning` on every node, and evaluates its guessers.
@@ -127,7 +145,9 @@ impl Benchmark {
             Experiment::Waiting => searches::run_waiting(&mut testbed),
             Experiment::AlteredSlots => altered_slots::run(&mut testbed),
             Experiment::Circuits => circuits::run(&mut testbed),
-            Experiment::Holders => holders::run(&mut testbed),
+            Experiment::Directory => directories::run(&mut testbed, 1),
+            Experiment::Directories => directories::run(&mut testbed, 4),
+            Experiment::Holders => holders::run(&mut testbed, self.late_probe_count),
             Experiment::SharedLine => return shared_line::run(&mut testbed).into(),
             Experiment::Pings => return line_probes::run(&mut testbed, Probe::Pings).into(),
             Experiment::FullDownlink => {

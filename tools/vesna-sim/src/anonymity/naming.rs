@@ -21,6 +21,11 @@ const MIN_ENTRY_ODDS: f64 = 0.05;
 
 const CERTAIN_ODDS: f64 = 1e9;
 
+/// True cases are rare, and 45 of them must be able to fill a leaf. Among candidates, smaller leaves
+/// add more wrong guesses than right ones. See `journal/late-delivery.md`.
+const MIN_CASE_LEAF_WEIGHT: f32 = 2.0;
+const MIN_CANDIDATE_LEAF_WEIGHT: f32 = 8.0;
+
 /// What the models say about one case.
 struct Estimate<'a> {
     case: &'a Case,
@@ -72,7 +77,11 @@ fn estimate_cases<'a>(
             label: Some(is_true(case)),
             weight: case.weight,
         };
-        estimate_odds(&cases.iter().map(to_sample).collect::<Vec<_>>(), features)
+        estimate_odds(
+            &cases.iter().map(to_sample).collect::<Vec<_>>(),
+            features,
+            MIN_CASE_LEAF_WEIGHT,
+        )
     };
     let grant_odds = |case| if testbed.is_entry_case(case) { CERTAIN_ODDS } else { 0.0 };
     let entry_odds = match guesser.knows_entry {
@@ -97,7 +106,7 @@ fn estimate_cases<'a>(
     }
     let candidates = estimates.iter_mut().flat_map(|estimate| &mut estimate.candidates);
     candidates
-        .zip(estimate_odds(&samples, features))
+        .zip(estimate_odds(&samples, features, MIN_CANDIDATE_LEAF_WEIGHT))
         .for_each(|(candidate, odds)| candidate.odds = odds);
     estimates
 }

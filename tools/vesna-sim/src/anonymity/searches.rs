@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use vesna_proto::ContentHash;
-use vesna_proto::wire::Target;
+use vesna_proto::wire::{QueryId, Target};
 use vesna_scenario::{Action, Search};
 
 use super::ScriptedRelay;
@@ -32,8 +32,8 @@ const WAITING_USER_COUNT: usize = 500;
 /// A few minutes of waiting. A day has hundreds.
 const LOCATORS_PER_USER: u64 = 12;
 
-/// Longer than one flood takes to pass an observer, and shorter than the time to its repeat.
-const MIN_REPEAT_INTERVAL: Duration = Duration::from_secs(3);
+/// The time within which the users start to wait, and between two counts of their locators.
+const WAITING_STEP: Duration = Duration::from_secs(3);
 
 /// The distance from an observer up to which all searches are cases.
 const MAX_NEAR_DISTANCE: u16 = 3;
@@ -56,6 +56,14 @@ const SUMMARY_FEATURES: [Feature; 4] = [
 
 /// When each friend first sent an offer, or a summary, of one query, in seconds.
 type SendTimes = BTreeMap<NodeId, f32>;
+
+/// What an observer saw of one query.
+struct Flood {
+    id: QueryId,
+    first_offer_at: Duration,
+    /// Those of its offers, and of its summaries.
+    times: [SendTimes; 2],
+}
 
 pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
     let node_count = testbed.node_count();
@@ -91,7 +99,7 @@ pub(super) fn run_waiting(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
     let mut network = start_observers(testbed, &observers);
     let mut acts = Vec::new();
     for (index, &user) in users.iter().enumerate() {
-        network.run_for(MIN_REPEAT_INTERVAL / users.len() as u32);
+        network.run_for(WAITING_STEP / users.len() as u32);
         let hash = ContentHash(testbed.rng.random());
         let (protocol, uptime) = network.node_mut(user).protocol_mut().expect("it runs");
         protocol.start_download(uptime, hash, None);
@@ -102,7 +110,7 @@ pub(super) fn run_waiting(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
         protocols.map(|protocol| protocol.get_stats().own_locator_count).sum::<u64>()
     };
     while count_locators(&network) < LOCATORS_PER_USER * users.len() as u64 {
-        network.run_for(MIN_REPEAT_INTERVAL);
+        network.run_for(WAITING_STEP);
     }
     let evidence = collect_evidence(testbed, &network, &observers, &acts, Role::WaitingDownloader);
     let (user_count, elapsed_s) = (users.len(), network.now().as_secs());
@@ -147,18 +155,50 @@ fn collect_evidence(
     }
 }
 
-/// Returns each friend's mean lag behind the others, over the floods of one target.
-fn average_floods(floods: &[(Duration, SendTimes)]) -> SendTimes {
+/// Returns each friend's mean lag behind the median friend, over the `floods` of one target.
+fn average_floods<'a>(floods: impl Iterator<Item = &'a SendTimes>) -> SendTimes {
     let mut lags = BTreeMap::<NodeId, Vec<f32>>::new();
-    for (_, times) in floods {
-        let mean_s = Samples::from_iter(times.values().copied()).compute_mean();
-        times
-            .iter()
-            .for_each(|(&friend, sent_s)| lags.entry(friend).or_default().push(sent_s - mean_s));
+    for times in floods {
+        let median_s = Samples::from_iter(times.values().copied()).get_quantile(0.5);
+        for (&friend, sent_s) in times {
+            lags.entry(friend).or_default().push(sent_s - median_s);
+        }
     }
     lags.into_iter()
         .map(|(friend, lags)| (friend, Samples::from_iter(lags).compute_mean()))
         .collect()
+}
+
+/// Returns the floods of each act. An offer names its flood, and a summary joins the nearest in time.
+fn collect_floods(
+    log: &Log,
+    find_act: impl Fn(&Target) -> Option<Act>,
+    get_delay_s: impl Fn(NodeId) -> f32,
+) -> BTreeMap<Act, Vec<Flood>> {
+    let acts_by_id: HashMap<_, _> = (log.queries.iter())
+        .filter_map(|(.., query)| Some((query.body.compute_id(), find_act(&query.body.target)?)))
+        .collect();
+    let record_time = |times: &mut SendTimes, at: Duration, friend| {
+        times.entry(friend).or_insert(at.as_secs_f32() - get_delay_s(friend));
+    };
+    let mut floods_by_act = BTreeMap::<Act, Vec<Flood>>::new();
+    for &(at, friend, id) in &log.offers {
+        let Some(&act) = acts_by_id.get(&id) else { continue };
+        let floods = floods_by_act.entry(act).or_default();
+        let index = floods.iter().position(|flood| flood.id == id).unwrap_or_else(|| {
+            floods.push(Flood { id, first_offer_at: at, times: Default::default() });
+            floods.len() - 1
+        });
+        record_time(&mut floods[index].times[0], at, friend);
+    }
+    for (at, friend, target) in &log.summaries {
+        let floods = find_act(target).and_then(|act| floods_by_act.get_mut(&act)).into_iter();
+        if let Some(flood) = floods.flatten().min_by_key(|flood| flood.first_offer_at.abs_diff(*at))
+        {
+            record_time(&mut flood.times[1], *at, *friend);
+        }
+    }
+    floods_by_act
 }
 
 /// Returns a case for each search and each friend that was first with its offer or its summary.
@@ -168,28 +208,13 @@ fn build_cases(
     log: &Log,
     find_act: impl Fn(&Target) -> Option<Act>,
 ) -> Vec<Case> {
-    let acts_by_id: HashMap<_, _> = (log.queries.iter())
-        .filter_map(|(.., query)| Some((query.body.compute_id(), find_act(&query.body.target)?)))
-        .collect();
-    let offers =
-        (log.offers.iter()).map(|(at, friend, id)| (0, at, friend, acts_by_id.get(id).copied()));
-    let summaries =
-        log.summaries.iter().map(|(at, friend, target)| (1, at, friend, find_act(target)));
-    let mut floods_by_act = BTreeMap::<Act, [Vec<(Duration, SendTimes)>; 2]>::new();
-    for (kind, at, &friend, act) in offers.chain(summaries) {
-        let Some(act) = act else { continue };
-        let sent_s = at.as_secs_f32() - testbed.get_delay_s(observer, friend);
-        let floods = &mut floods_by_act.entry(act).or_default()[kind];
-        match floods.last_mut().filter(|(started_at, _)| *at - *started_at < MIN_REPEAT_INTERVAL) {
-            Some((_, times)) => _ = times.entry(friend).or_insert(sent_s),
-            None => floods.push((*at, SendTimes::from([(friend, sent_s)]))),
-        }
-    }
-
+    let floods_by_act =
+        collect_floods(log, find_act, |friend| testbed.get_delay_s(observer, friend));
     let distances = testbed.graph.compute_distances(observer);
     let mut cases = Vec::new();
     for (act, floods) in floods_by_act {
-        let times = floods.map(|floods| average_floods(&floods));
+        let times =
+            [0, 1].map(|kind| average_floods(floods.iter().map(|flood| &flood.times[kind])));
         let is_near = distances[act.user as usize] <= MAX_NEAR_DISTANCE;
         if !is_near && !(act.index + observer as usize).is_multiple_of(FAR_INTERVAL) {
             continue;
@@ -224,4 +249,33 @@ fn write_leads(testbed: &Testbed, case: &mut Case, times: &SendTimes, features: 
         collect_leads(&|friend| !testbed.are_friends(friend, neighbour)).compute_mean(),
     ];
     features.into_iter().zip(values).for_each(|(feature, value)| case.features[feature] = value);
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+    use crate::anonymity::build_query;
+
+    #[test]
+    fn friend_that_is_seconds_late_keeps_its_lag() {
+        let query = build_query(&mut StdRng::seed_from_u64(0), "word");
+        let (id, target, act) =
+            (query.body.compute_id(), query.body.target, Act { index: 0, user: 9 });
+        let times =
+            [(10, 1), (10, 2), (14, 3)].map(|(at_s, friend)| (Duration::from_secs(at_s), friend));
+        let log = Log {
+            offers: times.map(|(at, friend)| (at, friend, id)).into(),
+            summaries: times.map(|(at, friend)| (at, friend, target)).into(),
+            queries: vec![(Duration::ZERO, 1, query)],
+            ..Log::default()
+        };
+        let floods = &collect_floods(&log, |_| Some(act), |_| 0.0)[&act];
+        for kind in [0, 1] {
+            let lags = average_floods(floods.iter().map(|flood| &flood.times[kind]));
+            assert_eq!(lags, SendTimes::from([(1, 0.0), (2, 0.0), (3, 4.0)]));
+        }
+    }
 }
