@@ -1,7 +1,9 @@
 //! The words that make a date or a part out of a number.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::sync::LazyLock;
+
+use foldhash::fast::FixedState;
 
 use super::inflection::list_forms;
 use super::romanization::Romanization;
@@ -102,11 +104,11 @@ impl Label {
 
 /// Maps each word of a list of lines to the index of its line. Romanizations count too, and so do
 /// the case forms of a line's first word.
-struct Table(BTreeMap<String, usize>);
+struct Table(HashMap<String, usize, FixedState>);
 
 impl Table {
     fn new(lines: &[&str]) -> Self {
-        let mut indexes = BTreeMap::new();
+        let mut indexes = HashMap::default();
         for (index, line) in lines.iter().enumerate() {
             let mut words = line.split(' ');
             let forms = words.next().map(list_forms).unwrap_or_default();

@@ -5,7 +5,7 @@ use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -103,6 +103,19 @@ impl Job {
     }
 }
 
+/// Runs `worker` on up to `thread_count` threads, the calling one included, and waits for them.
+pub(super) fn run_workers(thread_name: &str, thread_count: usize, worker: impl Fn() + Sync) {
+    static CORE_COUNT: LazyLock<usize> =
+        LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
+    thread::scope(|scope| {
+        for _ in 1..thread_count.min(MAX_THREAD_COUNT).min(*CORE_COUNT) {
+            // If a thread cannot start, the others do its part.
+            let _ = thread::Builder::new().name(thread_name.into()).spawn_scoped(scope, &worker);
+        }
+        worker();
+    });
+}
+
 impl Library {
     /// Reads those of `paths` that are unread, and returns when that is done or the library stops.
     pub(super) fn read_files(&self, paths: Vec<Arc<OsStr>>, progress: &Progress<'_>) {
@@ -114,21 +127,12 @@ impl Library {
         }
         progress.update(|progress| progress.total_bytes += total_bytes);
         let work = total_bytes + paths.len() as u64 * BYTES_PER_FILE;
-        let thread_count = (thread::available_parallelism().map_or(1, usize::from))
-            .min(MAX_THREAD_COUNT)
-            .min(paths.len())
-            .min(work.div_ceil(BYTES_PER_THREAD) as usize);
+        let thread_count = paths.len().min(work.div_ceil(BYTES_PER_THREAD) as usize);
         let open_paths = list_paths_open_for_writing();
         let _trees = self.cache.retain_trees();
         let paths = Mutex::new(paths.into_iter());
-        let run_worker =
-            || self.run_worker(std::iter::from_fn(|| paths.lock().next()), &open_paths, progress);
-        thread::scope(|scope| {
-            for _ in 1..thread_count {
-                // If a thread cannot start, the others do its part.
-                let _ = thread::Builder::new().name("hash".into()).spawn_scoped(scope, run_worker);
-            }
-            run_worker();
+        run_workers("hash", thread_count, || {
+            self.run_worker(std::iter::from_fn(|| paths.lock().next()), &open_paths, progress);
         });
     }
 

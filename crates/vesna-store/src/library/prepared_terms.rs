@@ -7,10 +7,16 @@ use std::ffi::OsStr;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+
 use super::cache::ScannedFile;
 use super::file_table::Slot;
+use super::hashing::run_workers;
 use super::state::Entry;
 use super::status::Offer;
+
+/// The files whose terms take far longer than starting a thread.
+const FILES_PER_THREAD: usize = 64;
 
 /// The terms of some files, by path, each with the file from which they were derived.
 #[derive(Default)]
@@ -18,11 +24,15 @@ pub(super) struct PreparedTerms(HashMap<Arc<OsStr>, (ScannedFile, Vec<NonZeroU32
 
 impl PreparedTerms {
     pub(super) fn from_files(files: Vec<ScannedFile>) -> Self {
-        let derive_terms = |file: ScannedFile| {
-            let terms = file.extract_terms();
-            (file.path.clone(), (file, terms))
-        };
-        Self(files.into_iter().map(derive_terms).collect())
+        let thread_count = files.len().div_ceil(FILES_PER_THREAD);
+        let (files, prepared) = (Mutex::new(files.into_iter()), Mutex::new(HashMap::new()));
+        run_workers("terms", thread_count, || {
+            for file in std::iter::from_fn(|| files.lock().next()) {
+                let terms = file.extract_terms();
+                prepared.lock().insert(file.path.clone(), (file, terms));
+            }
+        });
+        Self(prepared.into_inner())
     }
 
     /// Returns the terms of `file`. It derives them unless they were prepared for its description.
