@@ -177,7 +177,9 @@ impl<'a> Frame<'a> {
 }
 
 /// The key of one circuit at one stage. The cell's kind and counter are the nonce.
-pub(crate) struct FrameKey(LessSafeKey);
+///
+/// It is expanded for each use. That form has 544 bytes, and a source may keep 8,192 keys.
+pub(crate) struct FrameKey([u8; 16]);
 
 impl FrameKey {
     /// Derives the key of open cells from the downloader's nonce, or that of all other cells from
@@ -185,15 +187,19 @@ impl FrameKey {
     pub(crate) fn derive(secret: &CircuitSecret, nonces: &[CircuitNonce]) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("vesna 2 circuit key");
         hasher.update(secret).update(nonces.as_flattened());
-        let key = UnboundKey::new(&AES_128_GCM, &hasher.finalize().as_bytes()[..16]);
-        Self(LessSafeKey::new(key.expect("the key has 16 bytes")))
+        let digest = hasher.finalize();
+        Self(std::array::from_fn(|index| digest.as_bytes()[index]))
+    }
+
+    fn expand_key(&self) -> LessSafeKey {
+        LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &self.0).expect("the key has 16 bytes"))
     }
 
     /// Encrypts the part of `body` from `offset` on, and appends the tag.
     pub(crate) fn seal(&self, kind: Kind, counter: u32, body: &mut Body, offset: usize) {
         let plaintext = &mut body.as_mut_slice()[offset..];
-        let tag =
-            self.0.seal_in_place_separate_tag(to_nonce(kind, counter), Aad::empty(), plaintext);
+        let nonce = to_nonce(kind, counter);
+        let tag = self.expand_key().seal_in_place_separate_tag(nonce, Aad::empty(), plaintext);
         body.as_output().extend(tag.expect("a cell is within the cipher's limit").as_ref());
     }
 
@@ -204,7 +210,7 @@ impl FrameKey {
         counter: u32,
         sealed: &'a mut [u8],
     ) -> Option<&'a [u8]> {
-        Some(self.0.open_in_place(to_nonce(kind, counter), Aad::empty(), sealed).ok()?)
+        Some(self.expand_key().open_in_place(to_nonce(kind, counter), Aad::empty(), sealed).ok()?)
     }
 }
 

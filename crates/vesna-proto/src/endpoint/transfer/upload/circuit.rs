@@ -448,7 +448,7 @@ impl Upload {
 
     fn close(&mut self, context: &mut Context<'_>, reason: Option<BreakReason>) {
         self.state = State::Closed { until: context.now + LINGER_TIME, reason };
-        self.status_at = context.now;
+        (self.status_at, self.backlog) = (context.now, VecDeque::new());
         // A downloader that tries a ticket on another file expects a refusal.
         let is_expected = self.access != Access::Granted && self.claim.anchor != self.claim.hash;
         if let Some(reason) = reason.filter(|_| !is_expected) {

@@ -26,6 +26,9 @@ mod circuit;
 const MAX_UPLOAD_COUNT: usize = 4096;
 const MAX_INPUT_COUNT: usize = 4 * MAX_UPLOAD_COUNT;
 
+// The holder of breaking news has all of them.
+const _: () = assert!(MAX_UPLOAD_COUNT * size_of::<Upload>() <= 3 << 20);
+
 /// The most circuits of one ticket, of which closed ones give way. A downloader opens half as many.
 const MAX_CIRCUITS_PER_TICKET: usize = 256;
 
