@@ -170,6 +170,38 @@ fn mirror_browses_the_index_that_only_it_has() {
 }
 
 #[test]
+fn node_that_is_lost_on_the_maintainers_disk_is_built_again() {
+    let mut maintainer = TestNode::start();
+    let link = create_catalog(&maintainer);
+    let hash = maintainer.share_file("1.mp3", b"first");
+    let first_edition = maintainer.query_json(&["catalog", "add", &hash]).remove(0);
+    maintainer.stop_process();
+    // Nothing tells the root from the shard, so each is removed in turn.
+    let paths = std::fs::read_dir(maintainer.resolve_path("data/catalogs")).unwrap();
+    for path in Vec::from_iter(paths.map(|entry| entry.unwrap().path())) {
+        let moved_path = maintainer.resolve_path("moved");
+        std::fs::rename(&path, &moved_path).unwrap();
+        maintainer.run(&[]);
+        if maintainer
+            .build_command(&["catalog", "add", "--files", "-"])
+            .output()
+            .unwrap()
+            .status
+            .success()
+        {
+            assert_eq!(
+                maintainer.query_json(&["catalog", "list"])[0]["hash"],
+                first_edition["hash"]
+            );
+            return assert_eq!(list_names(&maintainer, &[&link]), ["1.mp3"]);
+        }
+        maintainer.stop_process();
+        std::fs::rename(&moved_path, &path).unwrap();
+    }
+    panic!("no change succeeds without the root");
+}
+
+#[test]
 fn catalog_of_an_earlier_release_gets_an_index_with_its_next_change() {
     let mut fixture = crate::upgrade_fb2d487::Fixture::extract();
     fixture.run();

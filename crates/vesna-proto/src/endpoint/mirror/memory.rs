@@ -49,7 +49,7 @@ impl ShardSource for MemoryCatalog {
 }
 
 impl IndexStore for MemoryCatalog {
-    fn read_node(&mut self, hash: &ContentHash) -> io::Result<Vec<u8>> {
+    fn take_node(&mut self, hash: &ContentHash) -> io::Result<Vec<u8>> {
         Ok(self.contents.get(hash).ok_or(io::ErrorKind::NotFound)?.clone())
     }
 

@@ -20,10 +20,11 @@ const DIRECTORY_OVERHEAD: usize = 8;
 
 /// The stored shards and index nodes of a catalog.
 pub trait IndexStore: ShardSource {
-    /// Returns the content of the node `hash`. The error for a missing one is `NotFound`.
-    fn read_node(&mut self, hash: &ContentHash) -> io::Result<Vec<u8>>;
+    /// Returns the content of the node `hash`, which the new index replaces or writes again. The error
+    /// for a missing one is `NotFound`.
+    fn take_node(&mut self, hash: &ContentHash) -> io::Result<Vec<u8>>;
 
-    /// Stores the node `content`, so that [`Self::read_node`] finds it.
+    /// Stores the node `content`, so that [`Self::take_node`] finds it.
     fn write_node(&mut self, content: &[u8]) -> io::Result<()>;
 }
 
@@ -267,7 +268,7 @@ impl TreeWriter<'_> {
     /// Reads `node`, which the caller replaces.
     fn take_node(&mut self, node: NodeReference) -> io::Result<Body> {
         self.node_sizes.remove(&node.hash);
-        let decoded = IndexNode::decode(&self.store.read_node(&node.hash)?);
+        let decoded = IndexNode::decode(&self.store.take_node(&node.hash)?);
         Ok(decoded.map_err(|_| io::ErrorKind::NotFound)?.0)
     }
 
