@@ -9,3 +9,6 @@ small runs say nothing about the relays in the middle. The simulator has no CPU,
 
 A rehearsal of 2,000 nodes on 13 machines with 8 cores comes first. It has the full run's 157 nodes on each machine, and shows whether the cores, the
 memory and the set-up time suffice, including what the network between machines costs.
+
+The first rehearsal showed that they do not: see [time dilation](time-dilation.md). A second one, of the same network on 7 machines, sizes the dilated run.
+It had a level count of running fetches at 70% CPU. So the full run has 128 machines, each with 313 nodes, and a dilation of 6.
