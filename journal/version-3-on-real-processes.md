@@ -62,6 +62,24 @@ These ran at 80b5b98, with the options and the rules of the earlier runs, at 39 
 On seed 4, node 68 used 51,843,072 bytes, above its limit of 50,963,750. The limit grows with a node's shared files, and the largest
 node of seed 1 kept its own. Version 2, at 5287984, had no violation and at most 48.3 MB.
 
+At 413be53, seed 4 ran once more, and had no violation at 50.1 MB. That margin is within the noise.
+
+## The evening and breaking news
+
+4fc8f42 and 413be53 ran alternately on three seeds. Only these pooled figures were kept, and the histories were not given to the checker.
+
+| Preset | Figure | 4fc8f42 | 413be53 |
+| --- | --- | --- | --- |
+| `bench-evening` | Rate | 4.77 / 0.43 | 5.68 / 0.71 |
+| | Completed, of 461 attempts | 180 | 197 |
+| | Recall, % | 99.13 | 99.99 |
+| `bench-news` | The crowd's rate | 0 / 0 | 0.23 / 0.10 |
+| | Recall of the news, % | 42 | 100 |
+| | Completed; stalled | 66; 221 | 62; 0 |
+| | The largest node, MB | at most 48.9 | 51.7 to 56.2 |
+
+The host was contended during the evening's runs, which may overstate that gain.
+
 ## What is worse, and what is open
 
 - **Memory rose by 3.4 MB for the mean node on slow lines, and seed 4 of the faults breaks the bound.** The duplicate filter grew by
