@@ -105,3 +105,14 @@ The cost on 200 nodes for 55 s, before / after:
 | `slow-lines`, 3 | 100 / 100 | 2.05 / 2.05 | 3.17 / 3.18 | 0.341 / 0.347 |
 
 Not built: giving clients a copy from another link than the relay's own. It would give clients misses, but needs a second copy of every query, or shows which ones match.
+
+The gain, with the final guesser on 1,000 nodes. Each cell has the first rule / the present one.
+
+| Seed | Entries found, % | Right less wrong guesses, % of the entries | Holders named with a download, % |
+| --- | --- | --- | --- |
+| 1 | 69 / 55 | 38 / 39 | 3.6 / 3.2 |
+| 2 | 57 / 51 | 33 / 27 | 5.0 / 2.4 |
+| 3 | 71 / 40 | 41 / 24 | 4.2 / 0.47 |
+
+So it is a modest reduction, and none on seed 1. A first run of that seed gave 35% and looked like a halving, but its observer ignored second requests.
+One that is asked second now has priority over a slow honest friend. It may help to use the late copy as soon as the last friend is overdue too; that was not tried.

@@ -62,3 +62,24 @@ downloader's entry in 78% of the cases instead of 46%. It was not taken. On 10,0
 
 The probes that broke version 1 were ported for a friend of the user and a friend of the entry, and find nothing. One first
 failed for a wrong reason: its user searched 10 times a second where the scaled allowance of a client is 5.
+
+## Version 3 in the evening
+
+On 22,000 nodes, seed 1, four *Named* figures rose against those of version 2. The classifier and the late probe [changed](late-delivery.md#the-second-measurement) in between.
+
+| Named, % | Version 2 | Version 3 | Both with the old guessers on 2,200 nodes, by seed |
+| --- | --- | --- | --- |
+| Source, all features | 0.95 | 1.2 | 0.58, 1.02, 0.93 against 0.64, 0.60, 0.66 |
+| Downloader, entry granted | 9.7 | 15 | 2.6, 4.8 against 3.0, 4.8 |
+| Holder, entry granted | 19 | 21 | 6.9, 6.4 against 6.0, 6.4 |
+| Searcher, entry granted | 4.7 | 7.1 | |
+
+The last row reads only the graph, so no protocol can have raised it: many candidates lie near a posterior of 50%. With equal guessers, version 3 is no worse on the
+smaller network. The source's figure on 22,000 nodes was 1.35 with the old classifier, 84 guesses against 59, about two standard errors. No second seed of that size was run.
+The stronger probe explains the holder's rise from 0.65 to 1.8% without the entry.
+
+## Lists and group tickets
+
+A directory's files share their virtual hops, so five circuits and a list should show no more than one circuit. Four directories draw four times, and an observer takes the
+least. On 1,000 nodes, seed 1, right less wrong guesses of a source's entry are 33% with four directories, against 23% for one file. A downloader's are 27% against 24%.
+With the hops removed from list pages alone, the guesser finds 98% of the sources' entries on 200 nodes.
