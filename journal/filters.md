@@ -39,8 +39,7 @@ a round trip or two. The guess was 3 s for every download after a pause. The fir
 | What stops the friend's own dials? | An option in `Hello`, which the friend stores. A signal after `Hello` comes too late, since a link on TCP dials UDP at once. A friend that lies with it only stops dials to itself. |
 | May such a friend connect from loopback? | Only if the node has an onion service. |
 
-Not solved: before the first connection through the proxy, the friend dials as before, and the kernel completes TCP handshakes on a port that is open for others.
-Only the token in the `ClientHello` tells who dials. A backup that is older than the proxy, restored without the running node, does not know of it; its friends are held, and the notice says so.
+Two leaks remained at first, with only a warning. `trial-filters.md` has their fixes, and what is inherent.
 
 ## The label
 

@@ -146,6 +146,12 @@ test("a passphrase is set, and a backup restores the friends only when confirmed
   await findRow(page, "Boris").getByText("From your backup").waitFor();
   await checkLayout(page, "restored");
   await clickButton(findRow(page, "Boris"), "Connect again");
+  const dialog = page.getByRole("dialog");
+  await clickButton(dialog, "Connect again");
+  await dialog.getByText("Enter a proxy for “Boris”, or choose to connect directly.").waitFor();
+  await checkLayout(page, "restore-friend");
+  await dialog.getByLabel("Connect directly").check();
+  await clickButton(dialog, "Connect again");
   await findRow(page, "Boris").getByText("Entry, in use").waitFor();
   await page.close();
 });

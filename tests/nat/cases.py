@@ -367,7 +367,7 @@ def test_backup_that_is_restored_with_a_wrong_clock_connects(network):
     wait_for_link(anna, vera)
     anna.stop()
     restored.start(clock_offset_days=-400)
-    restored.run_vesna("friend", "restore", vera.friend_name)
+    restored.run_vesna("friend", "restore", vera.friend_name, "--direct")
     wait_until(lambda: restored.get_friend(vera)["online"], "Vera answers the restored node")
 
 

@@ -167,9 +167,11 @@ def test_friend_with_a_proxy_is_never_contacted_directly(network: Network) -> No
     for inviter, acceptor in [(vera, anna), (boris, anna), (boris, vera)]:
         make_friends(inviter, acceptor)
     address = f"{proxy.public_ip}:1080"
+    vera.stop()
     anna.run_vesna("proxy", "set", address, "--friend", "vera", *write_password(network))
     anna.stop()
-    # Vera goes on dialing, which only the kernel answers, with segments that have no data.
+    vera.start(advertised_addresses=["vera.example"])
+    # Vera was offline, so she goes on dialing. Only the kernel answers, with empty segments.
     kernel_replies = f"tcp sport {PORT} ip length <= 60"
     vera.start_counter(f"{kernel_replies} accept; ip saddr {anna.public_ip}")
     anna.start_counter(f"ip saddr {vera.public_ip} tcp flags syn")
@@ -191,13 +193,61 @@ def test_friend_with_a_proxy_is_never_contacted_directly(network: Network) -> No
     proxy_process.kill()
     vera.stop()
     vera.start()
-    wait_for_problem(vera, anna, "no_response")
+    wait_for_problem(vera, anna, "friend_has_proxy")
     assert (anna.read_counter(), vera.read_counter()) == (0, 0)
     vera.run_vesna("friend", "address", "anna", f"{anna.public_ip}:{PORT}")
     wait_until(lambda: anna.read_counter() > 0, "Vera has dialed the address that she typed")
 
     anna.run_vesna("proxy", "remove", "--friend", "vera")
     wait_for_transport(anna, vera, "udp")
+
+
+def test_friend_stops_dialing_before_the_proxy_has_connected(
+    network: Network, options: tuple[str, ...] = ("--friend", "vera"), has_udp: bool = True
+) -> None:
+    anna, vera = network.add_public_host("anna"), network.add_public_host("vera")
+    if not has_udp:
+        anna.drop_udp()
+    anna.start()
+    vera.start()
+    make_friends(anna, vera)
+    anna.run_vesna("proxy", "set", "127.0.0.1:9", *options)
+    wait_until(lambda: not vera.get_friend(anna)["online"], "the link is down")
+    anna.start_counter(f"ip saddr {vera.public_ip}")
+    vera.start_counter(f"ip saddr {anna.public_ip}")
+    for _ in range(2):
+        wait_until(lambda: vera.get_friend(anna)["problem"] != "connecting", "a dial is overdue")
+        assert (anna.read_counter(), vera.read_counter()) == (0, 0)
+        assert vera.get_friend(anna)["problem"] == "friend_has_proxy"
+        vera.stop()
+        vera.start()
+    anna.run_vesna("proxy", "remove", *options)
+    wait_for_link(anna, vera)
+
+
+def test_friend_on_tcp_stops_dialing_a_node_that_sets_a_proxy_for_all(network: Network) -> None:
+    test_friend_stops_dialing_before_the_proxy_has_connected(network, (), has_udp=False)
+
+
+def test_only_the_typed_address_of_a_friend_with_a_proxy_is_dialed(network: Network) -> None:
+    anna, vera, other, proxy = map(network.add_public_host, ["anna", "vera", "other", "proxy"])
+    proxy_process = start_proxy(proxy)
+    anna.start()
+    vera.start()
+    make_friends(anna, vera)
+    address = f"{proxy.public_ip}:1080"
+    anna.run_vesna("proxy", "set", address, "--friend", "vera", *write_password(network))
+    wait_for_transport(anna, vera, "tcp")
+    proxy_process.kill()
+    wait_until(lambda: not vera.get_friend(anna)["online"], "the link is down")
+    anna.start_counter(f"ip saddr {vera.public_ip}")
+    other.start_counter(f"ip saddr {vera.public_ip} tcp dport {PORT}")
+    vera.run_vesna("friend", "address", "anna", other.public_ip)
+    wait_until(lambda: other.read_counter() > 1, "Vera has dialed the typed address twice")
+    assert anna.read_counter() == 0
+    # This is the address of the invite, so it is not new.
+    vera.run_vesna("friend", "address", "anna", anna.public_ip)
+    wait_until(lambda: anna.read_counter() > 0, "Vera has dialed the address of the invite")
 
 
 def test_beacons_for_a_friend_with_a_proxy_punch_no_hole(network: Network) -> None:
@@ -219,7 +269,10 @@ def test_discovery_and_a_typed_address_do_not_bypass_a_proxy(network: Network) -
     anna.start()
     boris.start()
     make_friends(anna, boris)
+    # A friend that has been told of the proxy would broadcast nothing.
+    boris.stop()
     anna.run_vesna("proxy", "set", "127.0.0.1:9", "--friend", "boris")
+    boris.start()
     boris.start_counter("meta l4proto udp ip saddr 192.168.77.11")
     anna.start_counter(f"udp dport {DISCOVERY_PORT} ip saddr 192.168.77.12")
     wait_until(lambda: not boris.get_friend(anna)["online"], "the link is down")
@@ -267,6 +320,25 @@ def test_restored_backup_keeps_the_proxy_of_a_friend(network: Network) -> None:
     wait_until(lambda: restored.get_friend(vera)["online"], "the restored node is connected")
     assert vera.read_counter() == 0
     assert restored.query_json("friend", "invite", "dina", *options)[0]["addresses"] == []
+
+
+def test_backup_that_is_older_than_a_proxy_sends_no_direct_packet(network: Network) -> None:
+    anna, restored = network.add_home_host("anna"), network.add_home_host("restored")
+    vera, proxy = network.add_public_host("vera"), network.add_public_host("proxy")
+    vera.start_counter(f"ip saddr {restored.router.public_ip}")
+    start_proxy(proxy)
+    anna.start()
+    vera.start()
+    make_friends(vera, anna)
+    anna.stop()
+    restored.restore_backup(anna)
+    restored.start()
+    command = restored.build_command("friend", "restore", "vera")
+    refusal = restored.run("sh", "-c", '! "$@" 2>&1', "sh", *command)
+    assert "--proxy" in refusal and restored.get_friend(vera)["problem"] == "held"
+    restored.run(*command, "--proxy", f"{proxy.public_ip}:1080", *write_password(network))
+    wait_until(lambda: restored.get_friend(vera)["online"], "the restored node is connected")
+    assert vera.read_counter() == 0
 
 
 def read_obfs4_recipe(page_name: str) -> list[str]:

@@ -120,6 +120,9 @@ pub enum OfflineReason {
     /// The proxy does not allow or support a connection to any of the friend's addresses.
     #[error("the proxy refuses to connect to the friend")]
     ProxyRefused,
+    /// The friend has a proxy for this node, so it is not dialed directly.
+    #[error("the friend connects only through its proxy")]
+    FriendHasProxy,
     /// The friend's packets arrive, but no handshake completes.
     #[error("the friend's packets arrive, but ours do not reach the friend")]
     OneWay,

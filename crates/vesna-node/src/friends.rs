@@ -250,13 +250,24 @@ impl Friends {
         Ok(())
     }
 
-    /// Connects again to a friend from a backup.
+    /// Connects again to a friend from a backup. The backup may be older than a proxy, so a direct
+    /// connection needs `may_dial_directly`.
     pub(crate) fn restore_friend(
         &mut self,
         context: &mut Context,
         name: &str,
+        proxy: Option<Proxy>,
+        may_dial_directly: bool,
     ) -> Result<Friend, Error> {
-        let link = self.find_state(name)?.get_link();
+        if proxy.is_some() {
+            self.set_friend_proxy(context, name, proxy)?;
+        }
+        let record = &self.find_state(name)?.record;
+        let has_proxy = record.proxy.is_some() || self.node_proxy.is_some();
+        if record.is_held && !has_proxy && !may_dial_directly {
+            return Err(FriendError::RestoreNeedsRoute { name: record.name.clone() }.into());
+        }
+        let link = record.link.get_link();
         if self.find_friend_mut(link).is_some_and(|state| std::mem::take(&mut state.record.is_held))
         {
             self.sync_links(context);

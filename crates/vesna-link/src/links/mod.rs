@@ -18,6 +18,7 @@ use vesna_proto::{Beacon, Lane, LinkId};
 use crate::congestion::uplink::Uplink;
 use crate::context::Context;
 use crate::event::{Event, LinkStatus, OfflineReason, RateLimits, Stats};
+use crate::friend::address::Address;
 use crate::friend::identity::Identity;
 use crate::friend::own_addresses::InterfaceAddress;
 use crate::friend::proxy::Proxy;
@@ -113,9 +114,6 @@ impl Links {
     pub fn add_friend(&mut self, now: Instant, mut friend: Friend) {
         match find_peer(&mut self.peers, friend.get_link()) {
             Some(peer) => {
-                // An address from the user is dialed even if the friend last had a proxy.
-                peer.friend.is_proxied &=
-                    friend.addresses.iter().all(|address| peer.friend.addresses.contains(address));
                 peer.friend.addresses = friend.addresses;
                 peer.dial_now(now);
             }
@@ -272,6 +270,13 @@ impl Links {
     pub fn add_candidates(&mut self, now: Instant, link: LinkId, addresses: &[SocketAddr]) {
         if let Some(peer) = find_peer(&mut self.peers, link) {
             peer.add_candidates(now, addresses);
+        }
+    }
+
+    /// Dials `address`, and no other stored one, even if `link` has a proxy for this node.
+    pub fn add_typed_address(&mut self, now: Instant, link: LinkId, address: Address) {
+        if let Some(peer) = find_peer(&mut self.peers, link) {
+            peer.add_typed_address(now, address, &mut self.context);
         }
     }
 

@@ -54,6 +54,22 @@ impl Peer {
         }
     }
 
+    /// Dials `address`, which the user has typed, although the friend's stored addresses are not.
+    pub(crate) fn add_typed_address(
+        &mut self,
+        now: Instant,
+        address: Address,
+        context: &mut Context,
+    ) {
+        match address {
+            _ if !self.friend.is_proxied || self.get_proxy(context).is_some() => {}
+            Address::Ip(address) => self.add_candidates(now, &[address]),
+            Address::Host(host, port) => {
+                context.events.push_back(Event::ResolveHost { link: self.link, host, port });
+            }
+        }
+    }
+
     /// Replaces the dials that have had no reply.
     pub(crate) fn dial_now(&mut self, now: Instant) {
         self.handshakes.retain(|handshake| handshake.has_reply);
@@ -88,6 +104,7 @@ impl Peer {
             OfflineReason::NoReply if self.friend.fingerprint.is_none() => {
                 OfflineReason::InviteOpen
             }
+            OfflineReason::NoReply if self.friend.is_proxied => OfflineReason::FriendHasProxy,
             OfflineReason::NoReply if !has_address => OfflineReason::NoAddress,
             reason => reason,
         }
@@ -267,7 +284,8 @@ impl Peer {
     }
 
     /// A direct dial would show the friendship that the friend's proxy hides. So such a friend is
-    /// dialed only at an address that it has announced since its last connection.
+    /// dialed only at an address that it has announced, or the user has typed, since its last
+    /// connection.
     fn list_direct_addresses(&self) -> Vec<SocketAddr> {
         if self.friend.is_proxied { self.candidates.clone() } else { self.list_candidates() }
     }

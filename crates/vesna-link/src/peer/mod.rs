@@ -122,14 +122,17 @@ impl Peer {
             if reason == OfflineReason::NoReply {
                 self.schedule.record_timeout(now);
             }
-            self.disconnect(now, reason, context);
+            self.handle_failure(now, reason, context);
         }
         self.freezes.advance(now, self.connection.as_deref().map(Connection::get_last_ack_time));
     }
 
-    /// Drops the connection and the handshakes without sending anything, and dials again.
+    /// Drops the connection and the handshakes, and dials again. With a proxy, the connection's last
+    /// packet tells the friend to stop dialing, since the proxy may not connect for a long time.
     pub(crate) fn reconnect(&mut self, now: Instant, context: &mut Context) {
-        self.disconnect(now, OfflineReason::NoReply, context);
+        let has_proxy = self.get_proxy(context).is_some();
+        let reason = if has_proxy { OfflineReason::FriendHasProxy } else { OfflineReason::NoReply };
+        self.disconnect(now, reason, context);
         self.handshakes.clear();
         self.schedule = DialSchedule::new(now);
         (self.offline_reason, self.freezes) = (OfflineReason::NoReply, FreezeSeries::new(now));
@@ -190,6 +193,16 @@ impl Peer {
         self.store_candidates(addresses.into_iter().filter(is_dialable));
         self.dial_now(now);
         true
+    }
+
+    /// Ends a connection that has failed, or that the friend has closed.
+    fn handle_failure(&mut self, now: Instant, reason: OfflineReason, context: &mut Context) {
+        self.disconnect(now, reason, context);
+        if reason == OfflineReason::FriendHasProxy {
+            self.friend.is_proxied = true;
+            self.candidates.clear();
+            self.report_change(false, context);
+        }
     }
 
     fn advance_connection(

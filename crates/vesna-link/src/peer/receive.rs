@@ -64,7 +64,7 @@ impl Peer {
         if let Some(connection) = self.connection.as_mut().filter(|connection| connection.has_input)
             && let Err(reason) = connection.read_lanes(now, context)
         {
-            self.disconnect(now, reason, context);
+            self.handle_failure(now, reason, context);
         }
     }
 

@@ -179,7 +179,10 @@ impl DialSchedule {
         if transport == Some(Transport::Udp) && now >= self.change_time + SHORT_LIFETIME {
             self.udp_failure_count = 0;
         }
-        let is_error = !matches!(reason, OfflineReason::NoReply | OfflineReason::Closed);
+        let is_error = !matches!(
+            reason,
+            OfflineReason::NoReply | OfflineReason::Closed | OfflineReason::FriendHasProxy
+        );
         let dial_time = if is_error { now + ERROR_BACKOFF } else { now };
         (self.next_udp_time, self.next_tcp_time) = match transport {
             _ if self.udp_failure_count >= SUSPECT_FAILURE_COUNT => {

@@ -25,6 +25,11 @@ pub(crate) enum FriendError {
     OppositeInviteOpen { name: String },
     #[error("{name:?} has never connected")]
     FriendNeverConnected { name: String },
+    #[error(
+        "the backup has no proxy for {name:?}, but you may have set one since; give --proxy ADDRESS, \
+         or --direct to connect without one"
+    )]
+    RestoreNeedsRoute { name: String },
     #[error("{name:?} is not an entry")]
     NotAnEntry { name: String },
     #[error("a safety number has {digit_count} digits")]
@@ -96,6 +101,7 @@ impl Cause for FriendError {
             }
             Self::InviteOpen { .. }
             | Self::NoOwnAddress
+            | Self::RestoreNeedsRoute { .. }
             | Self::OppositeInviteOpen { .. }
             | Self::FriendNeverConnected { .. } => ErrorKind::Conflict,
             Self::InvalidFriendAddress { .. } | Self::DiscoveryWithProxy => ErrorKind::InvalidInput,

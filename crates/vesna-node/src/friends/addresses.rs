@@ -31,11 +31,8 @@ impl Friends {
             addresses.extend(record.typed_address.clone());
             if state.is_linked {
                 context.links.add_friend(context.now, record.link.clone());
-                // The stored addresses of a friend who has used a proxy are not dialed directly.
-                if let Some(own @ Address::Ip(local)) = &address
-                    && own.is_private()
-                {
-                    context.links.add_candidates(context.now, record.link.get_link(), &[*local]);
+                if let Some(address) = address.clone() {
+                    context.links.add_typed_address(context.now, record.link.get_link(), address);
                 }
             }
             state.is_host_unresolved = false;

@@ -171,6 +171,11 @@ pub enum ConnectionProblem {
     #[error("the proxy refuses to connect to this friend's address; check its rules")]
     ProxyRefused,
     #[error(
+        "the friend connects only through a proxy, so this node waits for their dial and needs an \
+         open TCP port; if they have removed the proxy, run `vesna friend address`"
+    )]
+    FriendHasProxy,
+    #[error(
         "the invite has no address, as when its maker uses a proxy, and no common friend has found \
          them; remove this friend, and send them an invite of yours"
     )]
@@ -185,8 +190,7 @@ pub enum ConnectionProblem {
     NotSaved,
     #[error(
         "restored from a backup, and not contacted yet; if you still trust this friend, run \
-         `vesna friend restore NAME`, and otherwise `vesna friend remove NAME`; if you have given \
-         them a proxy since the backup, set it again first"
+         `vesna friend restore NAME`, and otherwise `vesna friend remove NAME`"
     )]
     Held,
     #[error("this month's traffic quota is used up; raise `monthly_quota_gb` to connect again")]
@@ -337,6 +341,7 @@ impl Friends {
             _ if context.now < state.offline_since + CONNECTING_DURATION => {
                 ConnectionProblem::Connecting
             }
+            Some(OfflineReason::FriendHasProxy) => ConnectionProblem::FriendHasProxy,
             Some(OfflineReason::OneWay) => ConnectionProblem::OneWay,
             Some(OfflineReason::NoAddress)
                 if !state.is_established() && !state.record.is_inviter =>

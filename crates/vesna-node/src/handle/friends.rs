@@ -60,9 +60,17 @@ impl Handle {
         self.change_friends(move |friends, context| friends.set_address(context, &name, &address))
     }
 
-    /// Starts dialling a friend that was imported from a backup.
-    pub fn restore_friend(&self, name: String) -> Reply<Friend> {
-        self.change_friends(move |friends, context| friends.restore_friend(context, &name))
+    /// Starts dialling a friend that was imported from a backup, through `proxy` or a stored one.
+    /// Without any, it fails unless `may_dial_directly`.
+    pub fn restore_friend(
+        &self,
+        name: String,
+        proxy: Option<Proxy>,
+        may_dial_directly: bool,
+    ) -> Reply<Friend> {
+        self.change_friends(move |friends, context| {
+            friends.restore_friend(context, &name, proxy, may_dial_directly)
+        })
     }
 
     /// Sets or removes the proxy outside of which the friend `name` is never contacted.

@@ -5,7 +5,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use qrcode::{EcLevel, QrCode};
 use serde::{Deserialize, Serialize};
-use vesna_node::{Friend, FriendName, Invite};
+use vesna_node::{Friend, FriendName, Invite, ProxyRequest};
 
 use super::error::ApiError;
 use super::follows::parse_stable_link;
@@ -39,6 +39,16 @@ pub struct VerifyRequest {
     pub name: String,
     pub safety_number: String,
     pub is_entry: Option<bool>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RestoreFriendRequest {
+    pub name: String,
+    #[serde(default)]
+    pub proxy: ProxyRequest,
+    #[serde(default)]
+    pub may_dial_directly: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -120,6 +130,10 @@ async fn verify_friend(app: App, Input(request): Input<VerifyRequest>) -> JsonRe
     Ok(Json(app.node.verify_friend(request.name, request.safety_number, request.is_entry).await?))
 }
 
-async fn restore_friend(app: App, Input(request): Input<NameRequest>) -> JsonResult<Friend> {
-    Ok(Json(app.node.restore_friend(request.name).await?))
+async fn restore_friend(
+    app: App,
+    Input(request): Input<RestoreFriendRequest>,
+) -> JsonResult<Friend> {
+    let proxy = request.proxy.parse()?;
+    Ok(Json(app.node.restore_friend(request.name, proxy, request.may_dial_directly).await?))
 }

@@ -19,11 +19,11 @@ use super::output::{
     Format, can_prompt, confirm_action, format_rate, is_interactive, print_notice, prompt_answer,
     prompt_paragraph, read_input,
 };
-use super::proxy::{ProxyOptions, describe_proxy};
+use super::proxy::{FriendProxyArguments, describe_proxy};
 use crate::api::Client;
 use crate::api::types::{
     AcceptRequest, AddressRequest, FriendList, InviteRequest, InviteResponse, NameRequest,
-    StatusResponse, VerifyRequest,
+    RestoreFriendRequest, StatusResponse, VerifyRequest,
 };
 
 /// How long `accept` waits for the link. The node goes on dialling afterwards.
@@ -85,6 +85,11 @@ pub(super) enum FriendCommand {
     Restore {
         /// The name in `friend list`
         name: String,
+        /// Connect without a proxy, if the backup has none for this friend
+        #[arg(long = "direct", conflicts_with = "proxy")]
+        may_dial_directly: bool,
+        #[command(flatten)]
+        proxy: FriendProxyArguments,
     },
     /// End a friendship, or revoke an invite
     Remove {
@@ -100,16 +105,13 @@ pub(super) struct NameArguments {
     /// The two of you are inviting each other, and the open invite of this name is theirs
     #[arg(long = "same-person")]
     is_same_person: bool,
-    /// Contact this friend only through the SOCKS5 proxy at this IP address and port
-    #[arg(long, value_name = "ADDRESS", value_parser = clap::builder::NonEmptyStringValueParser::new())]
-    proxy: Option<String>,
     #[command(flatten)]
-    proxy_options: ProxyOptions,
+    proxy: FriendProxyArguments,
 }
 
 impl NameArguments {
     fn build_request(self) -> Result<FriendName> {
-        let proxy = self.proxy_options.build_request(self.proxy.unwrap_or_default())?;
+        let proxy = self.proxy.build_request()?;
         Ok(FriendName { name: self.name, is_same_person: self.is_same_person, proxy })
     }
 }
@@ -132,7 +134,10 @@ pub(super) fn run_command(client: &Client, command: FriendCommand, format: Forma
             local::set_address(client, &AddressRequest { name, address }, format)
         }
         FriendCommand::Discover(arguments) => local::discover_friends(client, arguments, format),
-        FriendCommand::Restore { name } => restore_friend(client, name, format),
+        FriendCommand::Restore { name, may_dial_directly, proxy } => {
+            let proxy = proxy.build_request()?;
+            restore_friend(client, &RestoreFriendRequest { name, proxy, may_dial_directly }, format)
+        }
         FriendCommand::Remove { name } => {
             client.post::<()>("friends/remove", &NameRequest { name })?;
             report_missing_entry(client)
@@ -242,8 +247,7 @@ fn verify_friend(client: &Client, mut request: VerifyRequest, format: Format) ->
     report_missing_entry(client)
 }
 
-fn restore_friend(client: &Client, name: String, format: Format) -> Result<()> {
-    let request = NameRequest { name };
+fn restore_friend(client: &Client, request: &RestoreFriendRequest, format: Format) -> Result<()> {
     // The user may have removed this entry after the backup was made.
     if is_interactive()
         && format == Format::Text
@@ -251,9 +255,9 @@ fn restore_friend(client: &Client, name: String, format: Format) -> Result<()> {
             find_friend(client, &request.name)?
         && prompt_entry(&name, true)? == Some(false)
     {
-        client.post::<Friend>("entries/remove", &request)?;
+        client.post::<Friend>("entries/remove", &NameRequest { name })?;
     }
-    let friend: Friend = client.post("friends/restore", &request)?;
+    let friend: Friend = client.post_secret("friends/restore", request)?;
     let role = if friend.is_entry { " They are an entry." } else { "" };
     format.print_outcome(&friend, format_args!("Connecting to {}.{role}", friend.name))
 }

@@ -32,6 +32,15 @@ pub(super) enum ProxyCommand {
     },
 }
 
+#[derive(Args)]
+pub(super) struct FriendProxyArguments {
+    /// Contact this friend only through the SOCKS5 proxy at this IP address and port
+    #[arg(long, value_name = "ADDRESS", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    proxy: Option<String>,
+    #[command(flatten)]
+    options: ProxyOptions,
+}
+
 /// The options beside an argument with the ID `proxy`.
 #[derive(Args)]
 pub(super) struct ProxyOptions {
@@ -46,9 +55,15 @@ pub(super) struct ProxyOptions {
     target: Option<String>,
 }
 
+impl FriendProxyArguments {
+    pub(super) fn build_request(self) -> Result<ProxyRequest> {
+        self.options.build_request(self.proxy.unwrap_or_default())
+    }
+}
+
 impl ProxyOptions {
     /// Reads or asks for the password, if there is a user name.
-    pub(super) fn build_request(self, address: String) -> Result<ProxyRequest> {
+    fn build_request(self, address: String) -> Result<ProxyRequest> {
         let path = self.password_path.as_deref();
         let password = (self.username.is_some())
             .then(|| require_existing(path, "--password-file", "Proxy password: "));

@@ -55,7 +55,7 @@ fn imported_identity_contacts_only_the_friends_that_the_user_confirms() {
     assert_eq!(problems, ["held", "held"]);
     assert_eq!(copy.query_json(&["status"])[0]["sent_bytes"], 0);
 
-    copy.expect_success(&["friend", "restore", "previous"]);
+    copy.expect_success(&["friend", "restore", "--direct", "previous"]);
     wait_until(|| find_friend(&copy, "previous")["is_active_entry"] == true);
     assert_eq!(find_friend(&copy, "previous")["safety_number"], safety_number);
     assert_eq!(find_friend(&trusted, "next")["is_duplicated"], false);
@@ -91,7 +91,7 @@ fn identity_that_runs_in_two_places_is_reported_to_its_friend() {
     let [mut friend, node] = start_line();
     let mut copy = export_to_new_home(&node);
     import_and_run(&mut copy);
-    copy.expect_success(&["friend", "restore", "previous"]);
+    copy.expect_success(&["friend", "restore", "--direct", "previous"]);
     wait_until(|| find_friend(&friend, "next")["is_duplicated"] == true);
     assert!(friend.expect_success(&["status"]).contains("next runs in two places"));
 

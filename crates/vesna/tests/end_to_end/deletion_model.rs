@@ -479,7 +479,7 @@ impl Sequence {
 
     fn finish_restore(&mut self) {
         self.options = &PASSPHRASE;
-        self.node.expect_success(&["friend", "restore", "next"]);
+        self.node.expect_success(&["friend", "restore", "--direct", "next"]);
     }
 
     fn wipe_node(&mut self) {

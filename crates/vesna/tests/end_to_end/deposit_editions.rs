@@ -96,7 +96,7 @@ fn restored_publisher_repeats_a_later_withdrawal_and_goes_on_publishing() {
         restored.share_file(&format!("Эфир {number}.mp3"), &[number]);
     }
     restored.expect_success(&CREATE_EDITION);
-    restored.expect_success(&["friend", "restore", "next"]);
+    restored.expect_success(&["friend", "restore", "--direct", "next"]);
     wait_until(|| restored.query_json(&["share", "files"]).len() == 3);
     release_files(&restored);
     assert_eq!(list_episodes(&listener, &link), [1, 3, 4]);

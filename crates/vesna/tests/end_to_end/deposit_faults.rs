@@ -43,7 +43,7 @@ fn stop_after_a_restore_deletes_no_only_copy() {
     publisher.kill();
     custodian.kill();
     import_and_run(&mut restored);
-    restored.expect_success(&["friend", "restore", "next"]);
+    restored.expect_success(&["friend", "restore", "--direct", "next"]);
     expect_refused_stop(&restored, "list of your deposit");
     custodian.run(&[]);
     wait_for_deposit(&restored, "complete", [0, 0, 1, 1]);
@@ -173,7 +173,7 @@ fn backup_from_an_undone_stop_does_not_end_the_deposit() {
     publisher.kill();
     import_and_run(&mut restored);
     custodian.run(&[]);
-    restored.expect_success(&["friend", "restore", "next"]);
+    restored.expect_success(&["friend", "restore", "--direct", "next"]);
     restored.wait_for_friends();
     wait_until(|| get_status(&restored)["former_custodians"] == json!([]));
     restored.expect_success(&["deposit", "request", "next"]);
@@ -225,7 +225,7 @@ fn former_custodian_of_a_restored_publisher_withholds_what_was_taken_back_after_
     import_and_run(&mut restored);
     former.run(&[]);
     for name in ["previous", "next"] {
-        restored.expect_success(&["friend", "restore", name]);
+        restored.expect_success(&["friend", "restore", "--direct", name]);
     }
     wait_for_deposit(&restored, "complete", [0, 0, 2, 2]);
     wait_until(|| get_status(&restored)["former_custodians_with_unknown_files"] == json!(["next"]));

@@ -52,7 +52,7 @@ fn restore_publisher(publisher: &mut TestNode) -> (TestNode, String) {
     publisher.stop_process();
     let mut restored = export_to_new_home(publisher);
     import_and_run(&mut restored);
-    restored.expect_success(&["friend", "restore", "next"]);
+    restored.expect_success(&["friend", "restore", "--direct", "next"]);
     (std::mem::replace(publisher, restored), path)
 }
 

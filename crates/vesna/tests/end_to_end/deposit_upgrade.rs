@@ -117,7 +117,7 @@ fn old_backups_of_both_sides_keep_the_consent_and_serve_no_library() {
         fs::remove_dir_all(node.resolve_path("data")).unwrap();
         node.expect_success(&[&["backup", "import", "backup"], PASSPHRASE_OPTIONS].concat());
         node.run(PASSPHRASE_OPTIONS);
-        node.expect_success(&["friend", "restore", friend]);
+        node.expect_success(&["friend", "restore", "--direct", friend]);
     }
     custodian.expect_success(&["mirror", "quota", "1"]);
     publisher.expect_success(&["share", "add", "radio"]);

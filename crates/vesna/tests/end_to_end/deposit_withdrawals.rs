@@ -61,7 +61,7 @@ pub(crate) fn restore_backup(publisher: &mut TestNode) {
     publisher.stop_process();
     let mut restored = export_to_new_home(publisher);
     import_and_run(&mut restored);
-    restored.expect_success(&["friend", "restore", "next"]);
+    restored.expect_success(&["friend", "restore", "--direct", "next"]);
     *publisher = restored;
 }
 

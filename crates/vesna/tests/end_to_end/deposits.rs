@@ -177,7 +177,12 @@ fn restored_custodian_is_filled_again_and_a_restored_publisher_renames_and_withd
         let mut copy = export_to_new_home(node);
         import_and_run(&mut copy);
         for friend in copy.query_json(&["friend", "list"]) {
-            copy.expect_success(&["friend", "restore", friend["name"].as_str().unwrap()]);
+            copy.expect_success(&[
+                "friend",
+                "restore",
+                "--direct",
+                friend["name"].as_str().unwrap(),
+            ]);
         }
         copy.wait_for_friends();
         *node = copy;

@@ -508,7 +508,7 @@ fn collection_is_not_saved_again_after_a_restore() {
     let mut restored = export_to_new_home(&listener);
     listener.stop_process();
     import_and_run(&mut restored);
-    restored.expect_success(&["friend", "restore", "previous"]);
+    restored.expect_success(&["friend", "restore", "--direct", "previous"]);
     let printed = restored.expect_success(&arguments);
     assert!(printed == directory, "a second copy in {printed}");
     assert_eq!(read_directory(directory.trim_end()), to_map(FIRST_EDITION));
@@ -521,7 +521,7 @@ fn next_edition_after_a_restore_takes_a_copied_directory_whose_files_stay_the_us
     let mut restored = export_to_new_home(&listener);
     listener.stop_process();
     import_and_run(&mut restored);
-    restored.expect_success(&["friend", "restore", "previous"]);
+    restored.expect_success(&["friend", "restore", "--direct", "previous"]);
     for (name, content) in &FIRST_EDITION[..2] {
         restored.write_file(&format!("usb/News/{name}"), content.as_bytes());
     }
@@ -566,7 +566,7 @@ fn next_edition_after_a_restore_retracts_the_episode_that_it_drops() {
     let mut restored = export_to_new_home(&listener);
     listener.stop_process();
     import_and_run(&mut restored);
-    restored.expect_success(&["friend", "restore", "previous"]);
+    restored.expect_success(&["friend", "restore", "--direct", "previous"]);
     let link = publish_edition(&publisher, &FIRST_EDITION[1..]);
     restored.expect_success(&[&["get", &link][..], &options].concat());
     assert_eq!(read_directory(output.join("News")), to_map(&FIRST_EDITION[1..]));

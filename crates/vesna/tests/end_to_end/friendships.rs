@@ -60,7 +60,7 @@ fn inviter_has_stored_the_address_of_a_friend_that_it_reports_online() {
     // The copy has another port, so only its own dial can connect.
     let mut copy = export_to_new_home(&inviter);
     import_and_run(&mut copy);
-    copy.expect_success(&["friend", "restore", "Boris"]);
+    copy.expect_success(&["friend", "restore", "--direct", "Boris"]);
     wait_until(|| copy.query_json(&["friend", "list"])[0]["online"] == true);
 }
 

@@ -103,7 +103,7 @@ fn purge_outlasts_a_damaged_state_and_a_restore() {
 
     mirror.kill();
     import_and_run(&mut restored);
-    restored.expect_success(&["friend", "restore", "previous"]);
+    restored.expect_success(&["friend", "restore", "--direct", "previous"]);
     restored.wait_for_friends();
     start_mirror(&restored, &link);
     wait_for_settled_mirror(&restored);
@@ -448,7 +448,7 @@ fn restored_maintainer_continues_from_the_edition_that_waits_at_its_custodian() 
     maintainer.kill();
     import_and_run(&mut restored);
     let early_output = restored.build_command(&["catalog", "restore", &link]).output().unwrap();
-    restored.expect_success(&["friend", "restore", "next"]);
+    restored.expect_success(&["friend", "restore", "--direct", "next"]);
     wait_for_deposit(&restored, "complete", [0, 4, 1, 3]);
     assert_eq!(restored.query_json(&["catalog", "restore", &link])[0]["file_count"], 1);
     assert!(String::from_utf8_lossy(&early_output.stderr).contains("custodian is online"));

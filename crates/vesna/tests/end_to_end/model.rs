@@ -94,7 +94,7 @@ fn replace_by_backup(node: &mut TestNode, options: &mut &[&str]) {
     fs::remove_file(node.resolve_path("backup")).unwrap();
     node.run(options);
     for friend in node.query_json(&["friend", "list"]) {
-        node.expect_success(&["friend", "restore", &get_text(&friend, "name")]);
+        node.expect_success(&["friend", "restore", "--direct", &get_text(&friend, "name")]);
     }
 }
 

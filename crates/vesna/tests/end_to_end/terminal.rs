@@ -89,7 +89,7 @@ fn restored_friend_is_an_entry_again_only_if_the_user_agrees() {
     node.kill();
     crate::backup::import_and_run(&mut copy);
     for (index, name, answer) in [(0, "next", "n\n"), (1, "previous", "y\n")] {
-        run_in_terminal(&copy, &format!("friend restore {name}"), answer);
+        run_in_terminal(&copy, &format!("friend restore --direct {name}"), answer);
         let friend = &copy.query_json(&["friend", "list"])[index];
         assert_ne!(friend["problem"], "held");
         assert_eq!(friend["is_entry"], answer == "y\n", "{name}");
@@ -102,7 +102,7 @@ fn script_that_reads_the_output_restores_a_friend_without_a_question() {
     let mut copy = crate::backup::export_to_new_home(&node);
     node.kill();
     crate::backup::import_and_run(&mut copy);
-    assert_eq!(run_in_terminal(&copy, "friend restore next >output", "n\n"), "n\n");
+    assert_eq!(run_in_terminal(&copy, "friend restore --direct next >output", "n\n"), "n\n");
     assert_ne!(copy.query_json(&["friend", "list"])[0]["problem"], "held");
 }
 

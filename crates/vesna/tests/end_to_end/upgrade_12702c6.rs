@@ -157,7 +157,7 @@ fn restored_backup_fetches_its_signed_collection_from_the_mirror() {
     let key = publisher.expect_success(&["publisher", "key"]);
     assert_eq!(key.as_bytes(), publisher.read_file("key.txt"));
 
-    publisher.expect_success(&["friend", "restore", "Борис"]);
+    publisher.expect_success(&["friend", "restore", "--direct", "Борис"]);
     let collections = read_objects(publisher, "collections.jsonl");
     let signed = collections.iter().find(|collection| collection["title"] == "Голоса").unwrap();
     let directory = publisher.expect_success(&["get", signed["hash"].as_str().unwrap()]);

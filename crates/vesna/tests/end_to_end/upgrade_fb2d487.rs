@@ -155,7 +155,7 @@ fn restored_publisher_keeps_its_key_and_its_deposit() {
     let key = publisher.expect_success(&["publisher", "key"]);
     assert_eq!(key.as_bytes(), publisher.read_file("key.txt"));
 
-    publisher.expect_success(&["friend", "restore", "Борис"]);
+    publisher.expect_success(&["friend", "restore", "--direct", "Борис"]);
     let expected = sort_by_hash(read_objects(publisher, "deposit-files.jsonl"));
     wait_until(|| publisher.query_json(&["deposit", "files"]).len() == expected.len());
     let files = sort_by_hash(publisher.query_json(&["deposit", "files"]));

@@ -128,7 +128,7 @@ fn withdrawal_from_an_old_backup_hides_a_deposited_file_and_does_not_delete_it()
     publisher.stop_process();
 
     import_and_run(&mut restored);
-    restored.expect_success(&["friend", "restore", "next"]);
+    restored.expect_success(&["friend", "restore", "--direct", "next"]);
     wait_until(|| search_names(&stranger) == ["Эфир 1.mp3"]);
     assert_eq!(get_status(&custodian)["stored"][0]["file_count"], 2, "the only copy is deleted");
 }

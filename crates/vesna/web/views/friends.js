@@ -18,7 +18,7 @@ import { AdviceCard } from "./advice.js";
 import { EntryCard, confirmRemoveEntry, formatUplink, openAddEntryDialog } from "./entries.js";
 import { createInviteButtons } from "./invite.js";
 import { DiscoveryCard, openAddressDialog } from "./local-network.js";
-import { openProxyDialog } from "./proxy.js";
+import { openProxyDialog, openRestoreDialog } from "./proxy.js";
 import { openSafetyDialog } from "./safety.js";
 
 /** @import { Friend } from "../lib/api.js" */
@@ -74,14 +74,14 @@ function createFriendRow(initial) {
     current.is_entry ? confirmRemoveEntry(current) : openAddEntryDialog(current),
   );
   const verifyButton = createButton("safety.compare", () => openSafetyDialog(current));
-  const restoreButton = createButton("friends.restore", () => changeFriend("restore", current));
+  const restoreButton = createButton("friends.restore", () => openRestoreDialog(current));
   const addressButton = createButton("local.address", () => openAddressDialog(current));
   const removeButton = createIconButton("friends.remove", "close", () =>
     confirmAction({
       title: translate("friends.removeTitle", { name }),
       text: selectRemovalText(current),
       submitLabel: "friends.remove",
-      onConfirm: () => changeFriend("remove", current),
+      onConfirm: () => removeFriend(current),
     }),
   );
   const proxyButton = createIconButton("proxy.change", "settings", () =>
@@ -148,12 +148,9 @@ function selectRemovalText({ is_entry, safety_number }) {
   return safety_number ? "friends.removeText" : "friends.revokeText";
 }
 
-/**
- * @param {"remove" | "restore"} action
- * @param {Friend} friend
- */
-async function changeFriend(action, { name }) {
-  await sendRequest("POST", `/api/friends/${action}`, { name });
+/** @param {Friend} friend */
+async function removeFriend({ name }) {
+  await sendRequest("POST", "/api/friends/remove", { name });
   friends.refresh();
   status.refresh();
 }

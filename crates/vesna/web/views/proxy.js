@@ -78,3 +78,34 @@ export function openProxyDialog(friend, current, onSave) {
     }),
   );
 }
+
+/**
+ * Asks how to reach a friend from a backup, which may be older than the friend's proxy.
+ * @param {Friend} friend
+ */
+export function openRestoreDialog({ name, proxy }) {
+  const fields = new ProxyFields("friend");
+  const direct = createInput({ type: "checkbox" });
+  async function restoreFriend() {
+    const request = { name, proxy: fields.getRequest(), may_dial_directly: direct.checked };
+    await sendRequest("POST", "/api/friends/restore", request);
+    friends.refresh();
+    status.refresh();
+  }
+  if (proxy ?? status.value?.proxy) return restoreFriend();
+  const dialog = new Dialog(translate("proxy.friendTitle", { name: sanitizeText(name) }));
+  dialog.show(
+    createForm({
+      fields: [
+        createNotice(translate("proxy.restoreText")),
+        fields.createDetails(),
+        createField("proxy.restoreDirect", direct),
+      ],
+      submitLabel: "friends.restore",
+      async onSubmit() {
+        await restoreFriend();
+        dialog.close();
+      },
+    }),
+  );
+}

@@ -28,12 +28,13 @@ const LONG_HEADER_BIT: u8 = 0x80;
 
 /// The reasons that a close frame can carry, indexed by its error code: the sender's, and the
 /// receiver's.
-const CLOSE_REASONS: [(OfflineReason, OfflineReason); 5] = [
+const CLOSE_REASONS: [(OfflineReason, OfflineReason); 6] = [
     (OfflineReason::Closed, OfflineReason::Closed),
     (OfflineReason::Malformed, OfflineReason::Malformed),
     (OfflineReason::WrongIdentity, OfflineReason::WrongIdentity),
     (OfflineReason::FriendOutdated, OfflineReason::NodeOutdated),
     (OfflineReason::NodeOutdated, OfflineReason::FriendOutdated),
+    (OfflineReason::FriendHasProxy, OfflineReason::FriendHasProxy),
 ];
 
 pub(crate) struct Session {

@@ -51,6 +51,12 @@ export const FRIENDS = {
   "proxy.target": "Bridge address",
   "proxy.targetHint": "Only for obfs4: the address and port of your friend’s bridge.",
   "proxy.tag": "Through the proxy {address}",
+  "proxy.restoreText":
+    "A backup lacks any proxy that you set after making it. If you used one for this friend, enter it here, since a direct connection shows your network that you know each other.",
+  "proxy.restoreDirect": "Connect directly: I used no proxy for this friend",
+  "error.restore_needs_route": "Enter a proxy for “{name}”, or choose to connect directly.",
+  "friend.friend_has_proxy":
+    "Your friend connects only through a proxy, so Vesna waits for them, and your port must be open. If they have removed the proxy, enter their address.",
   "friend.proxy_refused": "The proxy refuses to connect to this friend’s address. Check its rules.",
   "friend.invite_without_address":
     "This invite has no address, as when its maker uses a proxy. Remove this friend, and send them an invite of yours.",
@@ -122,7 +128,7 @@ export const FRIENDS = {
   "friend.not_saved":
     "The new friend cannot be saved. Free some disk space, and Vesna will connect.",
   "friend.held":
-    "From your backup, and not contacted yet. If you have removed this friend since, or no longer trust them, remove them now. If you have given them a proxy since, set it again first.",
+    "From your backup, and not contacted yet. If you have removed this friend since, or no longer trust them, remove them now.",
   "friend.over_quota": "Disconnected, because this month’s traffic quota is used up.",
   "invite.trustEntry":
     "Your first two friends become your entries: with a modified program, they could see what you search for, download and share. Begin with the people you trust most. Every friend sees your IP address.",
