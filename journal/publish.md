@@ -30,3 +30,16 @@ or an embedded object, is asked about each time.
 
 The reader is our own, on `jiff`, since it must take Russian too. Each doubt goes to the later time or to an error: a repeated hour
 at the end of summer time, a date with slashes, a bare `6`, and a time that has just passed, which means "I am late" and not "tomorrow".
+
+## Five ways to publish early
+
+| Way | Rule now | Rejected |
+| --- | --- | --- |
+| A custodian kept the copy of a released file that was withdrawn or missing, and so its release | A later time that has not come starts a new epoch of the entry. A readmission forgets the old time. | Dropping the release at each readmission takes a moved share offline. |
+| `deposit stop` ran between the check for a custodian and the acceptance | It refuses for every waiting row, under a lock that `publish` takes after it has stored its row | Holding the lock of publications stalls the deposit's thread while a file is hashed. |
+| A restore forgot the times | The backup has the waiting rows. They block their files, and publish nothing. | Publishing them undoes a later cancellation. An exclusion would hide the episode at the custodian months later. |
+| `--auto` accepted the file first | The refusal says that it is public. A success in such a share warns about the next one. | Refusing when the command is in time lets `--auto` publish the file seconds later. |
+| A clock jumped ahead | A time has come when the own clock and the median of the online friends' have reached it. The command refuses a time that only the friends' clocks have passed. | The monotonic clock ends at a restart. Trusting the own clock while no friend is online publishes at each boot with a wrong date. |
+
+The cost of the last: a sole friend whose clock is behind delays the episode, and `publish --list` says so. Scheduled batches still follow the custodian's clock alone.
+A backup from before the command cannot know the time.

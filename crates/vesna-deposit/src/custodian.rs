@@ -271,6 +271,7 @@ impl Custodian {
         &mut self,
         now: Time,
         unix_s: u64,
+        network_unix_s: u64,
         storage: &mut impl CustodianStorage,
     ) {
         if now < self.check_at {
@@ -298,7 +299,7 @@ impl Custodian {
         let mut changed_ids = Vec::new();
         for (&id, inventory) in &mut self.inventories {
             let have_copies_changed = inventory.refresh_copies(storage);
-            let has_released = inventory.run_schedule(storage, unix_s, may_release);
+            let has_released = inventory.run_schedule(storage, unix_s, network_unix_s, may_release);
             if have_copies_changed || has_released {
                 changed_ids.push(id);
             }

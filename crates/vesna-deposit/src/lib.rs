@@ -37,7 +37,9 @@ pub use self::manifest::RowKey;
 pub use self::message::Refusal;
 use self::message::{Message, Unreadable};
 pub use self::schedule::Schedule;
-pub use self::storage::{CustodianStorage, DepositorStorage, LibraryFile, LibraryState};
+pub use self::storage::{
+    CustodianStorage, DepositorStorage, LibraryFile, LibraryState, ReleaseTime,
+};
 
 /// Both sides of the deposit protocol at one node.
 pub struct Deposits {
@@ -48,17 +50,26 @@ pub struct Deposits {
     /// The number of the current connection of each link that is up.
     connections: BTreeMap<LinkId, u64>,
     clock: WallClock,
+    network_clock: Option<WallClock>,
 }
 
 impl Deposits {
     /// Joins the two sides, with every link down.
     pub fn new(custodian: Custodian, depositor: Depositor) -> Self {
-        Self { custodian, depositor, connections: BTreeMap::new(), clock: WallClock::default() }
+        Self {
+            custodian,
+            depositor,
+            connections: BTreeMap::new(),
+            clock: WallClock::default(),
+            network_clock: None,
+        }
     }
 
-    /// Sets the wall clock, in seconds since 1970. Only the custodian reads it.
-    pub fn set_wall_clock(&mut self, now: Time, unix_s: u64) {
+    /// Sets the wall clock and that of the online friends, in seconds since 1970. Only the custodian
+    /// reads them. It releases a file with a time of its own when both have reached that.
+    pub fn set_wall_clock(&mut self, now: Time, unix_s: u64, network_unix_s: Option<u64>) {
         self.clock = WallClock::new(now, unix_s);
+        self.network_clock = network_unix_s.map(|unix_s| WallClock::new(now, unix_s));
     }
 
     /// Sets whether the node has to save traffic, and so neither sends nor accepts padding.
@@ -122,7 +133,8 @@ impl Deposits {
     where
         S: CustodianStorage + DepositorStorage,
     {
-        self.custodian.handle_timeout(now, self.clock.read(now), storage);
+        let network_unix_s = self.network_clock.map_or(0, |clock| clock.read(now));
+        self.custodian.handle_timeout(now, self.clock.read(now), network_unix_s, storage);
         self.depositor.handle_timeout(now, storage);
     }
 

@@ -82,7 +82,7 @@ pub(crate) struct Row {
 pub(crate) struct Epoch {
     /// How often a command has named the file after a withdrawal.
     pub(crate) readmission_count: u32,
-    /// How often an entry has replaced a tombstone.
+    /// How often an entry has replaced a tombstone, or has got a new release time.
     pub(crate) revival_count: u32,
 }
 

@@ -102,6 +102,15 @@ pub enum LibraryState {
     Unknown,
 }
 
+/// The time that the user has given a recording.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReleaseTime {
+    /// In seconds since the Unix epoch.
+    pub unix_s: u64,
+    /// Whether it has come. If not, it ends any earlier release of the file.
+    pub is_due: bool,
+}
+
 /// A depositor's state and library.
 pub trait DepositorStorage {
     /// Stores `header` and `records` in one durable transaction. From then on, the library exists
@@ -127,8 +136,8 @@ pub trait DepositorStorage {
         Some(file.file.directory.as_bytes().to_vec())
     }
 
-    /// Returns when the recording `file` is to be released, in Unix seconds, if not by the schedule.
-    fn find_release_time(&self, _file: &LibraryFile) -> Option<u64> {
+    /// Returns when the recording `file` is to be released, if not by the schedule.
+    fn find_release_time(&self, _file: &LibraryFile) -> Option<ReleaseTime> {
         None
     }
 

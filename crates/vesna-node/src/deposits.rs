@@ -177,7 +177,11 @@ impl DepositWorker {
         while !self.is_stopping {
             self.read_library();
             let now = self.get_time();
-            self.deposits.set_wall_clock(now, get_unix_time());
+            self.deposits.set_wall_clock(
+                now,
+                get_unix_time(),
+                self.store.library().get_network_time(),
+            );
             self.deposits.handle_timeout(now, &mut self.store);
             self.reply_to_recoveries();
             while let Some(output) = self.deposits.poll_output(now, &mut self.store) {

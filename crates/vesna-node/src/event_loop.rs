@@ -163,6 +163,8 @@ impl EventLoop {
     fn run_housekeeping(&mut self) {
         self.housekeeping_time = self.context.now + HOUSEKEEPING_INTERVAL;
         self.context.protocol.set_wall_clock(self.context.time, get_unix_time());
+        let network_unix_s = self.context.protocol.get_network_time(self.context.time);
+        self.context.protocol.storage().library().set_network_time(network_unix_s);
         self.quota.set_wall_clock(get_unix_time());
         self.apply_quota();
         self.friends.sync_links(&mut self.context);

@@ -88,6 +88,11 @@ impl DepositStore {
         Ok((store, Deposits::new(custodian, depositor)))
     }
 
+    /// Returns the library that is deposited.
+    pub fn library(&self) -> &Arc<crate::Library> {
+        &self.sources.library
+    }
+
     /// Returns the path of the data directory.
     pub fn data_path(&self) -> &Path {
         self.directory.path()

@@ -151,6 +151,9 @@ pub struct Library {
     previewed_files: Mutex<Arc<PreviewedFiles>>,
     /// Locked while publications are changed. It has the time before which none is completed.
     publication_retry_time: Mutex<Option<Instant>>,
+    /// Held while a deposit ends.
+    custodian_lock: Mutex<()>,
+    network_time: Mutex<Option<publications::NetworkTime>>,
     download_lookup: RwLock<Option<Weak<dyn DownloadLookup>>>,
     /// The cached files outside the shares, until [`Self::start_indexer`].
     unclaimed_files: Mutex<HashMap<Arc<OsStr>, ScannedFile>>,
@@ -203,6 +206,8 @@ impl Library {
             stamp_checker: StampChecker::new(),
             previewed_files: Mutex::default(),
             publication_retry_time: Mutex::default(),
+            custodian_lock: Mutex::default(),
+            network_time: Mutex::default(),
             download_lookup: RwLock::default(),
             unclaimed_files: Mutex::new(unclaimed_files),
             share_downloads: AtomicBool::new(share_downloads),

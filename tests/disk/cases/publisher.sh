@@ -105,3 +105,27 @@ test_withdrawal_keeps_the_copy_of_a_damaged_file() {
     kill_node reporter
     kill_node trustee
 }
+
+# Slow flushes widen each step of `publish`. Every interleaving with `deposit stop` has to pass.
+test_deposit_does_not_end_under_a_publication() {
+    local delay_s publish_pid path
+    mkdir editor-share && echo first >editor-share/1.mp3
+    run_quietly holder init --listen 127.0.0.1:0
+    start_node holder
+    create_sharer editor holder
+    run_quietly editor collection create editor-share --sign
+    kill_node editor
+    start_node editor strace --daemonize --follow-forks --seccomp-bpf --output /dev/null \
+        --trace fsync --inject fsync:delay_exit=40000
+    for delay_s in 0.{1..7}; do
+        wait_until run_quietly editor deposit request holder
+        path=editor-share/$delay_s.mp3 && echo "$delay_s" >"$path"
+        run_quietly editor publish "$path" --at 'in 2h' &
+        publish_pid=$!
+        sleep "$delay_s"
+        run_quietly editor deposit stop || true
+        wait $publish_pid || fail "publish: $(<output)"
+        has_deposit_field editor '"state":' || has_file_count editor 1 || fail "$path is offered"
+        run_quietly editor share remove "$path"
+    done
+}

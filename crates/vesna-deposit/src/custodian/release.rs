@@ -29,6 +29,7 @@ impl Inventory {
         &mut self,
         storage: &mut impl CustodianStorage,
         unix_s: u64,
+        network_unix_s: u64,
         may_release: bool,
     ) -> bool {
         let waiting_count = self.waiting.len() + self.timed.len();
@@ -57,7 +58,8 @@ impl Inventory {
                 self.overdue_batch = Some(batch);
             }
         }
-        let timed_keys = self.filter_releasable(&Vec::from_iter(self.iter_due_keys(unix_s)));
+        let due_keys = self.iter_due_keys(unix_s.min(network_unix_s));
+        let timed_keys = self.filter_releasable(&Vec::from_iter(due_keys));
         if may_release && !timed_keys.is_empty() {
             self.release_files(storage, self.account.clone(), timed_keys);
         }

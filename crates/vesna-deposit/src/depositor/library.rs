@@ -95,7 +95,7 @@ impl Replica {
                 self.modify_record(key, |record| {
                     record.row.epoch.readmission_count += 1;
                     if let Some(entry) = record.row.entry_mut() {
-                        entry.is_withdrawn = false;
+                        (entry.is_withdrawn, entry.release_unix_s) = (false, None);
                         // A kept copy keeps its release, as when its share has only moved.
                         if record.was_released {
                             entry.timing = Timing::Released;
@@ -248,6 +248,11 @@ impl Replica {
         let state = storage.look_up_file(hash, &location.unwrap_or_default());
         let is_unknown = state == LibraryState::Unknown;
         self.refused_files.remove(&key);
+        // A new time ends the file's release. It has one even if this node has not yet learned of it.
+        let has_new_embargo = matches!((&state, &old_entry), (LibraryState::Offered(file), Some(old))
+        if !old.is_withdrawn && storage.find_release_time(file).is_some_and(|time| {
+            !time.is_due && old.release_unix_s < Some(time.unix_s)
+        }));
         let (presence, mut entry) = match (state, old_entry) {
             (state, Some(old)) if old.is_withdrawn => {
                 if let LibraryState::Offered(offered) = state {
@@ -302,7 +307,9 @@ impl Replica {
         if !entry.is_releasable() && !was_released && entry.timing == Timing::Immediate {
             entry.timing = Timing::Scheduled;
         }
-        if is_new {
+        if has_new_embargo {
+            self.put_entry(key, Entry { timing: Timing::Scheduled, ..entry });
+        } else if is_new {
             self.put_entry(key, entry);
         } else {
             self.modify_entry(key, |old| *old = entry);
@@ -320,10 +327,10 @@ impl Replica {
         let has_hidden_directory =
             file.kind == FileKind::Recording && storage.has_hidden_directory(&file);
         let directory = storage.find_directory(&file).filter(|_| !file.file.directory.is_empty());
-        let release_unix_s =
+        let release_time =
             storage.find_release_time(&file).filter(|_| file.kind == FileKind::Recording);
         let mut entry = build_entry(&self.keys, file, 0);
-        entry.release_unix_s = release_unix_s;
+        entry.release_unix_s = release_time.map(|time| time.unix_s);
         entry.directory_tag = directory.map_or(0, |path| self.keys.compute_directory_tag(&path));
         if has_hidden_directory {
             entry.directory_names = DirectoryNames::Hidden;

@@ -135,7 +135,8 @@ pub struct DepositProgress {
 impl Depositor {
     /// Returns a visible file that the custodian is to release only after `unix_s`.
     pub fn find_embargoed_file(&self, unix_s: u64) -> Option<&FileInfo> {
-        let mut entries = self.find_current()?.replica.iter_entries().map(|(_, entry)| entry);
+        let entries = self.find_current()?.replica.iter_entries();
+        let mut entries = entries.filter(|(slot, _)| !slot.record.was_released).map(|(_, it)| it);
         let is_embargoed = |entry: &&Entry| {
             !entry.is_list() && entry.is_visible() && entry.release_unix_s > Some(unix_s)
         };

@@ -231,8 +231,9 @@ impl DepositorStorage for Disk {
         }
     }
 
-    fn find_release_time(&self, file: &LibraryFile) -> Option<u64> {
-        self.release_times.get(&file.file.hash).copied()
+    fn find_release_time(&self, file: &LibraryFile) -> Option<vesna_deposit::ReleaseTime> {
+        let unix_s = *self.release_times.get(&file.file.hash)?;
+        Some(vesna_deposit::ReleaseTime { unix_s, is_due: false })
     }
 
     fn has_hidden_directory(&self, file: &LibraryFile) -> bool {

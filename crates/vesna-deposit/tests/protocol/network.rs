@@ -162,9 +162,9 @@ impl Network {
     }
 
     pub(crate) fn send_input(&mut self, index: usize, link: LinkId, kind: InputKind) {
-        let unix_s = self.get_unix_time(index);
+        let (unix_s, network_unix_s) = (self.get_unix_time(index), self.get_unix_time(DEPOSITOR));
         let Node { deposits, disk, .. } = &mut self.nodes[index];
-        deposits.set_wall_clock(self.now, unix_s);
+        deposits.set_wall_clock(self.now, unix_s, Some(network_unix_s));
         deposits.handle_input(self.now, disk, Input { link, kind });
     }
 
@@ -191,9 +191,9 @@ impl Network {
     }
 
     fn poll_node(&mut self, index: usize) {
-        let unix_s = self.get_unix_time(index);
+        let (unix_s, network_unix_s) = (self.get_unix_time(index), self.get_unix_time(DEPOSITOR));
         let Node { deposits, disk, .. } = &mut self.nodes[index];
-        deposits.set_wall_clock(self.now, unix_s);
+        deposits.set_wall_clock(self.now, unix_s, Some(network_unix_s));
         deposits.handle_timeout(self.now, disk);
         while let Some(output) = deposits.poll_output(self.now, disk) {
             let Some(custodian) = CUSTODIANS.into_iter().find(|&it| get_link(it) == output.link)

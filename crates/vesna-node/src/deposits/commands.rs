@@ -31,12 +31,15 @@ impl DepositWorker {
     pub(crate) fn stop_deposit(&mut self) -> Result<(), Error> {
         self.check_custodian()?;
         self.read_library();
-        if let Some(file) = self.deposits.depositor.find_embargoed_file(crate::get_unix_time()) {
+        let library = self.store.library().clone();
+        // After a restore, only the manifest may have the time.
+        let unix_s = crate::get_unix_time().min(library.get_network_time().unwrap_or(0));
+        if let Some(file) = self.deposits.depositor.find_embargoed_file(unix_s) {
             let error =
                 vesna_store::PublicationError::PublicationNotDue { path: file.name.clone().into() };
             return Err(vesna_store::Error::from(error).into());
         }
-        self.set_custodian(None)
+        library.run_unless_embargoed(|| self.set_custodian(None))?
     }
 
     pub(crate) fn release_files(&mut self) -> Result<(), Error> {

@@ -115,7 +115,7 @@ impl DepositorStorage for DepositStore {
         Some(path.parent()?.as_os_str().as_encoded_bytes().to_vec())
     }
 
-    fn find_release_time(&self, file: &LibraryFile) -> Option<u64> {
+    fn find_release_time(&self, file: &LibraryFile) -> Option<vesna_deposit::ReleaseTime> {
         self.sources.library.find_release_time(&file.file.hash)
     }
 

@@ -5,8 +5,8 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::collections::StatementBackup;
-use super::state::BACKUP_TABLES;
-use crate::{DataDirectory, Error, SealedSnapshot, Snapshot};
+use super::state::{BACKUP_TABLES, PUBLICATIONS, Publication};
+use crate::{Changeset, DataDirectory, Error, SealedSnapshot, Snapshot};
 
 /// What the user has left out, and the redirects and revocations that the node knows or offers.
 #[derive(Default, Serialize, Deserialize)]
@@ -18,12 +18,19 @@ pub struct LibraryBackup {
     #[serde(default, skip_serializing)]
     pub restrictions: Option<serde_json::Value>,
     statements: StatementBackup,
+    /// Those that wait for their times.
+    #[serde(default)]
+    publications: Vec<Publication>,
 }
 
 impl LibraryBackup {
     /// Reads it from `data_directory`, whose node may be running.
     pub fn read(data_directory: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
+        let snapshot = SealedSnapshot::read(data_directory, &[PUBLICATIONS.name()])?;
+        let rows = snapshot.open(passphrase)?.load_rows(PUBLICATIONS)?;
+        let waiting = rows.into_iter().flat_map(|((), all)| all).filter(|own| !own.is_due);
         Ok(Self {
+            publications: waiting.map(|own| Publication { is_restored: true, ..own }).collect(),
             rows: SealedSnapshot::read(data_directory, &BACKUP_TABLES)?.open(passphrase)?,
             restrictions: None,
             statements: StatementBackup::read(data_directory, passphrase)?,
@@ -32,7 +39,9 @@ impl LibraryBackup {
 
     /// Stores it durably in `directory`, which has no library yet.
     pub fn restore(self, directory: &DataDirectory) -> Result<(), Error> {
-        directory.commit(self.rows.into())?;
+        let mut changes = Changeset::from(self.rows);
+        changes.set(PUBLICATIONS, &(), Some(&self.publications).filter(|all| !all.is_empty()));
+        directory.commit(changes)?;
         self.statements.restore(directory)
     }
 }

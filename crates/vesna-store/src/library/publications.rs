@@ -4,6 +4,7 @@
 //! also after a crash. A node that serves its own library takes both steps at the row's time, so
 //! nothing else needs to know of it. With a custodian it takes them at once, and the custodian waits.
 
+mod embargo;
 mod review;
 
 use std::path::{Path, PathBuf};
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
 
+pub(super) use self::embargo::NetworkTime;
 pub(super) use self::review::erase_accepted_values;
 use super::acceptance::{HashedFile, ShareDevices};
 use super::hashing::Progress;
@@ -49,6 +51,15 @@ pub enum PublicationError {
     )]
     PublicationAccepted { path: PathBuf },
     #[error(
+        "{path:?} is public already, or waits for your custodian's next release, since its share has \
+         --auto; withdraw it with `vesna share remove`, and give the share --no-auto"
+    )]
+    PublicationAutoAccepted { path: PathBuf },
+    #[error(
+        "that time has passed by your friends' clocks; correct this computer's clock, or give `now`"
+    )]
+    PublicationClockBehind,
+    #[error(
         "{path:?} is not to be public yet; wait for its time, or withdraw it with `vesna share remove`"
     )]
     PublicationNotDue { path: PathBuf },
@@ -62,6 +73,8 @@ impl PublicationError {
             }
             Self::PublicationChanged { .. }
             | Self::PublicationAccepted { .. }
+            | Self::PublicationAutoAccepted { .. }
+            | Self::PublicationClockBehind
             | Self::PublicationNotDue { .. } => ErrorKind::Conflict,
         }
     }
@@ -109,6 +122,8 @@ pub struct PublicationStatus {
     pub release_unix_s: Option<u64>,
     /// How far it is.
     pub stage: PublicationStage,
+    /// Whether its share has `--auto`, and so may accept the next episode before `publish` names it.
+    pub is_auto_share: bool,
 }
 
 /// How far a publication is.
@@ -123,6 +138,10 @@ pub enum PublicationStage {
     Changed,
     /// Its time has come, and the edition is not signed yet.
     Overdue,
+    /// Its time has come by this node's clock, and no friend is online or their clocks disagree.
+    Unconfirmed,
+    /// A backup has brought it. It is published only if a command names it again.
+    Restored,
 }
 
 impl Rules {
@@ -131,6 +150,10 @@ impl Rules {
         self.publications
             .iter()
             .any(|own| !own.is_due && (own.path == path || Some(own.hash) == hash))
+    }
+
+    fn is_auto_share(&self, path: &Path) -> bool {
+        self.find_share(path).is_some_and(|share| share.is_auto)
     }
 }
 
@@ -155,6 +178,10 @@ impl Library {
         }
         let link = self.check_programme(&directory, &title, &path)?;
         let unix_s = options.release_unix_s.unwrap_or(now_unix_s);
+        // A custodian would release the file at once.
+        if now_unix_s < unix_s && Some(unix_s) <= self.get_network_time() {
+            return Err(PublicationError::PublicationClockBehind.into());
+        }
         let publication = Publication {
             path: path.clone(),
             hash,
@@ -165,6 +192,7 @@ impl Library {
             has_time: options.release_unix_s.is_some(),
             is_due: unix_s <= now_unix_s,
             is_signed: false,
+            is_restored: false,
         };
         self.store_publication(&publication, review)?;
         self.index_path(&path, &Progress::new(&|_| {}))?;
@@ -192,30 +220,6 @@ impl Library {
         publications.iter().map(|own| self.describe_publication(own)).collect()
     }
 
-    /// Returns the time that `publish` has given the content `hash`.
-    pub(crate) fn find_release_time(&self, hash: &ContentHash) -> Option<u64> {
-        let rules = self.get_rules();
-        rules
-            .publications
-            .iter()
-            .find(|own| own.hash == *hash && own.has_time)
-            .map(|own| own.unix_s)
-    }
-
-    /// Fails if a file that `is_selected` by its hash is accepted, and its time has not come.
-    pub fn check_publications(
-        &self,
-        is_selected: impl Fn(&ContentHash) -> bool,
-    ) -> Result<(), Error> {
-        let rules = self.get_rules();
-        let mut waiting =
-            rules.publications.iter().filter(|own| !own.is_due && is_selected(&own.hash));
-        match waiting.find(|own| self.find_entry(&own.hash).is_some()) {
-            Some(own) => Err(PublicationError::PublicationNotDue { path: own.path.clone() }.into()),
-            None => Ok(()),
-        }
-    }
-
     /// Completes the publications that are due, and erases the old ones.
     pub(super) fn advance_publications(&self) {
         let Some(mut retry_time) = self.publication_retry_time.try_lock() else { return };
@@ -228,10 +232,17 @@ impl Library {
         let mut publications = self.get_rules().publications.clone();
         publications.sort_by_key(|own| own.unix_s);
         for publication in publications {
-            let is_due = publication.unix_s <= now_unix_s;
+            let is_due = publication.unix_s <= now_unix_s
+                && (publication.is_due || Some(publication.unix_s) <= self.get_network_time());
             let stage = self.describe_publication(&publication).stage;
-            let is_expired = publication.unix_s + RETENTION_S < now_unix_s
-                && matches!(stage, PublicationStage::Signed | PublicationStage::Changed);
+            let is_expired = is_due
+                && publication.unix_s + RETENTION_S < now_unix_s
+                && matches!(
+                    stage,
+                    PublicationStage::Signed
+                        | PublicationStage::Changed
+                        | PublicationStage::Restored
+                );
             let mut result = Ok(());
             if is_expired || is_due != publication.is_due {
                 result = self.update_publication(&publication, |own| {
@@ -239,7 +250,7 @@ impl Library {
                     !is_expired
                 });
             }
-            if !publication.is_signed
+            if !(publication.is_signed || publication.is_restored)
                 && (is_due || self.has_custodian())
                 && self.find_hashed_file(&publication).is_some()
             {
@@ -279,12 +290,16 @@ impl Library {
         // A custodian may have the earlier time, and may not get the new one before that.
         let is_accepted =
             self.find_entry(hash).is_some() && transaction.find_exclusion(hash).is_none();
-        let release_unix_s = self.find_release_time(hash);
+        let release_unix_s = self.find_release_time(hash).map(|time| time.unix_s);
         if is_accepted
             && release_unix_s != Some(publication.unix_s)
             && (!publication.is_due || release_unix_s > Some(publication.unix_s))
         {
-            return Err(PublicationError::PublicationAccepted { path: path.clone() }.into());
+            let path = path.clone();
+            return Err(match release_unix_s.is_none() && transaction.rules.is_auto_share(&path) {
+                true => PublicationError::PublicationAutoAccepted { path }.into(),
+                false => PublicationError::PublicationAccepted { path }.into(),
+            });
         }
         self.store_accepted_values(review, &mut transaction.other_changes)?;
         transaction.rules.set_withdrawn(path, false);
@@ -362,11 +377,13 @@ impl Library {
 
     fn describe_publication(&self, publication: &Publication) -> PublicationStatus {
         let stage = match publication {
+            Publication { is_restored: true, .. } => PublicationStage::Restored,
             _ if self.find_hashed_file(publication).is_none() && !self.is_indexing() => {
                 PublicationStage::Changed
             }
             Publication { is_signed: true, .. } => PublicationStage::Signed,
             Publication { is_due: true, .. } => PublicationStage::Overdue,
+            _ if publication.unix_s <= self.get_unix_time() => PublicationStage::Unconfirmed,
             _ => PublicationStage::Waiting,
         };
         PublicationStatus {
@@ -375,6 +392,7 @@ impl Library {
             title: publication.title.clone(),
             release_unix_s: publication.has_time.then_some(publication.unix_s),
             stage,
+            is_auto_share: self.get_rules().is_auto_share(&publication.path),
         }
     }
 }

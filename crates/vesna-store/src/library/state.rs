@@ -107,11 +107,14 @@ pub struct Publication {
     pub unix_s: u64,
     /// Whether the user has given `unix_s`. If not, a custodian follows its schedule.
     pub has_time: bool,
-    /// Whether the clock was last seen past `unix_s`. Until then, no other command accepts the path or
-    /// the content.
+    /// Whether this node's clock is past `unix_s`, and its friends' have been. Until then, no other
+    /// command accepts the path or the content.
     pub is_due: bool,
     /// Whether an edition with the file is signed.
     pub is_signed: bool,
+    /// Whether it is from a backup. It may have been cancelled since, so it only blocks its file.
+    #[serde(default)]
+    pub is_restored: bool,
 }
 
 /// Why a content is not offered.

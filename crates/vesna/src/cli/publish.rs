@@ -65,6 +65,13 @@ pub(super) fn run_publish(
                 let text = describe_report(&report, time.as_ref().unwrap_or(&now).time_zone())?;
                 format.print_result(&report, text)?;
                 print_notice(format_args!("The programme's link is {}", report.stable_link));
+                let PublicationStatus { is_auto_share, release_unix_s, .. } = report.publication;
+                if is_auto_share && release_unix_s.is_some() && time.as_ref() != Some(&now) {
+                    print_notice(
+                        "Its share has --auto, which may make your next episode public before this \
+                         command names it. Give the share --no-auto.",
+                    );
+                }
                 return Ok(());
             }
             PublishResult::Unreviewed { hash, disclosures } => {
@@ -145,6 +152,8 @@ fn list_publications(client: &Client, format: Format) -> Result<()> {
             PublicationStage::Waiting => "waits for this node",
             PublicationStage::Signed => "waits for the custodian",
             PublicationStage::Changed => "changed or missing: publish it again",
+            PublicationStage::Unconfirmed => "waits for a friend whose clock has reached that time",
+            PublicationStage::Restored => "restored from a backup: publish it again",
             PublicationStage::Overdue => "overdue: publish it again to see why",
         };
         let (time, path) = (time.transpose()?.unwrap_or_default(), publication.path.display());

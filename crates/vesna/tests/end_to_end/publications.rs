@@ -1,9 +1,10 @@
-//! `publish`. A node's clock is moved past the time, so that no test races against it.
+//! `publish`. The nodes' clocks are moved past the time, so that no test races against it.
 
 use std::fs;
 
 use serde_json::{Value, json};
 
+use crate::backup::{export_to_new_home, import_and_run};
 use crate::deposits::{search_names, start_deposit, wait_for_deposit};
 use crate::editions::{get_stable_link, publish_episode, show_files};
 use crate::harness::{TestNode, start_line, wait_until};
@@ -55,7 +56,7 @@ fn create_tagged_episode(number: u8, comment: &str, picture: &[u8]) -> Vec<u8> {
 
 #[test]
 fn no_command_offers_a_file_before_its_time() {
-    let [mut publisher, listener] = start_line();
+    let [mut publisher, mut listener] = start_line();
     let link = get_stable_link(&publish_episode(&publisher, "1.mp3"));
     publisher.write_file(SECOND_PATH, b"second");
     let mut command = publisher.build_command(&["publish", SECOND_PATH, "--at", "tomorrow", "6pm"]);
@@ -76,17 +77,19 @@ fn no_command_offers_a_file_before_its_time() {
     assert_eq!(count_listed_files(&publisher), 1);
 
     publisher.write_file("radio/Эфир/draft.txt", b"draft");
+    restart_after_days(&mut listener, 3);
     restart_after_days(&mut publisher, 3);
     wait_until(|| list_stages(&publisher).is_empty());
     assert_eq!(count_listed_files(&publisher), 2);
     restart_after_days(&mut publisher, 0);
+    restart_after_days(&mut listener, 0);
     listener.wait_for_friends();
     assert_eq!(show_files(&listener, &link), ["2.mp3", "1.mp3"]);
 }
 
 #[test]
 fn withdrawal_cancels_a_publication_and_an_edit_is_not_published() {
-    let mut publisher = TestNode::start();
+    let [mut publisher, mut friend] = start_line();
     publish_episode(&publisher, "1.mp3");
     publisher.expect_failure(&["publish", "radio/Эфир/1.mp3", "--at", "in 2h"], "accepted already");
     for name in ["2.mp3", "3.mp3", "4.mp3"] {
@@ -100,6 +103,7 @@ fn withdrawal_cancels_a_publication_and_an_edit_is_not_published() {
     publisher.expect_success(&["share", "remove", "radio/Эфир/4.mp3"]);
     publisher.expect_success(&["publish", "radio/Эфир/4.mp3", "--at", "in 3h"]);
     assert_eq!(list_offered_names(&publisher), ["1.mp3"]);
+    restart_after_days(&mut friend, 1);
     restart_after_days(&mut publisher, 1);
     wait_until(|| list_stages(&publisher) == ["changed"]);
     assert_eq!(list_offered_names(&publisher), ["1.mp3", "4.mp3"]);
@@ -160,7 +164,7 @@ fn renamed_directory_with_a_hidden_name_is_not_published() {
 
 #[test]
 fn custodian_releases_a_file_at_its_time_while_the_publisher_is_offline() {
-    let [mut publisher, mut custodian, listener] = start_line();
+    let [mut publisher, mut custodian, mut listener] = start_line();
     let link = get_stable_link(&publish_episode(&publisher, "1.mp3"));
     start_deposit(&publisher, &custodian);
     wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
@@ -180,8 +184,79 @@ fn custodian_releases_a_file_at_its_time_while_the_publisher_is_offline() {
     publisher.expect_success(&["deposit", "release"]);
     wait_for_deposit(&publisher, "complete", [0, 2, 3, 0]);
     publisher.kill();
+    restart_after_days(&mut listener, 4);
     restart_after_days(&mut custodian, 4);
     listener.wait_for_friends();
     wait_until(|| search_names(&listener).contains(&"2.mp3".into()));
     assert_eq!(show_files(&listener, &link), ["2.mp3", "1.mp3"]);
+}
+
+#[test]
+fn wrong_clock_of_the_publisher_publishes_nothing_early() {
+    let [mut publisher, mut friend] = start_line();
+    publish_episode(&publisher, "1.mp3");
+    publisher.write_file(SECOND_PATH, b"second");
+    publisher.expect_success(&["publish", SECOND_PATH, "--at", "in 2h"]);
+    restart_after_days(&mut publisher, 400);
+    friend.wait_for_friends();
+    wait_until(|| list_stages(&publisher) == ["unconfirmed"]);
+    publisher.expect_success(&["collection", "create", "radio/Эфир"]);
+    assert_eq!(list_offered_names(&publisher), ["1.mp3"]);
+
+    // This clock is now a day behind the friend's.
+    restart_after_days(&mut publisher, 0);
+    restart_after_days(&mut friend, 1);
+    let mut command = publisher.build_command(&["publish", SECOND_PATH, "--at", "in 2h"]);
+    wait_until(|| {
+        String::from_utf8_lossy(&command.output().unwrap().stderr).contains("your friends' clocks")
+    });
+    assert_eq!(list_offered_names(&publisher), ["1.mp3"]);
+}
+
+#[test]
+fn restored_node_blocks_a_waiting_file_until_a_command_names_it() {
+    let [mut publisher, _friend] = start_line();
+    publish_episode(&publisher, "1.mp3");
+    publisher.write_file(SECOND_PATH, b"second");
+    publisher.expect_success(&["publish", SECOND_PATH, "--at", "in 2h"]);
+    let mut restored = export_to_new_home(&publisher);
+    publisher.kill();
+    import_and_run(&mut restored);
+    restored.write_file(SECOND_PATH, b"second");
+    restored.write_file("radio/Эфир/1.mp3", b"1.mp3");
+    restored.expect_success(&["share", "add", "radio"]);
+    restored.expect_success(&["collection", "create", "radio/Эфир", "--sign"]);
+    assert_eq!(list_offered_names(&restored), ["1.mp3"]);
+    assert_eq!(list_stages(&restored), ["restored"]);
+    restored.expect_success(&["publish", SECOND_PATH, "--at", "now"]);
+    assert_eq!(count_listed_files(&restored), 2);
+}
+
+#[test]
+fn file_that_its_share_has_accepted_is_reported_as_public() {
+    let publisher = TestNode::start();
+    publish_episode(&publisher, "1.mp3");
+    publisher.expect_success(&["share", "add", "radio", "--auto"]);
+    publisher.write_file(SECOND_PATH, b"second");
+    wait_until(|| list_offered_names(&publisher).len() == 2);
+    let arguments = ["publish", SECOND_PATH, "--at", "in 2h"];
+    publisher.expect_failure(&arguments, "is public already");
+    publisher.expect_success(&["share", "remove", SECOND_PATH]);
+    let stderr = publisher.build_command(&arguments).output().unwrap().stderr;
+    assert!(String::from_utf8(stderr).unwrap().contains("Give the share --no-auto"));
+    assert_eq!(list_offered_names(&publisher), ["1.mp3"]);
+}
+
+#[test]
+fn deposit_does_not_end_while_an_absent_file_waits_for_its_time() {
+    let [publisher, _custodian] = start_line();
+    publish_episode(&publisher, "1.mp3");
+    publisher.expect_success(&["deposit", "request", "next"]);
+    publisher.write_file(SECOND_PATH, b"second");
+    publisher.expect_success(&["publish", SECOND_PATH, "--at", "in 2h"]);
+    fs::remove_file(publisher.resolve_path(SECOND_PATH)).unwrap();
+    wait_until(|| list_stages(&publisher) == ["changed"]);
+    expect_refusal(&publisher, &["deposit", "stop"], "not to be public yet");
+    publisher.expect_success(&["share", "remove", SECOND_PATH]);
+    publisher.expect_success(&["deposit", "stop"]);
 }

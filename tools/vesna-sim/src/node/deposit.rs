@@ -46,7 +46,8 @@ impl Node {
             return;
         };
         let (protocol, now) = (session.protocol, session.uptime);
-        deposits.set_wall_clock(now, super::START_UNIX_S + self.now.as_secs());
+        let unix_s = super::START_UNIX_S + self.now.as_secs();
+        deposits.set_wall_clock(now, unix_s, Some(unix_s));
         deposits.handle_timeout(now, protocol.storage_mut());
         while let Some(input) = protocol.poll_deposit_input() {
             deposits.handle_input(now, protocol.storage_mut(), input);

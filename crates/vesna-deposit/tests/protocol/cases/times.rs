@@ -52,3 +52,48 @@ fn edition_that_replaces_a_waiting_one_keeps_the_time_of_its_file() {
     network.run_for(25.0);
     network.assert_served(&[first, timed, replacement]);
 }
+
+#[test]
+fn new_time_ends_the_release_of_a_copy_that_was_kept() {
+    let (mut network, [withheld, missing]) = Network::with_waiting_files();
+    network.run_command(|it, disk| it.release_files(disk)).unwrap();
+    network.run_for(5.0);
+    network.run_command(|it, disk| it.withhold_files(disk, &[withheld])).unwrap();
+    network.set_condition(missing, Condition::Deleted);
+    network.assert_served(&[]);
+
+    let unix_s = network.get_unix_time(CUSTODIAN) + 100;
+    network.library_mut().release_times.extend([(withheld, unix_s), (missing, unix_s)]);
+    network.run_command(|it, disk| it.readmit_files(disk, &[withheld])).unwrap();
+    network.set_condition(missing, Condition::Intact);
+    network.run_for(85.0);
+    network.assert_served(&[]);
+    network.run_for(30.0);
+    network.assert_served(&[withheld, missing]);
+}
+
+#[test]
+fn withdrawal_of_a_kept_copy_lets_it_get_an_earlier_time() {
+    let (mut network, []) = Network::with_waiting_files();
+    let timed = network.add_timed_recording("timed", DAY_S);
+    network.run_for(5.0);
+    network.run_command(|it, disk| it.withhold_files(disk, &[timed])).unwrap();
+    let unix_s = network.get_unix_time(CUSTODIAN) + 50;
+    network.library_mut().release_times.insert(timed, unix_s);
+    network.run_command(|it, disk| it.readmit_files(disk, &[timed])).unwrap();
+    network.run_for(40.0);
+    network.assert_served(&[]);
+    network.run_for(25.0);
+    network.assert_served(&[timed]);
+}
+
+#[test]
+fn custodian_whose_clock_is_ahead_waits_for_that_of_its_friends() {
+    let (mut network, []) = Network::with_waiting_files();
+    let timed = network.add_timed_recording("timed", 100);
+    network.set_clock_error(400);
+    network.run_for(75.0);
+    network.assert_served(&[]);
+    network.run_for(25.0);
+    network.assert_served(&[timed]);
+}

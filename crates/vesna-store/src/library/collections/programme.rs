@@ -10,6 +10,7 @@ use crate::{Error, PublicationError, StableLink};
 impl Library {
     /// Returns whether a custodian serves the library, and this node does not.
     pub(in crate::library) fn has_custodian(&self) -> bool {
+        let _guard = self.custodian_lock.lock();
         self.collections.keeps_history.load(Ordering::Relaxed)
     }
 
@@ -25,7 +26,10 @@ impl Library {
         let signed = offerings.iter().filter(|offering| offering.get_own().is_some());
         let signed =
             signed.filter_map(|offering| Some((offering.path()?, &offering.record.title, false)));
-        let planned = rules.publications.iter().filter(|own| own.is_new && !own.is_signed);
+        let planned = rules
+            .publications
+            .iter()
+            .filter(|own| own.is_new && !own.is_signed && !own.is_restored);
         let nearest = (planned.map(|own| (&*own.directory, &own.title, true)).chain(signed))
             .filter(|&(directory, old, _)| {
                 path.starts_with(directory) && title.as_ref().is_none_or(|title| title == old)

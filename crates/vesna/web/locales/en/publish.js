@@ -24,6 +24,10 @@ export const PUBLISH = {
   "publish.signed": "waits for the custodian",
   "publish.changed": "changed or missing: publish it again",
   "publish.overdue": "overdue: publish it again to see why",
+  "publish.unconfirmed": "waits for a friend whose clock has reached that time",
+  "publish.restored": "restored from a backup: publish it again",
+  "publish.autoShare":
+    "This folder shares new recordings by itself, so your next episode may be public before you give it a time. Turn that off in Library.",
   "publish.timed": "Files that wait for a time of their own instead: {count}",
   "publish.cancel": "Withdraw",
   "omission.scheduled": "Waits for its time",
@@ -35,6 +39,10 @@ export const PUBLISH = {
     "“{path}” is empty, is being written or has changed. Try again when it is finished.",
   "error.publication_accepted":
     "“{path}” or a copy of it is shared already, and may be public. To give it a time, withdraw it first.",
+  "error.publication_auto_accepted":
+    "“{path}” is public already, or waits for your custodian's next release, since its folder shares new recordings by itself. Withdraw it, and turn that off.",
+  "error.publication_clock_behind":
+    "That time has passed by your friends' clocks. Correct this computer's clock, or give “now”.",
   "error.publication_not_due":
     "“{path}” is not to be public yet. Wait for its time, or withdraw it.",
   "error.invalid_time": "“{text}” is not a time, such as 18:00 or tomorrow 6pm.",

@@ -22,7 +22,7 @@ import { isWithin, refreshLibrary } from "./state.js";
  * @typedef {object} Publication
  * @property {string} path
  * @property {number | null} release_unix_s
- * @property {"waiting" | "signed" | "changed" | "overdue"} stage
+ * @property {"waiting" | "signed" | "changed" | "overdue" | "unconfirmed" | "restored"} stage
  */
 
 const PUBLISHABLE_REASONS = ["changed", "unreviewed", "pending", "withdrawn", "scheduled"];
@@ -92,7 +92,9 @@ export async function openPublishDialog({ path: directory }) {
     const result = await sendRequest("POST", "/api/publications", request);
     if (result.state === "published") {
       refreshLibrary();
-      return dialog.show(...describeReport(result));
+      const isAtRisk = result.is_auto_share && result.release_unix_s * 1000 > Date.now();
+      const warning = isAtRisk && createNotice(translate("publish.autoShare"));
+      return dialog.show(...describeReport(result), warning);
     }
     const values = result.disclosures.map((/** @type {Disclosure} */ { kind, text }) =>
       createElement(

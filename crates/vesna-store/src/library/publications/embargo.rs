@@ -1,0 +1,63 @@
+//! What keeps a file private until its time: the friends' clocks, and the guards of other commands.
+
+use std::time::Instant;
+
+use vesna_deposit::ReleaseTime;
+use vesna_proto::ContentHash;
+
+use super::PublicationError;
+use crate::Error;
+use crate::library::Library;
+
+/// One reading of the friends' clocks. No change of this computer's clock moves it.
+#[derive(Clone, Copy)]
+pub(in crate::library) struct NetworkTime {
+    read_at: Instant,
+    unix_s: u64,
+}
+
+impl Library {
+    /// Records the median of the online friends' clocks, or that none is online.
+    pub fn set_network_time(&self, unix_s: Option<u64>) {
+        *self.network_time.lock() =
+            unix_s.map(|unix_s| NetworkTime { read_at: Instant::now(), unix_s });
+    }
+
+    /// Returns the friends' time in Unix seconds. An embargo ends only when that has passed it too.
+    pub fn get_network_time(&self) -> Option<u64> {
+        let reading = *self.network_time.lock();
+        reading.map(|time| time.unix_s.saturating_add(time.read_at.elapsed().as_secs()))
+    }
+
+    /// Returns the time that `publish` has given the content `hash`.
+    pub(crate) fn find_release_time(&self, hash: &ContentHash) -> Option<ReleaseTime> {
+        let rules = self.get_rules();
+        let own = rules.publications.iter().find(|own| own.hash == *hash && own.has_time)?;
+        Some(ReleaseTime { unix_s: own.unix_s, is_due: own.is_due })
+    }
+
+    /// Fails if a file that `is_selected` by its hash is accepted, and its time has not come.
+    pub(in crate::library) fn check_publications(
+        &self,
+        is_selected: impl Fn(&ContentHash) -> bool,
+    ) -> Result<(), Error> {
+        let rules = self.get_rules();
+        let mut waiting =
+            rules.publications.iter().filter(|own| !own.is_due && is_selected(&own.hash));
+        match waiting.find(|own| self.find_entry(&own.hash).is_some()) {
+            Some(own) => Err(PublicationError::PublicationNotDue { path: own.path.clone() }.into()),
+            None => Ok(()),
+        }
+    }
+
+    /// Runs `end_deposit` unless a publication waits. One that is stored meanwhile learns only
+    /// afterwards whether there is a custodian, so it is never accepted for one that has gone.
+    pub fn run_unless_embargoed<T>(&self, end_deposit: impl FnOnce() -> T) -> Result<T, Error> {
+        let _guard = self.custodian_lock.lock();
+        let rules = self.get_rules();
+        match rules.publications.iter().find(|own| !(own.is_due || own.is_restored)) {
+            Some(own) => Err(PublicationError::PublicationNotDue { path: own.path.clone() }.into()),
+            None => Ok(end_deposit()),
+        }
+    }
+}
