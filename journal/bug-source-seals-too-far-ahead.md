@@ -32,6 +32,8 @@ of sealed ones, 3.1 of search results, 2.1 for the filter, 1.9 for the reader, a
 install, has 4 MB less of code, and used 47.7 MB with the same anonymous memory, in a run without any violation. Two runs of that build
 before it fell 20 and 38 s behind on a full machine. They kept the bound, and violated five and four other rules.
 
+After [later changes](memory-at-peak.md), the node of seed 4 used 45.9 MB in a `dist` build.
+
 ## Cost
 
 Those runs delivered 81.5 and 80.2 Mbit/s. A source begins to drop cells from about 190 circuits with data in its queue, and not from 380.
