@@ -22,3 +22,4 @@ By a model that did not write them, against adf11f01, 614dee1c, 91186d21 and e27
 | --- | --- | --- |
 | Every test that runs `friend restore` without a proxy | Gives `--direct`, or ticks the box in the page. | The command now refuses without it. |
 | `test_friend_with_a_proxy_is_never_contacted_directly`, `test_discovery_and_a_typed_address_do_not_bypass_a_proxy` | The friend is stopped while the proxy is set. The first expects `friend_has_proxy`, not `no_response`. | They need a friend that goes on dialing and broadcasting, and an online one now stops. |
+| `handshakes_of_a_link_are_at_least_400_ms_apart`, now `link_opens_three_connections_at_once_and_the_others_400_ms_apart` | Allows three at once, and checks a token bucket in steps of 10 ms, also after a pause. | It forbade what the filter allows. The NAT test that imitates the filter is unchanged. |

@@ -13,7 +13,7 @@ No real censor was tested.
 | Option | Verdict |
 | --- | --- |
 | Twelve connections at once, and one at a time only after a link has frozen | Not built. The first burst costs 120 s, and every restart repeats it. The burst is also a signature by itself. |
-| One every 500 ms | Chosen. |
+| One every 500 ms | Chosen at first, and replaced by the token bucket below. |
 | Keeping the connections open for longer than 20 s | Not built. It would save under 1 s on a download after a pause. |
 
 `bench/line.py --tcp cubic`, 7 hops, debug builds of 0e748369 and adf11f01, alternately, three runs each, at a load of 27 to 119 on 32 cores. Mbit/s from the hit:
@@ -28,6 +28,34 @@ No real censor was tested.
 
 The third run of the new build had the highest load. The link is up as early as before, since that needs only the first connection; all thirteen take 6 s instead of
 a round trip or two. The guess was 3 s for every download after a pause. The first download costs more than a later one, probably because the probes wait for all connections.
+
+### A token bucket
+
+The limit allows three handshakes at once. One build took the three parameters from the environment. Same benchmark, the first 5 MB, three runs each, five variants at a time, at a load of 50 to 97:
+
+| At once | Interval | Connections before a probe | Mbit/s | The next 20 MB |
+| --- | --- | --- | --- | --- |
+| 1 | 500 ms | 13 | 6.1, 6.1, 6.4 | 13.4 to 14.0 |
+| 12, which the filter blocks | 500 ms | 13 | 9.2, 10.7, 11.7 | 13.2 to 14.7 |
+| 1 | 500 ms | 3 | 5.1, 5.2, 7.4 | 12.4 to 13.1 |
+| 2 | 450 ms | 13 | 5.9, 6.3, 7.0 | 11.2 to 13.5 |
+| 2 | 450 ms | 4 | 5.9, 7.4, 7.8 | 12.7 to 13.8 |
+| 3 | 500 ms | 13 | 6.3, 6.5, 6.9 | 13.0 to 13.9 |
+| 3 | 450 ms | 13 | 6.6, 7.4, 7.6 | 12.0 to 14.5 |
+| 3 | 500 ms | 5 | 6.6, 7.2, 8.1, 9.8, 10.0, 10.0 | 10.9 to 13.9 |
+| **3** | **450 ms** | **6** | 8.7, 9.3, 10.3 | 11.4 to 13.1 |
+
+The guess was that an earlier probe would suffice. On three connections it gained nothing, and the burst alone gained little; the two help only together.
+New runs of the final code, each beside a run of the code before it, at a load of 51 to 81:
+
+| Download | One every 500 ms | Token bucket |
+| --- | --- | --- |
+| 5 MB, just after the links came up | 6.5, 6.8, 6.8 | 11.1, 9.2, 10.3 |
+| 20 MB, next | 15.0, 13.5, 14.4 | 13.4, 12.9, 14.1 |
+| 5 MB, after 25 s idle, twice a run | 7.3 to 9.0, median 8.3 | 8.3 to 10.0, median 8.8 |
+
+The next 20 MB are slower in all three pairs, by 0.3 to 1.6 Mbit/s; the two downloads together take 15.4 to 16.7 s, against 16.8 to 17.8 s. After a pause, most of the loss from 10.2 remains,
+since twelve connections still take 4 s. The burst is at the filter's limit, and the bucket belongs to one session: a second link to the same address, or a redial within a moment of a burst, can exceed it.
 
 ## A proxy for one friend
 

@@ -29,3 +29,7 @@ The second fix has a cost. After `proxy remove`, a friend that cannot be dialed 
 
 **Inherent:** a friend that is offline when the proxy is set cannot be told, and dials when it returns. Its first packet already shows both addresses to whoever watches either line.
 Suppressing the kernel's answer would hide nothing, and cannot be done by friend: a SYN has no token, friends share and change addresses, and a closed port answers with a reset. It is in the threat model.
+
+## Builds
+
+With `crab_nat`, `netdev`, `rcgen`, `tokio-rustls` and `jiff`, `.ci/audit` passes, and `build-exe` and `build-static` build their `unoptimized` profiles. Nothing needed a change.

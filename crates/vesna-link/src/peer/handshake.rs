@@ -133,7 +133,7 @@ impl Handshake {
             if let (true, Carrier::Tcp(group)) =
                 (self.has_reply && !had_reply, &mut self.session.carrier)
             {
-                return group.select_stream(index);
+                return group.select_stream(now, index);
             }
         }
     }

@@ -82,7 +82,7 @@ impl Carrier {
     pub(crate) fn is_probe_ready(&self) -> bool {
         match self {
             Self::Udp(_) => true,
-            Self::Tcp(group) => group.is_complete_and_writable(),
+            Self::Tcp(group) => group.is_probe_ready(),
         }
     }
 

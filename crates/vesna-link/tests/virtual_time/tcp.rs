@@ -478,18 +478,29 @@ fn count_of_traffic_includes_the_handshakes_of_tcp() {
 }
 
 #[test]
-fn handshakes_of_a_link_are_at_least_400_ms_apart() {
+fn link_opens_three_connections_at_once_and_the_others_400_ms_apart() {
     let mut network = create_network(21, &BOTH_WAYS);
     network.nodes[1].nat_mappings = Some(Vec::new());
-    network.add_friendship(0, 1);
-    let mut dial_steps = Vec::new();
-    for step in 0..100 {
-        network.run_for(0.1);
+    let ends = network.add_friendship(0, 1);
+    let mut dial_times_ms = Vec::new();
+    for time_ms in (0..40_000).step_by(10) {
+        if time_ms == 30_000 {
+            network.get_friend(ends[0]).bulk_count = 1;
+        }
+        network.run_for(0.01);
         let connections = network.tcp_connections.iter();
-        dial_steps.resize(connections.filter(|connection| connection.dialer == 1).count(), step);
+        dial_times_ms
+            .resize(connections.filter(|connection| connection.dialer == 1).count(), time_ms);
     }
-    assert_eq!(dial_steps.len(), 13);
-    assert!(dial_steps.windows(2).all(|pair| pair[1] - pair[0] >= 5), "{dial_steps:?}");
+    assert_eq!(dial_times_ms.len(), 13 + 12);
+    for times_ms in [&dial_times_ms[..13], &dial_times_ms[13..]] {
+        assert!(times_ms[2] - times_ms[0] < 400, "{times_ms:?}");
+        // No run of connections exceeds a token bucket of three that gains one in 400 ms.
+        for len in 4..=times_ms.len() {
+            let is_allowed = |run: &[usize]| run[len - 1] - run[0] > 400 * (len - 3);
+            assert!(times_ms.windows(len).all(is_allowed), "{times_ms:?}");
+        }
+    }
 }
 
 fn is_filtered(network: &Network, end: End) -> bool {

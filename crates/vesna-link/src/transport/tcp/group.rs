@@ -33,9 +33,13 @@ const REPLAY_WINDOW_LEN: usize = 64;
 /// The further connections close this long after the last bulk, before a NAT could forget them.
 const BULK_STREAM_LINGER: Duration = Duration::from_secs(20);
 
-/// The least time between two connections of a session. Some filters block an address after more
-/// than three TLS handshakes that are less than 400 ms apart. See `journal/filters.md`.
-const DIAL_INTERVAL: Duration = Duration::from_millis(500);
+/// A session opens this many connections at once, and then one in each interval. Some filters block an
+/// address after more than three TLS handshakes that are less than 400 ms apart. See `journal/filters.md`.
+const DIAL_BURST_COUNT: u32 = 3;
+const DIAL_INTERVAL: Duration = Duration::from_millis(450);
+
+/// A capacity probe waits for this many connections, since it measures too little on fewer.
+const PROBE_STREAM_COUNT: usize = 6;
 
 pub(crate) struct StreamGroup {
     /// Until the friend replies, one for each candidate address. Never empty.
@@ -49,7 +53,8 @@ pub(crate) struct StreamGroup {
     pub(crate) friend_limit: u8,
     has_reply: bool,
     last_bulk_index: usize,
-    last_dial_time: Instant,
+    /// When a whole burst of connections may be opened again.
+    refill_time: Instant,
     /// Whether this end is the dialer, and bulk has moved lately.
     is_bulk_expected: bool,
 }
@@ -89,7 +94,7 @@ impl StreamGroup {
             friend_limit: 0,
             has_reply: false,
             last_bulk_index: 0,
-            last_dial_time: now,
+            refill_time: now,
             is_bulk_expected: false,
         }
     }
@@ -103,7 +108,9 @@ impl StreamGroup {
     }
 
     /// Keeps only the stream at `index`, on which the friend has replied.
-    pub(crate) fn select_stream(&mut self, index: usize) {
+    pub(crate) fn select_stream(&mut self, now: Instant, index: usize) {
+        // The dial's handshakes count from here, since a proxy or a lost SYN may have delayed them.
+        self.refill_time = now + DIAL_INTERVAL * DIAL_BURST_COUNT.min(self.streams.len() as u32);
         self.streams = vec![self.streams.swap_remove(index)];
         self.has_reply = true;
     }
@@ -140,7 +147,7 @@ impl StreamGroup {
         (std::mem::replace(&mut self.own_limit, limit) != limit).then_some(limit)
     }
 
-    /// Opens the next further connection or closes all, if this end is the dialer.
+    /// Opens the further connections that are due or closes all, if this end is the dialer.
     pub(crate) fn adjust_streams(
         &mut self,
         now: Instant,
@@ -154,8 +161,9 @@ impl StreamGroup {
         self.is_bulk_expected = now < last_bulk_time + BULK_STREAM_LINGER;
         if !self.is_bulk_expected {
             self.streams.truncate(1);
-        } else if self.get_dial_time().is_some_and(|time| now >= time) {
-            self.last_dial_time = now;
+        }
+        while self.get_dial_time().is_some_and(|time| now >= time) {
+            self.refill_time = self.refill_time.max(now) + DIAL_INTERVAL;
             let stream_number = self.stream_numbers.last().map_or(0, |last| last + 1);
             self.record_stream_number(stream_number);
             let (route, token) =
@@ -167,7 +175,8 @@ impl StreamGroup {
     /// Returns when this end opens the next further connection, if one is missing and needed.
     pub(crate) fn get_dial_time(&self) -> Option<Instant> {
         let is_missing = self.is_bulk_expected && self.streams.len() < self.get_full_count();
-        is_missing.then_some(self.last_dial_time + DIAL_INTERVAL)
+        let time = self.refill_time.checked_sub(DIAL_INTERVAL * (DIAL_BURST_COUNT - 1));
+        is_missing.then_some(time.unwrap_or(self.refill_time))
     }
 
     /// Returns the datagrams that have arrived on each stream, and whether more may be waiting.
@@ -225,9 +234,10 @@ impl StreamGroup {
         self.streams[self.select_bulk_stream()].is_writable()
     }
 
-    pub(crate) fn is_complete_and_writable(&self) -> bool {
-        self.streams.len() >= self.get_full_count().max(2)
-            && self.streams.iter().all(TlsStream::is_writable)
+    pub(crate) fn is_probe_ready(&self) -> bool {
+        let mut established = self.streams.iter().filter(|stream| stream.is_established());
+        established.clone().count() >= self.get_full_count().clamp(2, PROBE_STREAM_COUNT)
+            && established.all(TlsStream::is_writable)
     }
 
     /// Returns whether the friend has completed TLS on a connection that is still open.
