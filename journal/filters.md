@@ -54,7 +54,7 @@ New runs of the final code, each beside a run of the code before it, at a load o
 | 20 MB, next | 15.0, 13.5, 14.4 | 13.4, 12.9, 14.1 |
 | 5 MB, after 25 s idle, twice a run | 7.3 to 9.0, median 8.3 | 8.3 to 10.0, median 8.8 |
 
-The next 20 MB are slower in all three pairs, by 0.3 to 1.6 Mbit/s; the two downloads together take 15.4 to 16.7 s, against 16.8 to 17.8 s. After a pause, most of the loss from 10.2 remains,
+The next 20 MB are slower in all three pairs, by 0.3 to 1.6 Mbit/s; the two downloads together take 15.3 to 16.7 s, against 16.8 to 17.8 s. After a pause, most of the loss from 10.2 remains,
 since twelve connections still take 4 s. The burst is at the filter's limit, and the bucket belongs to one session: a second link to the same address, or a redial within a moment of a burst, can exceed it.
 
 ## A proxy for one friend
