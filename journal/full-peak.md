@@ -74,6 +74,6 @@ completed fetch does not depend on that.
 ## The checker
 
 It found no wrong content among 17,782 delivered files, no wrong result among 1.9 million, and a recall of 100% of 32,310. **`BoundedNodes` was violated:** 10 of the
-40,000 nodes used more than their bound of about 51.7 MB, and the largest 56.0.
+40,000 nodes used more than their bound of about 51.7 MB, and the largest 56.0. The five that it names are all busy fiber relays that ran a broad search, as only 2% of the nodes did.
 
 2,462 nodes were not ready at time 0, most probably because they were still indexing. The warm-up lasted 40 s, and recall was 100% from its first 10 s.
