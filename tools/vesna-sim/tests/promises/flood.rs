@@ -71,6 +71,23 @@ fn every_node_handles_each_query_exactly_once() {
 }
 
 #[test]
+fn fast_relay_holds_a_query_for_less_than_half_a_tick_on_average() {
+    check_seeds(2, |rng| {
+        let mut scenario = build_chain(rng, 4, 100);
+        scenario.lines.iter_mut().for_each(|line| line.up_kbit = 100_000.0);
+        scenario
+            .actions
+            .extend((0..1000).map(|id| create_search(id, id as f64 / 250.0, 0, "absent")));
+        let mut network = start_network(rng, &scenario);
+        network.run_for(to_duration(5.0));
+        let Recorder { received_queries, offer_spans, .. } = Recorder::get(&network, 2);
+        let holds = offer_spans.iter().map(|(id, (first, _))| *first - received_queries[id][0].0);
+        let mean_hold = holds.sum::<Duration>() / offer_spans.len() as u32;
+        assert!(offer_spans.len() > 500 && mean_hold < to_duration(0.025), "{mean_hold:?}");
+    });
+}
+
+#[test]
 fn no_node_holds_a_search_for_60_s() {
     check_seeds(12, |rng| {
         let scenario = build_searches(rng, 10);

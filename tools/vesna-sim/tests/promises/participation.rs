@@ -2,7 +2,7 @@
 
 use rand::rngs::StdRng;
 use vesna_scenario::{Link, Scenario};
-use vesna_sim::{Network, NodeId};
+use vesna_sim::{MessageKind, Network, NodeId};
 
 use crate::recorder::Recorder;
 use crate::support::*;
@@ -52,6 +52,20 @@ fn weak_relay_leaves_beside_a_strong_one_and_returns_without_it() {
         start_fetch(&mut network, 3);
         network.run_for(to_duration(5.0));
         assert!(Recorder::get(&network, 3).first_result_at.is_some());
+    });
+}
+
+#[test]
+fn relay_outside_the_flood_sends_four_batches_a_second_on_each_link() {
+    check_seeds(2, |rng| {
+        let scenario = build_two_bridges(rng, 25);
+        let mut network = start_network(rng, &scenario);
+        network.run_for(to_duration(15.0));
+        network.reset_traffic();
+        network.run_for(to_duration(10.0));
+        let batch_count = network.node(WEAK).traffic().count_messages(MessageKind::Batch);
+        assert!(!is_in_flood(&network, WEAK));
+        assert!((1..=2 * 4 * 10).contains(&batch_count), "{batch_count} batches");
     });
 }
 

@@ -73,6 +73,10 @@ impl Intake {
         self.backup_ids.extend((self.backup_ids.len() < MAX_LIST_LEN).then_some(id));
     }
 
+    pub(super) fn has_backups(&self) -> bool {
+        !self.backup_ids.is_empty()
+    }
+
     /// Drops those requests. One that has missed its tick is not needed any more.
     pub(super) fn clear_backups(&mut self) {
         self.backup_ids.clear();
