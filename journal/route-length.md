@@ -14,7 +14,7 @@ entry to each other node's entry, for 11 queries, seed 1. The lines are idle; bu
 | 100,000 | 13 | 11.0 | 1.6 | 0.11 | 0.023 | **0.95** | 0.001 |
 
 The losses are calculated from these paths and the distribution of virtual hops. The first agrees with the recall of 99.91% in the real evening of 40,000.
-The second alone misses the target of 99.5%.
+The second alone misses the target of 99.5%. With all online, the median is 8 relays among 40,000 nodes and 9 among 100,000, and the longest path has 15.
 
 ## Options
 

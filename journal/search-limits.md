@@ -62,21 +62,32 @@ Means on the same run, for the first hit of 316 searches, whose path has 5.7 lin
 | From the hit to the first chunk, with both ends' virtual hops | 0.73 | 0.40 | 0.40 |
 | **All** | **2.43** | **1.0** | **0.7** |
 
-Anonymity needs only that a virtual hop takes as long as a real one. So each millisecond of a real hop counts about seven times.
+A virtual hop must take as long as a real one, and a first hit has about seven of both kinds.
 
 A relay reads at its tick, and then drew a hold of 15 ms, so the offer missed that tick: the mean hold was 51 ms. **A hold now ends at the nearest tick.** The median hop
-fell from 189 to 160 ms, and a virtual hop's query delay was lowered from 180 to 150 ms. Holds now steer more, so paths have about half a relay more.
+fell from 189 to 160 ms, and a search in the evening with copies from 1.50 to 1.36 s. Holds now steer more, so paths have about half a relay more.
 
-| Both changes, before / after | Search, median, s | p95 | Searches on the mean ADSL line, Mbit/s | Paired, % |
+| Before / with both changes and virtual hops of 150 ms | Search, median, s | p95 | Searches on the mean ADSL line, Mbit/s | Paired, % |
 | --- | --- | --- | --- | --- |
 | `bench-evening`, seed 1 | 2.51 / 2.23 | 3.92 / 3.52 | 0.180 / 0.146 | +8.0 |
 | 2 | 2.44 / 2.22 | 3.85 / 3.52 | 0.164 / 0.124 | +1.3 |
 | 3 | 2.22 / 2.01 | 3.55 / 3.22 | 0.196 / 0.157 | +3.0 |
-SLOWROWS
+| `bench-slow-lines`, seed 1 | 2.43 / 2.27 | 3.65 / 3.42 | 0.301 / 0.273 | +3.2 |
+| 2 | 2.46 / 2.32 | 3.61 / 3.44 | 0.325 / 0.310 | -0.9 |
+| 3 | 2.52 / 2.35 | 3.71 / 3.49 | 0.360 / 0.332 | -1.9 |
+| 4 | 2.38 / 2.22 | 3.50 / 3.28 | 0.319 / 0.294 | +4.7 |
 
-The evening's slowest fifth gains 13%. By itself, the rounding gives 0.14 s in the evening with copies.
+The slowest fifth gains 13% in the evening, and 5% on slow lines, which is within the noise. The slow lines' second runs also have the new rule for [late copies](late-delivery.md#the-late-copy-yields).
 
-ANON
+**Virtual hops keep their 180 ms.** With 150 they would match the real ones again. But the guesser of holders then named more on each of three seeds, which may be chance, and the gain is under 0.1 s.
+
+| 1,000 nodes, seeds 1 to 3 | Holders named, of 1,325 | With the entry granted |
+| --- | --- | --- |
+| Before | 14, 11, 2 | 50, 46, 37 |
+| **Rounded holds** | 12, 10, 7 | 56, 46, 40 |
+| Those, and 150 ms | 19, 12, 10 | 49, 47, 55 |
+
+On seed 1, no searcher is named, and 0.45% of the sources, against 0.54% before.
 
 **What stands in the way.** Each of a hop's three messages waits 25 ms for its receiver's tick, and shorter ticks cost the wake-ups that make most of a node's CPU time.
 Offering a query before it has arrived would make a hop one message, and halve a search. But an ID alone proves no work, and one friend that withholds would stall every relay behind it.
@@ -85,10 +96,17 @@ Offering a query before it has arrived would make a hop one message, and halve a
 
 | Target | Bound |
 | --- | --- |
-| Recall of 99% on every seed of 200 nodes | The [weak holder](search-capacity.md#the-weak-holder) must send 452 hits a second. Beside its uploads that leaves 135 bytes for each, and a hash, a name, a key and a tag have that many without any route. |
+| Recall of 99% on every seed of 200 nodes | The [weak holder](search-capacity.md#the-weak-holder) must send 452 hits a second. Beside its uploads that leaves 135 bytes for each, and a hash, a name, a key and a tag have that many without any route. With an uplink of 1, 1.18, 2 and 2.5 times its own, recall is 79.9, 82.4, 98.4 and 100%. The 45 bytes that a hit could still lose equal the second. |
 | A series in a share's root within 5 s | Two floods, 1.5 s to count the holders, and 2 s over which hits are spread. A quota for each holder would save nine holders their second page, but shows each holder's number of matches, which links its files. |
 | Many waiting downloads | [No rule](bug-returned-holder-is-found-late.md) finds them sooner without more floods, or without linking them. |
 
 ## Capacity
 
-CAP
+| Scenario, one run each | Recall, % | Target |
+| --- | --- | --- |
+| `searches-only --nodes 200 --seed 3 --load 10`: 4,000 searches a second | 99.65; of broad ones 97.6 | 95 |
+| 1,000 searches a second without fetches: `bench-copies --nodes 1000`; `bench-evening --mirrors placed` | 100; 99.78 | 99.5 on 100,000 nodes |
+| `slow-hop` | No failed fetch of 2,008 | 0 |
+
+**100,000 nodes at 1,000 searches a second were not simulated.** A query costs the simulator about 16 µs at each node, so one second of that takes 27 minutes of a core.
+A relay's flood does not depend on the number of nodes, so the second row has that load, and [the paths](route-length.md) were measured apart. Neither has the hits of a broad query from 50,000 holders.
