@@ -21,14 +21,18 @@ second way in widens what a neighbour or a stolen phone can learn.
 
 - Leaving out the routes of shares did not hide the shares. A search lists the node's own files, marks held ones, suggests words from the library
   and from the owner's other searches, and can continue one of those. A device's search now has none of that.
-- A request for a hash copies it from the library, and a link of the user's own shows the edition from the disk. Both are refused for a device.
-- Refusing the user's own *links* was not enough, since anybody can sign a redirect to the user's key. The check is now on the edition that a link resolves to.
+- A request for a hash copies it from the library, and a link of the user's own shows the edition from the disk. Both were first refused for a device.
+- Refusing the user's own *links* was not enough, since anybody can sign a redirect to the user's key.
+- Any refusal was itself the answer to "do you share this?", and the stream of a stranger's collection's member read the shared copy. The devices' routes now get
+  only a restricted `Handle`, and a request stores the restriction. See [the trial](trial-devices.md).
 
 ## Open
 
-That refusal tells a device that the node shares a file or publishes a link that it names. Serving the request tells the same by its speed, and gives
-content that may be unreleased. A stranger's collection that lists a shared file still gets that file copied. Hiding all this needs a stored "network only" mark on a
-request, which its members, the stream and the lookup of editions all obey. The manual and the pairing dialog state the limit.
+A device does not find a file that only its own node serves, and a second node does. Answering the node's own query would close that gap, but the hit
+would show the entry that its client is the holder. Imitating the network's delays from the disk would be a heuristic. Neither was built.
+
+The restriction has two costs. A phone cannot browse or play what only its node's mirror has, until the owner downloads it. After a crash between
+a file's rename and its record, a device's request fetches the file again.
 
 Under Wine, access works on a network without a router. With one it stays closed, since Wine's `SendARP` is a stub, so Windows is untested there.
 No real phone was tried. Chromium was, with its certificate warning; Safari may refuse media under an accepted certificate.

@@ -89,7 +89,10 @@ pub struct Target {
     pub series_id: Option<SeriesId>,
     /// Whether no command has asked for the file. It is then never offered.
     pub is_prefetched: bool,
-    /// For a member, another file of its collection that has the same content.
+    /// See [`crate::NewRequest::is_network_only`].
+    pub is_network_only: bool,
+    /// A download that has the same content: for a member, one of its collection, and for another
+    /// target with `is_network_only`, any.
     pub sibling_path: Option<PathBuf>,
     /// The recorded file of the entry, which completes it if it is intact.
     pub saved_file: Option<SavedFile>,
@@ -106,12 +109,15 @@ pub enum TargetKind {
     Member(CollectionOrigin),
 }
 
-impl TargetKind {
+impl Target {
     /// Returns whether a copy that the node holds elsewhere may take the place of the transfer.
-    pub fn allows_local_copy(self) -> bool {
-        !matches!(self, Self::Member(origin) if origin != CollectionOrigin::Local)
+    pub fn allows_local_copy(&self) -> bool {
+        !self.is_network_only
+            && !matches!(self.kind, TargetKind::Member(origin) if origin != CollectionOrigin::Local)
     }
+}
 
+impl TargetKind {
     /// Returns whether the fetched file may be offered to other nodes.
     pub fn allows_offer(self) -> bool {
         !matches!(

@@ -130,6 +130,8 @@ impl Downloads {
             None => self.add_request(&new),
         };
         if self.get_collection(id).is_some() {
+            self.update_collection(id, |own| own.request.is_network_only = new.is_network_only);
+            self.mark_unstored(id, Duration::ZERO);
             self.repeat_collection(now, id, new.selection);
             return id;
         }
@@ -330,12 +332,10 @@ impl Downloads {
         let Some(entry) = self.entries.get(id) else { return };
         let Some(collection) = entry.get_collection() else { return };
         if collection.listing.unknown_file_count > 0 {
-            let Request { output_path, mount_point, .. } = collection.request.clone();
-            let selection = Some(Selection::All);
-            self.start_request(
-                now,
-                NewRequest { output_path, mount_point, selection, ..entry.hash.into() },
-            );
+            let Request { output_path, mount_point, is_network_only, .. } =
+                collection.request.clone();
+            let new = NewRequest { output_path, mount_point, is_network_only, ..entry.hash.into() };
+            self.start_request(now, NewRequest { selection: Some(Selection::All), ..new });
             return;
         }
         let first_member_id = collection.first_member_id;
@@ -445,6 +445,7 @@ fn update_request(entry: &mut Entry, new: NewRequest) {
     new.tags.iter().for_each(|tags| entry.set_default_tags(tags));
     let Role::Request(request) = &mut entry.role else { return };
     let request = Arc::make_mut(request);
+    request.is_network_only = new.is_network_only;
     if new.mount_point.is_some() {
         request.mount_point = new.mount_point;
     }

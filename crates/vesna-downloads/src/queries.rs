@@ -200,16 +200,23 @@ impl Downloads {
             kind: TargetKind::Unknown,
             series_id: None,
             is_prefetched: self.is_prefetched(entry),
+            is_network_only: false,
             sibling_path: None,
             saved_file: entry.file.as_deref().filter(|_| entry.is_saved()).cloned(),
         };
-        let mut same_entries =
-            self.entries.iter_by_hash(entry.hash).filter(|other| other.id != entry.id);
+        let iter_same_entries =
+            || self.entries.iter_by_hash(entry.hash).filter(|other| other.id != entry.id);
+        let mut saved_paths =
+            iter_same_entries().filter(|other| other.is_saved()).filter_map(Entry::get_saved_path);
         if let Some(request) = entry.get_request() {
             target.output_path = request.output_path.clone();
             target.mount_point = request.mount_point.clone();
+            target.is_network_only = request.is_network_only;
+            if request.is_network_only {
+                target.sibling_path = saved_paths.next().map(Into::into);
+            }
             if request.has_output_directory()
-                && same_entries.any(|other| other.get_collection().is_some())
+                && iter_same_entries().any(|other| other.get_collection().is_some())
             {
                 target.kind = TargetKind::Collection;
             }
@@ -219,8 +226,7 @@ impl Downloads {
             target.mount_point = collection.request.mount_point.clone();
             target.kind = TargetKind::Member(collection.origin);
             target.series_id = Some(collection.listing.compute_series_id());
-            let mut saved_paths =
-                same_entries.filter(|other| other.is_saved()).filter_map(Entry::get_saved_path);
+            target.is_network_only = collection.request.is_network_only;
             target.sibling_path =
                 saved_paths.find(|path| path.starts_with(&collection.directory)).map(Into::into);
         }

@@ -32,6 +32,8 @@ pub struct NewRequest {
     pub stable_link: Option<String>,
     /// The rank of the lookup that has found `hash`.
     pub edition_rank: Option<Box<EditionRank>>,
+    /// Whether only the network or another download may supply the content, and that of its members.
+    pub is_network_only: bool,
 }
 
 impl From<ContentHash> for NewRequest {
@@ -46,6 +48,7 @@ impl From<ContentHash> for NewRequest {
             selection: None,
             stable_link: None,
             edition_rank: None,
+            is_network_only: false,
         }
     }
 }
@@ -93,6 +96,9 @@ pub struct Request {
     /// What each waiting command has selected, for the case that the content is a collection.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub selections: Vec<Selection>,
+    /// The [`NewRequest::is_network_only`] of the last command.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_network_only: bool,
 }
 
 impl Request {

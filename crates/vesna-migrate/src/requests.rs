@@ -123,6 +123,7 @@ fn convert_request(old: &OldRequest) -> Request {
         mount_point: old.mount_point.clone(),
         tags: old.tags.clone(),
         selections: old.selection.iter().chain(&old.other_selection).cloned().collect(),
+        is_network_only: false,
     }
 }
 

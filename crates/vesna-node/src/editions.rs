@@ -21,12 +21,12 @@ pub use self::listing::{EditionListing, FollowStatus, ListedFile};
 pub(crate) use self::polling::poll_follows;
 pub use self::prefetch::MAX_KEEP_COUNT;
 pub(crate) use self::prefetch::{PrefetchPlan, find_active_prefetch, record_requests};
-pub(crate) use self::resolver::ResolutionId;
 pub use self::resolver::Resolved;
 pub(crate) use self::resolver::Resolver;
+pub(crate) use self::resolver::{LookupScope, ResolutionId};
 use crate::channel::Responder;
 use crate::context::Context;
-use crate::{Announcement, Cause, Error, ErrorKind, Resolution, StableLink};
+use crate::{Announcement, Cause, Error, ErrorKind, Resolution};
 
 /// The time in which the slowest lines fetch the largest collection.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(180);
@@ -79,7 +79,8 @@ pub(crate) struct Editions {
     jobs: JobQueue,
     /// Whether the user has opened the page since the polling thread last took this.
     pub(crate) is_page_opened: bool,
-    pub(crate) browse_cache: BrowseCache,
+    /// The owner's, and that of the network-only handles.
+    pub(crate) browse_caches: [BrowseCache; 2],
 }
 
 /// A file that is being fetched into memory.
@@ -97,7 +98,7 @@ impl Editions {
             fetches: HashMap::new(),
             jobs: JobQueue::new("edition", 1),
             is_page_opened: false,
-            browse_cache: BrowseCache::default(),
+            browse_caches: Default::default(),
         }
     }
 
@@ -105,19 +106,10 @@ impl Editions {
         &mut self,
         context: &mut Context,
         known: Resolution,
+        scope: LookupScope,
         responder: Responder<Resolved>,
     ) {
-        let id = context.resolver.start(&mut context.protocol, context.time, known);
-        self.resolutions.push((id, responder));
-    }
-
-    pub(crate) fn probe_link(
-        &mut self,
-        context: &mut Context,
-        link: StableLink,
-        responder: Responder<Resolved>,
-    ) {
-        let id = context.resolver.start_probe(&mut context.protocol, context.time, link);
+        let id = context.resolver.start_task(&mut context.protocol, context.time, known, scope);
         self.resolutions.push((id, responder));
     }
 
@@ -177,7 +169,7 @@ impl Editions {
             let stored = context.protocol.storage().library().read_fetched_collection(&hash);
             self.finish_fetch(hash, &stored.ok_or(error));
         }
-        self.browse_cache.remove_expired(context.time);
+        self.browse_caches.iter_mut().for_each(|cache| cache.remove_expired(context.time));
         context.resolver.handle_timeout(&mut context.protocol, context.time);
         for (id, responder) in std::mem::take(&mut self.resolutions) {
             match context.resolver.take_result(id) {

@@ -42,6 +42,8 @@ pub struct Handle {
     /// Disconnects when the loop has ended and released the data directory.
     exit_receiver: flume::Receiver<Result<(), Error>>,
     passphrase_verifier: Arc<PassphraseVerifier>,
+    /// See [`Self::restrict_to_network`].
+    is_network_only: bool,
 }
 
 impl Handle {
@@ -50,7 +52,8 @@ impl Handle {
         exit_receiver: flume::Receiver<Result<(), Error>>,
         passphrase_verifier: PassphraseVerifier,
     ) -> Self {
-        Self { commands, exit_receiver, passphrase_verifier: passphrase_verifier.into() }
+        let passphrase_verifier = passphrase_verifier.into();
+        Self { commands, exit_receiver, passphrase_verifier, is_network_only: false }
     }
 
     /// Returns what checks a passphrase against the key that the node runs with.

@@ -82,7 +82,10 @@ struct Subscriber {
 impl Searches {
     /// Adds to `request` the name and the tags under which a recent search showed its hash.
     pub(crate) fn describe_request(&self, request: &mut crate::NewRequest) {
-        if let Some(file) = self.claims.find_file(&request.hash) {
+        // The owner's searches list the node's own files too.
+        if let Some(file) = self.claims.find_file(&request.hash)
+            && !request.is_network_only
+        {
             let FileInfo { name, directory, size, tags, .. } = FileInfo::clone(file);
             request.default_label.get_or_insert(Label { name, directory, size: Some(size) });
             request.tags = Some(tags.into());
@@ -144,11 +147,14 @@ impl Searches {
     ) {
         let Some(search) = self.find_search(id) else { return };
         let is_network_only = search.is_network_only;
-        if is_network_only && source_count == 0 {
-            return;
-        }
         let store = context.protocol.storage();
-        let collection = store.library().extract_claim(&mut file).map(Box::new);
+        let mut collection = store.library().extract_claim(&mut file).map(Box::new);
+        if let Some(claim) = collection.as_mut().filter(|_| is_network_only)
+            && let Some(link) = &claim.stable_link
+        {
+            let known = store.library().get_listener_resolution(link.clone());
+            claim.edition_status = known.get_status(link.key, claim.serial);
+        }
         let publisher = (collection.as_ref())
             .filter(|claim| claim.edition_status == EditionStatus::Current)
             .and_then(|claim| store.library().find_publisher_name(claim.publisher_key?));
@@ -326,7 +332,8 @@ impl Search {
         if !Link::find_all(&text)?.is_empty() {
             return Err(LinkError::UnexpectedLink.into());
         }
-        let id = context.protocol.start_search(context.time, &text).map_err(QueryError::from)?;
+        let id = (context.protocol.start_scoped_search(context.time, &text, is_network_only))
+            .map_err(QueryError::from)?;
         Ok(Self {
             id,
             results: Results::new(Query::parse(&text)),

@@ -211,6 +211,7 @@ fn measure_large_files(root: &Path) -> Result {
         mount_point: None,
         series_id: None,
         is_prefetched: false,
+        is_network_only: false,
         sibling_path: None,
         saved_file: None,
     };

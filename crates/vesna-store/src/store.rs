@@ -301,11 +301,12 @@ impl Store {
     pub fn find_import_source(&self, target: &Target) -> Option<Arc<CopyStore>> {
         // A node's own queries never reach its mirror, which may have the only copy.
         let allows_import = match target.kind {
+            _ if target.is_network_only => false,
             TargetKind::Member(CollectionOrigin::Depositor) => {
                 self.has_deposited_copy(&target.hash)
             }
             TargetKind::Member(CollectionOrigin::Catalog) => self.has_mirror_copy(&target.hash),
-            kind => kind.allows_local_copy(),
+            _ => target.allows_local_copy(),
         };
         allows_import.then(|| self.find_copy_store(&target.hash))?
     }
@@ -318,7 +319,7 @@ impl Store {
 
     /// Whoever gave a depositor the link to its own file would notice the missing locator.
     fn uses_library(&self, target: &Target) -> bool {
-        target.kind.allows_local_copy() && !self.has_custodian()
+        target.allows_local_copy() && !self.has_custodian()
     }
 
     /// Saves a complete download of `size` bytes, or a copy of a file in the library, and answers
@@ -356,14 +357,16 @@ impl Store {
 
     /// Reads up to `max_len` bytes at `offset` of a complete file or a partial download, and calls
     /// `send_block` on another thread. It gets `None` if the byte at `offset` is not stored.
+    /// With `is_partial_only`, no complete file counts.
     pub fn read_stream_block(
         &mut self,
         hash: ContentHash,
         offset: u64,
         max_len: u64,
+        is_partial_only: bool,
         send_block: impl FnOnce(Option<crate::StreamBlock>) + Send + 'static,
     ) {
-        self.downloads.read_stream_block(hash, offset, max_len, send_block);
+        self.downloads.read_stream_block(hash, offset, max_len, is_partial_only, send_block);
     }
 
     /// Deletes the partial download of `hash`, if there is one.

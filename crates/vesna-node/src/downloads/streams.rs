@@ -5,7 +5,7 @@
 //! the content is partial, being saved or saved.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Weak};
+use std::sync::Weak;
 use std::time::{Duration, Instant};
 
 use vesna_proto::{ContentHash, StallReason};
@@ -30,6 +30,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The identity of one stream. The loop forgets the stream when this is dropped.
 pub(crate) struct StreamToken {
     pub(crate) hash: ContentHash,
+    /// Whether it reads a complete file only if a download has saved one.
+    pub(crate) is_network_only: bool,
 }
 
 pub(crate) struct StreamRead {
@@ -124,7 +126,15 @@ impl DownloadDriver {
         // Both may change during the read, and its failure then says nothing about the new state.
         let was_running = self.is_content_running(hash);
         let was_in_transit = is_in_transit(context, &waiting);
+        let is_network_only = waiting.read.token.upgrade().is_none_or(|own| own.is_network_only);
+        let is_partial_only = is_network_only
+            && (self.find_playable_download(hash))
+                .is_none_or(|download| download.state != DownloadState::Completed);
         let send_block = self.jobs.create_callback(move |downloads, context, block| match block {
+            // The name may be that of a shared copy.
+            Some(block) if is_network_only => {
+                downloads.answer_read(waiting, StreamBlock { name: None, ..block });
+            }
             Some(block) => downloads.answer_read(waiting, block),
             None if (was_running || downloads.is_content_running(hash))
                 && context.now < waiting.deadline =>
@@ -139,7 +149,8 @@ impl DownloadDriver {
                 waiting.read.responder.send(Err(downloads.explain_failed_read(context, hash)));
             }
         });
-        context.protocol.storage_mut().read_stream_block(hash, offset, max_len, send_block);
+        let store = context.protocol.storage_mut();
+        store.read_stream_block(hash, offset, max_len, is_partial_only, send_block);
     }
 
     fn answer_read(&self, waiting: WaitingRead, mut block: StreamBlock) {
@@ -230,12 +241,6 @@ impl DownloadDriver {
         let has_download = self.machine.set_playback(hash, playback);
         self.run_actions(context);
         has_download.then_some(()).ok_or_else(|| DownloadCommandError::StreamAbsent.into())
-    }
-}
-
-impl StreamToken {
-    pub(crate) fn new(hash: ContentHash) -> Arc<Self> {
-        Arc::new(Self { hash })
     }
 }
 

@@ -52,8 +52,7 @@ pub(crate) struct Resolver {
 
 struct Task {
     resolved: Resolved,
-    /// Whether it searches only for editions, and for no statement.
-    is_probe: bool,
+    scope: LookupScope,
     searches: Vec<Search>,
     round_count: usize,
     round_end: Time,
@@ -63,6 +62,15 @@ struct Task {
     is_interrupted: bool,
     /// Whether the searches went to an entry that has since gone offline.
     has_lost_entry: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum LookupScope {
+    Full,
+    /// One flood for a newer edition. It may miss a revocation, so it is never [`Resolved::is_online`].
+    Probe,
+    /// See [`crate::Handle::restrict_to_network`].
+    NetworkOnly,
 }
 
 struct Search {
@@ -80,31 +88,20 @@ impl Resolver {
         now: Time,
         previous: Resolution,
     ) -> ResolutionId {
-        self.start_task(protocol, now, previous, false)
+        self.start_task(protocol, now, previous, LookupScope::Full)
     }
 
-    /// Starts to look for a newer edition of `link`, with one flood. It may miss a revocation, so
-    /// its result is never [`Resolved::is_online`].
-    pub(crate) fn start_probe(
-        &mut self,
-        protocol: &mut Protocol<Store>,
-        now: Time,
-        link: StableLink,
-    ) -> ResolutionId {
-        self.start_task(protocol, now, Resolution::new(link), true)
-    }
-
-    fn start_task(
+    pub(crate) fn start_task(
         &mut self,
         protocol: &mut Protocol<Store>,
         now: Time,
         previous: Resolution,
-        is_probe: bool,
+        scope: LookupScope,
     ) -> ResolutionId {
         let resolved = Resolved { resolution: previous, is_offered: false, is_online: false };
         let mut task = Task {
             resolved,
-            is_probe,
+            scope,
             searches: Vec::new(),
             round_count: 0,
             round_end: now,
@@ -114,7 +111,10 @@ impl Resolver {
         };
         // This node's own editions are not searchable while a custodian serves them.
         let link = task.resolved.resolution.link.clone();
-        let known = protocol.storage().library().get_resolution(link);
+        let known = match scope {
+            LookupScope::NetworkOnly => protocol.storage().library().get_listener_resolution(link),
+            _ => protocol.storage().library().get_resolution(link),
+        };
         task.resolved.resolution.merge(known.iter_announcements());
         task.try_start_round(protocol, now);
         self.started_count += 1;
@@ -203,7 +203,7 @@ impl Task {
     /// Starts another round if there is a search to send or to wait for, and returns whether it did.
     fn try_start_round(&mut self, protocol: &mut Protocol<Store>, now: Time) -> bool {
         let mut texts = self.resolved.resolution.list_search_texts();
-        if self.is_probe {
+        if self.scope == LookupScope::Probe {
             texts = Vec::from_iter(texts.pop());
         }
         let is_unsent =
@@ -212,7 +212,7 @@ impl Task {
         let was_interrupted = std::mem::take(&mut self.is_interrupted);
         let has_come_online = was_interrupted && self.entry.is_some();
         self.resolved.is_online = self.entry.is_some()
-            && !self.is_probe
+            && self.scope != LookupScope::Probe
             && !has_come_online
             && !texts.iter().any(|text| is_unsent(&self.searches, text));
         if self.round_count == MAX_ROUND_COUNT {
@@ -224,7 +224,8 @@ impl Task {
         let search_count = self.searches.len();
         texts.retain(|text| is_unsent(&self.searches, text));
         for text in texts {
-            if let Ok(id) = protocol.start_search(now, &text) {
+            let is_network_only = self.scope == LookupScope::NetworkOnly;
+            if let Ok(id) = protocol.start_scoped_search(now, &text, is_network_only) {
                 self.searches.push(Search { id, text, is_paging: false });
             }
         }

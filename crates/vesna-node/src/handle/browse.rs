@@ -26,9 +26,6 @@ pub struct DirectoryRequest {
     pub part: Vec<usize>,
     /// Whether to search for a newer edition even if the last search is recent.
     pub refresh: bool,
-    /// Whether an own catalog counts as unreachable. It may list files that are not released.
-    #[serde(skip)]
-    pub excludes_own: bool,
 }
 
 /// A directory of a catalog.
@@ -137,11 +134,7 @@ impl Browser<'_> {
         let is_cached = is_recent && !needs_lookup && resolution.edition.is_some();
         let mut resolved = Resolved { resolution, is_offered: false, is_online: is_cached };
         if !is_cached {
-            let known = resolved.resolution;
-            resolved = (self.handle.call_editions(|editions, context, responder| {
-                editions.resolve_link(context, known, responder);
-            }))
-            .wait()?;
+            resolved = self.handle.look_up(resolved.resolution)?;
             let (resolution, is_online) = (resolved.resolution.clone(), resolved.is_online);
             self.use_cache(move |cache, context| {
                 cache.insert_resolution(context.time, resolution, is_online);
@@ -170,10 +163,15 @@ impl Browser<'_> {
         let (mut resolution, is_recent) =
             cached.unwrap_or_else(|| (Resolution::new(self.link.clone()), false));
         // A node's own queries reach neither its mirror nor its library.
-        let link = self.link.clone();
+        let (link, is_network_only) = (self.link.clone(), self.handle.is_network_only);
         let known = self.handle.call(Command::Mirror, move |mirror, context| {
-            let mirrored = mirror.find_resolution(&link).cloned();
-            Ok([mirrored, Some(context.protocol.storage().library().get_resolution(link))])
+            let library = context.protocol.storage().library();
+            Ok(match is_network_only {
+                true => [None, Some(library.get_listener_resolution(link))],
+                false => {
+                    [mirror.find_resolution(&link).cloned(), Some(library.get_resolution(link))]
+                }
+            })
         });
         resolution.merge(known.wait()?.iter().flatten().flat_map(Resolution::iter_announcements));
         // A disk that takes no write must not end listening, and the cache has the statements.
@@ -186,11 +184,8 @@ impl Browser<'_> {
     fn list_directory(
         &self,
         edition: &Announcement,
-        DirectoryRequest { path, part, excludes_own, .. }: &DirectoryRequest,
+        DirectoryRequest { path, part, .. }: &DirectoryRequest,
     ) -> Result<IndexListing, Error> {
-        if *excludes_own && self.is_own(edition) {
-            return Err(BrowseError::IndexNotFound.into());
-        }
         let malformed = || Error::from(vesna_store::Error::from(CatalogError::CatalogMalformed));
         Collection::check_size(edition.size).map_err(|_| malformed())?;
         // An edition has megabytes, and names the root in its first chunk.
@@ -246,6 +241,9 @@ impl Browser<'_> {
         hash: ContentHash,
         size: u64,
     ) -> Result<Option<Vec<u8>>, Error> {
+        if self.handle.is_network_only {
+            return Ok(None);
+        }
         if self.is_own(edition) {
             // A locator for a node that is not released would show that its sender knew it early.
             let content = self.catalogs.read_part(&hash).ok_or(CatalogError::CatalogIncomplete);
@@ -280,17 +278,18 @@ impl Browser<'_> {
     }
 
     fn is_own(&self, edition: &Announcement) -> bool {
-        self.catalogs
-            .find_edition(Some(&edition.title))
-            .is_ok_and(|own| own.announcement == *edition)
+        !self.handle.is_network_only
+            && (self.catalogs.find_edition(Some(&edition.title)))
+                .is_ok_and(|own| own.announcement == *edition)
     }
 
     fn use_cache<T: Send + 'static>(
         &self,
         method: impl FnOnce(&mut BrowseCache, &Context) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        let reply = self.handle.call_editions(|editions, context, responder| {
-            responder.send(Ok(method(&mut editions.browse_cache, context)));
+        let index = usize::from(self.handle.is_network_only);
+        let reply = self.handle.call_editions(move |editions, context, responder| {
+            responder.send(Ok(method(&mut editions.browse_caches[index], context)));
         });
         reply.wait()
     }

@@ -4,7 +4,7 @@ use serde_json::Value;
 
 use crate::command::Command;
 use crate::documents::Document;
-use crate::{ContentHash, Error, Handle, Reply};
+use crate::{Handle, Reply};
 
 impl Handle {
     /// Returns what [`Self::set_device_records`] has stored, or `null`.
@@ -20,18 +20,9 @@ impl Handle {
         })
     }
 
-    /// Returns whether one of `hashes` is an own collection, or a shared file that is no download.
-    pub async fn has_own_content(&self, mut hashes: Vec<ContentHash>) -> Result<bool, Error> {
-        let reply = self.query_library(move |library| {
-            let collections = library.list_collections();
-            let has_own_collection = collections.iter().any(|own| hashes.contains(&own.hash));
-            hashes.retain(|hash| library.has_file(hash));
-            Ok((has_own_collection, hashes))
-        });
-        let (has_own_collection, held_hashes) = reply.await?;
-        let reply = self.call(Command::Downloads, move |downloads, _| {
-            Ok(held_hashes.into_iter().any(|hash| downloads.find_playable_download(hash).is_none()))
-        });
-        Ok(has_own_collection || reply.await?)
+    /// Returns a handle whose searches, lookups, requests and streams have only the network and the
+    /// downloads as sources. They ignore the shares, the own editions, the deposits and the mirror.
+    pub fn restrict_to_network(&self) -> Self {
+        Self { is_network_only: true, ..self.clone() }
     }
 }

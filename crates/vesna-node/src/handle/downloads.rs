@@ -41,7 +41,8 @@ impl Handle {
     ///
     /// An `output_path` is absolute, and names a new file or a directory; the default is the
     /// download directory. Repeating a request returns the same one, resumed if it was stopped.
-    pub fn start_downloads(&self, requests: Vec<NewRequest>) -> Reply<Vec<Download>> {
+    pub fn start_downloads(&self, mut requests: Vec<NewRequest>) -> Reply<Vec<Download>> {
+        requests.iter_mut().for_each(|request| request.is_network_only = self.is_network_only);
         self.request(|responder| Command::StartDownloads(requests, responder))
     }
 

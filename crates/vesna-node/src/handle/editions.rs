@@ -8,7 +8,7 @@ use vesna_store::{Collection, PublisherError};
 use crate::channel::{Responder, create_reply};
 use crate::command::Command;
 use crate::context::Context;
-use crate::editions::{EditionError, Editions};
+use crate::editions::{EditionError, Editions, LookupScope};
 use crate::{
     ContentHash, EditionListing, Error, ErrorKind, FollowStatus, Handle, Link, Reply, Resolution,
     Resolved, StableLink,
@@ -34,22 +34,30 @@ impl Handle {
     /// redirect that this node did not know.
     pub fn resolve_link(&self, link: StableLink) -> Reply<Resolved> {
         self.run_procedure(|handle| {
-            let resolved = (handle.call_editions(|editions, context, responder| {
-                editions.resolve_link(context, Resolution::new(link), responder);
-            }))
-            .wait()?;
-            (handle.query_library(move |library| {
-                let resolution = library.record_resolution(&resolved.resolution);
-                Ok(Resolved { resolution, ..resolved })
-            }))
-            .wait()
+            let resolved = handle.look_up(Resolution::new(link))?;
+            let found = resolved.resolution.clone();
+            let resolution = handle
+                .query_library(move |library| Ok(library.record_resolution(&found)))
+                .wait()?;
+            Ok(if handle.is_network_only { resolved } else { Resolved { resolution, ..resolved } })
         })
+    }
+
+    /// Blocks until the searches for what outranks `known` have ended. It stores nothing.
+    pub(super) fn look_up(&self, known: Resolution) -> Result<Resolved, Error> {
+        let scope = if self.is_network_only { LookupScope::NetworkOnly } else { LookupScope::Full };
+        (self.call_editions(move |editions, context, responder| {
+            editions.resolve_link(context, known, scope, responder);
+        }))
+        .wait()
     }
 
     /// Fetches a file of at most 8 MiB into memory. It leaves no record, and is not a download.
     pub fn fetch_content(&self, hash: ContentHash) -> Reply<Vec<u8>> {
-        self.call_editions(move |editions, context, responder| {
-            editions.fetch_content(context, hash, responder);
+        let is_network_only = self.is_network_only;
+        self.call_editions(move |editions, context, responder| match is_network_only {
+            true => editions.start_fetch(context, hash, None, responder),
+            false => editions.fetch_content(context, hash, responder),
         })
     }
 
@@ -188,7 +196,8 @@ impl Handle {
             }
             let Resolved { resolution, is_offered, .. } =
                 (handle.call_editions(|editions, context, responder| {
-                    editions.probe_link(context, link, responder)
+                    let unknown = Resolution::new(link);
+                    editions.resolve_link(context, unknown, LookupScope::Probe, responder);
                 }))
                 .wait()?;
             let link = resolution.link.clone();

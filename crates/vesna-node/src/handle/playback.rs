@@ -6,7 +6,7 @@ use vesna_proto::ContentHash;
 
 use crate::command::Command;
 use crate::downloads::{StreamRead, StreamToken};
-use crate::{Download, Error, Handle, NewRequest, Playback, Reply, StreamBlock};
+use crate::{Download, DownloadState, Error, Handle, NewRequest, Playback, Reply, StreamBlock};
 
 /// Reads a file that is held or being downloaded. It starts no download.
 ///
@@ -32,7 +32,8 @@ impl ContentStream {
 impl Handle {
     /// Opens a stream of the file with `hash`.
     pub fn open_stream(&self, hash: ContentHash) -> ContentStream {
-        ContentStream { handle: self.clone(), token: StreamToken::new(hash) }
+        let token = StreamToken { hash, is_network_only: self.is_network_only };
+        ContentStream { handle: self.clone(), token: Arc::new(token) }
     }
 
     /// Makes the file of `request` available to a stream, and returns its download if it has one.
@@ -41,7 +42,10 @@ impl Handle {
     /// saves it, or else `request` is made.
     pub async fn start_playback(&self, request: NewRequest) -> Result<Option<Download>, Error> {
         let hash = request.hash;
-        if self.open_content(hash).await.is_ok() {
+        let is_saved = |download: Download| download.state == DownloadState::Completed;
+        if (!self.is_network_only || self.find_playable_download(hash).await?.is_some_and(is_saved))
+            && self.open_content(hash).await.is_ok()
+        {
             return self.claim_download(hash).await;
         }
         let reply = self.call(Command::Downloads, move |downloads, context| {

@@ -10,6 +10,8 @@ impl Handle {
         text: String,
         options: SearchOptions,
     ) -> Reply<Subscription<SearchUpdate>> {
+        let is_network_only = self.is_network_only || options.is_network_only;
+        let options = SearchOptions { is_network_only, ..options };
         self.call(Command::Searches, move |searches, context| {
             searches.start_search(context, text, options)
         })

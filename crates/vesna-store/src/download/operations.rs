@@ -123,7 +123,10 @@ impl Operations {
         let target = &Target { name, ..target.clone() };
         let destination = Destination::resolve(&self.directories, target);
         let attempt = self.create_attempt(target, None, &destination);
-        if let Some((path, size)) = attempt.find_saved_copy() {
+        // A file without a record may be the user's own.
+        if (!target.is_network_only || target.saved_file.is_some())
+            && let Some((path, size)) = attempt.find_saved_copy()
+        {
             return describe_copy(&path, size);
         }
         attempt
@@ -206,7 +209,7 @@ impl Operations {
         }
         match target.sibling_path.as_ref().map(|path| attempt.copy_from(path)) {
             Some(Ok(path)) => return Ok((path, None)),
-            _ if target.kind.allows_local_copy() => {}
+            _ if target.allows_local_copy() => {}
             Some(Err(error)) => return Err(error),
             None => return Err(Error::ContentMismatch),
         }

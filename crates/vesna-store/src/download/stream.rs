@@ -29,13 +29,15 @@ impl DownloadStore {
         hash: ContentHash,
         offset: u64,
         max_len: u64,
+        is_partial_only: bool,
         send_block: impl FnOnce(Option<StreamBlock>) + Send + 'static,
     ) {
         let (sender, written) = mpsc::channel::<()>();
         self.writer.submit(move |_| drop(sender));
         let operations = self.operations.clone();
         self.reads.submit(hash, move || {
-            send_block(operations.read_complete_file(&hash, offset, max_len).or_else(|| {
+            let read_complete = || operations.read_complete_file(&hash, offset, max_len);
+            send_block((!is_partial_only).then(read_complete).flatten().or_else(|| {
                 let _ = written.recv();
                 operations.read_partial(&hash, offset, max_len)
             }));

@@ -54,6 +54,7 @@ impl Recording {
             mount_point: None,
             series_id: None,
             is_prefetched: false,
+            is_network_only: false,
             sibling_path: None,
             saved_file: None,
         }

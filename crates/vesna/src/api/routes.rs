@@ -32,7 +32,7 @@ pub(super) struct AppState {
     /// The node that takes over after a request has stopped `node`.
     pub(super) successor: tokio::sync::Mutex<Option<Node>>,
     pub(super) guard: Arc<Guard>,
-    pub(super) devices: Gateway,
+    pub(super) devices: Arc<Gateway>,
 }
 
 pub(super) type App = State<Arc<AppState>>;

@@ -74,7 +74,7 @@ impl Server {
     /// that a request has started in its place, if any.
     pub(crate) async fn serve(&self, node: Handle) -> io::Result<Option<Node>> {
         let state = Arc::new(AppState {
-            devices: Gateway::load(&node, Arc::clone(&self.guard)).await,
+            devices: Gateway::load(&node, Arc::clone(&self.guard)).await.into(),
             node,
             data_directory: Mutex::new(self.data_directory.clone()),
             successor: Mutex::default(),

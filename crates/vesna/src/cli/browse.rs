@@ -46,8 +46,7 @@ pub(super) fn run_browse(
     }
     report_missing_entry(client)?;
     let part_prefix = String::from_iter(part.iter().map(|number| format!("{number}.")));
-    let directory =
-        DirectoryRequest { path: path.unwrap_or_default(), part, refresh, excludes_own: false };
+    let directory = DirectoryRequest { path: path.unwrap_or_default(), part, refresh };
     let CatalogDirectory { title, publisher, listing, .. } =
         client.post("browse", &BrowseRequest { link, directory })?;
     for entry in &listing.entries {

@@ -51,7 +51,8 @@ pub(super) enum DeviceCommand {
 pub(super) fn run_command(client: &Client, command: DeviceCommand, format: Format) -> Result<()> {
     match command {
         DeviceCommand::Listen { address } => {
-            let device_listen = if address == "off" { String::new() } else { address };
+            let is_off = address.trim().eq_ignore_ascii_case("off");
+            let device_listen = if is_off { String::new() } else { address };
             let list = client.post("devices/listen", &DeviceListenRequest { device_listen })?;
             format.print_result(&list, describe_access(&list))?;
             if list.device_listen.is_some() {

@@ -112,4 +112,5 @@ fn bad_input_is_refused_and_turns_nothing_on() {
     node.expect_failure(&["device", "add", "app", "--plain-http"], "--feed");
     node.expect_failure(&["device", "remove", "phone"], "no device named");
     assert_eq!(node.query_json(&["device", "list"])[0]["devices"], serde_json::json!([]));
+    assert_eq!(node.query_json(&["device", "listen", "OFF "])[0]["state"], "off");
 }

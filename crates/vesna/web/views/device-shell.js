@@ -1,7 +1,8 @@
 // The page of a paired device. It has only the views that its token opens.
 
+import { sendRequest } from "../lib/api.js";
 import { createBox, createElement, setChildren } from "../lib/dom.js";
-import { downloads } from "../lib/resources.js";
+import { Resource } from "../lib/resources.js";
 import { toastRegion } from "../lib/widgets.js";
 import { BrowseView } from "./browse.js";
 import { DownloadsView } from "./downloads.js";
@@ -9,6 +10,17 @@ import { createBrand, createGate, createLanguageSelect } from "./gate.js";
 import { createRoute, startNavigation } from "./navigation.js";
 import { playerElement } from "./player.js";
 import { SearchView } from "./search.js";
+
+/** How long the page may still display titles after a lock, a wipe or the end of its access. */
+const CHECK_INTERVAL_MS = 3000;
+
+/** The response has at most five downloads. */
+function checkNodeAnswers() {
+  return sendRequest("GET", "/api/playback").then(
+    () => true,
+    () => false,
+  );
+}
 
 export function showDeviceApplication() {
   const search = new SearchView();
@@ -33,9 +45,9 @@ export function showDeviceApplication() {
   const closedScreen = createGate("devices.closed", ["devices.closedText"]);
   closedScreen.hidden = true;
   setChildren(document.body, shell, closedScreen);
-  downloads.subscribe(() => {
-    shell.hidden = downloads.isStale;
-    closedScreen.hidden = !downloads.isStale;
+  new Resource(checkNodeAnswers, () => CHECK_INTERVAL_MS).subscribe((isAnswering) => {
+    shell.hidden = !isAnswering;
+    closedScreen.hidden = isAnswering;
   });
   startNavigation(routes, main, search);
 }

@@ -167,6 +167,7 @@ impl Searcher {
         &mut self,
         context: &mut Context<'_>,
         text: &str,
+        is_network_only: bool,
     ) -> Result<SearchId, SearchError> {
         if text.len() > MAX_SEARCH_LEN {
             return Err(SearchError::TooLong);
@@ -179,7 +180,10 @@ impl Searcher {
         let id = SearchId(self.search_count);
         let balance = self.own_result_budget.refill(context.now) as usize;
         let limit = balance.clamp(MIN_OWN_RESULT_COUNT, MAX_OWN_RESULT_COUNT);
-        let own_matches = context.storage.find_by_terms(&terms, limit, 0);
+        let own_matches = match is_network_only {
+            true => Default::default(),
+            false => context.storage.find_by_terms(&terms, limit, 0),
+        };
         self.own_result_budget.take(own_matches.files.len().min(balance) as f64);
         let to_event = |file| Event::SearchResult { search: id, file, source_count: 0 };
         context.events.extend(own_matches.files.into_iter().map(to_event));

@@ -87,6 +87,17 @@ impl Library {
         resolution
     }
 
+    /// Like [`Self::get_resolution`], but with an edition only if the user follows `link` or has
+    /// downloaded it. Any other would show what this node publishes or shares.
+    pub fn get_listener_resolution(&self, link: StableLink) -> Resolution {
+        let is_followed = self.find_follow(&link).is_some();
+        let mut resolution = self.get_resolution(link);
+        (resolution.edition).take_if(|edition| {
+            !is_followed && self.read_fetched_collection(&edition.hash).is_none()
+        });
+        resolution
+    }
+
     /// Returns the status of the edition of `link` with `serial`.
     pub fn get_edition_status(&self, link: &StableLink, serial: u64) -> EditionStatus {
         self.get_resolution(link.clone()).get_status(link.key, serial)

@@ -169,6 +169,13 @@ impl Listener {
         }
         self.close().await;
         let Some(site @ Site { network: Some(network), .. }) = site else { return Ok(()) };
+        let app = &Arc::new(AppState {
+            node: app.node.restrict_to_network(),
+            data_directory: Default::default(),
+            successor: Default::default(),
+            guard: Arc::clone(&app.guard),
+            devices: Arc::clone(&app.devices),
+        });
         let feeds = feed::build_router(is_plain_http);
         let (address, router, acceptor): (SocketAddrV4, _, _) = match is_plain_http {
             true => (site.plain_address, feeds, None),

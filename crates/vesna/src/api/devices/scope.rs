@@ -1,7 +1,8 @@
 //! Everything that a paired device can reach.
 //!
 //! A route exists here only if this file lists it, and a response has only the fields that it lists.
-//! So a new route or field of the owner's API is closed to devices.
+//! So a new route or field of the owner's API is closed to devices. `app.node` is the result of
+//! [`vesna_node::Handle::restrict_to_network`].
 
 use std::sync::Arc;
 
@@ -15,9 +16,7 @@ use futures_util::StreamExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use tokio::task::spawn_blocking;
-use vesna_node::{
-    ContentHash, ContentLink, DirectoryRequest, Download, PublisherKey, SearchOptions, SearchUpdate,
-};
+use vesna_node::{ContentHash, Download, DownloadState, PublisherKey, SearchUpdate};
 
 use super::DeviceError;
 use super::records::Grant;
@@ -28,7 +27,7 @@ use crate::api::routes::{App, AppRouter, AppState, Input, JsonResult, stream_lin
 use crate::api::types::{
     BrowseRequest, CollectionLinkRequest, DownloadBatch, DownloadItem, LoginCode, SearchRequest,
 };
-use crate::api::{content, downloads, follows, playback, search};
+use crate::api::{downloads, follows, playback, search};
 
 /// The longest request body of a device, in bytes: 20,000 search results or paths of 200 bytes.
 const MAX_BODY_LEN: usize = 4 << 20;
@@ -77,7 +76,7 @@ pub(super) fn build_router(app: &Arc<AppState>) -> AppRouter {
         .route("/api/playback", get(list_begun_downloads).post(start_playback))
         .route("/api/playback/{hash}", put(playback::set_playback))
         .route("/api/content/{hash}", get(get_content))
-        .route("/api/content/stream/{hash}", get(get_stream))
+        .route("/api/content/stream/{hash}", get(playback::get_stream))
         .layer(DefaultBodyLimit::max(MAX_BODY_LEN))
         .route_layer(middleware::from_fn_with_state(Arc::clone(app), guard_request))
         .route("/login", post(pair_device).layer(DefaultBodyLimit::max(MAX_LOGIN_BODY_LEN)))
@@ -92,7 +91,7 @@ pub(super) fn redact_error(response: Response) -> Response {
         return response;
     };
     let error = match error.reason.as_str() {
-        "invalid_request" | "device_refused" => return response,
+        "invalid_request" | "device_refused" | "edition_not_found" => return response,
         reason if error.parameters.values().all(Value::is_number) => {
             vesna_node::Error { message: reason.replace('_', " "), ..(**error).clone() }
         }
@@ -120,7 +119,7 @@ async fn pair_device(app: App, Input(LoginCode { code }): Input<LoginCode>) -> J
 }
 
 async fn start_search(app: App, Input(search): Input<SearchRequest>) -> Result<Response, ApiError> {
-    let options = SearchOptions { is_network_only: true, ..search.to_options()? };
+    let options = search.to_options()?;
     let updates = app.node.start_search(search.query, options).await?;
     Ok(stream_lines(updates.map(|update| match update {
         SearchUpdate::Result(mut result) => {
@@ -134,8 +133,7 @@ async fn start_search(app: App, Input(search): Input<SearchRequest>) -> Result<R
 
 async fn browse_catalog(app: App, Input(request): Input<BrowseRequest>) -> JsonResult<Value> {
     let link = follows::parse_stable_link(&request.link)?;
-    let request = DirectoryRequest { excludes_own: true, ..request.directory };
-    let mut directory = app.node.browse_catalog(link.clone(), request).await?;
+    let mut directory = app.node.browse_catalog(link.clone(), request.directory).await?;
     replace_publisher_name(&mut directory.publisher, Some(link.key));
     Ok(Json(select_fields(directory, CATALOG_DIRECTORY_FIELDS)))
 }
@@ -152,7 +150,6 @@ async fn show_collection(
     Input(request): Input<CollectionLinkRequest>,
 ) -> JsonResult<Value> {
     let mut listing = app.node.show_collection(request.link.parse()?).await?;
-    check_not_shared(&app, vec![listing.hash]).await?;
     replace_publisher_name(&mut listing.publisher, listing.publisher_key);
     Ok(Json(select_fields(listing, LISTING_FIELDS)))
 }
@@ -187,7 +184,6 @@ async fn start_downloads(app: App, Input(list): Input<ItemList>) -> Result<Respo
 /// A device names no output, so each file goes where a stranger's name for it would put it.
 async fn request_items(app: App, mut items: Vec<DownloadItem>) -> Result<Vec<Download>, ApiError> {
     follows::resolve_stable_links(&app, &mut items).await?;
-    check_items(&app, &items).await?;
     // The node would follow it later, perhaps by a redirect to one of the user's own collections.
     items.iter_mut().for_each(|item| item.stable_link = None);
     let list =
@@ -196,48 +192,22 @@ async fn request_items(app: App, mut items: Vec<DownloadItem>) -> Result<Vec<Dow
 }
 
 async fn start_playback(app: App, Input(item): Input<DownloadItem>) -> JsonResult<Value> {
-    check_items(&app, std::slice::from_ref(&item)).await?;
     let Json(start) = playback::start_playback(app, Input(item)).await?;
     Ok(Json(json!({ "download": select_fields(start.download, DOWNLOAD_FIELDS) })))
 }
 
+/// A stream has the media type of the download, where the owner's route has that of any copy.
 async fn get_content(
     app: App,
     hash: Path<ContentHash>,
     method: Method,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    check_downloaded(&app, *hash).await?;
-    content::get_content(app, hash, method, headers).await
-}
-
-async fn get_stream(
-    app: App,
-    hash: Path<ContentHash>,
-    method: Method,
-    headers: HeaderMap,
-) -> Result<Response, ApiError> {
-    check_downloaded(&app, *hash).await?;
-    playback::get_stream(app, hash, method, headers).await
-}
-
-/// Answers alike for a shared file and for one that the node does not have.
-async fn check_downloaded(app: &App, hash: ContentHash) -> Result<(), ApiError> {
-    let download = app.node.find_playable_download(hash).await?;
-    download.map(drop).ok_or_else(|| ApiError::new(StatusCode::NOT_FOUND, "no such download"))
-}
-
-async fn check_items(app: &App, items: &[DownloadItem]) -> Result<(), ApiError> {
-    let hashes = items.iter().map(|item| item.hash.parse().map(|link: ContentLink| link.hash));
-    check_not_shared(app, hashes.collect::<Result<_, _>>()?).await
-}
-
-/// The node would take the content of its own shares from the disk, and not from the network.
-async fn check_not_shared(app: &App, hashes: Vec<ContentHash>) -> Result<(), ApiError> {
-    match app.node.has_own_content(hashes).await? {
-        true => Err(DeviceError::DeviceRefused.into()),
-        false => Ok(()),
+    let download = app.node.find_playable_download(*hash).await?;
+    if download.is_none_or(|download| download.state != DownloadState::Completed) {
+        return Err(ApiError::new(StatusCode::NOT_FOUND, "no such download"));
     }
+    playback::get_stream(app, hash, method, headers).await
 }
 
 /// Keeps the mark of a verified publisher. The user's name for it may be a friend's, or the user's.

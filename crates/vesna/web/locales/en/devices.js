@@ -19,7 +19,7 @@ export const DEVICES = {
   "devices.pair": "Pair a phone",
   "devices.name": "Name",
   "devices.pairHint":
-    "It can search, browse, download, and see and play all your downloads. It cannot list or change your friends, library or settings, but can test whether you share a given recording.",
+    "It can search, browse, download, and see and play all your downloads. It cannot list or change your friends, library or settings, and does not find what only this computer shares.",
   "devices.pairSteps": "Scan this code with the phone’s camera. It works once, within 10 minutes.",
   "devices.qr": "The address as a QR code",
   "devices.certificate":
