@@ -95,9 +95,10 @@ impl Destination {
     /// has no file counts as created, so the file must not have its name yet.
     pub(super) fn count_created_directories(&self, records: &DownloadRecords) -> usize {
         let directories = Vec::from_iter(self.directory.ancestors().take(self.directory_count));
-        // The disk is read first, since a file has its record before its name.
+        // The records are read again after the disk, since a file has its record before its name.
+        let is_recorded = |path: &Path| records.is_created_directory(path);
         let is_created =
-            |path: &&Path| !has_visible_file(path) || records.is_created_directory(path);
+            |&path: &&Path| is_recorded(path) || !has_visible_file(path) || is_recorded(path);
         directories.iter().rposition(is_created).map_or(0, |index| index + 1)
     }
 

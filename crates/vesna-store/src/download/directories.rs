@@ -58,6 +58,9 @@ impl Directories {
     /// Notes that the node is about to create the output directory `path`, if that is absent. The
     /// set-up creates the download directory, so that counts too while it has no file.
     pub(super) fn claim_output_directory(&self, path: &Path) {
+        if self.is_claimed(path) {
+            return;
+        }
         let download_directory = self.download_directory.lock().clone();
         if !path.exists()
             || (self.respell_own_path(&download_directory) == path && !has_visible_file(path))
