@@ -50,3 +50,13 @@ test("an episode gets a time after a review of its picture, and is withdrawn", a
   await dialog.locator(".row-title").waitFor({ state: "detached" });
   assert.deepEqual(await listPublications(), []);
 });
+
+test("a recording that is being written is not reported as absent", async () => {
+  const page = await openPage(node);
+  const json = { omissions: [{ path: "/radio/3.mp3", reason: "being_written" }] };
+  await openView(page, "library");
+  await page.route("**/api/shares/omissions?*", (route) => route.fulfill({ json }));
+  await clickButton(page, "Publish an episode");
+  await page.getByRole("dialog").getByText("is being written").waitFor();
+  assert.equal(await page.getByText("There is no new recording").count(), 0);
+});

@@ -119,10 +119,13 @@ pub struct ImportSource {
 }
 
 impl Export {
-    /// Opens the export that is `directory`, or the only one directly in it.
+    /// Opens the export that is `directory`, or the only one directly in it. Its manifest names it too.
     pub fn open(directory: &Path) -> Result<Self, Error> {
         let has_manifest = |path: &PathBuf| path.join(MANIFEST_NAME).symlink_metadata().is_ok();
         let mut paths = vec![directory.canonicalize().add_context("read", directory)?];
+        if paths[0].ends_with(MANIFEST_NAME) {
+            paths[0].pop();
+        }
         if !has_manifest(&paths[0]) {
             let entries = fs::read_dir(&paths[0]).add_context("read", directory)?.flatten();
             let entries = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));

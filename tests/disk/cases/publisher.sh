@@ -125,7 +125,8 @@ test_deposit_does_not_end_under_a_publication() {
         sleep "$delay_s"
         run_quietly editor deposit stop || true
         wait $publish_pid || fail "publish: $(<output)"
-        has_deposit_field editor '"state":' || has_file_count editor 1 || fail "$path is offered"
+        run_quietly editor share files
+        has_deposit_field editor '"state":' || ! grep -qF "$path" output || fail "$path is offered"
         run_quietly editor share remove "$path"
     done
 }

@@ -215,3 +215,11 @@ fn working_key_is_imported_under_the_link_of_its_root_key() {
     assert_eq!((&summary["publisher"], &summary["stable_link"]), (&"Radio".into(), &link.into()));
     expect_refusal(&listener, &old, "is revoked or replaced");
 }
+
+#[test]
+fn path_of_the_manifest_names_its_export() {
+    let (publisher, listener) = (TestNode::start(), TestNode::start());
+    let link = get_stable_link(&publish_episode(&publisher, "1.mp3"));
+    let path = export_link(&publisher, &link, "stick").join(MANIFEST_NAME);
+    assert_eq!(import_directory(&listener, &path)["file_count"], 1);
+}

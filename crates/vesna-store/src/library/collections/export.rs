@@ -54,8 +54,8 @@ impl Library {
         self.check_key(&resolution, &signed_link)?;
         let editions = self.list_stored_editions(&signed_link);
         let (newest, collection) = editions.last().ok_or(ExportError::NothingToExport)?;
-        self.check_publications(|hash| {
-            collection.members.iter().any(|member| member.hash == *hash)
+        self.check_publications(|own| {
+            collection.members.iter().any(|member| member.hash == own.hash)
         })?;
         let is_superseded =
             resolution.get_status(signed_link.key, collection.serial) != EditionStatus::Current;

@@ -8,6 +8,7 @@ use vesna_proto::ContentHash;
 use super::PublicationError;
 use crate::Error;
 use crate::library::Library;
+use crate::library::state::Publication;
 
 /// One reading of the friends' clocks. No change of this computer's clock moves it.
 #[derive(Clone, Copy)]
@@ -36,15 +37,13 @@ impl Library {
         Some(ReleaseTime { unix_s: own.unix_s, is_due: own.is_due })
     }
 
-    /// Fails if a file that `is_selected` by its hash is accepted, and its time has not come.
+    /// Fails if a publication that `is_selected` waits for its time.
     pub(in crate::library) fn check_publications(
         &self,
-        is_selected: impl Fn(&ContentHash) -> bool,
+        is_selected: impl Fn(&Publication) -> bool,
     ) -> Result<(), Error> {
         let rules = self.get_rules();
-        let mut waiting =
-            rules.publications.iter().filter(|own| !own.is_due && is_selected(&own.hash));
-        match waiting.find(|own| self.find_entry(&own.hash).is_some()) {
+        match rules.publications.iter().find(|own| !own.is_due && is_selected(own)) {
             Some(own) => Err(PublicationError::PublicationNotDue { path: own.path.clone() }.into()),
             None => Ok(()),
         }
@@ -54,10 +53,6 @@ impl Library {
     /// afterwards whether there is a custodian, so it is never accepted for one that has gone.
     pub fn run_unless_embargoed<T>(&self, end_deposit: impl FnOnce() -> T) -> Result<T, Error> {
         let _guard = self.custodian_lock.lock();
-        let rules = self.get_rules();
-        match rules.publications.iter().find(|own| !(own.is_due || own.is_restored)) {
-            Some(own) => Err(PublicationError::PublicationNotDue { path: own.path.clone() }.into()),
-            None => Ok(end_deposit()),
-        }
+        self.check_publications(|own| !own.is_restored).map(|()| end_deposit())
     }
 }

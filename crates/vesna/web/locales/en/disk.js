@@ -3,7 +3,7 @@ export const DISK = {
   "disk.exportText":
     "Choose the USB stick or a folder on it. The export names neither you nor this computer. It is not encrypted, and neither Delete nor the wipe reaches it.",
   "disk.exportStart": "Export",
-  "disk.exported": "Files exported: {count}, {size}. Eject the disk before you unplug it.",
+  "disk.exported": "Files exported: {count} ({size}). Eject the disk before you unplug it.",
   "disk.omitted": "Files left out as not downloaded, missing or retracted: {count}.",
   "disk.superseded": "There is a newer edition, which you have not downloaded.",
   "disk.others":
@@ -14,7 +14,7 @@ export const DISK = {
   "disk.importText":
     "Choose the USB stick, or the collection's folder on it. Every file is checked against the publisher's signature, without the network.",
   "disk.importStart": "Import",
-  "disk.imported": "Files imported: {count}, {size}. Each is the one that was signed.",
+  "disk.imported": "Files imported: {count} ({size}). Each is the one that was signed.",
   "disk.verified": "Verified, signed by {name}.",
   "disk.signed": "Signed by {name}. Only the network can show a later revocation.",
   "disk.unknownKey": "Signed by an unknown key. Compare the link with one that you trust.",

@@ -1,6 +1,8 @@
 export const PUBLISH = {
   "publish.title": "Publish an episode",
   "publish.noFile": "There is no new recording. Copy one into “{path}”, and open this again.",
+  "publish.beingWritten":
+    "A recording is being written, or has just been. Open this again 10 seconds after that has ended.",
   "publish.file": "Recording",
   "publish.time": "Time",
   "publish.timeHint":

@@ -1,6 +1,8 @@
 export const PUBLISH = {
   "publish.title": "Опубликовать выпуск",
   "publish.noFile": "Новых записей нет. Скопируйте запись в «{path}» и откройте это окно снова.",
+  "publish.beingWritten":
+    "Файл ещё записывается или только что записан. Откройте это окно снова через 10 секунд после окончания записи.",
   "publish.file": "Запись",
   "publish.time": "Время",
   "publish.timeHint":

@@ -54,9 +54,12 @@ export async function openPublishDialog({ path: directory }) {
     const file = createElement("select", {}, ...options);
     const time = createInput({ placeholder: "18:00" });
     const rows = publications.filter(({ path }) => isWithin(path, directory)).map(createRow);
+    const isCopying = omissions.some(({ reason }) => reason === "being_written");
     dialog.show(
+      isCopying && createNotice(translate("publish.beingWritten")),
       choices.length === 0
-        ? createElement("p", {}, translate("publish.noFile", { path: sanitizeText(directory) }))
+        ? !isCopying &&
+            createElement("p", {}, translate("publish.noFile", { path: sanitizeText(directory) }))
         : createForm({
             fields: [
               createField("publish.file", file),
