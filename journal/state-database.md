@@ -25,6 +25,8 @@ The figures are those of the design review's prototype, with 100,000 rows of 300
   silently changes what old rows mean. With JSON, a field with a default is a migration that needs no code.
 - **No row ID.** A table with one is stored in the order of insertion, which would show in which order files were accepted or deposited.
   A transaction is sorted by keyed hash, so a large one still writes each page once.
+- **A long value is stored in parts of 16 KiB.** Without a row ID, a search reads the whole of each record that it compares. With a collection of 10,000 files
+  in the database, that took a quarter of an import's CPU time. A second table for long values would be searched by each write too.
 - **A rollback journal, `secure_delete`, and `synchronous = EXTRA`.** A write-ahead log keeps old rows. `FULL` does not flush the deletion of the
   journal, so a power loss could undo a confirmed withdrawal. The journal's freed blocks are not overwritten; only a passphrase protects those.
 - **Every row is verified at the start.** A flipped bit in a table's name or in a key moves a row out of its range without any error from

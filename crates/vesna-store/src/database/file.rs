@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionBehavior};
+use rusqlite::{Connection, ErrorCode, OpenFlags, Params, TransactionBehavior};
 
 use super::row::RowId;
 use crate::directory::{build_file_path, build_marker_path, create_marker};
@@ -28,6 +28,10 @@ const SCHEMA: &str = "CREATE TABLE rows (
 /// `EXTRA` also flushes the deletion of the journal, which is the commit. The cache has 256 KiB.
 const SETTINGS: &str = "PRAGMA secure_delete = ON; PRAGMA synchronous = EXTRA;
     PRAGMA temp_store = MEMORY; PRAGMA cache_size = -256; PRAGMA fullfsync = ON";
+
+/// A longer value is stored in parts, since SQLite reads the whole of each record that a search
+/// compares. The ID of each further part is that of the row, followed by the part's index.
+const MAX_PART_LEN: usize = 16 << 10;
 
 /// How long to wait for another connection, as that of a backup.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -87,17 +91,20 @@ impl DatabaseFile {
                 connection.pragma_update(None, "user_version", VERSION)?;
             }
             let mut put = connection.prepare("REPLACE INTO rows VALUES (?, ?, ?)")?;
-            let mut delete = connection.prepare("DELETE FROM rows WHERE name = ? AND id = ?")?;
+            let mut delete =
+                connection.prepare("DELETE FROM rows WHERE name = ? AND id BETWEEN ? AND ?")?;
             for batch in batches {
                 for SealedTable { name, is_cleared, rows } in batch?.as_ref() {
                     if *is_cleared {
                         connection.execute("DELETE FROM rows WHERE name = ?", [name])?;
                     }
                     for (id, sealed) in rows {
-                        match sealed {
-                            Some(sealed) => put.execute((name, id, sealed))?,
-                            None => delete.execute((name, id))?,
-                        };
+                        let parts = sealed.as_deref().unwrap_or_default().chunks(MAX_PART_LEN);
+                        let stale_id = build_part_id(id, parts.len() as u32);
+                        delete.execute((name, stale_id, build_part_id(id, u32::MAX)))?;
+                        for (index, part) in (0..).zip(parts) {
+                            put.execute((name, build_part_id(id, index), part))?;
+                        }
                     }
                 }
             }
@@ -109,8 +116,12 @@ impl DatabaseFile {
 
     pub(super) fn read_row(&mut self, name: &str, id: RowId) -> Result<Option<Vec<u8>>, Error> {
         self.run_query(|connection| {
-            let query = "SELECT sealed FROM rows WHERE name = ? AND id = ?";
-            Ok(connection.query_row(query, (name, id), |row| row.get(0)).optional()?)
+            let (mut value, range) = (None, (name, id, build_part_id(&id, u32::MAX)));
+            visit_rows(connection, "name = ? AND id BETWEEN ? AND ?", range, |_, _, sealed| {
+                value = Some(sealed);
+                Ok(())
+            })?;
+            Ok(value)
         })
     }
 
@@ -121,14 +132,9 @@ impl DatabaseFile {
         mut visit: impl FnMut(&str, &[u8]) -> Result<(), Error>,
     ) -> Result<(), Error> {
         self.run_query(|connection| {
-            let mut statement = connection.prepare("SELECT sealed FROM rows WHERE name = ?")?;
-            for name in names {
-                let mut rows = statement.query([name])?;
-                while let Some(row) = rows.next()? {
-                    visit(name, &row.get::<_, Vec<u8>>(0)?)?;
-                }
-            }
-            Ok(())
+            names.iter().try_for_each(|name| {
+                visit_rows(connection, "name = ?", [name], |name, _, sealed| visit(name, &sealed))
+            })
         })
     }
 
@@ -144,12 +150,7 @@ impl DatabaseFile {
             if result != "ok" {
                 return Err(Error::Damaged { path }.into());
             }
-            let mut statement = connection.prepare("SELECT name, id, sealed FROM rows")?;
-            let mut rows = statement.query([])?;
-            while let Some(row) = rows.next()? {
-                visit(&row.get::<_, String>(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?)?;
-            }
-            Ok(())
+            visit_rows(connection, "true", [], |name, id, sealed| visit(name, id, &sealed))
         })
     }
 
@@ -209,6 +210,35 @@ impl DatabaseFile {
     fn get_path(&self) -> PathBuf {
         build_file_path(&self.directory, STATE)
     }
+}
+
+fn build_part_id(id: &RowId, index: u32) -> Vec<u8> {
+    if index == 0 { id.to_vec() } else { [&id[..], &index.to_be_bytes()].concat() }
+}
+
+/// Passes `visit` the table, the ID and the joined parts of each row that meets `condition`.
+fn visit_rows(
+    connection: &Connection,
+    condition: &str,
+    parameters: impl Params,
+    mut visit: impl FnMut(&str, RowId, Vec<u8>) -> Result<(), Error>,
+) -> Result<(), Failure> {
+    let query = format!("SELECT name, id, sealed FROM rows WHERE {condition} ORDER BY name, id");
+    let mut statement = connection.prepare(&query)?;
+    let mut parts = statement.query(parameters)?;
+    let mut row: Option<(String, RowId, Vec<u8>)> = None;
+    while let Some(part) = parts.next()? {
+        let (part_name, part_id, bytes): (String, Vec<u8>, Vec<u8>) = part.try_into()?;
+        if let Some((name, id, sealed)) = &mut row
+            && *name == part_name
+            && part_id == build_part_id(id, sealed.len().div_ceil(MAX_PART_LEN) as u32)
+        {
+            sealed.extend(bytes);
+        } else if let Some((name, id, sealed)) = row.replace((part_name, part.get(1)?, bytes)) {
+            visit(&name, id, sealed)?;
+        }
+    }
+    Ok(row.map_or(Ok(()), |(name, id, sealed)| visit(&name, id, sealed))?)
 }
 
 fn connect(path: &Path) -> rusqlite::Result<Connection> {

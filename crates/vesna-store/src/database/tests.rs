@@ -67,6 +67,27 @@ proptest! {
 }
 
 #[test]
+fn long_value_is_stored_in_short_parts_that_end_with_it() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = create_directory(root.path(), None, 3);
+    let get_max_len = || -> u32 {
+        let connection = rusqlite::Connection::open(directory.get_file_path(STATE)).unwrap();
+        connection.query_row("SELECT max(length(sealed)) FROM rows", [], |row| row.get(0)).unwrap()
+    };
+    for count in [Some(20_000), Some(5_000), Some(1), Some(9_000), None] {
+        let value = count.map(|count| (0..count).map(|number| format!("{number},")).collect());
+        let mut changes = Changeset::default();
+        changes.set(NAMES, &1, value.as_ref());
+        directory.commit(changes).unwrap();
+        assert_eq!(directory.get_row(NAMES, &1).unwrap(), value);
+        assert_eq!(load_sorted(&directory, NAMES).get(&1), value.as_ref());
+        assert_eq!(contains_text(root.path(), "8001,8002"), count > Some(8_002));
+        assert!(get_max_len() <= 16 << 10, "count={count:?}");
+    }
+    assert_eq!(load_sorted(&directory, NAMES).len(), 2);
+}
+
+#[test]
 fn deleted_rows_leave_no_bytes() {
     let root = tempfile::tempdir().unwrap();
     let directory = create_directory(root.path(), None, 2000);
