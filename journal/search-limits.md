@@ -87,6 +87,9 @@ The slowest fifth gains 13% in the evening, and 5% on slow lines, which is withi
 | **Rounded holds** | 12, 10, 7 | 56, 46, 40 |
 | Those, and 150 ms | 19, 12, 10 | 49, 47, 55 |
 
+As kept, the evening's searches take 2.32, 2.29 and 2.10 s, and its fetches gain 7.6, 2.3 and 4.2%, or 11% in the slowest fifth. Slow lines were not run again.
+The evening with copies went from 1.73 to 1.63 s, and its mean ADSL line from 0.233 to 0.181 Mbit/s. **But its mean node rose from 1.148 to 1.175,** through the longer queries and paths.
+
 On seed 1, no searcher is named, and 0.45% of the sources, against 0.54% before.
 
 **What stands in the way.** Each of a hop's three messages waits 25 ms for its receiver's tick, and shorter ticks cost the wake-ups that make most of a node's CPU time.

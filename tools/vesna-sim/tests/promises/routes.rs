@@ -54,7 +54,7 @@ fn route_works_after_10_minutes_of_rotations_and_restarts() {
     });
 }
 
-/// In an evening of 100,000 nodes, one path in a thousand has 20 relays or more.
+/// In an evening of 100,000 nodes, one path in a thousand has more than 20 relays.
 #[test]
 fn download_crosses_20_relays_whatever_the_virtual_hops() {
     let tuning = Tuning {
