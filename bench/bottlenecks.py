@@ -62,7 +62,7 @@ class Fetch:
 
     @property
     def duration_s(self) -> float:
-        return float(self.end_s - self.record["at_s"])
+        return max(float(self.end_s - self.record["at_s"]), 1e-3)
 
     @property
     def mbit(self) -> float:
@@ -172,7 +172,7 @@ class Run:
                 fetch.end_s = t_s
 
     def assign_circuits(self) -> None:
-        """Gives each circuit to a fetch that its downloader ran then, for a file of its source."""
+        """Gives each circuit to the newest fetch that its downloader ran for a file of its source."""
         hops: defaultdict[int, list[tuple[int, int, Record]]] = defaultdict(list)
         for node, log in enumerate(self.logs):
             for label, flow in log["flows"]:
@@ -183,8 +183,8 @@ class Run:
         for route in hops.values():
             route.sort(key=lambda hop: hop[0])
             _, user, last = route[-1]
-            for fetch in fetches[user] if last["next"] is None else []:
-                is_running = fetch.record["at_s"] < last["first_s"] <= fetch.end_s
+            for fetch in reversed(fetches[user]) if last["next"] is None else []:
+                is_running = fetch.result_s < last["first_s"] <= fetch.end_s
                 if is_running and last["source"] in self.files[fetch.record["file"]]["holders"]:
                     circuit = Circuit([it[1] for it in route], [it[2] for it in route])
                     fetch.circuits.append(circuit)
