@@ -139,3 +139,36 @@ fn downloads_move_within_10_s_of_a_relays_return_after_100_s() {
         );
     });
 }
+
+/// Returns the seconds for which a download that has used up its extra locators gets no chunk after
+/// its relay is killed, while another path is up.
+fn measure_outage_s(rng: &mut StdRng) -> f64 {
+    let links = [(0, 1), (1, 2), (2, 4), (1, 3), (3, 4), (4, 5)].map(|(a, b)| Link { a, b });
+    let mut scenario = build_scenario(rng, links.to_vec(), &[5], FILE_SIZE);
+    scenario.lines.iter_mut().for_each(|line| line.up_kbit = 10_000.0);
+    scenario.lines[5].up_kbit = 2000.0;
+    let mut network = start_network(rng, &scenario);
+    network.node_mut(3).kill();
+    start_fetch(&mut network, 0);
+    network.run_for(to_duration(30.0));
+    network.node_mut(3).start();
+    network.run_for(to_duration(10.0));
+    assert_eq!(get_stats(&network, 0).own_locator_count, 2);
+    network.node_mut(2).kill();
+    let killed_at = network.now();
+    network.run_for(to_duration(2.0));
+    let stalled_bytes = get_verified_bytes(&network, 0);
+    wait_until(&mut network, 15.0, "the download moves", |network| {
+        get_verified_bytes(network, 0) > stalled_bytes
+    });
+    (network.now() - killed_at).as_secs_f64()
+}
+
+#[test]
+fn silent_route_is_replaced_without_waiting_for_its_break() {
+    check_seeds(2, |rng| {
+        // Virtual hops add up to 4 s to one outage. The break and its retry alone take 7 s.
+        let outages_s = Vec::from_iter((0..6).map(|_| measure_outage_s(rng)));
+        assert!(outages_s.iter().sum::<f64>() / 6.0 <= 8.0, "{outages_s:?}");
+    });
+}

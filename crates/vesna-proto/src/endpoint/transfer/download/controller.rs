@@ -160,6 +160,10 @@ impl Controller {
         }
     }
 
+    pub(super) fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
     /// Returns how many chunks may be requested now.
     pub(super) fn get_allowance(
         &mut self,

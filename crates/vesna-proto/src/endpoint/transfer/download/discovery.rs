@@ -238,6 +238,11 @@ impl Discovery {
         locator.filter(|_| now >= self.held_until)
     }
 
+    /// Lets a slow download search again, since its earlier locators competed with a route that is gone.
+    pub(super) fn record_route_loss(&mut self, tuning: &Tuning) {
+        self.extra_count = self.extra_count.min(tuning.max_extra_locator_count.saturating_sub(1));
+    }
+
     pub(super) fn record_corruption(&mut self) {
         self.has_seen_corruption = true;
     }

@@ -57,6 +57,10 @@ const HIT_SPREAD: Duration = Duration::from_secs(2);
 /// it, one member's locators would stop every download from searching for further routes.
 const MIN_SLOW_SHARE: f64 = 0.1;
 
+/// The rate, in chunks per second, from which a route is replaced as soon as it is silent: 0.5 Mbit/s.
+/// Slower ones wait for their retry, or a relay with thousands would cause as many floods by restarting.
+const MIN_REPLACED_RATE: f64 = 4.0;
+
 /// For whom a file is downloaded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Owner {
@@ -361,6 +365,7 @@ impl Download {
         for index in (0..self.circuits.len()).rev() {
             let circuit = &mut self.circuits[index];
             let progress = get_progress(&mut self.progress_by_size, circuit);
+            let was_stalled = circuit.controller.is_stalled();
             if context.entries.retired.get(circuit.channel.path.link).is_some() {
                 self.grant_recovery_turn(now, index);
                 self.close_circuit(context, table, index, None);
@@ -374,6 +379,11 @@ impl Download {
                     1.0,
                 );
                 self.break_circuit(context, table, index, BreakReason::Congested);
+            } else if circuit.controller.is_stalled() && !was_stalled && circuit.is_proven {
+                // A relay can withhold cells to time the locator that follows, as with a break.
+                let delay = circuit.source.path.hops.draw_hit_delay(context.rng);
+                self.discovery.hold_locators(now, delay);
+                self.record_route_loss(context, index);
             }
         }
         if self.sources.extract_if(.., |source| source.get_expiry_time() <= now).count() > 0
@@ -460,6 +470,7 @@ impl Download {
             self.discovery.end_silence(context.now);
         } else {
             self.grant_recovery_turn(context.now, index);
+            self.record_route_loss(context, index);
         }
         let source = self.close_circuit(context, table, index, Some(reason));
         // Whoever caused the break must not learn the true round trip from the next locator.
@@ -475,6 +486,15 @@ impl Download {
         self.last_break = Some(reason);
         let (hash, role) = (self.hash, Role::Downloader);
         self.owner.report_event(context, Event::CircuitBroken { hash, role, reason });
+    }
+
+    /// Allows a locator if the circuit at `index`, which is silent or broken, was the main one.
+    fn record_route_loss(&mut self, context: &Context<'_>, index: usize) {
+        let controller = &self.circuits[index].controller;
+        let other_rate = self.get_delivered_rate() - controller.get_rate();
+        if controller.get_measured_rate() >= Some(other_rate.max(MIN_REPLACED_RATE)) {
+            self.discovery.record_route_loss(context.tuning);
+        }
     }
 
     fn close_circuit(
