@@ -366,6 +366,10 @@ impl Scheduler {
     ) -> Option<(LinkId, Vec<u8>)> {
         self.expire_at?;
         if lane == Lane::Bulk {
+            let is_waiting = |link: &&mut LinkQueues| !link.queues[Class::Bulk as usize].is_empty();
+            for link in self.links.iter_mut().filter(is_waiting) {
+                link.shedder.record_readiness(now, is_ready(link.id));
+            }
             return self.pop_cell(now, Class::Bulk, is_ready);
         }
         let polled = [Budget::Error, Budget::Control].into_iter().find_map(|budget| {
@@ -532,7 +536,6 @@ impl Scheduler {
         let rate = self.usage.estimate_attainable_rate(now, self.uplink_rate);
         let rate = rate.min(link.usage.estimate_attainable_rate(now, link.rate));
         cell.marks.record_hop(rate, Duration::ZERO);
-        link.shedder.record_sent(now, Class::Control, link.id);
         Some((link.id, cell.encode()))
     }
 

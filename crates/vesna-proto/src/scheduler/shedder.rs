@@ -27,6 +27,9 @@ const MIN_SERVED_SHARE: f64 = 0.6;
 const BUSY_GROWTH: f64 = 1.2;
 const IDLE_GROWTH: f64 = 2.0;
 
+/// A link that refuses data for this long has stalled. One of 90 kbit/s takes as long for a cell.
+const STALL_TIME: Duration = Duration::from_millis(1500);
+
 const MIN_THRESHOLD: f64 = 1e-4;
 
 /// Admits the circuits whose rank is below a threshold that follows the load.
@@ -38,8 +41,8 @@ pub(super) struct Shedder {
     hasher: SipHasher13,
     /// For the arrival links that have lately sent data, or that are being shed.
     thresholds: BTreeMap<LinkId, Threshold>,
-    /// When a cell of any class was last sent.
-    sent_at: Option<Time>,
+    /// Since when the link has refused the data that waits for it.
+    blocked_at: Option<Time>,
 }
 
 struct Threshold {
@@ -55,7 +58,7 @@ struct Threshold {
 impl Shedder {
     pub(super) fn new(key: u128) -> Self {
         let hasher = SipHasher13::new_with_key(&key.to_be_bytes());
-        Self { hasher, thresholds: BTreeMap::new(), sent_at: None }
+        Self { hasher, thresholds: BTreeMap::new(), blocked_at: None }
     }
 
     /// Returns whether the circuit of `cell`, whose data arrives on `arrival`, may use this link.
@@ -68,15 +71,22 @@ impl Shedder {
         )
     }
 
+    /// Records whether the link accepts the data that waits for it.
+    pub(super) fn record_readiness(&mut self, now: Time, is_ready: bool) {
+        self.blocked_at = (!is_ready).then(|| self.blocked_at.unwrap_or(now));
+        if self.is_stalled(now) {
+            self.thresholds.values_mut().for_each(|threshold| threshold.starved_count = 0);
+        }
+    }
+
     pub(super) fn record_sent(&mut self, now: Time, class: Class, arrival: LinkId) {
-        self.sent_at = Some(now);
         if class == Class::Bulk {
             self.get_threshold(now, arrival).sent_count += 1;
         }
     }
 
     pub(super) fn record_starved(&mut self, now: Time, class: Class, arrival: LinkId) {
-        if class == Class::Bulk {
+        if class == Class::Bulk && !self.is_stalled(now) {
             self.get_threshold(now, arrival).starved_count += 1;
         }
     }
@@ -84,8 +94,7 @@ impl Shedder {
     /// Moves the thresholds, and forgets the arrival links that need none.
     pub(super) fn update(&mut self, now: Time, is_idle: bool) {
         self.thresholds.retain(|_, threshold| {
-            let is_alive = self.sent_at >= Some(threshold.updated_at);
-            threshold.update(now, is_idle, is_alive);
+            threshold.update(now, is_idle);
             threshold.value < 1.0
                 || threshold.sent_count + threshold.previous_sent_count + threshold.starved_count
                     > 0
@@ -96,10 +105,15 @@ impl Shedder {
         self.thresholds.is_empty()
     }
 
-    /// Erases the time of the last cell on an idle link, and returns whether it is erased.
+    /// Erases the time of a stall on an idle link, and returns whether it is erased.
     pub(super) fn erase_if_idle(&mut self, now: Time) -> bool {
-        self.sent_at.take_if(|sent_at| is_idle(now, *sent_at));
-        self.sent_at.is_none()
+        self.blocked_at.take_if(|blocked_at| is_idle(now, *blocked_at));
+        self.blocked_at.is_none()
+    }
+
+    /// A link that has stalled is about to go down or to recover. Shedding helps in neither case.
+    fn is_stalled(&self, now: Time) -> bool {
+        self.blocked_at.is_some_and(|blocked_at| now - blocked_at >= STALL_TIME)
     }
 
     fn get_threshold(&mut self, now: Time, arrival: LinkId) -> &mut Threshold {
@@ -115,7 +129,7 @@ impl Shedder {
 
 impl Threshold {
     /// Lowers the value to the share of circuits that the link has served, or raises it.
-    fn update(&mut self, now: Time, is_idle: bool, is_alive: bool) {
+    fn update(&mut self, now: Time, is_idle: bool) {
         let interval_count = (now - self.updated_at).div_duration_f64(UPDATE_INTERVAL);
         let Self { sent_count, starved_count, .. } = *self;
         // A link that gets a small share of a slow uplink needs longer to show its overload.
@@ -123,8 +137,7 @@ impl Threshold {
         if interval_count < if is_undecided { MAX_INTERVAL_COUNT } else { 1.0 } {
             return;
         }
-        // A link that has stalled is about to go down or to recover. Shedding helps in neither case.
-        let factor = if starved_count >= MIN_STARVED_COUNT && is_alive {
+        let factor = if starved_count >= MIN_STARVED_COUNT {
             let served_count = f64::from(sent_count.max(self.previous_sent_count).max(1));
             let served_share = served_count / (served_count + f64::from(starved_count));
             (served_share / MIN_SERVED_SHARE).min(BUSY_GROWTH)

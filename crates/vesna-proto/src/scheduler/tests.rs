@@ -103,6 +103,18 @@ fn stalled_link_sheds_nothing() {
 }
 
 #[test]
+fn stalled_link_sheds_nothing_although_it_accepts_keepalives() {
+    let mut testbed = Testbed::new();
+    for _ in 0..5 {
+        let Testbed { now, scheduler } = &mut testbed;
+        scheduler.push_cell(*now, FLOODER, NEXT, create_cell(Kind::Status, 1));
+        assert!(scheduler.poll_message(*now, Lane::Control, &|_| true).is_some());
+        testbed.flood_link(1, false);
+    }
+    assert_eq!(testbed.count_admitted_percent(FLOODER), 100);
+}
+
+#[test]
 fn idle_scheduler_clears_its_circuits_and_admits_all() {
     let mut testbed = Testbed::new();
     testbed.flood_link(10, true);
