@@ -15,7 +15,8 @@ use crate::{Lane, LinkId, Storage, Time};
 /// part count the other's traffic as load, which the delay of its cells shows anyway.
 const FULL_LINE_DELAY: Duration = Duration::from_millis(64);
 
-/// A *lead* is how far the relay is ahead of the endpoint, in bytes per unit of weight.
+/// A *lead* is the bytes that the relay has sent beyond its share. It stays within one message, so
+/// a part whose weight rises does not pay for the time in which it was low.
 #[derive(Default)]
 pub(crate) struct Arbiter {
     lane_leads: [f64; 3],
@@ -34,6 +35,8 @@ impl Arbiter {
     ) -> Option<(LinkId, Vec<u8>)> {
         let contested = self.list_contested_links(lane, relay, endpoint);
         let find_contest = |link| contested.iter().find(|contest| contest.link == link);
+        let weights =
+            [endpoint.resources.scheduler.get_weight(lane), relay.scheduler.get_weight(lane)];
         let lead = &mut self.lane_leads[lane as usize];
         let is_relay_first = *lead < 0.0;
         let (is_relay, (link, message)) =
@@ -52,13 +55,12 @@ impl Arbiter {
                 }
                 Some((is_relay, polled?))
             })?;
-        let weights =
-            [endpoint.resources.scheduler.get_weight(lane), relay.scheduler.get_weight(lane)];
         let len = message.len() as f64 * if is_relay { 1.0 } else { -1.0 };
-        *lead += len / weights[usize::from(is_relay)];
+        let compute_charge =
+            |weights: [f64; 2]| len * weights[usize::from(!is_relay)] / (weights[0] + weights[1]);
+        *lead += compute_charge(weights);
         if let Some(contest) = find_contest(link) {
-            *self.link_leads.entry(link).or_default() +=
-                len / contest.weights[usize::from(is_relay)];
+            *self.link_leads.entry(link).or_default() += compute_charge(contest.weights);
         }
         let (delay, other_scheduler) = match is_relay {
             true => {

@@ -456,10 +456,11 @@ impl Scheduler {
         self.links.iter().map(|link| link.hits.get_queued_bytes()).sum()
     }
 
-    /// Returns the weight of the circuits that wait on `lane`, and at least that of one.
+    /// Returns the weight of the circuits that wait on `lane`. Hits and queries count as one circuit.
     pub(crate) fn get_weight(&self, lane: Lane) -> f64 {
         let queues = self.links.iter().map(|link| &link.queues[Class::from_lane(lane) as usize]);
-        queues.map(|queue| queue.get_weight(self.max_link_weight)).sum::<f64>().max(1.0)
+        let weight: f64 = queues.map(|queue| queue.get_weight(self.max_link_weight)).sum();
+        if lane == Lane::Bulk { weight } else { weight.max(1.0) }
     }
 
     /// Returns the links for which data waits, with the weights of its circuits.

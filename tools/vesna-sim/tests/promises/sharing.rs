@@ -276,3 +276,33 @@ fn hits_promise_only_a_fair_share_of_a_line_that_uploads_and_relays() {
         }
     });
 }
+
+#[test]
+fn new_download_precedes_long_ones_that_its_holder_relays() {
+    check_seeds(3, |rng| {
+        // Node 1 relays three downloads from node 3, and then serves node 4 on another link.
+        let links = [(3, 0), (0, 1), (1, 2), (2, 4), (1, 8), (8, 5), (8, 6), (8, 7)];
+        let links = links.map(|(a, b)| Link { a, b }).to_vec();
+        let mut scenario = build_scenario(rng, links, &[1], 8_000_000);
+        scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.down_kbit) = (1e5, 1e5));
+        scenario.lines[1].up_kbit = 8000.0;
+        scenario.entries.insert(1, vec![2]);
+        let (id, name) = (Id::Number(1), "lecture.mp3".to_owned());
+        scenario.files.push(File { id: id.clone(), name, size: 90_000_000, holders: vec![3] });
+        for node in 5..8 {
+            let fetch =
+                Fetch::new(Id::Number(node), 2.0, node as NodeId, "lecture".into(), id.clone());
+            scenario.actions.push(Action::Fetch(fetch));
+        }
+        let mut network = start_network(rng, &scenario);
+        let hash = network.catalog().get_info(&id).hash;
+        wait_until(&mut network, 200.0, "the long downloads have their lowest weight", |network| {
+            let get_status = |node| network.node(node).protocol()?.get_download_status(&hash);
+            (5..8).all(|node| get_status(node).is_some_and(|it| it.verified_bytes > 48_000_000))
+        });
+        start_fetch(&mut network, 4);
+        wait_for_progress(&mut network, 4, 1);
+        // Half of the line would take 18.7 s, and the share of its weight takes 12.9 s.
+        wait_for_completion(&mut network, 4, 16.0);
+    });
+}

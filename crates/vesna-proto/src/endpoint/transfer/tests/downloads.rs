@@ -535,6 +535,21 @@ fn background_download_has_the_lowest_weight_until_it_is_awaited() {
 }
 
 #[test]
+fn long_download_has_a_lower_weight_at_a_fast_source_but_not_at_a_slow_one() {
+    for (uplink_mbit, expected_weight) in [(32.0, 0.25), (16.0, 0.5), (2.0, 1.0)] {
+        let mut testbed = Testbed::new(13);
+        testbed.holder.resources.scheduler.set_uplink_rate(uplink_mbit * crate::rate::MBIT);
+        let file = testbed.share_file(1, 4096 * CHUNK_LEN);
+        testbed.is_recording = true;
+        add_source(&mut testbed, &file, 5e5);
+        testbed.start_download(file.hash);
+        testbed.wait_until(600.0, |testbed| testbed.is_verified(file.hash));
+        let last_cell = testbed.replies.iter().rfind(|cell| cell.kind == Kind::Data).unwrap();
+        assert_eq!(last_cell.marks.get_weight(), expected_weight, "{uplink_mbit} Mbit/s");
+    }
+}
+
+#[test]
 fn circuits_of_one_download_share_one_weight() {
     let mut testbed = Testbed::new(13);
     let file = testbed.share_file(1, 300 * CHUNK_LEN);

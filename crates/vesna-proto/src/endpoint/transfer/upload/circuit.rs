@@ -10,7 +10,7 @@ use super::admission::{CircuitLoad, Service};
 use crate::endpoint::transfer::liveness::{KEEPALIVE_INTERVAL, Liveness};
 use crate::endpoint::transfer::{AccessToken, CELL_LEN, DropReason, Grant};
 use crate::endpoint::{Context, Path, Payload};
-use crate::rate::RateMeter;
+use crate::rate::{MBIT, RateMeter};
 use crate::route::Origin;
 use crate::tree::NODE_LEN;
 use crate::wire::frame::{
@@ -32,6 +32,10 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
 
 /// A ticket with less time left is renewed at once, so that a series of short circuits keeps its route.
 const MIN_TICKET_LIFETIME: Duration = Duration::from_secs(8 * 60);
+
+/// Up to this uplink, all downloads weigh the same in the own queue, and above it a long one keeps this
+/// share of the uplink as its weight. At a lower rate, its cells would expire before their turn.
+const MAX_EQUAL_WEIGHT_RATE: f64 = 8.0 * MBIT;
 
 /// What has arrived for a circuit, and waits for the virtual hops.
 pub(super) enum Input {
@@ -89,7 +93,7 @@ pub(super) struct Upload {
     path: Path,
     /// The weight of the requests. Those of one download add up to about 1.
     weight: f64,
-    /// How often the weight is halved at relays. In the own queue, all downloads weigh the same.
+    /// How often the weight is halved. See [`MAX_EQUAL_WEIGHT_RATE`] for the own queue.
     halving_count: u8,
     is_fast_holder: bool,
     /// The chunks that wait for the storage, in the order of their requests.
@@ -436,7 +440,11 @@ impl Upload {
         self.sent.record(context.now, body.as_mut_slice().len());
         let [factor, local_factor] = match self.service {
             Service::Queued { factor } => [factor; 2],
-            Service::Shared | Service::Refused => [(-f64::from(self.halving_count)).exp2(), 1.0],
+            Service::Shared | Service::Refused => {
+                let factor = (-f64::from(self.halving_count)).exp2();
+                let min_factor = MAX_EQUAL_WEIGHT_RATE / context.scheduler.get_uplink_rate();
+                [factor, factor.max(min_factor).min(1.0)]
+            }
         };
         let mut marks = Marks::new(self.weight * factor);
         if kind == Kind::Data {
