@@ -118,13 +118,8 @@ class Fetch:
         counts: Counter[tuple[str, int | None]] = Counter()
         for circuit in self.circuits:
             role, node = circuit.find_bottleneck()
-            line = self.run.nodes[self.record["node"]]
-            if (
-                role == "user's entry"
-                and self.run.measure_load(self, node)["headers and idle"] > 0.25
-            ):
-                is_full = self.rate > line["down_kbit"] / 2500
-                role, node = ("user's downlink", None) if is_full else (role, node)
+            if role == "user's entry" and self.run.measure_load(self, node)["headers, idle"] > 0.25:
+                role, node = "user's downlink", None
             counts[role, node] += circuit.flows[-1]["cell_count"]
         return counts
 
@@ -207,7 +202,7 @@ class Run:
         capacity = self.nodes[node]["up_kbit"] * 125 * (end - start)
         sent_bytes = self.logs[node]["sent_bytes"]
         shares = {key: sum(series[start:end]) / capacity for key, series in sent_bytes.items()}
-        return shares | {"headers and idle": 1 - sum(shares.values())}
+        return shares | {"headers, idle": 1 - sum(shares.values())}
 
     def compute_max_flow(self, record: Record) -> float:
         """Returns the most Mbit/s that the lines and the fastest entries allow one fetch alone."""
@@ -255,7 +250,7 @@ class Run:
 
 def format_shares(totals: dict[str, float]) -> str:
     total = sum(totals.values()) or 1.0
-    return ", ".join(f"{key} {100 * value / total:.0f}" for key, value in sorted(totals.items()))
+    return "; ".join(f"{key} {100 * value / total:.0f}" for key, value in sorted(totals.items()))
 
 
 def print_cohort(name: str, fetches: list[Fetch]) -> None:
