@@ -116,3 +116,6 @@ The gain, with the final guesser on 1,000 nodes. Each cell has the first rule / 
 
 So it is a modest reduction, and none on seed 1. A first run of that seed gave 35% and looked like a halving, but its observer ignored second requests.
 One that is asked second now has priority over a slow honest friend. It may help to use the late copy as soon as the last friend is overdue too; that was not tried.
+
+With 36 probes for each friend in place of 12, seed 1 gives 67%. On 10,000 nodes, 12 probes find 19% of the entries, and with a download the observer names 3.2% of the
+holders, against the published 0.4% and none. All these runs precede the rounding of holds to the nearest tick.
