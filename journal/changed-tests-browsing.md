@@ -15,3 +15,13 @@ those exact counts changed, by one for each edition that is not empty.
 
 In `vesna-store`, `catalog_lists_the_two_newest_editions_of_a_link_and_keeps_no_replaced_shard` counts the root beside the shard.
 Three unit tests of `vesna-proto`'s mirror build a `Catalog` with its new field empty.
+
+## Review of the changes above
+
+By a model that did not write them, against fdd66b36. The list is complete: `deposit_withdrawals.rs` and the others have no further edit.
+
+| Test | Verdict |
+| --- | --- |
+| The changed counts | As strict. Each is still exact, and has grown by one for each edition that is not empty. |
+| The three that called `is_name_in_shard` | Weaker, and now tightened. A node is compressed, so a search of its bytes could miss a name. A node alone could also satisfy the one positive check. `count_parts_with_name` decodes nodes, and the tests expect exactly 0, or 2. |
+| The store's test and the three unit tests | As strict. |

@@ -495,6 +495,7 @@ fn link_opens_three_connections_at_once_and_the_others_400_ms_apart() {
     assert_eq!(dial_times_ms.len(), 13 + 12);
     for times_ms in [&dial_times_ms[..13], &dial_times_ms[13..]] {
         assert!(times_ms[2] - times_ms[0] < 400, "{times_ms:?}");
+        assert!(times_ms[2..].windows(2).all(|pair| pair[1] - pair[0] >= 400), "{times_ms:?}");
         // No run of connections exceeds a token bucket of three that gains one in 400 ms.
         for len in 4..=times_ms.len() {
             let is_allowed = |run: &[usize]| run[len - 1] - run[0] > 400 * (len - 3);

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use vesna_proto::mirror::IndexNode;
+
 use crate::api::send_as_owner;
 use crate::backup::{export_to_new_home, import_and_run};
 use crate::deposit_withdrawals::{count_stored_files, restore_backup, wait_until_complete};
@@ -237,15 +239,21 @@ fn withdrawn_file_does_not_return_with_its_share() {
     wait_for_deposit(&publisher, "complete", [0, 1, 3, 2]);
 }
 
-/// Returns whether `stranger` can fetch a shard of `publisher` that has `name`.
-fn is_name_in_shard(publisher: &TestNode, stranger: &TestNode, name: &str) -> bool {
+/// Counts the shards and index nodes of `publisher` that `stranger` can fetch and that have `name`.
+fn count_parts_with_name(publisher: &TestNode, stranger: &TestNode, name: &str) -> usize {
     let files = publisher.query_json(&["deposit", "files"]);
-    let mut shards = files.iter().filter(|file| file["name"] == "" && file["state"] == "released");
-    shards.any(|shard| {
-        let hash = shard["hash"].as_str().unwrap();
+    let parts = files.iter().filter(|file| file["name"] == "" && file["state"] == "released");
+    let read_text = |part: &serde_json::Value| {
+        let hash = part["hash"].as_str().unwrap();
         stranger.expect_success(&["get", hash, "--output", hash]);
-        stranger.read_file(hash).windows(name.len()).any(|window| window == name.as_bytes())
-    })
+        let content = stranger.read_file(hash);
+        // A node is compressed.
+        match IndexNode::has_prefix(&content) {
+            true => format!("{:?}", IndexNode::decode(&content).unwrap()),
+            false => String::from_utf8_lossy(&content).into_owned(),
+        }
+    };
+    parts.map(read_text).filter(|text| text.contains(name)).count()
 }
 
 #[test]
@@ -272,7 +280,7 @@ fn catalog_that_names_a_file_withdrawn_before_its_release_is_withheld() {
     let hash = add_file("witness");
     publisher.expect_success(&["share", "remove", "radio/witness.mp3"]);
     release_files();
-    assert!(!is_name_in_shard(publisher, stranger, "witness"), "the name is released");
+    assert_eq!(count_parts_with_name(publisher, stranger, "witness"), 0, "the name is released");
     add_file("later");
     release_files();
     assert_eq!(
@@ -284,7 +292,7 @@ fn catalog_that_names_a_file_withdrawn_before_its_release_is_withheld() {
     publisher.expect_success(&["catalog", "remove", &hash]);
     release_files();
     assert_eq!(get_status(publisher)["own"]["withheld"]["file_count"], 0);
-    assert!(is_name_in_shard(publisher, stranger, "later"));
+    assert_eq!(count_parts_with_name(publisher, stranger, "later"), 2, "a shard and a root");
 }
 
 /// Releases a catalog, and returns the hash of `witness.mp3`, which waits with the next edition.
@@ -328,7 +336,7 @@ fn removal_of_a_deleted_file_withholds_its_catalog() {
     wait_until_complete(publisher);
     publisher.expect_success(&["deposit", "release"]);
     wait_until(|| get_status(publisher)["own"]["waiting"]["file_count"] == 0);
-    assert!(!is_name_in_shard(publisher, stranger, "witness"), "the name is released");
+    assert_eq!(count_parts_with_name(publisher, stranger, "witness"), 0, "the name is released");
 }
 
 #[test]
@@ -352,5 +360,5 @@ fn catalog_that_names_a_file_deleted_before_its_release_is_withheld() {
     wait_until(|| get_status(publisher)["own"]["withheld"]["file_count"] != 0);
     publisher.expect_success(&["deposit", "release"]);
     wait_until(|| get_status(publisher)["own"]["waiting"]["file_count"] == 0);
-    assert!(!is_name_in_shard(publisher, stranger, "witness"), "the name is released");
+    assert_eq!(count_parts_with_name(publisher, stranger, "witness"), 0, "the name is released");
 }
