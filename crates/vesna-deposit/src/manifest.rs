@@ -98,10 +98,12 @@ pub(crate) enum Body {
 pub(crate) enum Cause {
     /// A command has withdrawn it. It stays out until a command names it again.
     Withdrawn,
-    /// A command has given it up, or it is a replaced list. It returns if the library offers it.
+    /// A command has given it up, or it is another list that is not needed. It returns if the library offers it.
     Removed,
     /// The deposit ends, and the local copy was hashed in full or the custodian never had one.
     Ended,
+    /// It is a visible edition whose successor is released. It returns if the library offers it.
+    Superseded,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -217,6 +219,12 @@ impl Row {
 
     pub(crate) fn is_visible(&self) -> bool {
         self.entry().is_some_and(Entry::is_visible)
+    }
+
+    /// Returns whether a list of `list_kind` that names this file need not wait for it. A catalog
+    /// goes on listing an edition after the release of its successor.
+    pub(crate) fn is_exempt_member(&self, list_kind: FileKind) -> bool {
+        list_kind == FileKind::Shard && self.has_cause(Cause::Superseded)
     }
 }
 

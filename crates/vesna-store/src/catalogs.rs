@@ -178,12 +178,14 @@ impl Catalogs {
     pub fn update_catalog(
         &self,
         title: Option<&str>,
-        change: CatalogChange,
+        mut change: CatalogChange,
     ) -> Result<CatalogUpdate, Error> {
         let mut cached_session = self.session.lock();
         let (edition, shards) = (self.find_edition(title)?, self.open_shards()?);
         let catalog = decode_catalog(edition.body())?;
         let mut session = EditingSession::resume(cached_session.take(), &catalog, shards)?;
+        change.postponed.retain(|it| session.editor.is_listed(it) && !change.removed.contains(it));
+        let postponed_count = change.postponed.len();
         let (added_count, removed) = session.apply_change(shards, change)?;
         self.finish_session(shards, &mut session, &catalog)?;
         self.document.update(|document| {
@@ -198,7 +200,7 @@ impl Catalogs {
         };
         *cached_session = Some(session);
         self.record_change(&catalog.title);
-        Ok(CatalogUpdate { catalog, added_count, removed_count: removed.len() })
+        Ok(CatalogUpdate { catalog, added_count, removed_count: removed.len(), postponed_count })
     }
 
     /// Returns the editions and the statements that the catalog `title` lists.

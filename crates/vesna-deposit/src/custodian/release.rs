@@ -135,6 +135,7 @@ impl Inventory {
         let may_name_missing_files =
             list.timing == Timing::Replacement && !self.replaces_waiting_edition(list);
         list.members.iter().all(|key| match self.slots.get(key) {
+            Some(slot) if slot.held.row.is_exempt_member(list.kind) => true,
             Some(slot) if may_name_missing_files && slot.held.is_released => true,
             Some(slot) => {
                 slot.get_available_entry().is_some()

@@ -30,8 +30,13 @@ impl Replica {
             slot.presence != Presence::Offered
                 && self.has_successor(storage, edition, |new| self.is_closed() || is_served(new))
         });
-        for key in Vec::from_iter(editions.map(|(slot, _)| slot.record.key())) {
-            self.put_tombstone(key, Cause::Removed);
+        let select_cause = |edition: &Entry| match edition.is_visible() && !self.is_closed() {
+            true => Cause::Superseded,
+            false => Cause::Removed,
+        };
+        let editions = editions.map(|(slot, edition)| (slot.record.key(), select_cause(edition)));
+        for (key, cause) in Vec::from_iter(editions) {
+            self.put_tombstone(key, cause);
         }
         let catalogs = self.iter_editions().filter(|(_, entry)| entry.kind == FileKind::Catalog);
         let catalogs = Vec::from_iter(catalogs.map(|(_, catalog)| &catalog.members));

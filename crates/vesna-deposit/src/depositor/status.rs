@@ -133,14 +133,20 @@ pub struct DepositProgress {
 }
 
 impl Depositor {
-    /// Returns a visible file that the custodian is to release only after `unix_s`.
+    /// Returns a visible recording that the custodian is to release only after `unix_s`.
     pub fn find_embargoed_file(&self, unix_s: u64) -> Option<&FileInfo> {
-        let entries = self.find_current()?.replica.iter_entries();
-        let mut entries = entries.filter(|(slot, _)| !slot.record.was_released).map(|(_, it)| it);
-        let is_embargoed = |entry: &&Entry| {
-            !entry.is_list() && entry.is_visible() && entry.release_unix_s > Some(unix_s)
-        };
-        entries.find(is_embargoed).map(|entry| &entry.file)
+        self.iter_embargoed_entries(unix_s).find(|entry| !entry.is_list()).map(|entry| &entry.file)
+    }
+
+    /// Returns all of those recordings, and the editions that wait for their times.
+    pub fn list_embargoed_hashes(&self, unix_s: u64) -> Vec<ContentHash> {
+        self.iter_embargoed_entries(unix_s).map(|entry| entry.file.hash).collect()
+    }
+
+    fn iter_embargoed_entries(&self, unix_s: u64) -> impl Iterator<Item = &Entry> {
+        let entries = self.find_current().into_iter().flat_map(|it| it.replica.iter_entries());
+        let entries = entries.filter(|(slot, _)| !slot.record.was_released).map(|(_, it)| it);
+        entries.filter(move |entry| entry.is_visible() && entry.release_unix_s > Some(unix_s))
     }
 
     /// Returns what the depositor and its custodian are doing. It takes constant time.
@@ -422,7 +428,10 @@ impl Replica {
         storage: &impl DepositorStorage,
         is_selected: impl Fn(&Slot) -> bool,
     ) -> Vec<ContentHash> {
-        let is_blocking = |slot: &Slot| !slot.record.row.is_visible() && is_selected(slot);
+        let is_blocking = |slot: &Slot| {
+            let row = &slot.record.row;
+            !row.is_visible() && !row.is_exempt_member(FileKind::Shard) && is_selected(slot)
+        };
         let catalogs = self.iter_editions().filter(|(slot, entry)| {
             entry.kind == FileKind::Catalog && slot.presence == Presence::Offered
         });
@@ -467,7 +476,9 @@ impl Replica {
         let Some(list) = slot.entry().filter(|_| !slot.record.was_released) else { return false };
         let is_blocking = |member: &Slot| {
             let was_released = member.record.was_released || member.record.get_status().is_released;
-            if list.timing == Timing::Replacement && was_released {
+            if (list.timing == Timing::Replacement && was_released)
+                || member.record.row.is_exempt_member(list.kind)
+            {
                 return false;
             }
             !member.record.row.is_visible()

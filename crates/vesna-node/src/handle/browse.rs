@@ -81,8 +81,8 @@ impl Handle {
             let browser = Browser { handle, catalogs: handle.get_catalogs()?, link };
             let (mut edition, is_cached) = browser.find_edition(request.refresh)?;
             let mut result = browser.list_directory(&edition, &request);
-            // The nodes that a newer edition has replaced are deleted at once.
-            if is_cached && result == Err(BrowseError::IndexNotFound.into()) {
+            // A newer edition may have replaced the node, or added the directory or the index.
+            if is_cached && result.is_err() {
                 let (newest, _) = browser.find_edition(true)?;
                 if newest != edition {
                     (result, edition) = (browser.list_directory(&newest, &request), newest);

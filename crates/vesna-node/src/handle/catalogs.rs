@@ -66,6 +66,10 @@ impl Handle {
                     change.announcements.extend(announcements);
                 }
             }
+            // The edition waits for each file that it lists, and a withdrawal may be urgent.
+            if !change.removed.is_empty() {
+                change.postponed = handle.list_embargoed_hashes().wait()?;
+            }
             let update = catalogs.update_catalog(Some(&title), change)?;
             if update.removed_count > 0 {
                 handle.remove_waiting_catalogs(title).wait()?;

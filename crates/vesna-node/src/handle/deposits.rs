@@ -171,6 +171,11 @@ impl Handle {
         self.call_deposits(move |worker, _| worker.remove_waiting_catalogs(&title))
     }
 
+    /// Returns the deposited files that `deposit release` does not release, since they have a time.
+    pub(super) fn list_embargoed_hashes(&self) -> Reply<Vec<ContentHash>> {
+        self.call_deposits(|worker, _| Ok(worker.list_embargoed_hashes()))
+    }
+
     fn change_deposits(
         &self,
         change: impl FnOnce(&mut DepositWorker, &[DepositFriend]) -> Result<(), Error> + Send + 'static,

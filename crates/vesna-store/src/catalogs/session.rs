@@ -28,6 +28,8 @@ pub struct CatalogChange {
     pub has_priority: bool,
     /// The files to withdraw. Each must be listed, unless the catalog has a dropped slot.
     pub removed: Vec<ContentHash>,
+    /// The files to leave out if they are listed. They are not withdrawn, so `added` lists them again.
+    pub postponed: Vec<ContentHash>,
 }
 
 /// The result of a [`CatalogChange`].
@@ -40,6 +42,8 @@ pub struct CatalogUpdate {
     pub added_count: usize,
     /// The number of files that were withdrawn.
     pub removed_count: usize,
+    /// The number of files that were left out, and have to be added again.
+    pub postponed_count: usize,
 }
 
 pub(super) struct EditingSession {
@@ -99,7 +103,7 @@ impl EditingSession {
     fn edit_shards(
         &mut self,
         shards: &CopyStore,
-        CatalogChange { mut added, named, announcements, has_priority, removed }: CatalogChange,
+        CatalogChange { mut added, named, announcements, has_priority, removed, postponed }: CatalogChange,
     ) -> io::Result<(usize, Vec<FileInfo>)> {
         let mut new_hashes = self.add_announcements(shards, announcements)?;
         // A nightly script adds the same collection again, and must not undo a withdrawal.
@@ -120,6 +124,10 @@ impl EditingSession {
                 self.editor.withdraw_unlisted_file(shards, hash)?;
                 withdrawn.push(FileInfo::new_unnamed(*hash, 0));
             }
+        }
+        for hash in &postponed {
+            self.announcements.remove(hash);
+            self.editor.remove_file(shards, hash, false)?;
         }
         Ok((new_hashes.len(), withdrawn))
     }

@@ -108,7 +108,17 @@ pub(super) fn run_command(client: &Client, command: CatalogCommand, format: Form
                 &update,
                 format_args!("Withdrew {files}. {}.", describe_catalog(&update.catalog)),
             )?;
-            print_notice("Each mirror hides at most 5% of its copies, or one file, in 30 days.");
+            print_notice(
+                "Listeners see the names until mirrors have copied this edition, so leave the node \
+                 running. Each mirror hides at most 5% of its copies, or one file, in 30 days.",
+            );
+            if update.postponed_count > 0 {
+                print_notice(format_args!(
+                    "This edition leaves out {} with a time in `vesna publish --list`, so that the \
+                     withdrawal does not wait. After its release, repeat `vesna catalog add`.",
+                    format_count(update.postponed_count as u64, "file")
+                ));
+            }
             super::deposit::print_custodian_notice(client, REMOVAL_NOTICE)
         }
         CatalogCommand::List => {

@@ -5,7 +5,7 @@ use serde_json::json;
 use crate::catalogs::{create_catalog, get_text, remove_node, start_mirror, wait_for_mirror};
 use crate::harness::{TestNode, start_line, wait_until};
 
-fn list_names(node: &TestNode, arguments: &[&str]) -> Vec<String> {
+pub(crate) fn list_names(node: &TestNode, arguments: &[&str]) -> Vec<String> {
     let rows = node.query_json(&[&["browse"], arguments].concat());
     rows.iter().map(|row| get_text(row, "name")).collect()
 }
@@ -80,6 +80,15 @@ fn node_that_is_replaced_while_browsing_leads_to_the_new_edition() {
     let hash = blake3::hash(&1usize.to_be_bytes()).to_string();
     maintainer.expect_success(&["catalog", "remove", &hash]);
     assert_eq!(listener.query_json(&["browse", link, "B"])[0]["file_count"], 1199);
+}
+
+#[test]
+fn directory_that_the_cached_edition_lacks_leads_to_the_new_edition() {
+    let [maintainer, listener] = &start_line();
+    let link = create_catalog(maintainer);
+    assert!(list_names(listener, &[&link]).is_empty());
+    maintainer.expect_success(&["catalog", "add", &maintainer.share_file("New/1.mp3", b"first")]);
+    assert_eq!(list_names(listener, &[&link, "New"]), ["1.mp3"]);
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod backup;
 mod browse;
 mod catalog_health;
 mod catalog_integrity;
+mod catalog_releases;
 mod catalog_rollback;
 mod catalogs;
 mod clients;

@@ -1,0 +1,71 @@
+//! A custodian releases a catalog that lists its maintainer's own programme.
+
+use crate::browse::list_names;
+use crate::catalogs::{create_catalog, get_text};
+use crate::deposit_withdrawals::wait_until_complete;
+use crate::deposits::{get_status, start_deposit, wait_for_deposit};
+use crate::harness::{TestNode, start_line, wait_until};
+
+const EPISODE_PATH: &str = "radio/News/2.mp3";
+
+fn sign_programme(publisher: &TestNode) -> String {
+    let arguments = ["collection", "create", "radio/News", "--sign", "--title", "News"];
+    get_text(&publisher.query_json(&arguments)[0], "stable_link")
+}
+
+/// Releases a catalog of `News/1.mp3` and `witness.mp3`. Returns the links of the catalog and of the
+/// programme, and the hash of `witness.mp3`.
+fn release_catalog(publisher: &TestNode, custodian: &TestNode) -> [String; 3] {
+    publisher.share_file("News/1.mp3", b"first");
+    let hash = publisher.share_file("witness.mp3", b"witness");
+    let (programme_link, catalog_link) = (sign_programme(publisher), create_catalog(publisher));
+    publisher.expect_success(&["catalog", "add", &programme_link, &hash]);
+    start_deposit(publisher, custodian);
+    // Two recordings, the programme, and the catalog with its shard and its root.
+    wait_for_deposit(publisher, "complete", [0, 0, 6, 0]);
+    [catalog_link, programme_link, hash]
+}
+
+/// Runs `deposit release`, and waits until `waiting_count` files are left.
+fn release_files(publisher: &TestNode, waiting_count: u64) {
+    wait_until_complete(publisher);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_until(|| {
+        let own = &get_status(publisher)["own"];
+        own["queued"]["file_count"] == 0 && own["waiting"]["file_count"] == waiting_count
+    });
+    wait_until_complete(publisher);
+}
+
+#[test]
+fn superseded_edition_of_a_programme_does_not_withhold_a_withdrawal() {
+    let [publisher, custodian, listener] = &start_line();
+    let [catalog_link, _, hash] = release_catalog(publisher, custodian);
+    publisher.share_file("News/2.mp3", b"second");
+    sign_programme(publisher);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_for_deposit(publisher, "complete", [0, 0, 7, 0]);
+
+    publisher.expect_success(&["catalog", "remove", &hash]);
+    release_files(publisher, 0);
+    assert_eq!(get_status(publisher)["own"]["withheld"]["file_count"], 0);
+    assert_eq!(list_names(listener, &[&catalog_link]), ["News"]);
+}
+
+#[test]
+fn withdrawal_does_not_wait_for_the_time_of_an_episode() {
+    let [publisher, custodian, listener] = &start_line();
+    let [catalog_link, programme_link, hash] = release_catalog(publisher, custodian);
+    publisher.write_file(EPISODE_PATH, b"second");
+    publisher.expect_success(&["publish", EPISODE_PATH, "--at", "in 48h"]);
+    let add_programme = || publisher.query_json(&["catalog", "add", &programme_link]).remove(0);
+    assert_eq!(add_programme()["added_count"], 2);
+
+    let update = publisher.query_json(&["catalog", "remove", &hash]).remove(0);
+    // The episode and its edition wait.
+    release_files(publisher, 2);
+    assert_eq!(list_names(listener, &[&catalog_link]), ["News"]);
+    assert_eq!(update["postponed_count"], 2);
+    assert_eq!(list_names(listener, &[&catalog_link, "News"]), ["1.mp3"]);
+    assert_eq!(add_programme()["added_count"], 2);
+}
