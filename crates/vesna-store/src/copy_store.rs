@@ -7,10 +7,15 @@
 //! others only take a lock that no disk operation holds, and suit the event loop. Any number of
 //! threads may read while one writes.
 
+#[cfg(test)]
+mod benchmark;
 mod copy_file;
 mod groups;
 mod index;
+mod key_table;
+mod records;
 mod staging;
+mod texts;
 mod verification;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -31,7 +36,9 @@ use zeroize::Zeroizing;
 
 pub(crate) use self::copy_file::CopyFile;
 use self::copy_file::{CopyDirectory, CopyId};
-use self::index::{BUCKET_COUNT, CompleteCopy, Index, PartialCopy};
+use self::index::{Index, PartialCopy};
+use self::key_table::BUCKET_COUNT;
+use self::records::CompleteCopy;
 pub(crate) use self::staging::StagedCopy;
 use self::verification::Verification;
 use crate::directory::{Cipher, list_content_files};
@@ -148,24 +155,31 @@ impl CopyStore {
     /// Returns the last I/O error, after which an unknown file remains.
     pub(crate) fn load_new_files(&self) -> io::Result<()> {
         let mut ids = list_copy_ids(self.path())?;
-        let mut known_ids = self.collect_ids();
-        known_ids.extend(self.pending_deletions.lock().keys());
-        known_ids.extend(self.foreign_ids.lock().iter());
-        ids.retain(|id| !known_ids.contains(id));
-        drop(known_ids);
+        self.remove_loaded_ids(&mut ids);
+        ids.retain(|id| {
+            !self.pending_deletions.lock().contains_key(id) && !self.foreign_ids.lock().contains(id)
+        });
         if ids.is_empty() {
             return self.load_files(ids, &AtomicBool::new(false));
         }
         let result = self.load_files(ids.clone(), &AtomicBool::new(false));
-        let loaded_ids = self.collect_ids();
-        let has_changed = ids.iter().any(|id| loaded_ids.contains(id));
+        let unknown_count = ids.len();
+        self.remove_loaded_ids(&mut ids);
+        let has_changed = ids.len() < unknown_count;
         self.external_change_count.fetch_add(has_changed.into(), Ordering::Relaxed);
         result
     }
 
-    /// Returns the names of the files of all copies.
-    fn collect_ids(&self) -> HashSet<CopyId> {
-        (0..BUCKET_COUNT).flat_map(|bucket| self.index.lock().list_ids(bucket)).collect()
+    /// Sorts `ids`, and removes those that are in the index, without a second list of all.
+    fn remove_loaded_ids(&self, ids: &mut Vec<CopyId>) {
+        ids.sort_unstable();
+        ids.dedup();
+        let mut is_loaded = vec![false; ids.len()];
+        for id in (0..BUCKET_COUNT).flat_map(|bucket| self.index.lock().list_ids(bucket)) {
+            ids.binary_search(&id).into_iter().for_each(|index| is_loaded[index] = true);
+        }
+        let mut is_loaded = is_loaded.into_iter();
+        ids.retain(|_| is_loaded.next() == Some(false));
     }
 
     /// Adds the files `ids` to the index, and returns the last I/O error.
@@ -267,9 +281,10 @@ impl CopyStore {
         self.iter_copies().collect()
     }
 
-    /// Does the same, and holds the lock for a part of them at a time.
+    /// Does the same, and holds the lock for one description at a time.
     pub(crate) fn iter_copies(&self) -> impl Iterator<Item = CopyDescription> {
-        (0..BUCKET_COUNT).flat_map(|bucket| self.index.lock().list_descriptions(bucket))
+        let hashes = (0..BUCKET_COUNT).flat_map(|bucket| self.index.lock().list_hashes(bucket));
+        hashes.filter_map(|hash| self.get_description(&hash))
     }
 
     /// Returns the hashes of the partial copies that were never complete.
@@ -385,7 +400,7 @@ impl CopyStore {
             let file = FileInfo { hash: *hash, size, ..file.clone() };
             let description =
                 CopyDescription { file, state: CopyState::Offered, directory_tag, ..old };
-            index.insert_complete(id, description, terms);
+            index.insert_complete(id, &description, terms);
         }
     }
 
@@ -632,7 +647,7 @@ impl CopyStore {
 
     fn insert_complete(&self, id: CopyId, description: CopyDescription) {
         let terms = extract_file_terms(&description.file);
-        self.index.lock().insert_complete(id, description, terms);
+        self.index.lock().insert_complete(id, &description, terms);
     }
 }
 

@@ -29,7 +29,7 @@ const CHUNKS_OFFSET: usize = 4096;
 const SEALED_DESCRIPTION_LEN: usize = CHUNKS_OFFSET - HEADER_LEN;
 
 /// The random name of a copy's file.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct CopyId(u64);
 
 impl CopyId {

@@ -29,8 +29,7 @@ impl CopyStore {
         let (mut copies, mut visited_count) = (index.find_by_terms(terms, 0), 0);
         let mut members = (copies.by_ref().take(GroupMatches::MAX_VISITED_COUNT))
             .inspect(|_| visited_count += 1)
-            .filter(|copy| copy.directory_tag == anchor.directory_tag)
-            .filter(|copy| copy.directory() == anchor.file.directory);
+            .filter(|copy| copy.has_directory_of(&anchor));
         let files = members.by_ref().take(limit).map(|copy| copy.to_file_info()).collect();
         let is_truncated = members.next().is_some() || copies.next().is_some();
         Some(GroupMatches { matches: Matches { files, is_truncated }, visited_count })

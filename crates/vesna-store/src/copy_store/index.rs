@@ -3,89 +3,14 @@
 use std::collections::HashMap;
 
 use vesna_proto::mirror::CopyState;
-use vesna_proto::{CHUNK_LEN, ContentHash, FileInfo, Locator, Resume, Tags, Term};
+use vesna_proto::terms::extract_file_terms;
+use vesna_proto::{CHUNK_LEN, ContentHash, Locator, Resume, Term};
 
 use super::copy_file::CopyId;
+use super::key_table::{BUCKET_COUNT, KeyTable};
+use super::records::{CompleteCopy, RecordTable};
 use super::{CopyDescription, CopyUsage};
-use crate::library::term_index::{FileId, TermIndex};
-
-/// The parts of the index. Growing or listing one holds the lock for milliseconds at 3 million copies.
-pub(super) const BUCKET_COUNT: usize = 256;
-
-/// A [`CopyDescription`] with one allocation for its texts.
-pub(super) struct CompleteCopy {
-    id: CopyId,
-    hash: ContentHash,
-    size: u64,
-    owner_data: u64,
-    pub(super) directory_tag: u64,
-    /// The name, the directory, the title, the artist, the album and the date, and where each starts.
-    texts: Box<str>,
-    text_offsets: [u32; 6],
-    duration_s: u32,
-    rank: u32,
-    state: CopyState,
-    is_damaged: bool,
-}
-
-impl CompleteCopy {
-    fn new(id: CopyId, description: &CopyDescription) -> Self {
-        let &CopyDescription { ref file, state, owner_data, rank, is_damaged, directory_tag } =
-            description;
-        let Tags { title, artist, album, date, duration_s } = &file.tags;
-        let texts = [&file.name, &file.directory, title, artist, album, date].map(String::as_str);
-        let mut end = 0;
-        let text_offsets = texts.map(|text| {
-            end += text.len() as u32;
-            end - text.len() as u32
-        });
-        Self {
-            id,
-            hash: file.hash,
-            size: file.size,
-            owner_data,
-            directory_tag,
-            texts: texts.concat().into(),
-            text_offsets,
-            duration_s: *duration_s,
-            rank,
-            state,
-            is_damaged,
-        }
-    }
-
-    fn get_text(&self, index: usize) -> &str {
-        let end = self.text_offsets.get(index + 1).map_or(self.texts.len(), |&end| end as usize);
-        &self.texts[self.text_offsets[index] as usize..end]
-    }
-
-    pub(super) fn directory(&self) -> &str {
-        self.get_text(1)
-    }
-
-    /// See [`vesna_proto::mirror::StoredCopy::is_file`].
-    fn is_file(&self) -> bool {
-        self.state == CopyState::Legacy || !self.get_text(0).is_empty()
-    }
-
-    pub(super) fn to_file_info(&self) -> FileInfo {
-        let [name, directory, title, artist, album, date] =
-            std::array::from_fn(|index| self.get_text(index).to_owned());
-        let tags = Tags { title, artist, album, date, duration_s: self.duration_s };
-        FileInfo { hash: self.hash, name, directory, size: self.size, tags }
-    }
-
-    fn to_description(&self) -> CopyDescription {
-        let Self { state, owner_data, rank, is_damaged, directory_tag, .. } = *self;
-        let file = self.to_file_info();
-        CopyDescription { file, state, owner_data, rank, is_damaged, directory_tag }
-    }
-
-    /// Returns the size, or 0 for a legacy copy, which gives way only to a lower quota.
-    fn get_evictable_size(&self) -> u64 {
-        if self.state == CopyState::Legacy { 0 } else { self.size }
-    }
-}
+use crate::library::term_index::{FileId, SHARD_COUNT, TermIndex};
 
 pub(super) struct PartialCopy {
     /// `None` until the first chunk creates the file.
@@ -105,11 +30,13 @@ impl PartialCopy {
 }
 
 pub(super) struct Index {
-    /// By [`FileId`]. A deleted copy leaves `None` until the next compaction.
-    copies: Vec<Option<CompleteCopy>>,
-    /// By the locator's first byte.
-    by_locator: Vec<HashMap<Locator, FileId>>,
+    records: RecordTable,
+    /// Its bucket is the locator's first byte.
+    by_locator: KeyTable,
     by_term: TermIndex,
+    /// The copies that were removed since a shard of `by_term` was last swept, and the next shard.
+    removed_count: u64,
+    next_shard_index: usize,
     /// By the same byte, so that a copy keeps its bucket when it is completed or salvaged.
     partials: Vec<HashMap<ContentHash, PartialCopy>>,
     usage: CopyUsage,
@@ -122,9 +49,11 @@ fn get_bucket(locator: &Locator) -> usize {
 impl Default for Index {
     fn default() -> Self {
         Self {
-            copies: Vec::new(),
-            by_locator: vec![HashMap::new(); BUCKET_COUNT],
+            records: RecordTable::default(),
+            by_locator: KeyTable::default(),
             by_term: TermIndex::default(),
+            removed_count: 0,
+            next_shard_index: 0,
             partials: std::iter::repeat_with(HashMap::new).take(BUCKET_COUNT).collect(),
             usage: CopyUsage::default(),
         }
@@ -136,19 +65,20 @@ impl Index {
     pub(super) fn insert_complete(
         &mut self,
         id: CopyId,
-        description: CopyDescription,
+        description: &CopyDescription,
         terms: Vec<Term>,
     ) {
-        let copy = CompleteCopy::new(id, &description);
-        self.remove(&copy.hash);
-        let (file_id, locator) = (self.copies.len() as FileId, copy.hash.to_locator());
-        self.by_locator[get_bucket(&locator)].insert(locator, file_id);
-        self.by_term.insert(file_id, terms);
+        self.remove(&description.file.hash);
+        if self.records.end_id() == FileId::MAX {
+            self.renumber_copies();
+        }
+        let copy = self.records.push(id, description);
+        self.by_locator.insert(&copy.hash().to_locator().0, copy.file_id);
+        self.by_term.insert(copy.file_id, terms);
         self.usage.copy_count += 1;
         self.usage.file_count += usize::from(copy.is_file());
-        self.usage.used_bytes += copy.state.compute_footprint(copy.size);
+        self.usage.used_bytes += copy.state().compute_footprint(copy.size());
         self.usage.evictable_bytes += copy.get_evictable_size();
-        self.copies.push(Some(copy));
     }
 
     /// Adds a partial copy, instead of any other of `hash`.
@@ -165,68 +95,84 @@ impl Index {
             return partial.id;
         }
         let locator = hash.to_locator();
-        let file_id = self.by_locator[get_bucket(&locator)].remove(&locator)?;
-        let copy = self.copies[file_id as usize].take()?;
+        let file_id = self.get_complete(&locator)?.file_id;
+        let copy = self.records.get(file_id)?;
+        let id = copy.id();
         self.usage.copy_count -= 1;
         self.usage.file_count -= usize::from(copy.is_file());
-        self.usage.used_bytes -= copy.state.compute_footprint(copy.size);
+        self.usage.used_bytes -= copy.state().compute_footprint(copy.size());
         self.usage.evictable_bytes -= copy.get_evictable_size();
-        if self.copies.len() as u64 > 2 * self.usage.copy_count {
-            self.compact();
+        self.by_locator.remove(&locator.0, file_id);
+        self.records.remove(file_id);
+        self.removed_count += 1;
+        if self.removed_count * SHARD_COUNT as u64 > self.usage.copy_count {
+            self.sweep_next_shard();
         }
-        Some(copy.id)
+        Some(id)
     }
 
     /// Stops offering the copy of `hash`, if its state is [`CopyState::Offered`].
     pub(super) fn hide(&mut self, hash: &ContentHash) {
-        if let Some(file_id) = self.find_file_id(&hash.to_locator())
-            && let Some(copy) = &mut self.copies[file_id as usize]
-            && copy.state == CopyState::Offered
+        if let Some(copy) = self.get_complete(&hash.to_locator())
+            && copy.state() == CopyState::Offered
         {
-            copy.state = CopyState::Hidden;
+            self.records.hide(copy.file_id);
         }
     }
 
-    fn compact(&mut self) {
-        let mut next_ids = 0..;
-        let new_ids: Vec<_> =
-            self.copies.iter().map(|copy| copy.as_ref().and_then(|_| next_ids.next())).collect();
-        self.by_term.renumber(&new_ids);
-        self.copies.retain(Option::is_some);
-        for bucket in &mut self.by_locator {
-            bucket.retain(|_, id| new_ids[*id as usize].map(|new_id| *id = new_id).is_some());
+    /// Removes the deleted copies from one shard of the terms. All at once would take seconds.
+    fn sweep_next_shard(&mut self) {
+        let mut is_present = self.records.create_presence_test();
+        self.by_term.renumber_shard(self.next_shard_index, |id| is_present(id).then_some(id));
+        self.next_shard_index = (self.next_shard_index + 1) % SHARD_COUNT;
+        self.removed_count = 0;
+    }
+
+    /// Inserts the complete copies again, from the identifier 0 on.
+    fn renumber_copies(&mut self) {
+        let mut old = std::mem::take(self);
+        for (hash, partial) in old.partials.drain(..).flatten() {
+            self.insert_partial(hash, partial);
+        }
+        for copy in (0..BUCKET_COUNT).flat_map(|bucket| old.iter_complete(bucket)) {
+            let description = copy.to_description();
+            self.insert_complete(copy.id(), &description, extract_file_terms(&description.file));
         }
     }
 
-    fn find_file_id(&self, locator: &Locator) -> Option<FileId> {
-        self.by_locator[get_bucket(locator)].get(locator).copied()
+    pub(super) fn get_complete(&self, locator: &Locator) -> Option<CompleteCopy<'_>> {
+        let mut copies = self.by_locator.find_ids(&locator.0).filter_map(|id| self.records.get(id));
+        copies.find(|copy| copy.hash().to_locator() == *locator)
     }
 
-    pub(super) fn get_complete(&self, locator: &Locator) -> Option<&CompleteCopy> {
-        self.copies[self.find_file_id(locator)? as usize].as_ref()
-    }
-
-    pub(super) fn find_offered(&self, locator: &Locator) -> Option<&CompleteCopy> {
-        self.get_complete(locator).filter(|copy| copy.state.is_offered())
+    pub(super) fn find_offered(&self, locator: &Locator) -> Option<CompleteCopy<'_>> {
+        self.get_complete(locator).filter(|copy| copy.state().is_offered())
     }
 
     /// Returns the name of the file of the complete copy of `hash`, and the size of its content.
     pub(super) fn find_complete_file(&self, hash: &ContentHash) -> Option<(CopyId, u64)> {
-        self.get_complete(&hash.to_locator()).map(|copy| (copy.id, copy.size))
+        self.get_complete(&hash.to_locator()).map(|copy| (copy.id(), copy.size()))
     }
 
-    fn iter_complete(&self, bucket: usize) -> impl Iterator<Item = &CompleteCopy> {
-        self.by_locator[bucket].values().filter_map(|&id| self.copies[id as usize].as_ref())
+    fn iter_complete(&self, bucket: usize) -> impl Iterator<Item = CompleteCopy<'_>> {
+        self.by_locator.iter_bucket(bucket).filter_map(|id| self.records.get(id))
     }
 
     /// Returns the names of the files of the copies in `bucket`.
     pub(super) fn list_ids(&self, bucket: usize) -> Vec<CopyId> {
         let partial_ids = self.partials[bucket].values().filter_map(|partial| partial.id);
-        self.iter_complete(bucket).map(|copy| copy.id).chain(partial_ids).collect()
+        self.iter_complete(bucket).map(|copy| copy.id()).chain(partial_ids).collect()
     }
 
     pub(super) fn list_complete_hashes(&self, bucket: usize) -> Vec<ContentHash> {
-        self.iter_complete(bucket).map(|copy| copy.hash).collect()
+        self.iter_complete(bucket).map(|copy| copy.hash()).collect()
+    }
+
+    /// Returns the hashes of the complete and the partial copies in `bucket`.
+    pub(super) fn list_hashes(&self, bucket: usize) -> Vec<ContentHash> {
+        let mut hashes = self.list_complete_hashes(bucket);
+        hashes.extend(self.partials[bucket].keys());
+        hashes
     }
 
     pub(super) fn list_partial_hashes(&self) -> Vec<ContentHash> {
@@ -254,7 +200,7 @@ impl Index {
             return id.filter(|_| resume.size == size && resume.verified.count_absent() == 0);
         }
         let copy = self.get_complete(&hash.to_locator())?;
-        (copy.size == size).then_some(copy.id)
+        (copy.size() == size).then_some(copy.id())
     }
 
     pub(super) fn get_description(&self, hash: &ContentHash) -> Option<CopyDescription> {
@@ -262,11 +208,6 @@ impl Index {
             Some(partial) => Some(partial.to_description(*hash)),
             None => Some(self.get_complete(&hash.to_locator())?.to_description()),
         }
-    }
-
-    pub(super) fn list_descriptions(&self, bucket: usize) -> Vec<CopyDescription> {
-        let partials = self.partials[bucket].iter().map(|(hash, copy)| copy.to_description(*hash));
-        self.iter_complete(bucket).map(CompleteCopy::to_description).chain(partials).collect()
     }
 
     pub(super) fn get_usage(&self) -> CopyUsage {
@@ -287,10 +228,13 @@ impl Index {
         &self,
         terms: &[Term],
         seed: u64,
-    ) -> impl Iterator<Item = &CompleteCopy> {
+    ) -> impl Iterator<Item = CompleteCopy<'_>> {
         self.by_term
-            .find_files(terms, self.copies.len() as FileId, seed)
-            .filter_map(|id| self.copies[id as usize].as_ref())
-            .filter(|copy| copy.state.is_offered())
+            .find_files(terms, self.records.end_id(), self.records.select_id(seed).into())
+            .filter_map(|id| self.records.get(id))
+            .filter(|copy| copy.state().is_offered())
     }
 }
+
+#[cfg(test)]
+mod tests;

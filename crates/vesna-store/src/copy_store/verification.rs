@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use vesna_proto::{ContentHash, tree};
 
 use super::CopyStore;
-use super::index::BUCKET_COUNT;
+use super::key_table::BUCKET_COUNT;
 use crate::directory::generate_bytes;
 use crate::error::is_damage;
 

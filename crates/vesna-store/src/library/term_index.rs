@@ -3,6 +3,8 @@
 //! File identifiers only grow, so appending keeps each list sorted. A removed file stays in the
 //! lists until they are renumbered, and the caller skips it.
 
+mod postings;
+
 use std::collections::HashMap;
 use std::num::NonZeroU32;
 use std::ops::Range;
@@ -10,14 +12,13 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use vesna_proto::Term;
 
+use self::postings::{Cursor, Postings};
+
 /// A file's position in the file table.
 pub(crate) type FileId = u32;
 
 /// Growing one hash table of all terms would block its readers for 100 ms at a million files.
 pub(crate) const SHARD_COUNT: usize = 64;
-
-/// Most terms belong to few files, and four identifiers fit in place of a pointer.
-type Postings = SmallVec<[FileId; 4]>;
 
 #[derive(Clone)]
 pub(crate) struct TermIndex {
@@ -26,12 +27,24 @@ pub(crate) struct TermIndex {
 
 impl Default for TermIndex {
     fn default() -> Self {
-        Self { shards: vec![HashMap::new(); SHARD_COUNT] }
+        Self { shards: vec![Shard::default(); SHARD_COUNT] }
     }
 }
 
 /// The terms of a part of the index, each with its files.
-pub(crate) type Shard = HashMap<Term, Postings>;
+#[derive(Clone, Default)]
+pub(crate) struct Shard {
+    /// Most terms belong to one file, and take a fifth of the memory here.
+    singles: HashMap<Term, FileId>,
+    lists: HashMap<Term, Postings>,
+}
+
+impl Shard {
+    fn iter_pairs(&self) -> impl Iterator<Item = (Term, FileId)> + Clone {
+        let pairs = self.lists.iter().flat_map(|(&term, ids)| ids.iter().map(move |id| (term, id)));
+        pairs.chain(self.singles.iter().map(|(&term, &id)| (term, id)))
+    }
+}
 
 /// The terms of all files, which are far faster to collect from an index than to derive.
 pub(crate) struct FileTerms {
@@ -43,10 +56,7 @@ pub(crate) struct FileTerms {
 impl FileTerms {
     /// Collects the terms of the first `file_count` files from all `shards` of an index.
     pub(crate) fn from_shards(shards: &[Shard], file_count: usize) -> Self {
-        let pairs = shards
-            .iter()
-            .flatten()
-            .flat_map(|(term, ids)| ids.iter().map(move |&id| (term, id as usize)));
+        let pairs = shards.iter().flat_map(Shard::iter_pairs).map(|(term, id)| (term, id as usize));
         let pairs = pairs.filter(|&(_, id)| id < file_count);
         let mut offsets = vec![0; file_count + 1];
         pairs.clone().for_each(|(_, id)| offsets[id] += 1);
@@ -77,7 +87,13 @@ impl TermIndex {
     /// Adds the distinct `terms` of the file `id`, which is greater than every earlier one.
     pub(crate) fn insert(&mut self, id: FileId, terms: impl IntoIterator<Item = Term>) {
         for term in terms {
-            self.shards[get_shard_index(term)].entry(term).or_default().push(id);
+            let Shard { singles, lists } = &mut self.shards[get_shard_index(term)];
+            if let Some(ids) = lists.get_mut(&term) {
+                ids.push(id);
+            } else if let Some(first_id) = singles.insert(term, id) {
+                singles.remove(&term);
+                lists.insert(term, Postings::from_iter([first_id, id]));
+            }
         }
     }
 
@@ -85,22 +101,33 @@ impl TermIndex {
         &self.shards[index]
     }
 
-    fn get_postings(&self, term: Term) -> Option<&Postings> {
-        self.shards[get_shard_index(term)].get(&term)
+    fn create_cursor(&self, term: Term) -> Option<Cursor<'_>> {
+        let Shard { singles, lists } = &self.shards[get_shard_index(term)];
+        let cursor = lists.get(&term).map(Postings::iter);
+        cursor.or_else(|| singles.get(&term).copied().map(Cursor::from_single))
     }
 
     pub(crate) fn contains(&self, term: Term, id: FileId) -> bool {
-        self.get_postings(term).is_some_and(|ids| ids.binary_search(&id).is_ok())
+        self.create_cursor(term).is_some_and(|mut cursor| cursor.skip_to(id) == Some(id))
     }
 
     /// Replaces each identifier by its element of `new_ids`, which preserves their order.
     pub(crate) fn renumber(&mut self, new_ids: &[Option<FileId>]) {
-        for shard in &mut self.shards {
-            shard.retain(|_, ids| {
-                ids.retain(|id| new_ids[*id as usize].map(|new_id| *id = new_id).is_some());
-                !ids.is_empty()
-            });
-        }
+        (0..SHARD_COUNT).for_each(|index| self.renumber_shard(index, |id| new_ids[id as usize]));
+    }
+
+    /// Replaces each identifier in the shard at `index` by the result of `map_id`, or removes it.
+    pub(crate) fn renumber_shard(
+        &mut self,
+        index: usize,
+        mut map_id: impl FnMut(FileId) -> Option<FileId>,
+    ) {
+        let Shard { singles, lists } = &mut self.shards[index];
+        singles.retain(|_, id| map_id(*id).map(|new_id| *id = new_id).is_some());
+        lists.retain(|_, ids| {
+            *ids = ids.iter().filter_map(&mut map_id).collect();
+            !ids.is_empty()
+        });
     }
 
     /// Returns the files below `end_id` that have all of `terms`, from a position that `seed` selects.
@@ -123,14 +150,14 @@ impl TermIndex {
         terms: &[Term],
         range: Range<FileId>,
     ) -> impl Iterator<Item = FileId> + use<'_> {
-        let lists = terms.iter().map(|&term| self.get_postings(term).map(SmallVec::as_slice));
-        let mut lists: SmallVec<[&[FileId]; 8]> = lists.collect::<Option<_>>().unwrap_or_default();
-        lists.sort_unstable_by_key(|list| list.len());
+        let lists = terms.iter().map(|&term| self.create_cursor(term));
+        let mut lists: SmallVec<[Cursor<'_>; 8]> = lists.collect::<Option<_>>().unwrap_or_default();
+        lists.sort_unstable_by_key(Cursor::get_encoded_len);
         let mut candidate = range.start;
         std::iter::from_fn(move || {
             let mut agreeing_count = 0;
             while agreeing_count < lists.len().max(1) {
-                let next = skip_to(lists.get_mut(agreeing_count)?, candidate)?;
+                let next = lists.get_mut(agreeing_count)?.skip_to(candidate)?;
                 if next >= range.end {
                     return None;
                 }
@@ -142,17 +169,6 @@ impl TermIndex {
             Some(candidate - 1)
         })
     }
-}
-
-/// Drops the identifiers below `target` from `list` by exponential search, and returns the next.
-fn skip_to(list: &mut &[FileId], target: FileId) -> Option<FileId> {
-    let mut step = 1;
-    while list.get(step).is_some_and(|&id| id < target) {
-        *list = &list[step..];
-        step *= 2;
-    }
-    *list = &list[list[..step.min(list.len())].partition_point(|&id| id < target)..];
-    list.first().copied()
 }
 
 #[cfg(test)]

@@ -1,0 +1,103 @@
+//! Measures the memory of a store's copies, and the time for which a query waits. Linux only.
+//!
+//! `COPY_COUNT` is their number. With `COPY_DIRECTORY`, they are files, which the first run writes.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use vesna_proto::mirror::CopyState;
+use vesna_proto::terms::extract_terms;
+use vesna_proto::{ContentHash, FileInfo, Tags};
+
+use super::copy_file::CopyId;
+use super::{CopyDescription, CopyStore};
+
+/// Returns `word_count` words of 4 to 9 letters, of 200,000 whose frequencies follow Zipf's law.
+fn generate_words(rng: &mut StdRng, word_count: usize) -> String {
+    let words = (0..word_count).map(|_| {
+        let rng = &mut StdRng::seed_from_u64(200_000f64.powf(rng.random()) as u64);
+        String::from_iter((0..rng.random_range(4..10)).map(|_| rng.random_range('а'..='я')))
+    });
+    Vec::from_iter(words).join(" ")
+}
+
+/// Returns an episode of one of 5,000 programmes, which have a directory for each of 12 years.
+fn generate_copy(number: u64) -> CopyDescription {
+    let rng = &mut StdRng::seed_from_u64(number);
+    let programme_rng = &mut StdRng::seed_from_u64(rng.random_range(0..5000));
+    let [artist, album] = [2, 2].map(|word_count| generate_words(programme_rng, word_count));
+    let year = programme_rng.random_range(1960..2010) + rng.random_range(0..12);
+    let date = format!("{year}-{:02}-{:02}", rng.random_range(1..13), rng.random_range(1..29));
+    let title = generate_words(rng, 4);
+    let file = FileInfo {
+        hash: ContentHash(blake3::hash(&number.to_le_bytes()).into()),
+        name: format!("{date} {title}.mp3"),
+        directory: format!("Радио/{album}/{year}"),
+        size: 8,
+        tags: Tags { title, artist, album, date, duration_s: 2700 },
+    };
+    CopyDescription::new(file, CopyState::Offered)
+}
+
+/// Returns the field at `index` of the file at `path` in `/proc`.
+fn read_proc_field(path: &str, index: usize) -> u64 {
+    fs::read_to_string(path).unwrap().split(' ').nth(index).unwrap().trim().parse().unwrap()
+}
+
+/// Runs `step` beside a thread that queries `store`, and prints their times.
+fn measure_step(store: &CopyStore, name: &str, step: impl FnOnce()) {
+    let (is_done, started_at) = (AtomicBool::new(false), Instant::now());
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let (rng, mut latencies) = (&mut StdRng::seed_from_u64(0), Vec::new());
+            while latencies.is_empty() || !is_done.load(Ordering::Relaxed) {
+                let (terms, sent_at) = (extract_terms(&generate_words(rng, 2)), Instant::now());
+                store.find_by_terms(&terms, 32, rng.random());
+                latencies.push(sent_at.elapsed());
+                thread::sleep(Duration::from_micros(2500));
+            }
+            latencies.sort();
+            let quantiles = [500, 990, 1000].map(|it| latencies[(latencies.len() - 1) * it / 1000]);
+            println!("  query median, p99, maximum: {quantiles:.2?}");
+        });
+        step();
+        let resident_mb = read_proc_field("/proc/self/statm", 1) * 4096 / 1_000_000;
+        println!("{name}: {:.1?}, then {resident_mb} MB resident", started_at.elapsed());
+        is_done.store(true, Ordering::Relaxed);
+    });
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn measure_copy_store() {
+    let copy_count: u64 = env::var("COPY_COUNT").map_or(100_000, |count| count.parse().unwrap());
+    let directory = env::var_os("COPY_DIRECTORY");
+    let store = CopyStore::new(directory.clone().unwrap_or_default().into(), &[0; 32]);
+    if directory.is_some() && !store.path().exists() {
+        store.load(&AtomicBool::new(false)).unwrap();
+        return measure_step(&store, "write", || {
+            for number in 0..copy_count {
+                store.write_content(&number.to_le_bytes()).unwrap();
+                store.commit_copies(&[generate_copy(number)]).unwrap();
+            }
+        });
+    }
+    measure_step(&store, "start", || ());
+    measure_step(&store, "load", || match directory {
+        Some(_) => store.load(&AtomicBool::new(false)).unwrap(),
+        None => (0..copy_count).for_each(|number| {
+            store.insert_complete(CopyId::generate().unwrap(), generate_copy(number));
+        }),
+    });
+    measure_step(&store, "idle", || thread::sleep(Duration::from_secs(3)));
+    measure_step(&store, "list", || assert_eq!(store.iter_copies().count() as u64, copy_count));
+    measure_step(&store, "remove 60% from memory", || {
+        for number in 0..copy_count * 6 / 10 {
+            let hash = ContentHash(blake3::hash(&number.to_le_bytes()).into());
+            store.index.lock().remove(&hash).unwrap();
+        }
+    });
+}
