@@ -29,8 +29,8 @@ use crate::{Error, Handle, Reply};
 /// The interval at which an import asks again while the mirror reads its catalog.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// The most entries of [`ImportStatus::problems`].
-const MAX_PROBLEM_COUNT: usize = 1000;
+/// The most entries of [`ImportStatus::problems`], and of [`ImportStatus::hidden_directories`].
+const MAX_PATH_COUNT: usize = 1000;
 
 /// How far an import is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +57,10 @@ pub struct ImportStatus {
     pub problem_count: u64,
     /// The first 1,000 of them.
     pub problems: Vec<ImportProblem>,
+    /// The hidden and system directories and the recycle bins, which were not entered.
+    pub hidden_directory_count: u64,
+    /// The paths of the first 1,000 of them. Untrusted text.
+    pub hidden_directories: Vec<String>,
 }
 
 /// The state of an import.
@@ -226,6 +230,7 @@ enum Outcome {
     Skipped,
     Unlisted,
     Withheld,
+    HiddenDirectory,
     NoSpace,
     Damaged,
     Unreadable(io::Error),
@@ -253,7 +258,12 @@ impl ImportRun<'_> {
     /// Enters no symbolic link below `root`, and no directory that a share would skip.
     fn import_directory(&self, root: &Path) -> Result<(), Error> {
         let entries = WalkDir::new(root).into_iter().filter_entry(|entry| {
-            entry.depth() == 0 || !entry.file_type().is_dir() || !is_hidden(entry.file_name())
+            let is_skipped =
+                entry.depth() > 0 && entry.file_type().is_dir() && is_hidden(entry.file_name());
+            if is_skipped {
+                self.record_outcome(entry.path(), Outcome::HiddenDirectory);
+            }
+            !is_skipped
         });
         for entry in entries.take_while(|_| !self.importer.is_stopped()) {
             match entry {
@@ -400,12 +410,18 @@ impl ImportRun<'_> {
             }
             Outcome::Skipped | Outcome::Unlisted => return status.skipped_count += 1,
             Outcome::Withheld => return status.withheld_count += 1,
+            Outcome::HiddenDirectory => {
+                if status.hidden_directories.len() < MAX_PATH_COUNT {
+                    status.hidden_directories.push(path.display().to_string());
+                }
+                return status.hidden_directory_count += 1;
+            }
             Outcome::NoSpace => return status.no_space_count += 1,
             Outcome::Damaged => None,
             Outcome::Unreadable(error) => Some(error.to_string()),
         };
         status.problem_count += 1;
-        if status.problems.len() < MAX_PROBLEM_COUNT {
+        if status.problems.len() < MAX_PATH_COUNT {
             status.problems.push(ImportProblem { path: path.display().to_string(), error });
         }
     }

@@ -18,6 +18,8 @@ import { DirectoryPicker } from "./directory-picker.js";
  * @property {number} no_space_count
  * @property {number} beyond_quota_count
  * @property {number} missing_shard_count
+ * @property {number} hidden_directory_count
+ * @property {string[]} hidden_directories
  * @property {number} problem_count
  * @property {{ path: string, error: string | null }[]} problems
  */
@@ -70,13 +72,17 @@ export class ImportSection {
     this.#diskButton.hidden = this.#libraryButton.hidden = isRunning(status);
     this.#cancelButton.hidden = !isRunning(status);
     this.#summary.hidden = !status;
-    this.#problems.hidden = !status?.problem_count;
+    this.#problems.hidden = !status?.problem_count && !status?.hidden_directory_count;
     if (!status) return;
     setText(this.#summary, describeImport(status));
     const items = status.problems.slice(0, MAX_SHOWN_COUNT).map(({ path, error }) => {
       const key = error === null ? "import.damaged" : "import.unreadable";
       return createElement("li", {}, translate(key, { path: sanitizeText(path) }));
     });
+    for (const path of status.hidden_directories.slice(0, MAX_SHOWN_COUNT)) {
+      const text = translate("import.hiddenFolder", { path: sanitizeText(path) });
+      items.push(createElement("li", {}, text));
+    }
     setChildren(this.#problems, ...items);
   }
 }
@@ -121,6 +127,7 @@ function describeImport(status) {
   const counts = /** @type {const} */ ([
     ["import.skipped", status.skipped_count],
     ["import.withheld", status.withheld_count],
+    ["import.hiddenFolders", status.hidden_directory_count],
     ["import.noSpace", status.no_space_count],
     ["import.beyondQuota", status.beyond_quota_count],
     ["import.missingShards", status.missing_shard_count],

@@ -54,6 +54,9 @@ pub(super) fn run_import(
             None => print_notice(format_args!("Damaged, or another file of a listed name: {path}")),
         }
     }
+    for path in &status.hidden_directories {
+        print_notice(format_args!("Hidden, so it needs an import of its own: {path}"));
+    }
     format.print_result(&status, describe_import(&status))?;
     match status.state {
         _ if cancel => return Ok(()),
@@ -105,6 +108,7 @@ fn describe_import(status: &ImportStatus) -> String {
     let counts = [
         ("Already stored, or not listed for this mirror", status.skipped_count),
         ("Left out as withdrawn, pending or downloaded", status.withheld_count),
+        ("Hidden or system directories that were not read", status.hidden_directory_count),
         ("Without space", status.no_space_count),
         ("Not in the parts of the catalog that the quota holds", status.beyond_quota_count),
         ("Damaged or unreadable", status.problem_count),
