@@ -14,7 +14,7 @@ from downloads import Node, connect_nodes, measure_step, wait_until
 FILE_SIZE = 100
 
 
-def write_catalog(root: Path, listed_count: int, stored_count: int) -> None:
+def write_catalog(root: Path, listed_count: int, stored_count: int, listed_size: int) -> None:
     """Writes `files.jsonl`, and the first `stored_count` of its files into `disk`."""
     (root / "disk").mkdir()
     for number in range(stored_count):
@@ -30,7 +30,7 @@ def write_catalog(root: Path, listed_count: int, stored_count: int) -> None:
                 "hash": hashes[number] if number < stored_count else os.urandom(32).hex(),
                 "name": f"Выпуск {number}.mp3",
                 "directory": f"Радио/{programme}",
-                "size": FILE_SIZE,
+                "size": FILE_SIZE if number < stored_count else listed_size,
                 "title": f"Тема выпуска {number}",
                 "artist": "Редакция радио",
                 "album": programme,
@@ -49,22 +49,31 @@ def main() -> None:
     parser.add_argument("binary", type=Path)
     parser.add_argument("--listed", type=int, default=30_000, dest="listed_count")
     parser.add_argument("--stored", type=int, default=30_000, dest="stored_count")
+    parser.add_argument(
+        "--listed-size",
+        type=int,
+        default=FILE_SIZE,
+        help="bytes of each file that is not stored; 43000000 gives the archive's 46 in a shard",
+    )
     arguments = parser.parse_args()
+    planned_gb = 1000 + arguments.listed_count * arguments.listed_size // 10**9
     with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:
         root = Path(directory)
-        write_catalog(root, arguments.listed_count, arguments.stored_count)
+        write_catalog(root, arguments.listed_count, arguments.stored_count, arguments.listed_size)
         maintainer, mirror = (Node(arguments.binary, root / name) for name in ("first", "second"))
         stack.callback(maintainer.stop)
         stack.callback(mirror.stop)
         connect_nodes([maintainer, mirror])
         wait_until(lambda: maintainer.send_request("status")["active_entry"] is not None)
 
-        link = maintainer.run_command("catalog", "create", "Archive", "--planned-gb", "1000")
+        link = maintainer.run_command(
+            "catalog", "create", "Archive", "--planned-gb", str(planned_gb)
+        )
         with measure_step(maintainer, "publish"):
             maintainer.run_command("catalog", "add", "--files", str(root / "files.jsonl"))
         print_peak_memory(maintainer)
         (root / "files.jsonl").unlink()
-        mirror.run_command("mirror", "quota", "2000")
+        mirror.run_command("mirror", "quota", str(2 * planned_gb))
         with measure_step(mirror, "list"):
             mirror.run_command("mirror", "follow", link.strip())
             wait_until(

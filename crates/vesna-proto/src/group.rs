@@ -47,7 +47,8 @@ impl GroupId {
 /// What a hit's ticket opens besides the hit's file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GroupKind {
-    /// The members of that file, which is an edition of a collection, or a shard.
+    /// The members of that file, which is an edition of a collection or of a catalog, or a shard.
+    /// A catalog's are its shards, and only in a store that offers all of them.
     List,
     /// The other files of its directory.
     Directory,
@@ -58,8 +59,8 @@ impl GroupKind {
     pub fn from_file(file: &FileInfo) -> Option<Self> {
         match FileKind::from_name(&file.name) {
             _ if !file.directory.is_empty() => Some(Self::Directory),
-            FileKind::Collection | FileKind::Shard => Some(Self::List),
-            FileKind::Recording | FileKind::Catalog | FileKind::Statement => None,
+            FileKind::Collection | FileKind::Catalog | FileKind::Shard => Some(Self::List),
+            FileKind::Recording | FileKind::Statement => None,
         }
     }
 }

@@ -29,6 +29,7 @@ pub use self::session::{CatalogChange, CatalogUpdate};
 use crate::collection::normalize_title;
 use crate::directory::{CATALOG_DIRECTORY, SharedDocument, generate_bytes};
 use crate::error::IoResultExt;
+use crate::list_members::list_catalog_members;
 use crate::{
     Announcement, CopyDescription, CopyStore, DataDirectory, Edition, EditionKind, EditionTotals,
     Error, ErrorKind, Library, StableLink,
@@ -318,6 +319,13 @@ impl Catalogs {
     /// Returns the content of an edition, a shard or a node of an index.
     pub fn read_part(&self, hash: &ContentHash) -> Option<Vec<u8>> {
         self.library.read_collection(hash).or_else(|| self.shards()?.read_content(hash).ok())
+    }
+
+    /// Returns the shards of the user's own edition `hash`, or none for any other file.
+    pub(crate) fn list_members(&self, hash: &ContentHash) -> Option<Vec<ContentHash>> {
+        let editions = self.list_editions();
+        let edition = editions.iter().find(|edition| edition.announcement.hash == *hash);
+        Some(list_catalog_members(self.shards()?, edition.map_or(&[], Edition::body)))
     }
 
     /// The caller holds `session`.

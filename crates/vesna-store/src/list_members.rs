@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use parking_lot::Mutex;
-use vesna_proto::mirror::Shard;
-use vesna_proto::{ContentHash, FileInfo, MAX_FETCHED_SIZE};
+use vesna_proto::mirror::{Catalog, Shard};
+use vesna_proto::{ContentHash, FileInfo, GroupId, MAX_FETCHED_SIZE};
 
-use crate::{Collection, CopyStore, JobQueue};
+use crate::{Collection, CopyStore, Edition, JobQueue};
 
 /// The most lists that are kept, and their most members together: 4 MiB.
 const MAX_LIST_COUNT: usize = 1024;
@@ -22,14 +22,14 @@ const MAX_PENDING_COUNT: usize = 16;
 
 pub(crate) struct ListMembers {
     state: Arc<Mutex<State>>,
-    jobs: JobQueue<ContentHash>,
+    jobs: JobQueue<GroupId>,
 }
 
 #[derive(Default)]
 struct State {
     /// The sorted members of each list, the least recently used first.
-    lists: VecDeque<(ContentHash, Vec<ContentHash>)>,
-    pending: Vec<ContentHash>,
+    lists: VecDeque<(GroupId, Vec<ContentHash>)>,
+    pending: Vec<GroupId>,
 }
 
 impl ListMembers {
@@ -37,27 +37,31 @@ impl ListMembers {
         Self { state: Arc::default(), jobs: JobQueue::new("lists", 1) }
     }
 
-    /// Returns whether `list`, of which `store` has a copy, names `hash`.
+    /// Returns whether the list of `group` names `hash`. `read_members` runs on another thread.
     pub(crate) fn poll_listed(
         &self,
-        store: &Arc<CopyStore>,
-        list: FileInfo,
+        group: GroupId,
         hash: &ContentHash,
+        read_members: impl FnOnce() -> Option<Vec<ContentHash>> + Send + 'static,
     ) -> Poll<bool> {
         let mut state = self.state.lock();
-        let index = state.lists.iter().rposition(|(other, _)| *other == list.hash);
+        let index = state.lists.iter().rposition(|(other, _)| *other == group);
         if let Some(entry) = index.and_then(|index| state.lists.remove(index)) {
             let is_listed = entry.1.binary_search(hash).is_ok();
             state.lists.push_back(entry);
             return Poll::Ready(is_listed);
         }
-        if state.pending.len() < MAX_PENDING_COUNT && !state.pending.contains(&list.hash) {
-            state.pending.push(list.hash);
+        if state.pending.len() < MAX_PENDING_COUNT && !state.pending.contains(&group) {
+            state.pending.push(group);
             drop(state);
-            let (state, store) = (self.state.clone(), store.clone());
-            self.jobs.submit(list.hash, move || {
-                let members = read_members(&store, &list);
-                state.lock().finish_read(list.hash, members);
+            let state = self.state.clone();
+            self.jobs.submit(group, move || {
+                let mut members = read_members();
+                if let Some(members) = &mut members {
+                    members.truncate(MAX_MEMBER_COUNT);
+                    members.sort_unstable();
+                }
+                state.lock().finish_read(group, members);
             });
         }
         Poll::Pending
@@ -65,9 +69,9 @@ impl ListMembers {
 }
 
 impl State {
-    fn finish_read(&mut self, list: ContentHash, members: Option<Vec<ContentHash>>) {
-        self.pending.retain(|other| *other != list);
-        self.lists.extend(members.map(|members| (list, members)));
+    fn finish_read(&mut self, group: GroupId, members: Option<Vec<ContentHash>>) {
+        self.pending.retain(|other| *other != group);
+        self.lists.extend(members.map(|members| (group, members)));
         while self.lists.len() > MAX_LIST_COUNT
             || self.lists.iter().map(|(_, members)| members.len()).sum::<usize>() > MAX_MEMBER_COUNT
         {
@@ -76,19 +80,26 @@ impl State {
     }
 }
 
-/// Returns the sorted members of `list`, which are none if it is malformed, unless its read fails.
-///
-/// The content alone decides, since the result is shared by stores that may describe it differently.
-fn read_members(store: &CopyStore, list: &FileInfo) -> Option<Vec<ContentHash>> {
+/// Returns the members of the copy `list` in `store`, unless its read fails.
+pub(crate) fn read_members(store: &CopyStore, list: &FileInfo) -> Option<Vec<ContentHash>> {
     if list.size > MAX_FETCHED_SIZE {
         return Some(Vec::new());
     }
     let content = store.read_content(&list.hash).ok()?;
-    let mut members = match (Shard::decode(&content), Collection::parse(&content)) {
+    Some(match (Shard::decode(&content), Collection::parse(&content)) {
         (Ok(shard), _) => Vec::from_iter(shard.files().iter().map(|file| file.hash)),
         (_, Ok(collection)) => Vec::from_iter(collection.members.iter().map(|member| member.hash)),
-        (Err(_), Err(_)) => Vec::new(),
-    };
-    members.sort_unstable();
-    Some(members)
+        (Err(_), Err(_)) => {
+            let body = Edition::split_catalog(&content).map(|(_, body)| body);
+            list_catalog_members(store, body.unwrap_or_default())
+        }
+    })
+}
+
+/// Returns the shards of the catalog `body` if `store` offers all of them, and otherwise none.
+/// The shards of a partial mirror would identify it.
+pub(crate) fn list_catalog_members(store: &CopyStore, body: &[u8]) -> Vec<ContentHash> {
+    let hashes = Vec::from_iter(Catalog::decode(body).unwrap_or_default().iter_shard_hashes());
+    let has_all = hashes.iter().all(|hash| store.find_by_locator(&hash.to_locator()).is_some());
+    if has_all { hashes } else { Vec::new() }
 }

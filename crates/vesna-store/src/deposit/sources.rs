@@ -13,13 +13,16 @@ use vesna_deposit::DepositId;
 use vesna_proto::mirror::CopyState;
 use vesna_proto::terms::extract_file_terms;
 use vesna_proto::{
-    ContentHash, FileInfo, GroupClaim, GroupId, GroupKind, GroupMatches, Locator, Matches,
-    ReadError, Term,
+    ContentHash, FileInfo, FileKind, GroupClaim, GroupId, GroupKind, GroupMatches, Locator,
+    Matches, ReadError, Term,
 };
 
-use crate::list_members::ListMembers;
+use crate::list_members::{ListMembers, read_members};
 use crate::mirror::SharedMirror;
 use crate::{Announcement, Catalogs, CopyStore, Library};
+
+/// The name, in their groups' IDs, of the library's catalogs together with the user's own shards.
+const CATALOG_STORE: &[u8] = b"catalogs";
 
 /// The copies of each deposit. The lock is never held across disk I/O.
 #[derive(Default)]
@@ -159,6 +162,9 @@ impl Sources {
     /// Returns the group of `file` in the first source that describes it so.
     pub(crate) fn find_group(&self, file: &FileInfo) -> Option<GroupId> {
         GroupKind::from_file(file)?;
+        if self.find_library_catalog(&file.hash).as_ref() == Some(file) {
+            return Some(GroupId::for_list(CATALOG_STORE, &file.hash));
+        }
         self.get_served_library().and_then(|library| library.find_group(file)).or_else(|| {
             let stores = self.list_served_stores();
             let mut groups = stores.iter().filter_map(|store| store.find_group(&file.hash));
@@ -168,6 +174,9 @@ impl Sources {
 
     /// Returns whether the one source that has the claimed group offers the claimed file in it.
     pub(crate) fn poll_membership(&self, claim: &GroupClaim) -> Poll<bool> {
+        if claim.group == GroupId::for_list(CATALOG_STORE, &claim.anchor) {
+            return self.poll_catalog_membership(claim);
+        }
         let library = self.get_served_library();
         if library.is_some_and(|library| library.is_member(claim)) {
             return Poll::Ready(true);
@@ -187,11 +196,32 @@ impl Sources {
                     }
                     _ => store.find_by_locator(&claim.hash.to_locator()).is_some(),
                 };
-                let listed = self.list_members.poll_listed(&store, list, &claim.hash);
+                let listed = self
+                    .list_members
+                    .poll_listed(claim.group, &claim.hash, move || read_members(&store, &list));
                 return listed.map(|is_listed| is_listed && is_offered);
             }
         }
         Poll::Ready(false)
+    }
+
+    /// Returns the description of `hash`, if the library offers it as a catalog's edition.
+    fn find_library_catalog(&self, hash: &ContentHash) -> Option<FileInfo> {
+        let file = self.get_served_library()?.find_by_locator(&hash.to_locator())?;
+        let is_catalog = FileKind::from_name(&file.name) == FileKind::Catalog;
+        (is_catalog && file.directory.is_empty()).then_some(file)
+    }
+
+    fn poll_catalog_membership(
+        &self,
+        &GroupClaim { group, anchor, hash }: &GroupClaim,
+    ) -> Poll<bool> {
+        let is_offered = self.find_library_catalog(&anchor).is_some();
+        if !is_offered || hash == anchor || self.catalogs.shards().is_none() {
+            return Poll::Ready(is_offered && hash == anchor);
+        }
+        let catalogs = self.catalogs.clone();
+        self.list_members.poll_listed(group, &hash, move || catalogs.list_members(&anchor))
     }
 
     pub(crate) fn find_in_group(

@@ -3,7 +3,7 @@
 use std::task::Poll;
 
 use vesna_proto::mirror::Catalog;
-use vesna_proto::{ContentHash, GroupClaim, Storage, terms};
+use vesna_proto::{ContentHash, FileInfo, GroupClaim, Storage, terms};
 use vesna_store::{Edition, ShareOptions};
 
 use crate::fixture::{Fixture, Recording};
@@ -138,6 +138,33 @@ fn shard_opens_the_library_at_its_maintainer_and_only_the_copies_at_a_mirror() {
     }
     assert!(mirror.store.find_by_locator(&recordings[1].info.hash.to_locator()).is_some());
     assert_eq!(mirror.list_opened(shard, &recordings), Some(vec![0]));
+}
+
+#[test]
+fn catalog_opens_its_shards_only_in_a_store_that_has_all_of_them() {
+    let mut maintainer = Fixture::new();
+    let mut recordings = maintainer.write_recordings(&["share/1.ogg", "share/2.ogg"]);
+    maintainer.index_share("share");
+    // Each of these files fills a shard.
+    maintainer.store.catalogs().create_catalog("Archive", 1 << 40).unwrap();
+    let files = recordings.iter().map(|it| FileInfo { size: 1 << 31, ..it.info.clone() });
+    maintainer.add_to_catalog(files.collect());
+    let (file, content) = maintainer.library().list_collection_files().remove(0);
+    let catalog = Catalog::decode(Edition::split_catalog(&content).unwrap().1).unwrap();
+    for hash in catalog.iter_shard_hashes() {
+        let content = maintainer.store.catalogs().read_part(&hash).unwrap();
+        recordings.push(Recording::from_content("", content));
+    }
+    let mut edition = Recording::from_content("", content.to_vec());
+    edition.info = file.clone();
+    recordings.push(edition);
+    assert_eq!(maintainer.list_opened(file.hash, &recordings), Some(vec![2, 3, 4]));
+
+    for (stored, expected) in [(&[0, 2, 4][..], vec![4]), (&[0, 2, 3, 4], vec![2, 3, 4])] {
+        let mut mirror = Fixture::new().start_mirror();
+        stored.iter().for_each(|&index| mirror.store_copy(&recordings[index]));
+        assert_eq!(mirror.list_opened(file.hash, &recordings), Some(expected));
+    }
 }
 
 #[test]

@@ -1,10 +1,12 @@
 //! The files of a collection, a directory or a shard share one route, from each kind of store.
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::catalogs::{get_text, wait_for_mirror};
 use crate::deposits::{start_deposit, wait_for_deposit};
-use crate::harness::{TestNode, start_line};
+use crate::harness::{TestNode, start_line, wait_until};
+use crate::mirror::get_mirror_status;
+use crate::mirror_import::compute_hash;
 use crate::series::{assert_episodes, create_member, share_listing};
 
 const FILE_COUNT: usize = 200;
@@ -53,6 +55,26 @@ fn collection_from_its_publisher_and_from_a_mirror_of_its_shard_needs_few_locato
     second_listener.expect_success(&["get", &get_text(&collection, "hash")]);
     assert_episodes(&second_listener, "data/downloads/List", &members);
     assert_few_locators(&second_listener);
+}
+
+#[test]
+fn mirror_of_a_whole_catalog_needs_few_locators_for_its_shards() {
+    let [maintainer, mirror] = start_line();
+    let link = maintainer.expect_success(&["catalog", "create", "Archive", "--planned-gb", "0.1"]);
+    // Each file fills a shard, which holds a 256th of the planned size.
+    let lines = (0..2 * FILE_COUNT).map(|number| {
+        let hash = compute_hash(&number.to_be_bytes());
+        json!({ "hash": hash, "name": format!("{number}.mp3"), "size": 200_000 }).to_string()
+    });
+    maintainer.write_file("files.jsonl", Vec::from_iter(lines).join("\n").as_bytes());
+    maintainer.expect_success(&["catalog", "add", "--files", "files.jsonl"]);
+    mirror.expect_success(&["mirror", "quota", "1"]);
+    mirror.expect_success(&["mirror", "follow", link.trim()]);
+    wait_until(|| get_mirror_status(&mirror)["catalog"]["file_count"] == 2 * FILE_COUNT);
+    // An import ends when the shards have arrived.
+    mirror.write_file("disk/unlisted.mp3", b"unlisted");
+    mirror.expect_success(&["mirror", "import", "disk"]);
+    assert_few_locators(&mirror);
 }
 
 #[test]

@@ -36,6 +36,9 @@ pub(super) const RESERVE_DIVISOR: u64 = 128;
 /// A shard with fewer missing files is not searched for, since each file needs one locator anyway.
 const MIN_BATCH_LEN: usize = 3;
 
+/// The same for a catalog's shards. Fewer arrive by their own locators within the wait for its hit.
+const MIN_SHARD_BATCH_LEN: usize = 64;
+
 /// The last bits of a position in the queue, which order the files of one shard.
 const FILE_ORDER_BITS: u32 = 10;
 
@@ -63,7 +66,7 @@ pub(super) enum CopyClass {
 struct Job {
     file: FileInfo,
     kind: CopyClass,
-    /// The shard whose routes may open the file.
+    /// The shard whose routes may open the file, or the edition whose routes may open the shard.
     shard: Option<ContentHash>,
     /// The position among the jobs of its kind.
     order: u32,
@@ -225,7 +228,9 @@ impl CopyQueue {
             });
         }
         for job in self.jobs.values_mut() {
-            job.shard.take_if(|shard| shards.get(shard).is_some_and(|it| it.1 < MIN_BATCH_LEN));
+            let min_len =
+                if job.file.name.is_empty() { MIN_SHARD_BATCH_LEN } else { MIN_BATCH_LEN };
+            job.shard.take_if(|shard| shards.get(shard).is_some_and(|it| it.1 < min_len));
         }
     }
 

@@ -131,7 +131,7 @@ impl Review {
             listing.placement.newest_priority_shard,
         );
         let missing = missing.map(|(file, kind)| {
-            let shard = listing.find_shard(&file.hash);
+            let shard = listing.find_list(&file.hash);
             (file.into_owned(), kind, shard)
         });
         self.stopped_hashes = queue.set_missing(rng, missing);
