@@ -25,7 +25,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use vesna_proto::mirror::CopyState;
 use vesna_proto::terms::extract_file_terms;
@@ -96,7 +96,7 @@ pub struct CopyUsage {
 /// The copies in one directory, under one key.
 pub struct CopyStore {
     directory: Arc<CopyDirectory>,
-    index: Mutex<Index>,
+    index: RwLock<Index>,
     open_files: Mutex<Lru<Arc<CopyFile>>>,
     /// The files that have left `index`, and whose unlink has not succeeded.
     pending_deletions: Mutex<HashMap<CopyId, ContentHash>>,
@@ -121,7 +121,7 @@ impl CopyStore {
         let cipher = Cipher::from_key(Zeroizing::new(*key));
         Self {
             directory: Arc::new(CopyDirectory { path, cipher }),
-            index: Mutex::default(),
+            index: RwLock::default(),
             open_files: Mutex::new(Lru::new()),
             pending_deletions: Mutex::default(),
             pending_hides: Mutex::default(),
@@ -175,7 +175,7 @@ impl CopyStore {
         ids.sort_unstable();
         ids.dedup();
         let mut is_loaded = vec![false; ids.len()];
-        for id in (0..BUCKET_COUNT).flat_map(|bucket| self.index.lock().list_ids(bucket)) {
+        for id in (0..BUCKET_COUNT).flat_map(|bucket| self.index.read().list_ids(bucket)) {
             ids.binary_search(&id).into_iter().for_each(|index| is_loaded[index] = true);
         }
         let mut is_loaded = is_loaded.into_iter();
@@ -239,7 +239,7 @@ impl CopyStore {
                 let resume = Resume { size, verified: file.find_chunks(is_stopping) };
                 self.remove_from_index(&hash);
                 let partial = PartialCopy { id: Some(id), resume, is_damaged, owner_data };
-                self.index.lock().insert_partial(hash, partial);
+                self.index.write().insert_partial(hash, partial);
             }
         }
         let _ = self.unlink_pending(|_, _| true);
@@ -263,17 +263,17 @@ impl CopyStore {
 
     /// Returns the number and the footprint of the copies.
     pub fn get_usage(&self) -> CopyUsage {
-        self.index.lock().get_usage()
+        self.index.read().get_usage()
     }
 
     /// Returns the footprint of the copies, without the chunks that have yet to arrive.
     pub(crate) fn sum_written_bytes(&self) -> u64 {
-        self.index.lock().sum_written_bytes()
+        self.index.read().sum_written_bytes()
     }
 
     /// Returns the description of the copy of `hash`. That of a partial copy has no name.
     pub fn get_description(&self, hash: &ContentHash) -> Option<CopyDescription> {
-        self.index.lock().get_description(hash)
+        self.index.read().get_description(hash)
     }
 
     /// Returns the descriptions of all copies, partial ones included.
@@ -283,24 +283,24 @@ impl CopyStore {
 
     /// Does the same, and holds the lock for one description at a time.
     pub(crate) fn iter_copies(&self) -> impl Iterator<Item = CopyDescription> {
-        let hashes = (0..BUCKET_COUNT).flat_map(|bucket| self.index.lock().list_hashes(bucket));
+        let hashes = (0..BUCKET_COUNT).flat_map(|bucket| self.index.read().list_hashes(bucket));
         hashes.filter_map(|hash| self.get_description(&hash))
     }
 
     /// Returns the hashes of the partial copies that were never complete.
     pub fn list_partial_hashes(&self) -> Vec<ContentHash> {
-        self.index.lock().list_partial_hashes()
+        self.index.read().list_partial_hashes()
     }
 
     /// Returns the number of stored chunks of the partial copy of `hash`, or 0 if there is none.
     pub fn count_partial_chunks(&self, hash: &ContentHash) -> u32 {
-        self.index.lock().get_partial(hash).map_or(0, |partial| partial.resume.verified.len())
+        self.index.read().get_partial(hash).map_or(0, |partial| partial.resume.verified.len())
     }
 
     /// Starts or resumes a copy of `size` bytes, and returns its stored chunks, or `None` if it is
     /// complete. The chunks of a partial copy of another size are discarded.
     pub fn start_copy(&self, hash: ContentHash, size: u64) -> Option<Resume> {
-        let mut index = self.index.lock();
+        let mut index = self.index.write();
         if index.get_complete(&hash.to_locator()).is_some() {
             return None;
         }
@@ -368,10 +368,10 @@ impl CopyStore {
         let mut result = Ok(());
         for description @ CopyDescription { file, state, .. } in descriptions {
             debug_assert_ne!(*state, CopyState::Partial);
-            let id = self.index.lock().find_fully_written(&file.hash, file.size);
+            let id = self.index.read().find_fully_written(&file.hash, file.size);
             let id = id.ok_or(io::ErrorKind::InvalidInput)?;
             if !state.is_offered() {
-                self.index.lock().hide(&file.hash);
+                self.index.write().hide(&file.hash);
                 self.pending_hides.lock().insert(file.hash);
             }
             // A cached handle would still accept writes to a file that has been unlinked.
@@ -392,9 +392,9 @@ impl CopyStore {
 
     /// Offers the complete copy of `hash` as `file`, or stops offering it. It changes only memory.
     pub(crate) fn set_offer(&self, hash: &ContentHash, offer: Option<(&FileInfo, u64)>) {
-        let Some((file, directory_tag)) = offer else { return self.index.lock().hide(hash) };
+        let Some((file, directory_tag)) = offer else { return self.index.write().hide(hash) };
         let terms = extract_file_terms(file);
-        let mut index = self.index.lock();
+        let mut index = self.index.write();
         let copy = index.find_complete_file(hash).zip(index.get_description(hash));
         if let Some(((id, size), old)) = copy {
             let file = FileInfo { hash: *hash, size, ..file.clone() };
@@ -482,7 +482,7 @@ impl CopyStore {
         if self.is_suspended.load(Ordering::SeqCst) {
             return Matches::default();
         }
-        let index = self.index.lock();
+        let index = self.index.read();
         let mut matches = index.find_by_terms(terms, seed);
         let files = matches.by_ref().take(limit).map(CompleteCopy::to_file_info).collect();
         Matches { files, is_truncated: matches.next().is_some() }
@@ -493,7 +493,7 @@ impl CopyStore {
         if self.is_suspended.load(Ordering::SeqCst) {
             return None;
         }
-        self.index.lock().find_offered(locator).map(CompleteCopy::to_file_info)
+        self.index.read().find_offered(locator).map(CompleteCopy::to_file_info)
     }
 
     /// Appends the encoded chunk `index` of the offered copy of `hash`. Salvages a damaged copy.
@@ -503,7 +503,7 @@ impl CopyStore {
         index: u32,
         output: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
-        if self.is_suspended.load(Ordering::SeqCst) || !self.index.lock().is_offered(hash) {
+        if self.is_suspended.load(Ordering::SeqCst) || !self.index.read().is_offered(hash) {
             return Err(ReadError::Unavailable);
         }
         self.read_copy(hash, |file| file.read_chunk(index, output))
@@ -516,7 +516,7 @@ impl CopyStore {
 
     /// Opens the complete copy of `hash`.
     pub(crate) fn open_copy(&self, hash: &ContentHash) -> io::Result<Arc<CopyFile>> {
-        let found = self.index.lock().find_complete_file(hash);
+        let found = self.index.read().find_complete_file(hash);
         let (id, size) = found.ok_or(io::ErrorKind::InvalidInput)?;
         self.open_file(hash, id, size)
     }
@@ -545,7 +545,7 @@ impl CopyStore {
         read: impl FnOnce(&CopyFile) -> io::Result<T>,
     ) -> Result<T, ReadError> {
         let (id, size) =
-            self.index.lock().find_complete_file(hash).ok_or(ReadError::Unavailable)?;
+            self.index.read().find_complete_file(hash).ok_or(ReadError::Unavailable)?;
         self.open_file(hash, id, size).and_then(|file| read(&file)).map_err(|error| {
             if !is_damage(&error) {
                 return ReadError::Unavailable;
@@ -566,7 +566,7 @@ impl CopyStore {
         };
         let verified = file.as_ref().map(|file| file.find_chunks(&AtomicBool::new(false)));
         self.open_files.lock().remove(hash);
-        let mut index = self.index.lock();
+        let mut index = self.index.write();
         // The fault was transient, or another thread has changed the copy.
         if verified.as_ref().is_some_and(|chunks| chunks.count_absent() == 0)
             || index.find_fully_written(hash, size) != Some(id)
@@ -593,7 +593,7 @@ impl CopyStore {
 
     /// Stops offering the copy of `hash`, and moves its file to `pending_deletions`.
     fn remove_from_index(&self, hash: &ContentHash) -> Option<CopyId> {
-        let id = self.index.lock().remove(hash)?;
+        let id = self.index.write().remove(hash)?;
         // An open file keeps its space.
         self.open_files.lock().remove(hash);
         self.pending_deletions.lock().insert(id, *hash);
@@ -612,7 +612,7 @@ impl CopyStore {
 
     /// Returns whether `hash` has a complete copy whose file is not known to be gone or truncated.
     fn has_whole_file(&self, hash: &ContentHash) -> bool {
-        let found = self.index.lock().find_complete_file(hash);
+        let found = self.index.read().find_complete_file(hash);
         found.is_some_and(|(id, size)| {
             !self.open_whole_file(id, size).is_err_and(|error| is_damage(&error))
         })
@@ -640,14 +640,14 @@ impl CopyStore {
         size: u64,
         update: impl FnOnce(&mut PartialCopy) -> T,
     ) -> io::Result<T> {
-        let mut index = self.index.lock();
-        let partial = index.get_partial(hash).filter(|partial| partial.resume.size == size);
+        let mut index = self.index.write();
+        let partial = index.get_partial_mut(hash).filter(|partial| partial.resume.size == size);
         partial.map(update).ok_or(io::ErrorKind::InvalidInput.into())
     }
 
     fn insert_complete(&self, id: CopyId, description: CopyDescription) {
         let terms = extract_file_terms(&description.file);
-        self.index.lock().insert_complete(id, &description, terms);
+        self.index.write().insert_complete(id, &description, terms);
     }
 }
 

@@ -47,6 +47,18 @@ fn read_proc_field(path: &str, index: usize) -> u64 {
     fs::read_to_string(path).unwrap().split(' ').nth(index).unwrap().trim().parse().unwrap()
 }
 
+/// Calls `update` with each number below `count`, and prints the CPU time of the longest call.
+fn measure_updates(count: u64, update: impl Fn(u64)) {
+    let read_cpu_time = || Duration::from_nanos(read_proc_field("/proc/thread-self/schedstat", 0));
+    let (mut start_time, mut max_duration) = (read_cpu_time(), Duration::ZERO);
+    for number in 0..count {
+        update(number);
+        let end_time = read_cpu_time();
+        max_duration = max_duration.max(end_time - std::mem::replace(&mut start_time, end_time));
+    }
+    println!("  longest update: {max_duration:.1?} of CPU time");
+}
+
 /// Runs `step` beside a thread that queries `store`, and prints their times.
 fn measure_step(store: &CopyStore, name: &str, step: impl FnOnce()) {
     let (is_done, started_at) = (AtomicBool::new(false), Instant::now());
@@ -88,16 +100,16 @@ fn measure_copy_store() {
     measure_step(&store, "start", || ());
     measure_step(&store, "load", || match directory {
         Some(_) => store.load(&AtomicBool::new(false)).unwrap(),
-        None => (0..copy_count).for_each(|number| {
+        None => measure_updates(copy_count, |number| {
             store.insert_complete(CopyId::generate().unwrap(), generate_copy(number));
         }),
     });
     measure_step(&store, "idle", || thread::sleep(Duration::from_secs(3)));
     measure_step(&store, "list", || assert_eq!(store.iter_copies().count() as u64, copy_count));
     measure_step(&store, "remove 60% from memory", || {
-        for number in 0..copy_count * 6 / 10 {
+        measure_updates(copy_count * 6 / 10, |number| {
             let hash = ContentHash(blake3::hash(&number.to_le_bytes()).into());
-            store.index.lock().remove(&hash).unwrap();
-        }
+            store.index.write().remove(&hash).unwrap();
+        });
     });
 }

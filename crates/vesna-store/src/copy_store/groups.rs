@@ -25,7 +25,7 @@ impl CopyStore {
         if self.compute_group(&anchor) != Some(group) || anchor.file.directory.is_empty() {
             return None;
         }
-        let index = self.index.lock();
+        let index = self.index.read();
         let (mut copies, mut visited_count) = (index.find_by_terms(terms, 0), 0);
         let mut members = (copies.by_ref().take(GroupMatches::MAX_VISITED_COUNT))
             .inspect(|_| visited_count += 1)

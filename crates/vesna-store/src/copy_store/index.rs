@@ -10,7 +10,7 @@ use super::copy_file::CopyId;
 use super::key_table::{BUCKET_COUNT, KeyTable};
 use super::records::{CompleteCopy, RecordTable};
 use super::{CopyDescription, CopyUsage};
-use crate::library::term_index::{FileId, SHARD_COUNT, TermIndex};
+use crate::library::term_index::{FileId, PART_COUNT, TermIndex};
 
 pub(super) struct PartialCopy {
     /// `None` until the first chunk creates the file.
@@ -34,9 +34,9 @@ pub(super) struct Index {
     /// Its bucket is the locator's first byte.
     by_locator: KeyTable,
     by_term: TermIndex,
-    /// The copies that were removed since a shard of `by_term` was last swept, and the next shard.
+    /// The copies that were removed since a part of `by_term` was last swept, and the next part.
     removed_count: u64,
-    next_shard_index: usize,
+    next_part_index: usize,
     /// By the same byte, so that a copy keeps its bucket when it is completed or salvaged.
     partials: Vec<HashMap<ContentHash, PartialCopy>>,
     usage: CopyUsage,
@@ -53,7 +53,7 @@ impl Default for Index {
             by_locator: KeyTable::default(),
             by_term: TermIndex::default(),
             removed_count: 0,
-            next_shard_index: 0,
+            next_part_index: 0,
             partials: std::iter::repeat_with(HashMap::new).take(BUCKET_COUNT).collect(),
             usage: CopyUsage::default(),
         }
@@ -105,8 +105,8 @@ impl Index {
         self.by_locator.remove(&locator.0, file_id);
         self.records.remove(file_id);
         self.removed_count += 1;
-        if self.removed_count * SHARD_COUNT as u64 > self.usage.copy_count {
-            self.sweep_next_shard();
+        if self.removed_count * PART_COUNT as u64 > self.usage.copy_count {
+            self.sweep_next_part();
         }
         Some(id)
     }
@@ -120,11 +120,11 @@ impl Index {
         }
     }
 
-    /// Removes the deleted copies from one shard of the terms. All at once would take seconds.
-    fn sweep_next_shard(&mut self) {
-        let mut is_present = self.records.create_presence_test();
-        self.by_term.renumber_shard(self.next_shard_index, |id| is_present(id).then_some(id));
-        self.next_shard_index = (self.next_shard_index + 1) % SHARD_COUNT;
+    /// Removes the deleted copies from one part of the terms. All at once would take seconds.
+    fn sweep_next_part(&mut self) {
+        let is_present = self.records.create_presence_test();
+        self.by_term.retain_in_part(self.next_part_index, is_present);
+        self.next_part_index = (self.next_part_index + 1) % PART_COUNT;
         self.removed_count = 0;
     }
 
@@ -184,7 +184,11 @@ impl Index {
             .collect()
     }
 
-    pub(super) fn get_partial(&mut self, hash: &ContentHash) -> Option<&mut PartialCopy> {
+    pub(super) fn get_partial(&self, hash: &ContentHash) -> Option<&PartialCopy> {
+        self.partials[get_bucket(&hash.to_locator())].get(hash)
+    }
+
+    pub(super) fn get_partial_mut(&mut self, hash: &ContentHash) -> Option<&mut PartialCopy> {
         self.partials[get_bucket(&hash.to_locator())].get_mut(hash)
     }
 
@@ -194,9 +198,7 @@ impl Index {
 
     /// Returns the name of the copy of `hash`, if it has `size` bytes and every chunk.
     pub(super) fn find_fully_written(&self, hash: &ContentHash, size: u64) -> Option<CopyId> {
-        if let Some(PartialCopy { id, resume, .. }) =
-            self.partials[get_bucket(&hash.to_locator())].get(hash)
-        {
+        if let Some(PartialCopy { id, resume, .. }) = self.get_partial(hash) {
             return id.filter(|_| resume.size == size && resume.verified.count_absent() == 0);
         }
         let copy = self.get_complete(&hash.to_locator())?;
@@ -204,7 +206,7 @@ impl Index {
     }
 
     pub(super) fn get_description(&self, hash: &ContentHash) -> Option<CopyDescription> {
-        match self.partials[get_bucket(&hash.to_locator())].get(hash) {
+        match self.get_partial(hash) {
             Some(partial) => Some(partial.to_description(*hash)),
             None => Some(self.get_complete(&hash.to_locator())?.to_description()),
         }

@@ -46,7 +46,7 @@ impl Pass {
 
     fn peek_hash(&mut self, store: &CopyStore) -> Option<ContentHash> {
         while self.hashes.is_empty() {
-            self.hashes = store.index.lock().list_complete_hashes(self.buckets.pop()?);
+            self.hashes = store.index.read().list_complete_hashes(self.buckets.pop()?);
         }
         self.hashes.last().copied()
     }
@@ -89,7 +89,7 @@ impl CopyStore {
     /// Checks the length of the copy of `hash`, and reads up to `max_count` chunks from `start`.
     /// Returns the number of chunks that it has read, or 0 after an error.
     fn verify_chunks(&self, hash: &ContentHash, start: u32, max_count: u32) -> u32 {
-        let Some((id, size)) = self.index.lock().find_complete_file(hash) else { return 0 };
+        let Some((id, size)) = self.index.read().find_complete_file(hash) else { return 0 };
         let indexes = start..tree::count_chunks(size).min(start + max_count);
         let result: io::Result<()> = self.open_whole_file(id, size).and_then(|file| {
             indexes.clone().try_for_each(|index| file.read_chunk(index, &mut Vec::new()))

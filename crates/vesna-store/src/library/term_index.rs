@@ -20,6 +20,9 @@ pub(crate) type FileId = u32;
 /// Growing one hash table of all terms would block its readers for 100 ms at a million files.
 pub(crate) const SHARD_COUNT: usize = 64;
 
+/// The parts of the terms that [`TermIndex::retain_in_part`] rewrites one at a time.
+pub(crate) const PART_COUNT: usize = 16 * SHARD_COUNT;
+
 #[derive(Clone)]
 pub(crate) struct TermIndex {
     shards: Vec<Shard>,
@@ -40,6 +43,23 @@ pub(crate) struct Shard {
 }
 
 impl Shard {
+    /// Replaces each file of the selected terms by the result of `map_id`, or removes it.
+    fn renumber_terms(
+        &mut self,
+        is_selected: impl Fn(&Term) -> bool,
+        mut map_id: impl FnMut(FileId) -> Option<FileId>,
+    ) {
+        self.singles.retain(|term, id| {
+            !is_selected(term) || map_id(*id).map(|new_id| *id = new_id).is_some()
+        });
+        self.lists.retain(|term, ids| {
+            if is_selected(term) {
+                *ids = ids.iter().filter_map(&mut map_id).collect();
+            }
+            !ids.is_empty()
+        });
+    }
+
     fn iter_pairs(&self) -> impl Iterator<Item = (Term, FileId)> + Clone {
         let pairs = self.lists.iter().flat_map(|(&term, ids)| ids.iter().map(move |id| (term, id)));
         pairs.chain(self.singles.iter().map(|(&term, &id)| (term, id)))
@@ -113,21 +133,20 @@ impl TermIndex {
 
     /// Replaces each identifier by its element of `new_ids`, which preserves their order.
     pub(crate) fn renumber(&mut self, new_ids: &[Option<FileId>]) {
-        (0..SHARD_COUNT).for_each(|index| self.renumber_shard(index, |id| new_ids[id as usize]));
+        for shard in &mut self.shards {
+            shard.renumber_terms(|_| true, |id| new_ids[id as usize]);
+        }
     }
 
-    /// Replaces each identifier in the shard at `index` by the result of `map_id`, or removes it.
-    pub(crate) fn renumber_shard(
+    /// Keeps only the files that are `is_present` in the part at `index`, of [`PART_COUNT`].
+    pub(crate) fn retain_in_part(
         &mut self,
         index: usize,
-        mut map_id: impl FnMut(FileId) -> Option<FileId>,
+        mut is_present: impl FnMut(FileId) -> bool,
     ) {
-        let Shard { singles, lists } = &mut self.shards[index];
-        singles.retain(|_, id| map_id(*id).map(|new_id| *id = new_id).is_some());
-        lists.retain(|_, ids| {
-            *ids = ids.iter().filter_map(&mut map_id).collect();
-            !ids.is_empty()
-        });
+        let is_selected = |term: &Term| term.0.get() as usize % PART_COUNT == index;
+        self.shards[index % SHARD_COUNT]
+            .renumber_terms(is_selected, |id| is_present(id).then_some(id));
     }
 
     /// Returns the files below `end_id` that have all of `terms`, from a position that `seed` selects.

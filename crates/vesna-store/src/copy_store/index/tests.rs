@@ -81,14 +81,14 @@ proptest! {
 #[test]
 fn removed_copies_leave_the_terms_and_do_not_bias_the_first_match() {
     let (mut index, terms) = (Index::default(), extract_terms("radio"));
-    for number in (0..256).cycle().take(256 * 20) {
+    for number in (0..1024).cycle().take(1024 * 6) {
         insert_copy(&mut index, &create_copy(number));
     }
     let posting_count = index.by_term.find_files(&terms, FileId::MAX, 0).count();
-    assert!(posting_count < 256 * 3, "{posting_count}");
+    assert!(posting_count < 1024 * 3, "{posting_count}");
     let first_hashes =
-        (0..256).map(|seed| index.find_by_terms(&terms, seed).next().unwrap().hash());
-    assert_eq!(BTreeSet::from_iter(first_hashes).len(), 256);
+        (0..1024).map(|seed| index.find_by_terms(&terms, seed).next().unwrap().hash());
+    assert_eq!(BTreeSet::from_iter(first_hashes).len(), 1024);
 }
 
 #[test]
