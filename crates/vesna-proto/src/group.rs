@@ -48,7 +48,7 @@ impl GroupId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GroupKind {
     /// The members of that file, which is an edition of a collection or of a catalog, or a shard.
-    /// A catalog's are its shards, and only in a store that offers all of them.
+    /// A catalog's are its shards and index nodes, and only in a store that offers all of them.
     List,
     /// The other files of its directory.
     Directory,

@@ -321,7 +321,7 @@ impl Catalogs {
         self.library.read_collection(hash).or_else(|| self.shards()?.read_content(hash).ok())
     }
 
-    /// Returns the shards of the user's own edition `hash`, or none for any other file.
+    /// Returns the shards and the nodes of the user's own edition `hash`, or none for any other file.
     pub(crate) fn list_members(&self, hash: &ContentHash) -> Option<Vec<ContentHash>> {
         let editions = self.list_editions();
         let edition = editions.iter().find(|edition| edition.announcement.hash == *hash);

@@ -96,10 +96,12 @@ pub(crate) fn read_members(store: &CopyStore, list: &FileInfo) -> Option<Vec<Con
     })
 }
 
-/// Returns the shards of the catalog `body` if `store` offers all of them, and otherwise none.
-/// The shards of a partial mirror would identify it.
+/// Returns the shards of the catalog `body`, and then its index nodes, as far as `store` offers all
+/// of that kind. The shards of a partial mirror would identify it.
 pub(crate) fn list_catalog_members(store: &CopyStore, body: &[u8]) -> Vec<ContentHash> {
-    let hashes = Vec::from_iter(Catalog::decode(body).unwrap_or_default().iter_shard_hashes());
-    let has_all = hashes.iter().all(|hash| store.find_by_locator(&hash.to_locator()).is_some());
-    if has_all { hashes } else { Vec::new() }
+    let catalog = Catalog::decode(body).unwrap_or_default();
+    let node_hashes = catalog.iter_index_nodes().map(|node| node.hash).collect();
+    let is_offered = |hash: &ContentHash| store.find_by_locator(&hash.to_locator()).is_some();
+    let kinds = [Vec::from_iter(catalog.iter_shard_hashes()), node_hashes].into_iter();
+    kinds.take_while(|hashes| hashes.iter().all(is_offered)).flatten().collect()
 }

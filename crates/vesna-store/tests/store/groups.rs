@@ -158,9 +158,12 @@ fn catalog_opens_its_shards_only_in_a_store_that_has_all_of_them() {
     let mut edition = Recording::from_content("", content.to_vec());
     edition.info = file.clone();
     recordings.push(edition);
-    assert_eq!(maintainer.list_opened(file.hash, &recordings), Some(vec![2, 3, 4]));
+    let node = catalog.iter_index_nodes().next().unwrap();
+    let content = maintainer.store.catalogs().read_part(&node.hash).unwrap();
+    recordings.push(Recording::from_content("", content));
+    assert_eq!(maintainer.list_opened(file.hash, &recordings), Some(vec![2, 3, 4, 5]));
 
-    for (stored, expected) in [(&[0, 2, 4][..], vec![4]), (&[0, 2, 3, 4], vec![2, 3, 4])] {
+    for (stored, expected) in [(&[0, 2, 4, 5][..], vec![4]), (&[0, 2, 3, 4], vec![2, 3, 4])] {
         let mut mirror = Fixture::new().start_mirror();
         stored.iter().for_each(|&index| mirror.store_copy(&recordings[index]));
         assert_eq!(mirror.list_opened(file.hash, &recordings), Some(expected));

@@ -61,7 +61,7 @@ fn collection_from_its_publisher_and_from_a_mirror_of_its_shard_needs_few_locato
 fn mirror_of_a_whole_catalog_needs_few_locators_for_its_shards() {
     let [maintainer, mirror] = start_line();
     let link = maintainer.expect_success(&["catalog", "create", "Archive", "--planned-gb", "0.1"]);
-    // Each file fills a shard, which holds a 256th of the planned size.
+    // Two files fill a shard, which holds a 256th of the planned size.
     let lines = (0..2 * FILE_COUNT).map(|number| {
         let hash = compute_hash(&number.to_be_bytes());
         json!({ "hash": hash, "name": format!("{number}.mp3"), "size": 200_000 }).to_string()

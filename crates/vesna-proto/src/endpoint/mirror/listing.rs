@@ -205,8 +205,9 @@ impl Listing {
     /// Returns the shard or the edition whose routes may open `hash`. A mirror with a part of the
     /// catalog uses none for its shards, since they would show their source which part that is.
     pub(super) fn find_list(&self, hash: &ContentHash) -> Option<ContentHash> {
-        let is_shard = matches!(self.metadata.get(hash), Some((_, CopyClass::Shard)));
-        self.find_shard(hash).or(self.edition.filter(|_| is_shard && !self.is_partial))
+        let is_part =
+            matches!(self.metadata.get(hash), Some((_, CopyClass::Shard | CopyClass::IndexNode)));
+        self.find_shard(hash).or(self.edition.filter(|_| is_part && !self.is_partial))
     }
 
     /// Returns whether the file `hash` may be unlisted only because its maintainer lost the shard.

@@ -36,7 +36,7 @@ pub(super) const RESERVE_DIVISOR: u64 = 128;
 /// A shard with fewer missing files is not searched for, since each file needs one locator anyway.
 const MIN_BATCH_LEN: usize = 3;
 
-/// The same for a catalog's shards. Fewer arrive by their own locators within the wait for its hit.
+/// The same for shards and index nodes. Fewer arrive by their own locators within the wait for its hit.
 const MIN_SHARD_BATCH_LEN: usize = 64;
 
 /// The last bits of a position in the queue, which order the files of one shard.
