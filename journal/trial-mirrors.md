@@ -45,7 +45,8 @@ One run of an unoptimized build, at a load average of 26 to 112 on 32 cores, wit
 The cause is the limit of 16 running copies. Each shard is a download with a locator of its own, and so takes a whole share of that limit, however short it is.
 In a second run, 300 shards of one file each arrived in 35 s, and `running_count` was 11 to 16 in nearly every sample. So each took about 2 s on loopback, which is
 the order of the virtual hops' delays for a locator, its hit and a request. The first run's rate would be 3.5 s each; its shards were larger, and that was not sampled.
-Nothing was changed. A higher limit multiplies every mirror's floods. Opening shards through the edition's routes, as files use their shard's, would need the holders to grant that.
+Nothing was changed. A higher limit multiplies every mirror's floods. Opening shards through the edition's routes, as files use their shard's, would need the holders to grant that,
+and [was built later](catalog-routes.md).
 
 ## Three wrong reports, fixed afterwards
 

@@ -162,7 +162,7 @@ impl Sources {
     /// Returns the group of `file` in the first source that describes it so.
     pub(crate) fn find_group(&self, file: &FileInfo) -> Option<GroupId> {
         GroupKind::from_file(file)?;
-        if self.find_library_catalog(&file.hash).as_ref() == Some(file) {
+        if is_catalog(file) && self.find_library_catalog(&file.hash).as_ref() == Some(file) {
             return Some(GroupId::for_list(CATALOG_STORE, &file.hash));
         }
         self.get_served_library().and_then(|library| library.find_group(file)).or_else(|| {
@@ -207,9 +207,7 @@ impl Sources {
 
     /// Returns the description of `hash`, if the library offers it as a catalog's edition.
     fn find_library_catalog(&self, hash: &ContentHash) -> Option<FileInfo> {
-        let file = self.get_served_library()?.find_by_locator(&hash.to_locator())?;
-        let is_catalog = FileKind::from_name(&file.name) == FileKind::Catalog;
-        (is_catalog && file.directory.is_empty()).then_some(file)
+        self.get_served_library()?.find_by_locator(&hash.to_locator()).filter(is_catalog)
     }
 
     fn poll_catalog_membership(
@@ -281,4 +279,8 @@ impl Sources {
         }
         stores
     }
+}
+
+fn is_catalog(file: &FileInfo) -> bool {
+    file.directory.is_empty() && FileKind::from_name(&file.name) == FileKind::Catalog
 }

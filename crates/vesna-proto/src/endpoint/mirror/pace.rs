@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 
+use crate::FileInfo;
 use crate::tree::count_chunks;
 
 /// The searches per second in the whole network from which it counts as being at its peak.
@@ -22,6 +23,9 @@ const MAX_RUNNING_COUNT: usize = 16;
 
 /// What a copy counts toward that, in chunks. A shorter one counts less, since it mostly waits.
 pub(super) const LONG_COPY_WEIGHT: usize = 128;
+
+/// The least that a shard or an index node counts. So 128 run, as many as their route takes.
+const MIN_SHARD_WEIGHT: usize = 16;
 
 /// The share of the peak below which a copy that needs no flood starts without waiting.
 const MAX_UNPACED_SHARE: f64 = 0.8;
@@ -97,7 +101,8 @@ impl Pace {
     }
 }
 
-/// Returns what a copy of `size` bytes counts toward the limit on running copies.
-pub(super) fn compute_weight(size: u64) -> usize {
-    (count_chunks(size) as usize).clamp(1, LONG_COPY_WEIGHT)
+/// Returns what a copy of `file` counts toward the limit on running copies.
+pub(super) fn compute_weight(file: &FileInfo) -> usize {
+    let min_weight = if file.name.is_empty() { MIN_SHARD_WEIGHT } else { 1 };
+    (count_chunks(file.size) as usize).clamp(min_weight, LONG_COPY_WEIGHT)
 }

@@ -278,7 +278,7 @@ impl CopyQueue {
             let has_route = environment.load.allows_unpaced_starts()
                 && job.to_list_entry().is_some_and(|entry| (environment.has_route)(&entry));
             // A copy that searches takes a whole share, however short it is.
-            let weight = if has_route { compute_weight(job.file.size) } else { LONG_COPY_WEIGHT };
+            let weight = if has_route { compute_weight(&job.file) } else { LONG_COPY_WEIGHT };
             let is_allowed = if has_route { self.pace.can_borrow() } else { self.pace.can_start() };
             let running_weight: usize = self.running.values().map(|it| it.weight).sum();
             if !is_allowed || running_weight + weight > limit {
