@@ -66,12 +66,17 @@ Three of the 97 measured fetches there failed, and eight running ones never move
 | Both as shipped | Seeds 5 to 8, not tuned on, 519 fetches | 13.3 / 4.10 | 13.7 / 4.29; paired +4.2 ± 0.6% |
 | | 2,040 nodes | 13.9 / 5.72 | 14.4 / 5.85; paired +2.0 ± 0.6% |
 | | The evening, three seeds | 5.61 / 0.75 | 5.78 / 0.75; paired −1.1 ± 1.1% |
-| The user's shortest download goes first | Copies at 1.6 times the load, seeds 11 to 14, 1,038 fetches that have 90 s to end | 15.2 / 5.23 | 15.2 / **6.02**; low +11%, slowest 1% 2.95 to 3.30 |
+| The user's shortest download goes first | Copies at 1.6 times the load, seeds 11 to 14, 1,038 fetches that have 90 s to end | 15.2 / 5.23 | 14.9 / **5.82**; low +9%; the slowest 1% unchanged |
+| | The evening, three seeds, with 20 s to end | 5.78 / 0.75 | 6.11 / **0.67**; paired −0.5% |
+| All four | Slow lines, two seeds, 63 fetches; the 248 from the warm-up | 1.34 / 0.35; 1.22 / 0.24 | 1.70 / **0.26**; 1.17 / 0.24 |
 
 **The last change looks worse in a short run.** The longer download waits and then catches up, and a run that ends in between counts only
-the wait. An earlier form, with 20 s to end, gave 13.8 / 4.76 for 13.7 / 4.29, but a slowest 1% of 1.47 for 2.13, and on 2,040 nodes 14.4 / 5.84 for 14.4 / 5.85.
+the wait. In the evening, two such fetches, 23 and 28 s old, entered the slowest 5%; no long run of it was made. An earlier form, with 20 s to end, gave 13.8 / 4.76 for 13.7 / 4.29, but a slowest 1% of 1.47 for 2.13, and on 2,040 nodes 14.4 / 5.84 for 14.4 / 5.85.
 That form also let the waiting download close its circuits as slow, and one then stayed at a quarter of its rate. Without the condition
 that the line is half full, the low part gained 2.3% in place of 3.5%.
+
+An exact order by missing chunks gave 15.2 / 6.02 and a slowest 1% of 3.30 for 2.95, which its commit's message quotes. But a source controls what its own
+download lacks, so the moment at which the order changes would tell it the other's size. The order is by powers of 2.
 
 A source below 8 Mbit/s keeps equal weights. A cell that gets under half a chunk a second expires before its turn, and the
 benchmark could not show that: its slow downloads never reach the 11 MB of the first halving.
@@ -79,7 +84,7 @@ benchmark could not show that: its slow downloads never reach the 11 MB of the f
 The stalled link was found because the first change made `rotation_breaks_no_circuit_and_restart_fails_no_download` fail, with 104 late downloads
 for a limit of 100. Ignoring starved flows only from the stall's second second on changed nothing: those of the first sufficed.
 
-With all four changes, the anonymity benchmark's `circuits` on 1,000 nodes and seed 1 names 0% of the downloaders and 0.44% of the sources, against
+With all four changes, in the exact order, the anonymity benchmark's `circuits` on 1,000 nodes and seed 1 names 0% of the downloaders and 0.44% of the sources, against
 0 to 0.05% and 0.44 to 0.54% on three seeds before. It ran in the throwaway build, and has no guesser that links two downloads.
 
 ## What gained nothing
@@ -93,6 +98,18 @@ With all four changes, the anonymity benchmark's `circuits` on 1,000 nodes and s
 | A link's next turn follows its current weight | Not separated from the noise; left out |
 | In a crowd: backing off at a delay of 1.2 s; a smaller window; 12 MiB of queue at the source | A slowest 5% of 0.12, 0.14 and 0.10, against 0.12 |
 
+## First audio
+
+`bench-evening --mirrors placed --listen-kbit 128` with its searches, in the throwaway build with the exact order. Every playback started.
+
+| Seed; playbacks | First audio, s: median; p95 | Playbacks that stall | Stalled time | Fetch rate |
+| --- | --- | --- | --- | --- |
+| 1; 100 | 2.58; 5.70 | 3 | 0.33% | 7.94 / 2.73 |
+| 2; 113 | 2.88; 5.48 | 2 | 0.91% | 8.51 / 1.53 |
+| 3; 125 | 2.56; 4.72 | 2 | 0.04% | 9.23 / 2.58 |
+
+The stalled time misses its 0.3%, and rests on seven playbacks, whose cause was not examined. The code before these changes was not run.
+
 ## What stands in the way
 
 - **The slowest 5% without copies** have a quarter to a twelfth of their limit alone, because their holder or entry is on ADSL and has other
@@ -100,6 +117,8 @@ With all four changes, the anonymity benchmark's `circuits` on 1,000 nodes and s
   searches, that line gives 26% to hits and the flood. Only copies, or serving short files at the cost of long ones, would give more.
 - **Weak relays in transit** limit about one in eight of the evening's slowest tenth, although a wider route exists. A hold is at most 1 s, which
   a detour of five hops takes too. A query that weak relays drop would let a friend confine it to one entry.
+- **A relay whose uplink is about as fast as its downlink** can fill that downlink with relayed data, which gave the slowest fetches of the real
+  run of 40,000. A fixed reserve for its own downloads, such as half of it up to 8 Mbit/s, would leak nothing. It was not built: a node does not measure its whole downlink.
 - **The typical fetch** spends a fifth of its time before the first byte, much of it in virtual hops, and shares a full line in mid-route.
 - **Downloads below 0.5 Mbit/s** still lose 11 to 21 s when a relay dies, as do those whose holder loses its entry. An early locator for each
   would make a busy relay's restart flood thousands.
