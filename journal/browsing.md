@@ -59,8 +59,9 @@ The wire is unchanged, so the anonymity benchmark was not run. It has no guesser
 | With it | 194 s | 414 MB | 76,734 in 2,135 MB |
 | 1 million in random order | 205 s | 249 MB | 26,068 in 711 MB |
 
-Random order is quadratic: each edition of a long `--files` has a whole index, and each batch touches nearly every leaf. Sorting in the command would need
-all of the input before the first edition. A nightly change touches one leaf for each programme, so this was left, and the manual says to sort.
+Random order was quadratic: each edition of a long `--files` has a whole index, and each batch of 10 MB touched nearly every leaf. The command now sorts
+256 MiB at a time. For that million, the node's CPU time fell from 223 to 50 s, and its writes from 4.6 to 1.1 GB: one run each, side by side, at a load of
+130 to 290. The command's own time and memory were not measured. The square remains, in units of 256 MiB; a full sort would need unbounded memory for a pipe.
 
 The root's four floods are the two searches of a stable link, one repeat, and the root's locator. It received 312 and 340 kB in those runs. The excess over 41 kB
 is probably the link's capacity probe of 256 packets, which is due after 5 idle minutes; it was absent after 2.

@@ -2,6 +2,7 @@
 
 mod health;
 
+use std::collections::{HashSet, VecDeque};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
@@ -22,6 +23,10 @@ use crate::api::types::{
 
 /// The longest line of `--files`, in bytes.
 const MAX_LINE_LEN: usize = 64 * 1024;
+
+/// The bytes of `--files` that are sorted at once. Each request rewrites every leaf of the index
+/// that it touches, and in random order that is all of them.
+const SORT_WINDOW_LEN: usize = 256 << 20;
 
 const REMOVAL_NOTICE: &str = "Mirrors learn of it only once your custodian has released this edition, \
     which waits for each of your files that it lists. `vesna deposit release` releases all now.";
@@ -162,6 +167,8 @@ fn add_files(client: &Client, arguments: AddArguments) -> Result<CatalogUpdate> 
 struct ResultReader {
     input: Box<dyn BufRead>,
     line_count: u64,
+    /// The files that are read and not sent, by directory, each with the length of its line.
+    window: VecDeque<(FileInfo, usize)>,
 }
 
 impl ResultReader {
@@ -174,19 +181,34 @@ impl ResultReader {
                 Box::new(BufReader::new(file.with_context(|| format!("cannot open {path:?}"))?))
             }
         };
-        Ok(Self { input, line_count: 0 })
+        Ok(Self { input, line_count: 0, window: VecDeque::new() })
     }
 
     /// Returns the files for one request, or none at the end.
     fn read_batch(&mut self) -> Result<Vec<FileInfo>> {
+        if self.window.is_empty() {
+            self.read_window()?;
+        }
         let (mut files, mut batch_len) = (Vec::new(), 0);
         // A request spells out the fields that a line may omit.
-        while batch_len < MAX_ADDITION_LEN / 3 {
+        while batch_len < MAX_ADDITION_LEN / 3
+            && let Some((file, line_len)) = self.window.pop_front()
+        {
+            files.push(file);
+            batch_len += line_len;
+        }
+        Ok(files)
+    }
+
+    fn read_window(&mut self) -> Result<()> {
+        // The first line of a hash names it, wherever the sort would put a later one.
+        let (mut hashes, mut window_len) = (HashSet::new(), 0);
+        while window_len < SORT_WINDOW_LEN {
             let (mut line, number) = (Vec::new(), self.line_count + 1);
             let result = (&mut self.input).take(MAX_LINE_LEN as u64).read_until(b'\n', &mut line);
             match result.context("cannot read --files")? {
                 0 => break,
-                len => (self.line_count, batch_len) = (number, batch_len + len),
+                _ => self.line_count = number,
             }
             ensure!(
                 line.len() < MAX_LINE_LEN,
@@ -202,14 +224,43 @@ impl ResultReader {
                 true => {
                     print_notice(format_args!("Line {number} is a collection; add it by its link."))
                 }
-                false => files.push(file),
+                false if hashes.insert(file.hash) => {
+                    // A short line takes more memory than its length.
+                    window_len += line.len().max(size_of::<FileInfo>());
+                    self.window.push_back((file, line.len()));
+                }
+                false => {}
             }
         }
-        Ok(files)
+        let files = self.window.make_contiguous();
+        files.sort_unstable_by(|(left, _), (right, _)| {
+            (&left.directory, &left.name).cmp(&(&right.directory, &right.name))
+        });
+        Ok(())
     }
 }
 
 fn describe_catalog(OwnCatalog { title, totals, planned_bytes, .. }: &OwnCatalog) -> String {
     let (files, size) = (format_count(totals.file_count, "file"), format_size(totals.total_size));
     format!("\"{title}\" lists {files}, {size} of the planned {}", format_size(*planned_bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batch_is_sorted_by_directory_and_has_the_first_line_of_each_hash() {
+        let lines = [("1", "B"), ("2", "A"), ("3", "B"), ("1", "A")].map(|(digit, directory)| {
+            let hash = digit.repeat(64);
+            serde_json::json!({ "hash": hash, "name": digit, "directory": directory, "size": 1 })
+                .to_string()
+        });
+        let mut reader = ResultReader::open(None).unwrap();
+        reader.input = Box::new(io::Cursor::new(lines.join("\n")));
+        let files = reader.read_batch().unwrap();
+        let paths = Vec::from_iter(files.iter().map(|it| format!("{}/{}", it.directory, it.name)));
+        assert_eq!(paths, ["A/2", "B/1", "B/3"]);
+        assert!(reader.read_batch().unwrap().is_empty());
+    }
 }
