@@ -25,6 +25,8 @@ A target that the proxy cannot resolve has no cause of its own.
 | A friend dialed until the proxy had connected, so for ever with a dead one. | The old connection is closed with a code that stops its dials. That is one more packet on a flow that was live. | A beacon: a friend that returns dials at once, before any beacon can reach it. |
 | Found here: any new `friend address` for a friend with a proxy made *all* its stored addresses dialable. Typing its address on the local network sent packets to its public one. Typing a stored public address did nothing. | The typed address alone is dialed, until the node stops. | |
 
+A review found that such an address was still dialed after the user had replaced or erased it. Each `friend address` now ends the dials to the others.
+
 The second fix has a cost. After `proxy remove`, a friend that cannot be dialed stays silent until a beacon arrives or its user types an address. It shows `friend_has_proxy`, which says so.
 
 **Inherent:** a friend that is offline when the proxy is set cannot be told, and dials when it returns. Its first packet already shows both addresses to whoever watches either line.

@@ -250,6 +250,22 @@ def test_only_the_typed_address_of_a_friend_with_a_proxy_is_dialed(network: Netw
     wait_until(lambda: anna.read_counter() > 0, "Vera has dialed the address of the invite")
 
 
+def test_replaced_address_of_a_friend_with_a_proxy_is_not_dialed(network: Network) -> None:
+    anna, vera, other = map(network.add_public_host, ["anna", "vera", "other"])
+    anna.start()
+    vera.start()
+    make_friends(anna, vera)
+    anna.run_vesna("proxy", "set", "127.0.0.1:9", "--friend", "vera")
+    wait_until(lambda: vera.get_friend(anna)["problem"] == "friend_has_proxy", "Vera is told")
+    anna.stop()
+    for address in (anna.public_ip, "", other.public_ip):
+        vera.run_vesna("friend", "address", "anna", address)
+    anna.start_counter(f"ip saddr {vera.public_ip}")
+    other.start_counter(f"ip saddr {vera.public_ip} tcp dport {PORT}")
+    wait_until(lambda: other.read_counter() > 1, "Vera has dialed the last address twice")
+    assert anna.read_counter() == 0
+
+
 def test_beacons_for_a_friend_with_a_proxy_punch_no_hole(network: Network) -> None:
     anna, boris, _ = start_triangle(network)
     routers = [anna.router, boris.router]

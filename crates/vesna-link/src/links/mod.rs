@@ -273,10 +273,10 @@ impl Links {
         }
     }
 
-    /// Dials `address`, and no other stored one, even if `link` has a proxy for this node.
-    pub fn add_typed_address(&mut self, now: Instant, link: LinkId, address: Address) {
+    /// Dials `address`, and no other, if `link` has a proxy for this node.
+    pub fn set_typed_address(&mut self, now: Instant, link: LinkId, address: Option<Address>) {
         if let Some(peer) = find_peer(&mut self.peers, link) {
-            peer.add_typed_address(now, address, &mut self.context);
+            peer.set_typed_address(now, address, &mut self.context);
         }
     }
 

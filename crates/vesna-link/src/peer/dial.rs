@@ -54,19 +54,23 @@ impl Peer {
         }
     }
 
-    /// Dials `address`, which the user has typed, although the friend's stored addresses are not.
-    pub(crate) fn add_typed_address(
+    /// Makes `address`, which the user has typed, the only one at which a friend with a proxy is dialed.
+    pub(crate) fn set_typed_address(
         &mut self,
         now: Instant,
-        address: Address,
+        address: Option<Address>,
         context: &mut Context,
     ) {
+        if !self.friend.is_proxied || self.get_proxy(context).is_some() {
+            return;
+        }
+        self.candidates.clear();
         match address {
-            _ if !self.friend.is_proxied || self.get_proxy(context).is_some() => {}
-            Address::Ip(address) => self.add_candidates(now, &[address]),
-            Address::Host(host, port) => {
+            Some(Address::Ip(address)) => self.add_candidates(now, &[address]),
+            Some(Address::Host(host, port)) => {
                 context.events.push_back(Event::ResolveHost { link: self.link, host, port });
             }
+            None => {}
         }
     }
 

@@ -31,9 +31,11 @@ impl Friends {
             addresses.extend(record.typed_address.clone());
             if state.is_linked {
                 context.links.add_friend(context.now, record.link.clone());
-                if let Some(address) = address.clone() {
-                    context.links.add_typed_address(context.now, record.link.get_link(), address);
-                }
+                context.links.set_typed_address(
+                    context.now,
+                    record.link.get_link(),
+                    address.clone(),
+                );
             }
             state.is_host_unresolved = false;
             if !state.is_online {
