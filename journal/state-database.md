@@ -29,6 +29,7 @@ The figures are those of the design review's prototype, with 100,000 rows of 300
   in the database, that took a quarter of an import's CPU time. A second table for long values would be searched by each write too.
 - **A rollback journal, `secure_delete`, and `synchronous = EXTRA`.** A write-ahead log keeps old rows. `FULL` does not flush the deletion of the
   journal, so a power loss could undo a confirmed withdrawal. The journal's freed blocks are not overwritten; only a passphrase protects those.
+  The bundled SQLite matters: after random writes to this schema, 3.40.1 kept bytes of up to 22 deleted or replaced rows in pages that it had rebuilt, and 3.55.0 of none.
 - **Every row is verified at the start.** A flipped bit in a table's name or in a key moves a row out of its range without any error from
   SQLite, and a lost exclusion publishes a file. So the start runs `integrity_check` and opens each seal. This doubles the time to load.
   `damage_is_an_error_or_changes_no_row` flips a bit in every seventh byte. A file that is truncated to nothing is a valid empty database to

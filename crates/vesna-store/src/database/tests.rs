@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
@@ -85,6 +85,78 @@ fn long_value_is_stored_in_short_parts_that_end_with_it() {
         assert!(get_max_len() <= 16 << 10, "count={count:?}");
     }
     assert_eq!(load_sorted(&directory, NAMES).len(), 2);
+}
+
+#[test]
+fn values_of_every_length_near_a_part_boundary_replace_each_other() {
+    for passphrase in [None, PASSPHRASE] {
+        let root = tempfile::tempdir().unwrap();
+        let directory = create_directory(root.path(), passphrase, 0);
+        let mut expected = BTreeMap::new();
+        // The key and the seal take under 100 bytes, so some sealed values fill their last part.
+        for part_count in [1, 3, 2] {
+            let mut changes = Changeset::default();
+            for key in 0..100 {
+                expected.insert(key, "x".repeat((part_count << 14) - key as usize));
+                changes.put(NAMES, &key, &expected[&key]);
+            }
+            directory.commit(changes).unwrap();
+            directory.verify_database().unwrap();
+            assert!(load_sorted(&directory, NAMES) == expected, "part_count={part_count}");
+        }
+        let snapshot = SealedSnapshot::read(root.path(), &[NAMES.name()]).unwrap();
+        let rows = snapshot.open(passphrase).unwrap().load_rows(NAMES).unwrap();
+        assert!(BTreeMap::from_iter(rows) == expected);
+        drop(directory);
+        if passphrase.is_none() {
+            add_passphrase(root.path(), "passphrase").unwrap();
+        }
+        let directory = DataDirectory::open(root.path(), PASSPHRASE).unwrap();
+        assert!(load_sorted(&directory, NAMES) == expected);
+    }
+}
+
+#[test]
+fn missing_part_is_an_error() {
+    for offset in 0..3 {
+        let root = tempfile::tempdir().unwrap();
+        let mut changes = Changeset::default();
+        changes.put(NAMES, &1, &"x".repeat(40_000));
+        create_directory(root.path(), None, 0).commit(changes).unwrap();
+        let query =
+            "DELETE FROM rows WHERE id = (SELECT id FROM rows ORDER BY id LIMIT 1 OFFSET ?)";
+        let connection = rusqlite::Connection::open(root.path().join("state.vesna")).unwrap();
+        assert_eq!(connection.execute(query, [offset]).unwrap(), 1);
+        assert!(matches!(DataDirectory::open(root.path(), None), Err(Error::Damaged { .. })));
+    }
+}
+
+/// Despite `secure_delete`, SQLite 3.40 keeps old cells in a page that it has rebuilt.
+#[test]
+fn rows_that_have_moved_between_pages_leave_no_bytes() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = create_directory(root.path(), None, 0);
+    let mut serials = BTreeMap::new();
+    for round in 0..16u32 {
+        let mut changes = Changeset::default();
+        for serial in round * 1000..(round + 1) * 1000 {
+            let [high, low, kind, len, ..] = *blake3::hash(&serial.to_le_bytes()).as_bytes();
+            let key = u32::from(u16::from_be_bytes([high % 8, low]));
+            let count = (usize::from(len) + 1) * if kind == 255 { 40 } else { 1 };
+            let value = Some(format!("<{serial:06}>").repeat(count)).filter(|_| kind > 80);
+            changes.set(NAMES, &key, value.as_ref());
+            serials.insert(key, value.map(|_| serial));
+        }
+        directory.commit(changes).unwrap();
+        let content = fs::read(directory.get_file_path(STATE)).unwrap();
+        let markers = content.windows(8).filter(|it| it[0] == b'<' && it[7] == b'>');
+        let stored: BTreeSet<u32> =
+            markers.filter_map(|it| str::from_utf8(&it[1..7]).ok()?.parse().ok()).collect();
+        let expected = serials.values().flatten().copied().collect();
+        let differences = Vec::from_iter(stored.symmetric_difference(&expected));
+        assert!(differences.is_empty(), "round={round}: {differences:?}");
+    }
+    directory.verify_database().unwrap();
 }
 
 #[test]
