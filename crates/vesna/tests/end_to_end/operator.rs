@@ -459,6 +459,8 @@ fn lock_does_not_open_with_other_passphrase_files() {
     let unlock = |passphrase: Option<&str>| {
         client.post::<()>("startup", &json!({ "passphrase": passphrase })).is_ok()
     };
+    // The endpoint is published before the node reads the files, and it answers only afterwards.
+    node.expect_success(&["status"]);
     let original = node.read_file("data/passphrase.vesna");
     for path in ["data/passphrase.vesna", "data/passphrase.required.vesna"] {
         fs::remove_file(node.resolve_path(path)).unwrap();
