@@ -39,7 +39,20 @@ at the end of summer time, a date with slashes, a bare `6`, and a time that has 
 | `deposit stop` ran between the check for a custodian and the acceptance | It refuses for every waiting row, under a lock that `publish` takes after it has stored its row | Holding the lock of publications stalls the deposit's thread while a file is hashed. |
 | A restore forgot the times | The backup has the waiting rows. They block their files, and publish nothing. | Publishing them undoes a later cancellation. An exclusion would hide the episode at the custodian months later. |
 | `--auto` accepted the file first | The refusal says that it is public. A success in such a share warns about the next one. | Refusing when the command is in time lets `--auto` publish the file seconds later. |
-| A clock jumped ahead | A time has come when the own clock and the median of the online friends' have reached it. The command refuses a time that only the friends' clocks have passed. | The monotonic clock ends at a restart. Trusting the own clock while no friend is online publishes at each boot with a wrong date. |
+| A clock jumped ahead | A time has come when the own clock and the median of the online friends' have reached it. | The monotonic clock ends at a restart. Trusting the own clock while no friend is online publishes at each boot with a wrong date. |
 
 The cost of the last: a sole friend whose clock is behind delays the episode, and `publish --list` says so. Scheduled batches still follow the custodian's clock alone.
 A backup from before the command cannot know the time.
+
+## A clock that is behind
+
+It makes "18:00" and "in 2h" too early. The first rule refused only a time that the friends' clocks had passed, so with a clock one day behind, "in 3 days" meant two.
+It also checked nothing before the loop's first reading of a friend's clock. Now a later time needs a fresh reading, for which the command waits 10 s, and a lag of under 10 minutes.
+
+| Rejected | Why |
+| --- | --- |
+| Storing the row, and checking it when a friend connects | NTP corrects the clock when the network returns, before that. The monotonic clock ends at a restart. |
+| Adding the lag to the time | That is right for "in 2h", and arbitrary for "18:00". |
+| The 2 hours of the status's warning | A wrong daylight saving rule would publish an hour early. |
+
+The cost: nothing can be scheduled without an online friend, or while a sole friend's clock is ahead.

@@ -37,8 +37,7 @@ A wrong guess: that an export names a waiting episode once its file is deleted. 
 ## What remains
 
 - A backup from before `publish` lacks its time, and `share add` after that restore accepts the episode. Only a custodian still knows the time.
-- A clock that is behind makes `--at 18:00` an earlier day, which the command prints. It is refused only if the node has had a friend's time, which takes up to 10 s.
-- A custodian and its sole online friend can both be ahead.
+- A custodian and its sole online friend can both be ahead. Like the first, this is inherent and in the manual. [A clock that is behind](publish.md#a-clock-that-is-behind) is now refused.
 - A publisher's own export is reported as signed by an unknown key, as its own downloads are.
 
 ## The import of small files

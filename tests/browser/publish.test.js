@@ -10,10 +10,10 @@ import { createLine, createWave, waitUntil } from "./support/network.js";
 const SAMPLE = "../../crates/vesna-store/tests/samples/disclosures/picture.mp3";
 
 const openPage = useBrowser();
-let node;
+let node, friend;
 
 before(async () => {
-  [node] = await createLine(1);
+  [node, friend] = await createLine(2);
   const directory = await node.writeFiles({ "1.wav": createWave(1, 301) });
   await node.runCommand("share", "add", directory);
   await node.runCommand("collection", "create", directory, "--sign", "--title", "Эфир");
@@ -23,7 +23,7 @@ before(async () => {
     return omissions[0]?.reason === "unreviewed";
   });
 });
-after(() => node.destroy());
+after(() => Promise.all([node.destroy(), friend.destroy()]));
 
 test("an episode gets a time after a review of its picture, and is withdrawn", async () => {
   const page = await openPage(node);

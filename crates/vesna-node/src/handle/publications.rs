@@ -2,16 +2,22 @@
 
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use vesna_deposit::FileKind;
 use vesna_store::{PublicationStatus, PublishOptions, PublishOutcome};
 
+use crate::command::Command;
 use crate::error::check_absolute_path;
 use crate::{
     ContentHash, DepositState, DepositedFileState, Disclosure, Error, Handle, Reply, StableLink,
     get_unix_time,
 };
+
+/// A node that has just started gets 10 s to receive a friend's clock.
+const CLOCK_POLL_COUNT: u32 = 100;
+const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The result of [`Handle::publish_file`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +54,9 @@ impl Handle {
     pub fn publish_file(&self, path: PathBuf, options: PublishOptions) -> Reply<PublishResult> {
         self.run_procedure(move |handle| {
             check_absolute_path(&path, "file")?;
+            if options.release_unix_s > Some(get_unix_time()) {
+                handle.wait_for_network_time()?;
+            }
             let outcome = handle.get_library().wait()?.publish_file(&path, options)?;
             Ok(match outcome {
                 PublishOutcome::Unreviewed { hash, disclosures } => {
@@ -63,6 +72,22 @@ impl Handle {
     /// Returns the publications that wait, the earliest first.
     pub fn list_publications(&self) -> Reply<Vec<PublicationStatus>> {
         self.query_library(|library| Ok(library.list_publications()))
+    }
+
+    /// Gives the library the friends' present time. The loop's periodic reading may be out of date.
+    fn wait_for_network_time(&self) -> Result<(), Error> {
+        for _ in 0..CLOCK_POLL_COUNT {
+            let reply = self.call(Command::Library, |_, context| {
+                let unix_s = context.protocol.get_network_time(context.time);
+                context.protocol.storage().library().set_network_time(unix_s);
+                Ok(unix_s)
+            });
+            if reply.wait()?.is_some() {
+                break;
+            }
+            std::thread::sleep(CLOCK_POLL_INTERVAL);
+        }
+        Ok(())
     }
 
     /// A custodian releases an edition only after each of its files. Those without a time take their

@@ -56,9 +56,15 @@ pub enum PublicationError {
     )]
     PublicationAutoAccepted { path: PathBuf },
     #[error(
-        "that time has passed by your friends' clocks; correct this computer's clock, or give `now`"
+        "this computer's clock is behind your friends' clocks, so the file could be public early; \
+         correct the wrong clock, or give `now`"
     )]
     PublicationClockBehind,
+    #[error(
+        "a later time needs an online friend, by whose clock this computer's is checked; repeat the \
+         command when one is online"
+    )]
+    PublicationClockUnchecked,
     #[error(
         "{path:?} is not to be public yet; wait for its time, or withdraw it with `vesna share remove`"
     )]
@@ -75,6 +81,7 @@ impl PublicationError {
             | Self::PublicationAccepted { .. }
             | Self::PublicationAutoAccepted { .. }
             | Self::PublicationClockBehind
+            | Self::PublicationClockUnchecked
             | Self::PublicationNotDue { .. } => ErrorKind::Conflict,
         }
     }
@@ -178,9 +185,8 @@ impl Library {
         }
         let link = self.check_programme(&directory, &title, &path)?;
         let unix_s = options.release_unix_s.unwrap_or(now_unix_s);
-        // A custodian would release the file at once.
-        if now_unix_s < unix_s && Some(unix_s) <= self.get_network_time() {
-            return Err(PublicationError::PublicationClockBehind.into());
+        if now_unix_s < unix_s {
+            self.check_clock(unix_s)?;
         }
         let publication = Publication {
             path: path.clone(),

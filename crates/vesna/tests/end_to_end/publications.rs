@@ -204,12 +204,33 @@ fn wrong_clock_of_the_publisher_publishes_nothing_early() {
     assert_eq!(list_offered_names(&publisher), ["1.mp3"]);
 
     // This clock is now a day behind the friend's.
-    restart_after_days(&mut publisher, 0);
+    publisher.kill();
     restart_after_days(&mut friend, 1);
-    let mut command = publisher.build_command(&["publish", SECOND_PATH, "--at", "in 2h"]);
-    wait_until(|| {
-        String::from_utf8_lossy(&command.output().unwrap().stderr).contains("your friends' clocks")
-    });
+    restart_after_days(&mut publisher, 0);
+    publisher.wait_for_friends();
+    expect_refusal(&publisher, &["publish", SECOND_PATH, "--at", "in 2h"], "your friends' clocks");
+    assert_eq!(list_offered_names(&publisher), ["1.mp3"]);
+}
+
+#[test]
+fn later_time_needs_a_clock_that_a_friend_confirms() {
+    let [mut publisher, mut friend] = start_line();
+    publish_episode(&publisher, "1.mp3");
+    publisher.write_file(SECOND_PATH, b"second");
+    let arguments = ["publish", SECOND_PATH, "--at", "in 3 days"];
+    friend.kill();
+    restart_after_days(&mut publisher, 0);
+    expect_refusal(&publisher, &arguments, "needs an online friend");
+
+    // The time has not passed by the friend's clock, but is a day earlier than it is meant.
+    restart_after_days(&mut friend, 1);
+    publisher.wait_for_friends();
+    expect_refusal(&publisher, &arguments, "behind your friends' clocks");
+    assert!(list_stages(&publisher).is_empty());
+
+    restart_after_days(&mut publisher, 1);
+    publisher.wait_for_friends();
+    publisher.expect_success(&arguments);
     assert_eq!(list_offered_names(&publisher), ["1.mp3"]);
 }
 
@@ -234,7 +255,7 @@ fn restored_node_blocks_a_waiting_file_until_a_command_names_it() {
 
 #[test]
 fn file_that_its_share_has_accepted_is_reported_as_public() {
-    let publisher = TestNode::start();
+    let [publisher, _friend] = start_line();
     publish_episode(&publisher, "1.mp3");
     publisher.expect_success(&["share", "add", "radio", "--auto"]);
     publisher.write_file(SECOND_PATH, b"second");

@@ -10,6 +10,9 @@ use crate::Error;
 use crate::library::Library;
 use crate::library::state::Publication;
 
+/// By how much this computer's clock may be behind the friends' when a file gets a later time.
+const MAX_CLOCK_LAG_S: u64 = 600;
+
 /// One reading of the friends' clocks. No change of this computer's clock moves it.
 #[derive(Clone, Copy)]
 pub(in crate::library) struct NetworkTime {
@@ -28,6 +31,17 @@ impl Library {
     pub fn get_network_time(&self) -> Option<u64> {
         let reading = *self.network_time.lock();
         reading.map(|time| time.unix_s.saturating_add(time.read_at.elapsed().as_secs()))
+    }
+
+    /// Fails unless the friends confirm the clock from which `release_unix_s` was computed. One that
+    /// is behind makes "18:00" or "in 2h" too early, and nothing shows that after it is corrected.
+    pub(super) fn check_clock(&self, release_unix_s: u64) -> Result<(), PublicationError> {
+        let limit_unix_s = release_unix_s.min(self.get_unix_time() + MAX_CLOCK_LAG_S);
+        match self.get_network_time() {
+            None => Err(PublicationError::PublicationClockUnchecked),
+            Some(unix_s) if unix_s >= limit_unix_s => Err(PublicationError::PublicationClockBehind),
+            Some(_) => Ok(()),
+        }
     }
 
     /// Returns the time that `publish` has given the content `hash`.

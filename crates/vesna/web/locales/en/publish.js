@@ -44,7 +44,9 @@ export const PUBLISH = {
   "error.publication_auto_accepted":
     "“{path}” is public already, or waits for your custodian's next release, since its folder shares new recordings by itself. Withdraw it, and turn that off.",
   "error.publication_clock_behind":
-    "That time has passed by your friends' clocks. Correct this computer's clock, or give “now”.",
+    "This computer's clock is behind your friends' clocks, so the episode could be public early. Correct the wrong clock, or give “now”.",
+  "error.publication_clock_unchecked":
+    "A later time needs an online friend, by whose clock this computer's is checked. Repeat when one is online.",
   "error.publication_not_due":
     "“{path}” is not to be public yet. Wait for its time, or withdraw it.",
   "error.invalid_time": "“{text}” is not a time, such as 18:00 or tomorrow 6pm.",
