@@ -77,7 +77,7 @@ pub(crate) struct Context<'a> {
 }
 
 /// The way to another endpoint.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct Path {
     pub(crate) link: LinkId,
     pub(crate) route: ForwardRoute,

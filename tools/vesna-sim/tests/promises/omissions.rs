@@ -6,7 +6,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use vesna_proto::{ContentHash, Event, SearchId, SearchState};
 use vesna_scenario::{File, Link, Scenario};
-use vesna_sim::{Context, Interceptor, NodeId};
+use vesna_sim::{Context, Interceptor, Network, NodeId};
 
 use crate::support::*;
 
@@ -175,4 +175,52 @@ fn holder_answers_most_of_50_searches_a_second_for_one_word() {
     add_searches(&mut scenario, 0, &["interview"], 1000, 50.0);
     let ListCounts { wrong, .. } = count_lists(rng, &scenario, 9);
     assert!(wrong < 500, "{wrong} of 1,000 searches finish without all files");
+}
+
+#[test]
+fn broad_searches_share_a_memory_budget_and_continue_to_their_end() {
+    const HOLDER_COUNT: NodeId = 80;
+    const FILE_COUNT: usize = 8 * HOLDER_COUNT as usize;
+    let titles = Vec::from_iter((7000..7010).map(|number| format!("series {number}")));
+    check_seeds(1, |rng| {
+        let mut scenario = build_mesh(rng, HOLDER_COUNT + 1, &[], 1);
+        for line in &mut scenario.lines {
+            (line.up_kbit, line.down_kbit, line.loss_percent) = (1e5, 1e5, 0.0);
+        }
+        scenario.files.clear();
+        for (index, title) in titles.iter().enumerate() {
+            (1..=HOLDER_COUNT).for_each(|holder| add_files(&mut scenario, holder, title, 8));
+            scenario.actions.push(create_search(index, START_S + index as f64, 0, title));
+        }
+        let mut network = start_network(rng, &scenario);
+        network.node_mut(0).set_interceptor(SearchObserver::default());
+        let list_outcomes = |network: &Network| {
+            let SearchObserver(searches) = network.node(0).get_interceptor().unwrap();
+            Vec::from_iter(searches.values().map(|(hashes, state)| (hashes.len(), state.unwrap())))
+        };
+        network.run_until(to_duration(60.0));
+        let outcomes = list_outcomes(&network);
+        let result_count: usize = outcomes.iter().map(|&(count, _)| count).sum();
+        assert!(result_count < 5000, "{outcomes:?}");
+        let is_cut = |&(count, state)| count >= 400 && state == SearchState::Incomplete;
+        assert!(outcomes.iter().all(is_cut), "{outcomes:?}");
+
+        let SearchObserver(searches) = network.node(0).get_interceptor().unwrap();
+        let protocol = network.node(0).protocol().unwrap();
+        let is_evicted = |hash: &&ContentHash| protocol.list_recent_hits(**hash).is_empty();
+        let evicted_hash = *searches[&SearchId(1)].0.iter().find(is_evicted).unwrap();
+        let (protocol, now) = network.node_mut(0).protocol_mut().unwrap();
+        protocol.start_download(now, evicted_hash, None);
+        // A download without a source would wait.
+        wait_until(&mut network, 10.0, "the evicted file is downloaded", |network| {
+            network.node(0).protocol().unwrap().get_download_status(&evicted_hash).is_none()
+        });
+
+        for number in (1..=10).cycle().take(20) {
+            let (protocol, now) = network.node_mut(0).protocol_mut().unwrap();
+            protocol.continue_search(now, SearchId(number));
+            network.run_for(to_duration(20.0));
+        }
+        assert_eq!(list_outcomes(&network), [(FILE_COUNT, SearchState::Complete); 10]);
+    });
 }

@@ -148,6 +148,10 @@ impl ListClient {
         self.owners.get(&owner).is_some_and(Lists::is_exhausted)
     }
 
+    pub(super) fn count_bytes(&self, owner: ListOwner) -> usize {
+        self.owners.get(&owner).map_or(0, Lists::count_bytes)
+    }
+
     pub(super) fn has_owner(&self, owner: ListOwner) -> bool {
         self.owners.contains_key(&owner)
     }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand::Rng;
 
+use super::budget::RESULT_BYTES;
 use crate::endpoint::Path;
 use crate::endpoint::transfer::AccessToken;
 use crate::wire::list::{ListId, get_text_len};
@@ -90,6 +91,8 @@ pub(super) struct Lists {
     max_file_count: usize,
     list_allowance: usize,
     text_len: usize,
+    /// The bytes of text in the fetched lists, each counted once.
+    fetched_len: usize,
     is_over_limit: bool,
 }
 
@@ -118,6 +121,7 @@ impl Lists {
             max_file_count: FILE_ALLOWANCE,
             list_allowance: LIST_ALLOWANCE,
             text_len: 0,
+            fetched_len: 0,
             is_over_limit: false,
         }
     }
@@ -185,6 +189,11 @@ impl Lists {
         }
     }
 
+    /// Returns what the lists take of the [budget](super::budget). The node has a copy of their text.
+    pub(super) fn count_bytes(&self) -> usize {
+        self.listed_hashes.len() * RESULT_BYTES + 2 * self.fetched_len
+    }
+
     /// Returns whether no further list would be fetched before the user asks for more.
     pub(super) fn is_exhausted(&self) -> bool {
         let is_spent = self.list_allowance == 0 || self.listed_hashes.len() >= self.max_file_count;
@@ -221,7 +230,9 @@ impl Lists {
             self.listed_hashes.extend(files.iter().flatten().map(|file| file.hash));
         }
         self.failed.extend(files.is_none().then_some(id));
+        self.fetched_len += files.iter().flatten().map(get_text_len).sum::<usize>();
         fetch.files = files;
+        fetch.files.iter_mut().for_each(Vec::shrink_to_fit);
         let delivery = self.take_delivery(id);
         self.start_deferred();
         delivery

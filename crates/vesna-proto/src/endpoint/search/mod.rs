@@ -1,5 +1,6 @@
 //! The two ends of a search. Nothing here is stored on disk.
 
+mod budget;
 mod holder_count;
 mod list_client;
 mod list_server;

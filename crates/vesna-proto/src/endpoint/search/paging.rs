@@ -145,6 +145,8 @@ pub(super) struct Paging {
     is_single_word: bool,
     /// Whether the user has asked for more.
     is_continued: bool,
+    /// Whether a hit was refused since then.
+    has_refusal: bool,
 }
 
 impl Paging {
@@ -166,6 +168,7 @@ impl Paging {
             max_round_count: ROUND_ALLOWANCE,
             is_single_word: term_count == 1,
             is_continued: false,
+            has_refusal: false,
         }
     }
 
@@ -239,6 +242,24 @@ impl Paging {
         for key in keys {
             self.found_hashes.remove(key);
         }
+    }
+
+    /// Records that the recorded hit for `key` was refused, which ends the search as incomplete.
+    pub(super) fn record_refusal(&mut self, key: ContentHash) {
+        self.found_hashes.remove(&key);
+        self.has_refusal = true;
+    }
+
+    pub(super) fn has_found(&self, key: &ContentHash) -> bool {
+        self.found_hashes.contains(key)
+    }
+
+    pub(super) fn count_found(&self) -> usize {
+        self.found_hashes.len()
+    }
+
+    pub(super) fn is_continued(&self) -> bool {
+        self.is_continued
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -341,7 +362,7 @@ impl Paging {
         let is_exhausted = self.found_hashes.len() >= self.max_file_count
             || self.round_count >= self.max_round_count
             || self.failed_round_count >= MAX_FAILED_ROUND_COUNT;
-        if is_broad || is_exhausted || is_unchecked {
+        if is_broad || is_exhausted || is_unchecked || self.has_refusal {
             SearchState::Incomplete
         } else {
             SearchState::Paging
@@ -352,14 +373,15 @@ impl Paging {
     pub(super) fn renew_allowances(&mut self) -> bool {
         self.max_file_count = (self.found_hashes.len() + PAGE_LEN / 2).min(MAX_LISTED_COUNT + 1);
         self.max_round_count = self.round_count + ROUND_ALLOWANCE;
-        (self.failed_round_count, self.is_continued) = (0, true);
+        (self.failed_round_count, self.is_continued, self.has_refusal) = (0, true, false);
         self.found_hashes.len() <= MAX_LISTED_COUNT
     }
 
     /// Returns whether the hits of the round so far call for another round.
     pub(super) fn needs_next_round(&self) -> bool {
         let Round { new_count, is_unreliable, truncated_tags, .. } = &self.round;
-        !truncated_tags.is_empty()
+        self.has_refusal
+            || !truncated_tags.is_empty()
             || match self.share {
                 None => self.holder_count > 0 || *new_count >= MIN_CHECKED_COUNT || *is_unreliable,
                 Some(_) => *new_count > 0,

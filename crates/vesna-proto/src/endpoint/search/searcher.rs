@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 
+use super::budget::{self, RESULT_BYTES};
 use super::list_client::{ListClient, ListOwner};
 use super::lists::{Delivery, Holder, ListStatus};
 use super::paging::{MIN_CHECKED_COUNT, Paging};
@@ -320,6 +321,7 @@ impl Searcher {
         let mut is_expected = true;
         if let ListOwner::Search(id) = owner {
             is_expected = self.searches.contains_key(&id);
+            let is_refused = lacks_room(&self.searches, &self.lists, id, &key);
             if let Some(search) = self.searches.get_mut(&id) {
                 // The next round's query must not show the true round trip to the hit's sender.
                 let arrived_at = context.now + query.hops.draw_hit_delay(context.rng);
@@ -334,8 +336,14 @@ impl Searcher {
                 if has_long_list || (may_lack_hits && has_spare_capacity(context)) {
                     search.paging.mark_unreliable();
                 }
+                if is_refused {
+                    search.paging.record_refusal(key);
+                }
                 search.reopen_list(context, id);
                 self.poll_at = self.poll_at.into_iter().chain([search.get_timeout()]).min();
+            }
+            if is_refused {
+                return None;
             }
         }
         let file_hits = query.hits.range((file_key, [0; 8])..=(file_key, [u8::MAX; 8]));
@@ -611,6 +619,23 @@ impl Search {
             Phase::Due => self.expires_at,
         }
     }
+}
+
+/// Returns whether a hit for `key` is new to the search `id`, and beyond the [`budget`].
+fn lacks_room(
+    searches: &BTreeMap<SearchId, Search>,
+    lists: &ListClient,
+    id: SearchId,
+    key: &ContentHash,
+) -> bool {
+    let count_bytes = |(&id, search): (&SearchId, &Search)| {
+        search.paging.count_found() * RESULT_BYTES + lists.count_bytes(ListOwner::Search(id))
+    };
+    searches.get(&id).is_some_and(|search @ Search { paging, .. }| {
+        let get_total_bytes = || searches.iter().map(count_bytes).sum();
+        !paging.has_found(key)
+            && !budget::has_room(count_bytes((&id, search)), paging.is_continued(), get_total_bytes)
+    })
 }
 
 /// Reports to a running search the delivered files that have all of `terms`, and adds the ways to their

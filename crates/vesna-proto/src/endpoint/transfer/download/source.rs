@@ -19,9 +19,11 @@ const QUICK_RETRY_COUNT: u32 = 40;
 pub(super) const MIN_INITIAL_RATE: f64 = 1.0;
 
 /// What a hit provides for opening a circuit. Nothing in it identifies the holder.
-#[derive(Clone)]
-pub(crate) struct Source {
-    pub(crate) file: FileInfo,
+///
+/// A `Source<()>` is what the files of one hit have in common.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Source<File = FileInfo> {
+    pub(crate) file: File,
     /// The file of the hit. It differs from `file` on a route that a batch has lent.
     pub(super) anchor: ContentHash,
     pub(super) loan: Option<Loan>,
@@ -38,6 +40,34 @@ pub(crate) struct Source {
     pub(super) failure_count: u32,
     /// Whether the last of them broke as [`BreakReason::Congested`].
     pub(super) is_congested: bool,
+}
+
+impl<File> Source<File> {
+    /// Returns the present file, and this source for `file` and `anchor`.
+    pub(in super::super) fn replace_file<New>(
+        self,
+        file: New,
+        anchor: ContentHash,
+    ) -> (File, Source<New>) {
+        let source = Source {
+            file,
+            anchor,
+            loan: self.loan,
+            token: self.token,
+            path: self.path,
+            search: self.search,
+            issued_at: self.issued_at,
+            rate: self.rate,
+            retry_at: self.retry_at,
+            failure_count: self.failure_count,
+            is_congested: self.is_congested,
+        };
+        (self.file, source)
+    }
+
+    pub(crate) fn get_expiry_time(&self) -> Time {
+        self.issued_at + ROUTE_LIFETIME
+    }
 }
 
 impl Source {
@@ -75,10 +105,6 @@ impl Source {
 
     pub(in super::super) fn get_issue_time(&self) -> Time {
         self.issued_at
-    }
-
-    pub(crate) fn get_expiry_time(&self) -> Time {
-        self.issued_at + ROUTE_LIFETIME
     }
 
     pub(super) fn renew(&mut self, now: Time, token: AccessToken, path: Path) {

@@ -24,7 +24,7 @@ const REFUSAL_ALLOWANCE: u32 = 6;
 pub(super) type RouteId = u64;
 
 /// Ties a download's source to the route of a batch.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(in super::super) struct Loan {
     pub(super) batch: BatchId,
     pub(super) route: RouteId,
