@@ -19,6 +19,9 @@ WAITING_DURATION_S = 10
 # The newest completed downloads that stay in the list.
 MAX_COMPLETED_COUNT = 10_000
 
+# The node clears the older ones once a second, so the list may be longer right after a completion.
+CLEARING_DURATION_S = 5
+
 
 class Node:
     """A `vesna run` process with its data directory."""
@@ -125,6 +128,8 @@ def fetch_files(downloader: Node, source: Node, share: Path, is_batched: bool) -
     print(f"{'restart':10} {time.monotonic() - start_time:8.3f} s")
     with measure_step(downloader, "fetch"):
         wait_until(lambda: downloader.send_request("status")["active_download_count"] == 0)
+    if len(items) > MAX_COMPLETED_COUNT:
+        time.sleep(CLEARING_DURATION_S)
     with measure_step(downloader, "list"):
         downloads = downloader.send_request("downloads")["downloads"]
     assert len(downloads) == min(len(items), MAX_COMPLETED_COUNT)
