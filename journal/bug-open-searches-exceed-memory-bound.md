@@ -15,8 +15,8 @@ the test network's flooder and overload presets issue.
 **Fix.** Searches that find the same description share it, with each other and with the record of recent results. A path is parsed only for
 a list that is ordered, its series' name is stored only if it differs, and a collection's claim is boxed.
 
-**What remains.** Different results still add up, and only each search has a limit. That has no test: it needs tens of thousands of files
-on other nodes, since a node's own files raise its bound.
+**What remains.** Searches now [share a budget](search-memory.md). Continued ones may take 24 MB of it, and each search gets 400 results
+beyond it, so a user can still exceed the bound. That has no test.
 
 **Related.** The tag parser [can panic](library-index.md#the-tag-parser-can-panic) on a damaged file, which is caught. A failed allocation
 in it could not be caught. No file that causes one is known, so it has no test.

@@ -9,8 +9,8 @@ use super::Source;
 use crate::wire::list::get_text_len;
 use crate::{ContentHash, FileInfo, Time};
 
-/// About 3,000 hits for one file each, or 5,000 files in lists. Further ones evict the oldest.
-const MAX_BYTES: usize = 2_500_000;
+/// About 4,000 hits for one file each, or 7,000 files in lists. Further ones evict the oldest.
+const MAX_BYTES: usize = 3_500_000;
 
 /// What the two trees take for a hit, and the allocator for a route and for a description's texts.
 const ENTRY_BYTES: usize = 120;
@@ -144,9 +144,9 @@ mod tests {
 
     #[test]
     fn hits_of_distinct_holders_and_long_descriptions_evict_the_oldest() {
-        for (name_len, expected_counts) in [(80, 2500..3500), (15_000, 100..170)] {
+        for (name_len, expected_counts) in [(80, 3500..4500), (15_000, 200..234)] {
             let mut cache = HitCache::default();
-            let sources = Vec::from_iter((0..4000).map(|it| create_source(it, it, name_len)));
+            let sources = Vec::from_iter((0..5000).map(|it| create_source(it, it, name_len)));
             sources.iter().for_each(|source| cache.insert(source.clone()));
             let kept = sources.iter().flat_map(|source| cache.take_sources(source.file.hash));
             let kept = Vec::from_iter(kept);
@@ -156,11 +156,11 @@ mod tests {
     }
 
     #[test]
-    fn lists_of_four_holders_are_kept_for_2500_files() {
+    fn lists_of_four_holders_are_kept_for_4000_files() {
         let mut cache = HitCache::default();
         let list_sources = |index| Vec::from_iter((0..4).map(|it| create_source(index, it, 80)));
-        (0..2500).flat_map(list_sources).for_each(|source| cache.insert(source));
-        for expected in (0..2500).map(list_sources) {
+        (0..4000).flat_map(list_sources).for_each(|source| cache.insert(source));
+        for expected in (0..4000).map(list_sources) {
             assert!(cache.take_sources(expected[0].file.hash) == expected);
         }
         assert_eq!(cache.used_bytes, 0);
