@@ -64,9 +64,11 @@ completed fetch does not depend on that.
 
 - **The machines mostly waited, and there is no long tail.** No fetch failed or stalled, three circuits broke, and the slowest fetches ran on machines as idle as
   the others'. The last search took twice the median.
-- **The slowest fetches are within 1.4 times of their limit,** once the user's other downloads are counted. What remains for them is the order of those downloads.
+- **The slowest fetches are within 1.4 times of their limit,** once the user's other downloads are counted. What remains for them is the order of those downloads, which
+  [gains 11% and shows a source another download's size](limits-of-a-fetch.md#what-each-change-gains).
 - **The very slowest,** at 0.75 to 1.4 Mbit/s, include mobile lines with about 11 Mbit/s up and 14 down. Such a node relays as much as its uplink takes, and that
-  probably fills its downlink. 19% of the slowest 5% upload over a quarter of their downlink's rate.
+  probably fills its downlink. 19% of the slowest 5% upload over a quarter of their downlink's rate. A fixed reserve of the downlink for the
+  node's own use would leak nothing, and is not built.
 - **The typical fetch is 2.3 times from limit B.** The network sent 738 Gbit/s, half of its capacity, and about 9 bytes for each one delivered. A fifth of the fiber
   lines were full while a tenth were nearly idle. After its start, the median fetch runs at 15.6 Mbit/s, so the start costs 28%, and more for small files: those under
   10 MB have a median of 7.8, and those of 20 to 40 MB 13.1.

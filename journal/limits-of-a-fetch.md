@@ -76,7 +76,11 @@ That form also let the waiting download close its circuits as slow, and one then
 that the line is half full, the low part gained 2.3% in place of 3.5%.
 
 An exact order by missing chunks gave 15.2 / 6.02 and a slowest 1% of 3.30 for 2.95, which its commit's message quotes. But a source controls what its own
-download lacks, so the moment at which the order changes would tell it the other's size. The order is by powers of 2.
+download lacks, so the moment at which the order changes would tell it the other's size. The order was by powers of 2.
+
+**That change, 4a85a56, is not shipped.** Even so coarsened, a source or relay could read from a download's weight that the same user runs a shorter one, and
+its size within a factor of 2. The threat model allows neither. Its gain was on the network with copies, where the slowest 5% already meet their target, and
+the two workloads that miss theirs looked worse. The figures for all four changes in this file, and those of the first audio, include it.
 
 A source below 8 Mbit/s keeps equal weights. A cell that gets under half a chunk a second expires before its turn, and the
 benchmark could not show that: its slow downloads never reach the 11 MB of the first halving.

@@ -37,8 +37,6 @@ pub(crate) struct NetworkLoad {
     pub(crate) locator_rate: f64,
     /// The uplink that the entry announces, in bytes per second.
     pub(crate) entry_rate: f64,
-    /// The highest rate at which its packets have arrived, in bytes per second.
-    pub(crate) receive_rate: f64,
 }
 
 struct Friend {
@@ -166,8 +164,7 @@ impl Entries {
 
     pub(crate) fn get_network_load(&self) -> NetworkLoad {
         let active = self.selector.active.and_then(|link| self.find_friend(link));
-        active.map_or_else(NetworkLoad::default, |friend @ Friend { status, .. }| NetworkLoad {
-            receive_rate: self.to_candidate(friend).receive_rate,
+        active.map_or_else(NetworkLoad::default, |Friend { status, .. }| NetworkLoad {
             query_rate: status.query_rate.into(),
             locator_rate: status.locator_rate.into(),
             entry_rate: f64::from(status.uplink_kbit) * crate::rate::MBIT / 1000.0,

@@ -245,25 +245,3 @@ fn downloads_behind_one_bottleneck_finish_one_after_another() {
         assert!(times[3] < 100.0 && times[11] < 170.0 && times[23] < 250.0, "{times:?}");
     });
 }
-
-#[test]
-fn shorter_download_gets_a_full_downlink_first_and_the_other_ends_no_later() {
-    check_seeds(6, |rng| {
-        let mut scenario = build_chain(rng, 4, 1);
-        scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.down_kbit) = (1e5, 1e5));
-        scenario.lines[0].down_kbit = 8000.0;
-        for (index, size) in [(1, 40_000_000), (2, 20_000_000)] {
-            let (id, title) = (Id::Number(index), format!("lecture {}", 1000 + index));
-            let name = format!("{title}.mp3");
-            scenario.files.push(File { id: id.clone(), name, size, holders: vec![4] });
-            scenario.actions.push(Action::Fetch(Fetch::new(id.clone(), 2.0, 0, title, id)));
-        }
-        let mut network = start_network(rng, &scenario);
-        network.run_for(to_duration(80.0));
-        let history = network.collect_history().into_iter();
-        let completions = history.filter(|event| matches!(event, HistoryEvent::Completed { .. }));
-        let times = Vec::from_iter(completions.map(|event| event.t_s()));
-        // The line needs 67 s for both. With equal shares, the shorter one takes 45 s of those.
-        assert!(times.len() == 2 && times[0] < 38.0 && times[1] < 76.0, "{times:?}");
-    });
-}

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::DropReason;
 use super::download::{
     CircuitTable, Download, DownloadKey, ListEntry, LocatorLoad, Owner, Resume, Source,
-    TURN_INTERVAL, defer_slow_downloads, prefer_shortest_download, rotate_circuits,
+    TURN_INTERVAL, defer_slow_downloads, rotate_circuits,
 };
 use super::download_set::{DownloadSet, SHORTLIST_LEN};
 use super::hit_cache::HitCache;
@@ -324,7 +324,6 @@ impl DownloadTable {
             self.downloads.unpark(&key);
         }
         defer_slow_downloads(context.now, self.downloads.iter_polled());
-        prefer_shortest_download(context, self.downloads.iter_polled());
         let waiting = self.downloads.iter_all().filter(|download| download.is_waiting_for_holder());
         self.waiting_count = waiting.count();
     }

@@ -25,7 +25,6 @@ mod circuit;
 mod controller;
 mod deferral;
 mod discovery;
-mod precedence;
 mod progress;
 mod proofs;
 mod requests;
@@ -39,7 +38,6 @@ pub(super) use batch::BatchId;
 pub use batch::ListEntry;
 pub(super) use deferral::defer_slow_downloads;
 pub(super) use discovery::{HIT_TIMEOUT, LocatorLoad};
-pub(super) use precedence::prefer_shortest_download;
 pub use progress::Resume;
 pub(crate) use source::Source;
 pub(super) use table::CircuitTable;
@@ -107,10 +105,6 @@ pub(super) struct Download {
     discovery: Discovery,
     /// The chunks that have been stored since the download was started or resumed.
     received_chunk_count: u32,
-    /// How often its weight is at least halved, while a shorter download precedes it.
-    min_halving_count: u8,
-    /// Until then, its circuits' rates show that lower weight, and not their routes.
-    preceded_until: Time,
     /// When a chunk was last stored.
     advanced_at: Time,
     last_break: Option<BreakReason>,
@@ -154,8 +148,6 @@ impl Download {
             circuits: Vec::new(),
             sources: Vec::new(),
             received_chunk_count: 0,
-            min_halving_count: 0,
-            preceded_until: Time::ZERO,
             advanced_at: context.now,
             last_break: None,
             write_error: None,
@@ -436,11 +428,7 @@ impl Download {
             let remaining_s = (f64::from(progress.count_unclaimed()) / rate) as f32;
             let is_starting =
                 self.circuits.iter().all(|it| context.now - it.opened_at < HIT_SPREAD);
-            return match rate < slow_rate
-                && !is_starting
-                && !self.is_deferred(context.now)
-                && context.now >= self.preceded_until
-            {
+            return match rate < slow_rate && !is_starting && !self.is_deferred(context.now) {
                 true => SourceState::Slow { rate: rate as f32, remaining_s },
                 false => SourceState::Sufficient,
             };

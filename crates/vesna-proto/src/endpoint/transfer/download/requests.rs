@@ -146,9 +146,9 @@ impl Download {
     /// Returns how often the download's weight is halved. A short download spends much of its time
     /// on the search, so serving it first raises its rate by more than it lowers that of a long one.
     /// The bytes received stand in for the size, which the weight would otherwise show to relays.
-    pub(super) fn count_halvings(&self) -> u8 {
+    fn count_halvings(&self) -> u8 {
         let ratio = f64::from(self.received_chunk_count) / FULL_WEIGHT_CHUNK_COUNT;
-        (ratio.log2().round() as u8).min(MAX_HALVING_COUNT).max(self.min_halving_count)
+        (ratio.log2().round() as u8).min(MAX_HALVING_COUNT)
     }
 
     /// Returns a circuit's share of the rate. Such weights give a download one fair share in all,

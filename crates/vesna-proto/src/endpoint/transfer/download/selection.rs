@@ -54,7 +54,7 @@ const MAX_BUSY_SOURCE_COUNT: usize = 3;
 const SUFFICIENT_RATE: f64 = 72.0 * MBIT / CELL_LEN;
 
 /// The age at which a circuit has shown its rate, and may be closed for being slow.
-pub(super) const TRIAL_TIME: Duration = Duration::from_secs(5);
+const TRIAL_TIME: Duration = Duration::from_secs(5);
 
 impl Download {
     /// Adds a source, unless it repeats a ticket or claims a size that is known to be false.
@@ -236,7 +236,6 @@ impl Download {
             .filter(|&index| {
                 let Circuit { opened_at, channel, .. } = &self.circuits[index];
                 now - *opened_at >= TRIAL_TIME
-                    && now >= self.preceded_until
                     && channel.heard_at.is_some_and(|at| now - at <= POLL_INTERVAL)
             })
             .min_by(|a, b| get_rate(a).total_cmp(&get_rate(b)))
