@@ -28,7 +28,18 @@ d9312fb3, and the changes were not measured apart. Every history was given to th
 | 2 | 52.0; 43.2 | 41.0; 41.3 | 30.5; 30.8 | 3.37; 3.35 | 0.30 / 0.13; 0.31 / 0.17 | `BoundedNodes`; none |
 | 3 | 52.6; 47.2 | 42.0; 42.2 | 30.6; 31.0 | 3.10; 3.13 | 0.30 / 0.15; 0.31 / 0.20 | `BoundedNodes`; none |
 
-The 95th percentile of the rate fell on every seed, from 14.4–20.5 to 9.7–16.0 Mbit/s. That was not attributed.
+The 95th percentile of the rate fell on every seed, from 14.4–20.5 to 9.7–16.0 Mbit/s. That was not attributed. Debug builds with and without the changes to
+the outboxes and the chunks then ran side by side, with slowed clocks on an overloaded machine. Rates are from the hit, in Mbit/s.
+
+| Case | With them | Without |
+| --- | --- | --- |
+| `idle-hops`, 20 MB, three runs | 15.3, 15.7, 15.1 | 15.5, 15.3, 15.8 |
+| `idle-hops`, 200 MB | 17.9, 18.0, 17.9 | 18.0, 17.7, 17.9 |
+| 25 MB over three hops of 100 Mbit/s, while the holder serves 16 slow downloads, five runs | 28.5, 29.1, 32.3, 28.3, 27.5 | 34.3, 28.9, 19.0, 42.6, 30.3 |
+| Then 100 MB | 56.8, 52.6, 55.3, 53.2, 54.0 | 54.1, 56.8, 50.9, 58.3, 57.8 |
+
+**Those runs show no slower download.** `bench-news` itself could not be repeated: in two pairs of seed 1, the harness was 16 s and 2.5 s late. The second
+had a 95th percentile of 14.6 against 15.3. Recall was lower with the changes in both, at 16% against 21% and 91% against 97%, which an idle machine should check.
 
 The new build alone had no violation in seed 4 of `faults`, with 45.9 MB and a mean of 29.9, nor in seed 1 of `bench-slow-lines`, with 34.5 and 26.2.
 

@@ -21,13 +21,13 @@ stayed in a vector with room for four.
 
 - **One budget for the results of all searches,** checked where a hit is opened. A refused hit is treated as a lost one: its file is not excluded
   from later pages, so the existing rules make the list incomplete, and let a continuation find it.
-- **A search gets as much as remains free,** and at least 400 results. So a broad search takes 2,000, and no search is ended for another.
+- **A search gets as much as remains free,** and at least 400 results. So a broad search takes 1,500, and no search is ended for another.
 - **A continued search has a larger budget.** The user has asked for those results, and [six lists of 2,600](bug-common-limit-truncates-searches.md)
   must stay whole. They alone exceed what a busy relay has left.
 - **The hit cache has 3.5 MB.** The files of a list share their route, and the holders of a file its description. With four holders, it keeps
   4,000 files instead of 2,048. Of files with a route each, it keeps 4,000 instead of 8,192, and the download of any other floods a locator.
 
-A forger now fills a search's first round with 400 to 2,000 distinct hits instead of 8,192. The list then says that it is incomplete.
+A forger now fills a search's first round with 400 to 1,500 distinct hits instead of 8,192. The list then says that it is incomplete.
 
 ## Result
 
@@ -36,18 +36,19 @@ for 45 s. Debug builds on a loaded machine, one run each. The figure is the grow
 
 | | Before | After |
 | --- | --- | --- |
-| Without an order, as in the test network | 11.6 MB for 7,216 results | 6.4 MB for 3,442 |
-| Ordered, as for the page | 18.1 MB for 7,181 | 9.0 MB for 3,452 |
+| Without an order, as in the test network | 11.6 MB for 7,216 results | 5.5 MB for 2,595 |
+| Ordered, as for the page | 18.1 MB for 7,181 | 7.9 MB for 2,681 |
 
-The gain comes from taking fewer results: each costs as much as before. At those rates, one broad search takes 3.7 MB, or 5.2 with an order, and the table above
-has about 4 MB at 2,000 results. A relay with 38 to 42 MB then has 42 to 46. **The run with 40,000 nodes was not repeated,** and the largest relay without a
-broad search, at 48.1 MB, would still reach the bound with one.
+The gain comes from taking fewer results: each costs as much as before. Calculated from those rates, one broad search takes 3.2 MB, or 4.4 with an order, and
+a second half as much. A relay with 38 to 42 MB then has 41 to 45 with one search, and 43 to 47 with two. **The run with 40,000 nodes was not repeated,** and the largest relay without a
+broad search, at 48.1 MB, would almost reach the bound with one.
 
 ## What failed
 
 | Attempt | Result |
 | --- | --- |
 | Reproducing the first round with one holder that seals 8,000 hits | At most 666 arrived, since a relay passes few hits of one query from one friend. |
-| A cache of 2.5 MB | 5.7 and 8.7 MB above, but 4,000 downloads no longer started without a locator, which a test requires. |
+| A budget of 4 MB | 6.4 and 9.0 MB above, for 3,450 results |
+| Also a cache of 2.5 MB | 5.7 and 8.7 MB, but 4,000 downloads no longer started without a locator, which a test requires. |
 | Dropping suspended searches for a new one (not built) | That is the earlier bug: a search fails right after `can_continue`. |
 | Charging a list when its hit names it (not built) | A few forged hits for long lists would spend the budget. So lists are charged when they arrive, and can exceed it by their allowance. |

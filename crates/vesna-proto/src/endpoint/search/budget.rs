@@ -8,7 +8,7 @@
 pub(super) const RESULT_BYTES: usize = 1000;
 
 /// The budget for a search that goes on by itself, and for one whose user has asked for more.
-const AUTOMATIC_BYTES: usize = 4_000_000;
+const AUTOMATIC_BYTES: usize = 3_000_000;
 const CONTINUED_BYTES: usize = 24_000_000;
 
 /// What each search gets beyond the budget: enough for a series that is paged in a busy network.
