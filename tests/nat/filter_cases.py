@@ -170,12 +170,13 @@ def test_friend_with_a_proxy_is_never_contacted_directly(network: Network) -> No
     vera.stop()
     anna.run_vesna("proxy", "set", address, "--friend", "vera", *write_password(network))
     anna.stop()
-    vera.start(advertised_addresses=["vera.example"])
     # Vera was offline, so she goes on dialing. Only the kernel answers, with empty segments.
     kernel_replies = f"tcp sport {PORT} ip length <= 60"
     vera.start_counter(f"{kernel_replies} accept; ip saddr {anna.public_ip}")
     anna.start_counter(f"ip saddr {vera.public_ip} tcp flags syn")
     anna.start()
+    # Before Anna's node has its port, her kernel would answer Vera's UDP dials with ICMP.
+    vera.start(advertised_addresses=["vera.example"])
     wait_for_transport(anna, boris, "udp")
     wait_for_problem(anna, vera, "proxy_unreachable")
     wait_until(lambda: anna.read_counter() >= 3, "Vera has dialed over TCP")
