@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 
 use crate::backup::{export_to_new_home, import_and_run};
-use crate::deposits::{search_names, start_deposit, wait_for_deposit};
+use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
 use crate::editions::{get_stable_link, publish_episode, show_files};
 use crate::harness::{TestNode, start_line, wait_until};
 
@@ -251,6 +251,36 @@ fn restored_node_blocks_a_waiting_file_until_a_command_names_it() {
     assert_eq!(list_stages(&restored), ["restored"]);
     restored.expect_success(&["publish", SECOND_PATH, "--at", "now"]);
     assert_eq!(count_listed_files(&restored), 2);
+}
+
+#[test]
+fn custodian_keeps_a_time_that_is_newer_than_the_restored_backup() {
+    let [mut publisher, custodian, listener] = start_line();
+    let link = get_stable_link(&publish_episode(&publisher, "1.mp3"));
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+    let mut restored = export_to_new_home(&publisher);
+    publisher.write_file(SECOND_PATH, b"second");
+    publisher.expect_success(&["publish", SECOND_PATH, "--at", "in 3 days"]);
+    wait_for_deposit(&publisher, "complete", [0, 2, 2, 0]);
+    publisher.kill();
+
+    import_and_run(&mut restored);
+    restored.write_file("radio/Эфир/1.mp3", b"1.mp3");
+    restored.write_file(SECOND_PATH, b"second");
+    restored.expect_success(&["share", "add", "radio"]);
+    restored.expect_success(&["collection", "create", "radio/Эфир", "--sign"]);
+    restored.expect_success(&["friend", "restore", "--direct", "next"]);
+    wait_until(|| get_status(&restored)["own"]["state"] == "complete");
+    expect_refusal(&restored, &["deposit", "stop"], "not to be public yet");
+    // The release of this file shows that the custodian has handled the command.
+    restored.share_file("Эфир 3.mp3", b"marker");
+    wait_until(|| {
+        restored.build_command(&["deposit", "release", "--yes"]).output().unwrap();
+        search_names(&listener).contains(&"Эфир 3.mp3".into())
+    });
+    assert_eq!(search_names(&listener), ["1.mp3", "Эфир 3.mp3", "Эфир.vesna-collection"]);
+    assert_eq!(show_files(&listener, &link), ["1.mp3"]);
 }
 
 #[test]
