@@ -19,6 +19,9 @@ One rule replaces the refusals: a device's routes have a `Handle` whose only sou
 the rule closes and no test failed for alone: a request took its default name from the owner's searches, which list own files; the owner's browse cache
 holds own catalogs; and a stream took its media type from any copy. [What remains](device-access.md#open).
 
+A review found a sixth. If a publisher with a custodian followed their own link, a device listed the episode that waited for its time. A followed link now takes
+an own edition only once a holder offers it (`device-follows.test.js`).
+
 ## Other defects
 
 | Defect | Fix |

@@ -115,7 +115,7 @@ impl EditionListing {
             ..ListedFile::new(&follow.title, member)
         });
         let listing = Self::new(&follow.title, edition.hash, current.chain(retracted).collect());
-        let resolution = library.get_resolution(follow.link.clone());
+        let resolution = library.get_listener_resolution(follow.link.clone());
         Some(listing.add_edition(library, resolution, edition.key, edition.serial))
     }
 

@@ -239,8 +239,13 @@ impl Handle {
             return Err(EditionError::EditionOffline.into());
         }
         let (edition, link) = (resolved.require_collection()?.clone(), link.clone());
-        let follow = self.query_library(move |library| Ok(library.find_follow(&link))).wait()?;
+        let (follow, is_own) = (self.query_library(move |library| {
+            Ok((library.find_follow(&link), library.is_own_collection(&edition.hash)))
+        }))
+        .wait()?;
         let collection = match follow {
+            // Its custodian may not have released it. Devices and prefetches read the stored list.
+            _ if is_own && !resolved.is_offered => return Ok(()),
             Some(follow) if follow.edition.as_ref() != Some(&edition) => {
                 Some(parse_collection(&self.fetch_content(edition.hash).wait()?)?)
             }

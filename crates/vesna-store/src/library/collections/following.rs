@@ -88,11 +88,15 @@ impl Library {
     }
 
     /// Like [`Self::get_resolution`], but with an edition only if the user follows `link` or has
-    /// downloaded it. Any other would show what this node publishes or shares.
+    /// downloaded it. Any other would show what this node publishes or shares. An own edition may be
+    /// unreleased, so it counts only once the followed link has it.
     pub fn get_listener_resolution(&self, link: StableLink) -> Resolution {
-        let is_followed = self.find_follow(&link).is_some();
+        let follow = self.find_follow(&link);
         let mut resolution = self.get_resolution(link);
         (resolution.edition).take_if(|edition| {
+            let is_followed = follow.is_some_and(|follow| {
+                follow.edition.as_ref() == Some(edition) || !self.is_own_collection(&edition.hash)
+            });
             !is_followed && self.read_fetched_collection(&edition.hash).is_none()
         });
         resolution
