@@ -266,6 +266,11 @@ impl CopyStore {
         self.index.read().get_usage()
     }
 
+    /// Returns how often a shard or an index node was hidden, replaced or removed since the start.
+    pub(crate) fn get_lost_shard_count(&self) -> u64 {
+        self.index.read().lost_shard_count
+    }
+
     /// Returns the footprint of the copies, without the chunks that have yet to arrive.
     pub(crate) fn sum_written_bytes(&self) -> u64 {
         self.index.read().sum_written_bytes()

@@ -20,6 +20,10 @@ const MAX_MEMBER_COUNT: usize = 1 << 17;
 /// The most lists that wait for the disk.
 const MAX_PENDING_COUNT: usize = 16;
 
+/// A group, and [`CopyStore::get_lost_shard_count`] before its list was read. A catalog has members
+/// only while its store offers all of them.
+type ListKey = (GroupId, u64);
+
 pub(crate) struct ListMembers {
     state: Arc<Mutex<State>>,
     jobs: JobQueue<GroupId>,
@@ -28,7 +32,7 @@ pub(crate) struct ListMembers {
 #[derive(Default)]
 struct State {
     /// The sorted members of each list, the least recently used first.
-    lists: VecDeque<(GroupId, Vec<ContentHash>)>,
+    lists: VecDeque<(ListKey, Vec<ContentHash>)>,
     pending: Vec<GroupId>,
 }
 
@@ -37,15 +41,18 @@ impl ListMembers {
         Self { state: Arc::default(), jobs: JobQueue::new("lists", 1) }
     }
 
-    /// Returns whether the list of `group` names `hash`. `read_members` runs on another thread.
+    /// Returns whether the list of `group` in `store` names `hash`. `read_members` runs on another
+    /// thread.
     pub(crate) fn poll_listed(
         &self,
+        store: &CopyStore,
         group: GroupId,
         hash: &ContentHash,
         read_members: impl FnOnce() -> Option<Vec<ContentHash>> + Send + 'static,
     ) -> Poll<bool> {
+        let key = (group, store.get_lost_shard_count());
         let mut state = self.state.lock();
-        let index = state.lists.iter().rposition(|(other, _)| *other == group);
+        let index = state.lists.iter().rposition(|(other, _)| *other == key);
         if let Some(entry) = index.and_then(|index| state.lists.remove(index)) {
             let is_listed = entry.1.binary_search(hash).is_ok();
             state.lists.push_back(entry);
@@ -61,7 +68,7 @@ impl ListMembers {
                     members.truncate(MAX_MEMBER_COUNT);
                     members.sort_unstable();
                 }
-                state.lock().finish_read(group, members);
+                state.lock().finish_read(key, members);
             });
         }
         Poll::Pending
@@ -69,9 +76,10 @@ impl ListMembers {
 }
 
 impl State {
-    fn finish_read(&mut self, group: GroupId, members: Option<Vec<ContentHash>>) {
+    fn finish_read(&mut self, key @ (group, _): ListKey, members: Option<Vec<ContentHash>>) {
         self.pending.retain(|other| *other != group);
-        self.lists.extend(members.map(|members| (group, members)));
+        self.lists.retain(|((other, _), _)| *other != group);
+        self.lists.extend(members.map(|members| (key, members)));
         while self.lists.len() > MAX_LIST_COUNT
             || self.lists.iter().map(|(_, members)| members.len()).sum::<usize>() > MAX_MEMBER_COUNT
         {

@@ -40,6 +40,8 @@ pub(super) struct Index {
     /// By the same byte, so that a copy keeps its bucket when it is completed or salvaged.
     partials: Vec<HashMap<ContentHash, PartialCopy>>,
     usage: CopyUsage,
+    /// See [`super::CopyStore::get_lost_shard_count`].
+    pub(super) lost_shard_count: u64,
 }
 
 fn get_bucket(locator: &Locator) -> usize {
@@ -56,6 +58,7 @@ impl Default for Index {
             next_part_index: 0,
             partials: std::iter::repeat_with(HashMap::new).take(BUCKET_COUNT).collect(),
             usage: CopyUsage::default(),
+            lost_shard_count: 0,
         }
     }
 }
@@ -98,6 +101,7 @@ impl Index {
         let file_id = self.get_complete(&locator)?.file_id;
         let copy = self.records.get(file_id)?;
         let id = copy.id();
+        self.lost_shard_count += u64::from(!copy.is_file());
         self.usage.copy_count -= 1;
         self.usage.file_count -= usize::from(copy.is_file());
         self.usage.used_bytes -= copy.state().compute_footprint(copy.size());
@@ -116,7 +120,9 @@ impl Index {
         if let Some(copy) = self.get_complete(&hash.to_locator())
             && copy.state() == CopyState::Offered
         {
-            self.records.hide(copy.file_id);
+            let (file_id, is_file) = (copy.file_id, copy.is_file());
+            self.lost_shard_count += u64::from(!is_file);
+            self.records.hide(file_id);
         }
     }
 
@@ -131,6 +137,7 @@ impl Index {
     /// Inserts the complete copies again, from the identifier 0 on.
     fn renumber_copies(&mut self) {
         let mut old = std::mem::take(self);
+        self.lost_shard_count = old.lost_shard_count;
         for (hash, partial) in old.partials.drain(..).flatten() {
             self.insert_partial(hash, partial);
         }

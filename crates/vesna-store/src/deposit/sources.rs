@@ -196,9 +196,11 @@ impl Sources {
                     }
                     _ => store.find_by_locator(&claim.hash.to_locator()).is_some(),
                 };
-                let listed = self
-                    .list_members
-                    .poll_listed(claim.group, &claim.hash, move || read_members(&store, &list));
+                let reader = store.clone();
+                let listed =
+                    self.list_members.poll_listed(&store, claim.group, &claim.hash, move || {
+                        read_members(&reader, &list)
+                    });
                 return listed.map(|is_listed| is_listed && is_offered);
             }
         }
@@ -215,11 +217,11 @@ impl Sources {
         &GroupClaim { group, anchor, hash }: &GroupClaim,
     ) -> Poll<bool> {
         let is_offered = self.find_library_catalog(&anchor).is_some();
-        if !is_offered || hash == anchor || self.catalogs.shards().is_none() {
+        let Some(shards) = self.catalogs.shards().filter(|_| is_offered && hash != anchor) else {
             return Poll::Ready(is_offered && hash == anchor);
-        }
+        };
         let catalogs = self.catalogs.clone();
-        self.list_members.poll_listed(group, &hash, move || catalogs.list_members(&anchor))
+        self.list_members.poll_listed(shards, group, &hash, move || catalogs.list_members(&anchor))
     }
 
     pub(crate) fn find_in_group(

@@ -168,6 +168,20 @@ fn catalog_opens_its_shards_only_in_a_store_that_has_all_of_them() {
         stored.iter().for_each(|&index| mirror.store_copy(&recordings[index]));
         assert_eq!(mirror.list_opened(file.hash, &recordings), Some(expected));
     }
+
+    // A mirror that was asked while it had all shards hides or evicts one.
+    for is_deleted in [false, true] {
+        let mut mirror = Fixture::new().start_mirror();
+        recordings[2..].iter().for_each(|recording| mirror.store_copy(recording));
+        assert_eq!(mirror.list_opened(file.hash, &recordings), Some(vec![2, 3, 4, 5]));
+        let shard = recordings[3].info.clone();
+        match is_deleted {
+            true => mirror.store.mirror().delete_copy(&shard.hash),
+            false => mirror.store.mirror().commit_copy(shard, false),
+        }
+        mirror.wait_for_mirror();
+        assert_eq!(mirror.list_opened(file.hash, &recordings), Some(vec![4]));
+    }
 }
 
 #[test]

@@ -17,7 +17,7 @@ impl Fixture {
         self
     }
 
-    fn wait_for_mirror(&mut self) {
+    pub(crate) fn wait_for_mirror(&mut self) {
         let (sender, receiver) = mpsc::channel();
         self.store.notify_after_mirror_changes(move || sender.send(()).unwrap());
         receiver.recv().unwrap();
