@@ -102,8 +102,9 @@ pub(crate) enum Cause {
     Removed,
     /// The deposit ends, and the local copy was hashed in full or the custodian never had one.
     Ended,
-    /// It is a visible edition whose successor is released. It returns if the library offers it.
-    Superseded,
+    /// It is a visible edition, and `successor` is a released one of the same name. It returns if
+    /// the library offers it.
+    Superseded { successor: RowKey },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -224,7 +225,15 @@ impl Row {
     /// Returns whether a list of `list_kind` that names this file need not wait for it. A catalog
     /// goes on listing an edition after the release of its successor.
     pub(crate) fn is_exempt_member(&self, list_kind: FileKind) -> bool {
-        list_kind == FileKind::Shard && self.has_cause(Cause::Superseded)
+        list_kind == FileKind::Shard && self.get_successor().is_some()
+    }
+
+    /// Returns the key in [`Cause::Superseded`].
+    pub(crate) fn get_successor(&self) -> Option<RowKey> {
+        match self.body {
+            Body::Tombstone(Cause::Superseded { successor }) => Some(successor),
+            _ => None,
+        }
     }
 }
 

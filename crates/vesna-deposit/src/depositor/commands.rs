@@ -251,7 +251,7 @@ fn check_ending(
         if entry.kind == FileKind::Shard {
             continue;
         }
-        if !entry.is_list() || !replica.has_successor(storage, entry, |_| true) {
+        if !entry.is_list() || replica.find_successor(storage, entry, |_| true).is_none() {
             missing_count += 1;
         } else if has_new_custodian && slot.record.was_released && entry.is_visible() {
             missing_edition = Some(entry.file.hash);

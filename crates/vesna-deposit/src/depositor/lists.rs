@@ -26,18 +26,22 @@ impl Replica {
             return;
         }
         let is_served = |slot: &Slot| slot.is_release_confirmed() && self.is_stored(slot);
-        let editions = self.iter_editions().filter(|(slot, edition)| {
-            slot.presence != Presence::Offered
-                && self.has_successor(storage, edition, |new| self.is_closed() || is_served(new))
+        let editions = self.iter_editions().filter(|(slot, _)| slot.presence != Presence::Offered);
+        let editions = editions.filter_map(|(slot, old)| {
+            let (new_slot, new) =
+                self.find_successor(storage, old, |new| self.is_closed() || is_served(new))?;
+            // A shard that lists `old` publishes its name, which may never have been released.
+            let cause =
+                match old.is_visible() && !self.is_closed() && old.file.name == new.file.name {
+                    true => Cause::Superseded { successor: new_slot.record.key() },
+                    false => Cause::Removed,
+                };
+            Some((slot.record.key(), cause))
         });
-        let select_cause = |edition: &Entry| match edition.is_visible() && !self.is_closed() {
-            true => Cause::Superseded,
-            false => Cause::Removed,
-        };
-        let editions = editions.map(|(slot, edition)| (slot.record.key(), select_cause(edition)));
         for (key, cause) in Vec::from_iter(editions) {
             self.put_tombstone(key, cause);
         }
+        self.remove_predecessors();
         let catalogs = self.iter_editions().filter(|(_, entry)| entry.kind == FileKind::Catalog);
         let catalogs = Vec::from_iter(catalogs.map(|(_, catalog)| &catalog.members));
         // An adopted catalog has no known members, and may name any shard.
@@ -50,15 +54,35 @@ impl Replica {
         self.have_lists_changed = false;
     }
 
-    /// Returns whether a later edition that `is_eligible` replaces `old`.
-    pub(super) fn has_successor(
+    /// Marks as removed all editions that precede a removed or excluded one, so that a shard waits
+    /// for them again. They may have the title or the member that was withdrawn.
+    fn remove_predecessors(&mut self) {
+        let is_intact = |slot: &Slot| match slot.entry() {
+            Some(entry) => entry.visibility != Visibility::Excluded,
+            None => slot.record.row.get_successor().is_some(),
+        };
+        let successors = self.successions.iter().map(|&(successor, _)| successor);
+        let mut keys =
+            Vec::from_iter(successors.filter(|it| !self.slots.get(it).is_some_and(is_intact)));
+        while let Some(key) = keys.pop() {
+            let successions =
+                self.successions.range((key, RowKey([0; 16]))..=(key, RowKey([0xff; 16])));
+            for (_, predecessor) in Vec::from_iter(successions.copied()) {
+                self.put_tombstone(predecessor, Cause::Removed);
+                keys.push(predecessor);
+            }
+        }
+    }
+
+    /// Returns the first later edition that `is_eligible` and replaces `old`.
+    pub(super) fn find_successor(
         &self,
         storage: &impl DepositorStorage,
         old: &Entry,
         is_eligible: impl Fn(&Slot) -> bool,
-    ) -> bool {
+    ) -> Option<(&Slot, &Entry)> {
         let old_location = self.keys.open_location(&old.sealed_location);
-        self.iter_editions().any(|(slot, new)| {
+        self.iter_editions().find(|(slot, new)| {
             new.order > old.order && is_eligible(slot) && {
                 let new_location = self.keys.open_location(&new.sealed_location);
                 storage.is_successor((&new.file, &new_location), (&old.file, &old_location))

@@ -189,6 +189,8 @@ pub(super) struct Replica {
     pub(super) editions: BTreeSet<(u64, RowKey)>,
     /// The shards that the library does not offer.
     pub(super) replaced_shards: BTreeSet<RowKey>,
+    /// The key of each superseded edition's successor, and its own.
+    pub(super) successions: BTreeSet<(RowKey, RowKey)>,
     recording_locations: BTreeSet<([u8; 12], RowKey)>,
     pub(super) next_order: u64,
     pub(super) unsaved: BTreeSet<RowKey>,
@@ -220,6 +222,7 @@ impl Replica {
             uploads: BTreeSet::new(),
             editions: BTreeSet::new(),
             replaced_shards: BTreeSet::new(),
+            successions: BTreeSet::new(),
             recording_locations: BTreeSet::new(),
             next_order: 1,
             unsaved: BTreeSet::new(),
@@ -375,6 +378,10 @@ impl Replica {
         update_index(&mut self.unsent, slot.get_unsent_position(), is_added);
         update_index(&mut self.uploads, slot.get_upload_position(), is_added);
         update_index(&mut self.recording_locations, slot.get_recording_location(), is_added);
+        if let Some(successor) = slot.record.row.get_successor() {
+            update_index(&mut self.successions, Some((successor, key)), is_added);
+            self.have_lists_changed = true;
+        }
         let Some(entry) = slot.entry() else { return };
         self.entry_count = if is_added { self.entry_count + 1 } else { self.entry_count - 1 };
         match entry.kind {

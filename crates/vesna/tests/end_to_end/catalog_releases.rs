@@ -69,3 +69,51 @@ fn withdrawal_does_not_wait_for_the_time_of_an_episode() {
     assert_eq!(list_names(listener, &[&catalog_link, "News"]), ["1.mp3"]);
     assert_eq!(add_programme()["added_count"], 2);
 }
+
+/// Asserts that the catalog is withheld until `catalog remove` names the edition `hash`.
+fn expect_withheld_catalog(publisher: &TestNode, hash: &str) {
+    wait_until_complete(publisher);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_until(|| {
+        let own = &get_status(publisher)["own"];
+        own["queued"]["file_count"] == 0 && own["waiting"]["file_count"] == 0
+    });
+    wait_until_complete(publisher);
+    let status = publisher.expect_success(&["deposit", "status"]);
+    let line = status.lines().find(|line| line.contains("vesna catalog remove"));
+    assert!(line.is_some_and(|line| line.contains(hash)), "{status}");
+    publisher.expect_success(&["catalog", "remove", hash]);
+    release_files(publisher, 0);
+    assert_eq!(get_status(publisher)["own"]["withheld"]["file_count"], 0);
+}
+
+#[test]
+fn catalog_does_not_release_a_title_that_was_replaced_before_its_release() {
+    let [publisher, custodian] = &start_line();
+    release_catalog(publisher, custodian);
+    publisher.share_file("Trial/1.mp3", b"testimony");
+    let create_collection = |title| {
+        publisher.query_json(&["collection", "create", "radio/Trial", "--title", title]).remove(0)
+    };
+    let hash = get_text(&create_collection("Ivanov testifies"), "hash");
+    publisher.expect_success(&["catalog", "add", &hash]);
+    wait_until_complete(publisher);
+    create_collection("A witness testifies");
+    expect_withheld_catalog(publisher, &hash);
+}
+
+#[test]
+fn withdrawal_reaches_the_superseded_editions_that_a_catalog_lists() {
+    let [publisher, custodian] = &start_line();
+    let [.., witness_hash] = release_catalog(publisher, custodian);
+    let hash = get_text(&publisher.query_json(&["collection", "list"])[0], "hash");
+    for (name, released_count) in [("2", 7), ("3", 8)] {
+        publisher.share_file(&format!("News/{name}.mp3"), name.as_bytes());
+        sign_programme(publisher);
+        publisher.expect_success(&["deposit", "release"]);
+        wait_for_deposit(publisher, "complete", [0, 0, released_count, 0]);
+    }
+    publisher.expect_success(&["collection", "remove", "radio/News"]);
+    publisher.expect_success(&["catalog", "remove", &witness_hash]);
+    expect_withheld_catalog(publisher, &hash);
+}
