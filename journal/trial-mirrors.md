@@ -64,3 +64,44 @@ An import of a hidden directory itself takes its files.
 
 `nothing_is_counted_without_an_entry` hung once. The likely cause, from the code: `catalog health --cancel` stopped nothing, the check then started, and the command
 read its status and succeeded. The request now looks for a check before it stops one. The hang was not reproduced.
+
+## A second trial: compact indexes, catalog tickets and superseded editions
+
+Again by a model that had not written the code, on real nodes on loopback, with development builds at a load average of 65 to 500 on 32 cores.
+
+| Defect | Rule now | Test, which failed before |
+| --- | --- | --- |
+| A collection was retitled before its release, and `publish --at` released its successor. The next catalog then showed the first title in Browse. | A tombstone is `Superseded` only if the successor has the same name. | `catalog_does_not_release_a_title_that_was_replaced_before_its_release` |
+| After a programme or an episode was withdrawn, the catalog was released with a superseded edition that has that title or name, and nothing said so. | The tombstone has its successor's key. Once that is removed or excluded, its predecessors withhold the catalog again, and `deposit status` names them. | `withdrawal_reaches_the_superseded_editions_that_a_catalog_lists` |
+| A mirror that had been asked while it had every shard went on opening the rest after it lost some, until a restart. That lists a partial mirror's shards. | A cached list is valid only until its store loses a shard or an index node. | `catalog_opens_its_shards_only_in_a_store_that_has_all_of_them`, extended |
+| Two timed editions displaced the released one. A withdrawal then left out both, so the catalog had no edition of the programme. | The newest edition without a time stays listed. | `programme_keeps_its_released_edition_when_a_withdrawal_leaves_out_two_timed_ones` |
+
+Rejected by reasoning: letting any withdrawal end every exemption, which lets one programme withhold the catalog for another; and following the
+successors at the custodian, where a depositor could make the chain as long as its manifest.
+
+**The library's index.** Two networks of two nodes, one of 0e748369 and one of 3f410c51, shared the same 100,000 files, each named by 4 of 20,000 words with Zipf's
+distribution. Then 25,000 were deleted, 5,000 renamed and 5,000 added, 5 directories were withdrawn, and the node restarted. All 36 narrow searches from
+the other node equalled a linear scan in both, and 18 filters of the library, with 4 to 25,088 matches, had equal counts. The builds also differ in other changes.
+
+| 100,000 files on tmpfs | 0e748369 | 3f410c51 |
+| --- | --- | --- |
+| `share add`: CPU time; anonymous memory after it (one run) | 22.3 s; 110 MB | 22.0 s; 104 MB |
+| A restart: CPU time (three runs) | 2.9, 3.0, 2.7 s | 3.0, 2.9, 2.9 s |
+| Anonymous memory after it; peak resident memory | 69; 109 MB | 60; 108 MB |
+
+**The ticket,** by reading. It opens only offered copies of the store that gave it, and at the maintainer only parts of the user's own edition. So it
+reaches no library file and no unreleased deposit. Chunks are verified against the signed hashes, so a lying holder can only delay. No such holder was run.
+
+**A wrong guess:** that partial mirrors, which answer for the edition and refuse its shards, would hide the one holder of all. With 20 of them nearer than the
+maintainer, 600 shards arrived within 23 s, against 13 s with none (one run each, sampled every 5 s). Thousands were not tried.
+
+**The page and the CLI** followed a catalog of 101 shards, imported a disk and counted copies as documented. Hidden directories with markup, control
+characters and 239-byte names were shown as text, in English at 1,180 pixels and in Russian at 360.
+
+Left:
+
+- A new title withdraws nothing. A waiting collection is still released with its successor if both are in one batch, and a catalog keeps the directory
+  names under which it listed the files.
+- An episode that a later edition had already dropped does not withhold the earlier editions when it is withdrawn (by reading).
+- A partial mirror that becomes whole asks one source for exactly the shards that it lacked (by reading).
+- "It needs an import of its own" is also said of a recycle bin, which should not be imported.

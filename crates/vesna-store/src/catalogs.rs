@@ -179,14 +179,16 @@ impl Catalogs {
     pub fn update_catalog(
         &self,
         title: Option<&str>,
-        mut change: CatalogChange,
+        change: CatalogChange,
     ) -> Result<CatalogUpdate, Error> {
         let mut cached_session = self.session.lock();
         let (edition, shards) = (self.find_edition(title)?, self.open_shards()?);
         let catalog = decode_catalog(edition.body())?;
         let mut session = EditingSession::resume(cached_session.take(), &catalog, shards)?;
-        change.postponed.retain(|it| session.editor.is_listed(it) && !change.removed.contains(it));
-        let postponed_count = change.postponed.len();
+        let postponed = change.embargoed.iter().filter(|_| !change.removed.is_empty());
+        let postponed_count = postponed
+            .filter(|it| session.editor.is_listed(it) && !change.removed.contains(it))
+            .count();
         let (added_count, removed) = session.apply_change(shards, change)?;
         self.finish_session(shards, &mut session, &catalog)?;
         self.document.update(|document| {

@@ -67,8 +67,8 @@ impl Handle {
                 }
             }
             // The edition waits for each file that it lists, and a withdrawal may be urgent.
-            if !change.removed.is_empty() {
-                change.postponed = handle.list_embargoed_hashes().wait()?;
+            if !change.removed.is_empty() || !change.announcements.is_empty() {
+                change.embargoed = handle.list_embargoed_hashes().wait()?;
             }
             let update = catalogs.update_catalog(Some(&title), change)?;
             if update.removed_count > 0 {

@@ -28,8 +28,9 @@ pub struct CatalogChange {
     pub has_priority: bool,
     /// The files to withdraw. Each must be listed, unless the catalog has a dropped slot.
     pub removed: Vec<ContentHash>,
-    /// The files to leave out if they are listed. They are not withdrawn, so `added` lists them again.
-    pub postponed: Vec<ContentHash>,
+    /// The user's files that wait for a time. They displace no edition. A change that has `removed`
+    /// leaves them out, but does not withdraw them, so `added` lists them again.
+    pub embargoed: Vec<ContentHash>,
 }
 
 /// The result of a [`CatalogChange`].
@@ -103,8 +104,9 @@ impl EditingSession {
     fn edit_shards(
         &mut self,
         shards: &CopyStore,
-        CatalogChange { mut added, named, announcements, has_priority, removed, postponed }: CatalogChange,
+        CatalogChange { mut added, named, announcements, has_priority, removed, embargoed }: CatalogChange,
     ) -> io::Result<(usize, Vec<FileInfo>)> {
+        let has_announcements = !announcements.is_empty();
         let mut new_hashes = self.add_announcements(shards, announcements)?;
         // A nightly script adds the same collection again, and must not undo a withdrawal.
         added.retain(|file| !self.editor.is_withdrawn(&file.hash));
@@ -115,7 +117,9 @@ impl EditingSession {
                 self.editor.prioritize_file(shards, hash)?;
             }
         }
-        self.remove_old_editions(shards)?;
+        if has_announcements {
+            self.remove_old_editions(shards, &embargoed)?;
+        }
         let mut withdrawn = Vec::new();
         for hash in &removed {
             self.announcements.remove(hash);
@@ -125,7 +129,7 @@ impl EditingSession {
                 withdrawn.push(FileInfo::new_unnamed(*hash, 0));
             }
         }
-        for hash in &postponed {
+        for hash in embargoed.iter().filter(|_| !removed.is_empty()) {
             self.announcements.remove(hash);
             self.editor.remove_file(shards, hash, false)?;
         }
@@ -151,13 +155,20 @@ impl EditingSession {
         self.editor.add_files(shards, files)
     }
 
-    fn remove_old_editions(&mut self, shards: &CopyStore) -> io::Result<()> {
+    fn remove_old_editions(
+        &mut self,
+        shards: &CopyStore,
+        embargoed: &[ContentHash],
+    ) -> io::Result<()> {
         let mut editions: HashMap<StableLink, BTreeSet<_>> = HashMap::new();
         for found in self.announcements.values().filter(|found| !found.kind.is_statement()) {
             editions.entry(found.to_stable_link()).or_default().insert((found.serial, found.hash));
         }
         for listed in editions.values() {
-            for (_, hash) in listed.iter().rev().skip(LISTED_EDITION_COUNT) {
+            // It serves the link if a withdrawal leaves out the newer ones.
+            let current = listed.iter().rfind(|(_, hash)| !embargoed.contains(hash));
+            let old = listed.iter().rev().skip(LISTED_EDITION_COUNT);
+            for (_, hash) in old.filter(|&edition| Some(edition) != current) {
                 self.announcements.remove(hash);
                 self.editor.remove_file(shards, hash, false)?;
             }

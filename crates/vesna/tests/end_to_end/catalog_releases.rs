@@ -90,15 +90,20 @@ fn expect_withheld_catalog(publisher: &TestNode, hash: &str) {
 #[test]
 fn catalog_does_not_release_a_title_that_was_replaced_before_its_release() {
     let [publisher, custodian] = &start_line();
-    release_catalog(publisher, custodian);
-    publisher.share_file("Trial/1.mp3", b"testimony");
-    let create_collection = |title| {
-        publisher.query_json(&["collection", "create", "radio/Trial", "--title", title]).remove(0)
-    };
-    let hash = get_text(&create_collection("Ivanov testifies"), "hash");
+    publisher.share_file("News/1.mp3", b"first");
+    create_catalog(publisher);
+    start_deposit(publisher, custodian);
+    release_files(publisher, 0);
+    let arguments = ["collection", "create", "radio/News", "--title", "Ivanov testifies"];
+    let hash = get_text(&publisher.query_json(&arguments)[0], "hash");
+    let is_deposited = || publisher.expect_success(&["deposit", "files"]).contains("Ivanov");
+    wait_until(is_deposited);
     publisher.expect_success(&["catalog", "add", &hash]);
-    wait_until_complete(publisher);
-    create_collection("A witness testifies");
+    sign_programme(publisher);
+    // That releases the programme, while the first collection and the catalog wait.
+    publisher.write_file(EPISODE_PATH, b"second");
+    publisher.expect_success(&["publish", EPISODE_PATH, "--at", "now"]);
+    wait_until(|| !is_deposited());
     expect_withheld_catalog(publisher, &hash);
 }
 
@@ -116,4 +121,20 @@ fn withdrawal_reaches_the_superseded_editions_that_a_catalog_lists() {
     publisher.expect_success(&["collection", "remove", "radio/News"]);
     publisher.expect_success(&["catalog", "remove", &witness_hash]);
     expect_withheld_catalog(publisher, &hash);
+}
+
+#[test]
+fn programme_keeps_its_released_edition_when_a_withdrawal_leaves_out_two_timed_ones() {
+    let [publisher, custodian] = &start_line();
+    let [_, programme_link, hash] = release_catalog(publisher, custodian);
+    for (path, time) in [(EPISODE_PATH, "in 48h"), ("radio/News/3.mp3", "in 72h")] {
+        publisher.write_file(path, path.as_bytes());
+        publisher.expect_success(&["publish", path, "--at", time]);
+        wait_until_complete(publisher);
+        publisher.expect_success(&["catalog", "add", &programme_link]);
+    }
+    let update = publisher.query_json(&["catalog", "remove", &hash]).remove(0);
+    assert_eq!(update["postponed_count"], 4);
+    // `News/1.mp3` and the edition that has only that.
+    assert_eq!(update["file_count"], 2, "{update}");
 }
