@@ -13,10 +13,12 @@ check that the file is private.
 One new test was weak. `wrong_clock_of_the_publisher_publishes_nothing_early` repeated `publish` until it was refused, and so allowed the successes before that.
 The first attempt must now be refused.
 
-## Changed after that review, not reviewed yet
+## Changed after that review
 
 | Test | Change | Reason |
 | --- | --- | --- |
 | `file_that_its_share_has_accepted_is_reported_as_public`, `tests/browser/publish.test.js` | The publisher has a friend. The assertions are unchanged. | A later time needs a friend's clock. |
 | `lock_does_not_open_with_other_passphrase_files` | It waits for a response before it deletes the files. | The endpoint is published before the node reads them. The node then failed to start, which reset the connection of `POST lock`. |
 | `test_friend_with_a_proxy_is_never_contacted_directly` | Vera starts after Anna. The counters still start before Anna, and must be 0. | While Anna's node was not running, her kernel answered Vera's UDP dials with ICMP. With that start delayed by 5 s, the counter was 9 and a capture had 9 such replies. |
+
+A model that did not write these read their diffs. Each changes only the set-up, and keeps every assertion.
