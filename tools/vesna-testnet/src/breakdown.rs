@@ -208,7 +208,7 @@ mod tests {
     use super::*;
 
     /// Node 0 fetches 10 MB from node 4 on a line of five nodes. Its entry uploads 10 Mbit/s.
-    fn build_group(first_byte_at_s: u32, full_uplink: NodeId) -> FetchGroup {
+    fn build_fetch(first_byte_at_s: u32) -> (Scenario, FetchSample) {
         let mut records = vec![json!({"type": "scenario", "name": "line", "duration_s": 20})];
         records.extend([20_000, 10_000, 20_000, 20_000, 20_000].iter().zip(0..).map(|(up, id)| {
             json!({"type": "node", "id": id, "up_kbit": up, "down_kbit": 50_000, "delay_ms": 1,
@@ -230,15 +230,32 @@ mod tests {
         };
         let scenario = Scenario::read(to_text(&records).as_bytes()).unwrap();
         let history = read_history(to_text(&events).as_bytes()).unwrap();
-        let load = json!({"node": full_uplink, "up": [0, 100, 100, 100], "down": []});
+        let sample = Report::build(&[(&scenario, &history)]).fetch.samples.remove(0);
+        (scenario, sample)
+    }
+
+    /// Summarizes that fetch, with the `direction` of the line of `full_node` full from 5 s on.
+    fn build_group(first_byte_at_s: u32, full_node: NodeId, direction: &str) -> FetchGroup {
+        let (scenario, sample) = build_fetch(first_byte_at_s);
+        let mut load = json!({"node": full_node, "up": [], "down": []});
+        load[direction] = json!([0, 100, 100, 100]);
         let loads = vec![serde_json::from_value(load).unwrap()];
-        let samples = Report::build(&[(&scenario, &history)]).fetch.samples;
-        Network::new(&scenario, loads, HashMap::new()).build_groups(&samples).remove(0)
+        Network::new(&scenario, loads, HashMap::new()).build_groups(&[sample]).remove(0)
+    }
+
+    #[test]
+    fn groups_are_percentiles_of_the_rate() {
+        let (scenario, sample) = build_fetch(5);
+        let samples = (0..100).map(|rate| FetchSample { rate_mbit: rate.into(), ..sample.clone() });
+        let network = Network::new(&scenario, Vec::new(), HashMap::new());
+        let groups = network.build_groups(&Vec::from_iter(samples));
+        let summaries = Vec::from_iter(groups.iter().map(|it| (it.fetch_count, it.rate_mbit)));
+        assert_eq!(summaries, [(100, 49.5), (10, 49.5), (5, 2.0), (1, 0.0)]);
     }
 
     #[test]
     fn phases_add_up_and_limit_includes_the_entry() {
-        let group = build_group(5, 0);
+        let group = build_group(5, 0, "up");
         let phases = [group.search_s, group.first_byte_s, group.ramp_up_s, group.transfer_s];
         assert_eq!(phases, [2.0, 3.0, 0.0, 15.0]);
         // 80 Mbit at 90% of 10 Mbit/s take 8.89 s, after 0.4 s of set-up.
@@ -247,15 +264,18 @@ mod tests {
 
     #[test]
     fn cause_is_the_full_line() {
-        for (first_byte_at_s, full_uplink, expected) in [
-            (5, 0, Cause::RelaysOrProtocol),
-            (5, 1, Cause::EntryUplink),
-            (5, 2, Cause::UplinksOfEntryFriends),
-            (5, 3, Cause::HolderUplinks),
-            (5, 4, Cause::HolderUplinks),
-            (11, 1, Cause::StartUp),
+        for (first_byte_at_s, full_node, direction, expected) in [
+            (5, 0, "up", Cause::RelaysOrProtocol),
+            (5, 0, "down", Cause::OwnDownlink),
+            (5, 1, "down", Cause::RelaysOrProtocol),
+            (5, 1, "up", Cause::EntryUplink),
+            (5, 2, "up", Cause::UplinksOfEntryFriends),
+            (5, 3, "up", Cause::HolderUplinks),
+            (5, 4, "up", Cause::HolderUplinks),
+            (11, 1, "up", Cause::StartUp),
         ] {
-            assert_eq!(build_group(first_byte_at_s, full_uplink).causes, [(expected, 1)].into());
+            let group = build_group(first_byte_at_s, full_node, direction);
+            assert_eq!(group.causes, [(expected, 1)].into());
         }
     }
 }

@@ -153,6 +153,9 @@ fn shards_merge_into_one_history() {
 fn dilated_run_takes_longer_and_no_timed_wait_spins() {
     let directory = tempfile::tempdir().unwrap();
     write_scenario(directory.path(), 3, 15, &[build_fetch(0)]);
+    let path = directory.path().join("input.jsonl");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(path, text.replace(r#""down_kbit":20000"#, r#""down_kbit":600"#)).unwrap();
     let began = Instant::now();
     let arguments = "run input.jsonl --output-directory out --work-directory work --dilation 3";
     assert!(spawn_harness(directory.path(), arguments).wait().unwrap().success());
@@ -161,7 +164,11 @@ fn dilated_run_takes_longer_and_no_timed_wait_spins() {
     assert_delivered(&history);
     // A deadline that is not converted has passed on the real clock, so its thread never blocks.
     let is_spinning = |event| matches!(event, HistoryEvent::NodeStats(stats) if stats.cpu_s > 5.0);
-    assert!(!history.into_iter().any(is_spinning));
+    assert!(!history.iter().cloned().any(is_spinning));
+    // A line that ran on the real clock would appear three times as fast.
+    let completion = history.iter().find(|event| matches!(event, HistoryEvent::Completed { .. }));
+    let completed_s = completion.unwrap().t_s();
+    assert!(completed_s > FILE_SIZE as f64 * 8.0 / 600e3, "completed after {completed_s} s");
 }
 
 #[test]
