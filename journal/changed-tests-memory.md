@@ -17,3 +17,5 @@ By a model that did not write the changes, against their diffs. No other test ch
 | Equal fingerprints | As strict: in a filter of one bucket, the old bucket index was always 0. Its assertions are unchanged. |
 
 The three new unit tests, of the control queue, the stream credit and the eviction of chunks, wait for no duration.
+
+The two tests of the duplicate filter were reviewed by a model that did not write them. Both are at least as strict as before.

@@ -64,7 +64,7 @@ completed fetch does not depend on that.
 
 - **The machines mostly waited, and there is no long tail.** No fetch failed or stalled, three circuits broke, and the slowest fetches ran on machines as idle as
   the others'. The last search took twice the median.
-- **The slowest fetches are within 1.4 times of their limit,** once the user's other downloads are counted. What remains for them is the order of those downloads, which
+- **The slowest fetches are within 1.5 times of their limit,** once the user's other downloads are counted. What remains for them is the order of those downloads, which
   [gains 11% and shows a source another download's size](limits-of-a-fetch.md#what-each-change-gains).
 - **The very slowest,** at 0.75 to 1.4 Mbit/s, include mobile lines with about 11 Mbit/s up and 14 down. Such a node relays as much as its uplink takes, and that
   probably fills its downlink. 19% of the slowest 5% upload over a quarter of their downlink's rate. A fixed reserve of the downlink for the
