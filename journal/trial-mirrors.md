@@ -89,6 +89,9 @@ the other node equalled a linear scan in both, and 18 filters of the library, wi
 | A restart: CPU time (three runs) | 2.9, 3.0, 2.7 s | 3.0, 2.9, 2.9 s |
 | Anonymous memory after it; peak resident memory | 69; 109 MB | 60; 108 MB |
 
+**Stored copies.** A mirror imported 1,200 files with names inside and outside Windows-1251, purged 500, and was killed. It then had 700, and 13 searches gave
+exactly the 84 expected descriptions. With `--timeout 6`, two of three rounds lacked 3 and 1 of them, and none had a wrong one. Deposits had only their existing tests.
+
 **The ticket,** by reading. It opens only offered copies of the store that gave it, and at the maintainer only parts of the user's own edition. So it
 reaches no library file and no unreleased deposit. Chunks are verified against the signed hashes, so a lying holder can only delay. No such holder was run.
 
