@@ -38,8 +38,14 @@ the outboxes and the chunks then ran side by side, with slowed clocks on an over
 | 25 MB over three hops of 100 Mbit/s, while the holder serves 16 slow downloads, five runs | 28.5, 29.1, 32.3, 28.3, 27.5 | 34.3, 28.9, 19.0, 42.6, 30.3 |
 | Then 100 MB | 56.8, 52.6, 55.3, 53.2, 54.0 | 54.1, 56.8, 50.9, 58.3, 57.8 |
 
-**Those runs show no slower download.** `bench-news` itself could not be repeated: in two pairs of seed 1, the harness was 16 s and 2.5 s late. The second
-had a 95th percentile of 14.6 against 15.3. Recall was lower with the changes in both, at 16% against 21% and 91% against 97%, which an idle machine should check.
+Those runs show no slower download. **But `bench-news` was worse with the changes in all three pairs,** although each harness was late. The cause
+is not known, and the two changes were not run apart.
+
+| Seed, and the harness's largest delay | 95th percentile of the rate | Recall, % |
+| --- | --- | --- |
+| 1, 16 s | | 16.5 against 20.5 |
+| 1, 2.6 s | 14.6 against 15.3 | 91.3 against 96.7 |
+| 2, 0.3 s | 11.5 against 14.2 | 99.26 against 99.94 |
 
 The new build alone had no violation in seed 4 of `faults`, with 45.9 MB and a mean of 29.9, nor in seed 1 of `bench-slow-lines`, with 34.5 and 26.2.
 
