@@ -85,6 +85,12 @@ the two workloads that miss theirs looked worse. The figures for all four change
 A source below 8 Mbit/s keeps equal weights. A cell that gets under half a chunk a second expires before its turn, and the
 benchmark could not show that: its slow downloads never reach the 11 MB of the first halving.
 
+The first change made `downloads_behind_one_bottleneck_finish_one_after_another` fail on seed 0, once the order of downloads was reverted: its twelfth download
+ended after 171.8 s, for a limit of 170. A timeout behind a long queue counted as silence. It no longer does if the last chunk waited for twice the target delay.
+That test's mean fell from 158.0 s (60 seeds) to 155.9 (40 seeds), against 156.3 without the first change. It still fails on 1 of those 40 seeds, and on 2 of 60
+without the change, so its passing seeds are partly luck. The test of recovery gives the same result on 30 seeds; one of them fails its set-up, before and after.
+The kill of the busiest relays was not repeated.
+
 The stalled link was found because the first change made `rotation_breaks_no_circuit_and_restart_fails_no_download` fail, with 104 late downloads
 for a limit of 100. Ignoring starved flows only from the stall's second second on changed nothing: those of the first sufficed.
 

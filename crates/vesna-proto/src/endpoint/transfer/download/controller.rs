@@ -160,8 +160,10 @@ impl Controller {
         }
     }
 
-    pub(super) fn is_stalled(&self) -> bool {
+    /// Returns whether requests have timed out without a long queue that would explain it.
+    pub(super) fn is_silent(&self, tuning: &Tuning) -> bool {
         self.is_stalled
+            && self.queue_delay < 2 * Duration::from_millis(tuning.target_queue_delay_ms)
     }
 
     /// Returns how many chunks may be requested now.

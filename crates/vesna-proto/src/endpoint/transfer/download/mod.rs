@@ -365,7 +365,7 @@ impl Download {
         for index in (0..self.circuits.len()).rev() {
             let circuit = &mut self.circuits[index];
             let progress = get_progress(&mut self.progress_by_size, circuit);
-            let was_stalled = circuit.controller.is_stalled();
+            let was_silent = circuit.controller.is_silent(context.tuning);
             if context.entries.retired.get(circuit.channel.path.link).is_some() {
                 self.grant_recovery_turn(now, index);
                 self.close_circuit(context, table, index, None);
@@ -379,7 +379,10 @@ impl Download {
                     1.0,
                 );
                 self.break_circuit(context, table, index, BreakReason::Congested);
-            } else if circuit.controller.is_stalled() && !was_stalled && circuit.is_proven {
+            } else if circuit.controller.is_silent(context.tuning)
+                && !was_silent
+                && circuit.is_proven
+            {
                 // A relay can withhold cells to time the locator that follows, as with a break.
                 let delay = circuit.source.path.hops.draw_hit_delay(context.rng);
                 self.discovery.hold_locators(now, delay);
