@@ -97,6 +97,8 @@ pub(super) struct Listing {
     pub(super) has_pending_shard: bool,
     /// Whether the catalog has files in shards that the quota does not select.
     pub(super) is_partial: bool,
+    /// The value of [`MirrorState::has_partial_selection`].
+    has_partial_selection: bool,
     /// Whether a stored shard is malformed, or its read has failed.
     pub(super) has_unreadable_shard: bool,
     /// Whether the newest edition has arrived, and holds no catalog that this version can read.
@@ -207,7 +209,7 @@ impl Listing {
     pub(super) fn find_list(&self, hash: &ContentHash) -> Option<ContentHash> {
         let is_part =
             matches!(self.metadata.get(hash), Some((_, CopyClass::Shard | CopyClass::IndexNode)));
-        self.find_shard(hash).or(self.edition.filter(|_| is_part && !self.is_partial))
+        self.find_shard(hash).or(self.edition.filter(|_| is_part && !self.has_partial_selection))
     }
 
     /// Returns whether the file `hash` may be unlisted only because its maintainer lost the shard.
@@ -393,6 +395,11 @@ impl ListingReader {
                 .count();
             listing.is_partial =
                 selected_count < catalog.iter_entries().filter(|(_, it)| it.has_files()).count();
+            let is_missing =
+                |hash| storage.find_copy(hash).is_none_or(|copy| copy.state == CopyState::Partial);
+            state.has_partial_selection = listing.is_partial
+                || (state.has_partial_selection && listing.metadata.keys().any(is_missing));
+            listing.has_partial_selection = state.has_partial_selection;
             listing.omitted_files = state.omissions.files.clone();
         }
         for edition in publication.edition.iter().chain(&state.edition) {

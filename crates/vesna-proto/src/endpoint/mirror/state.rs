@@ -30,6 +30,10 @@ pub struct MirrorState {
     /// The last generation that has begun. The copies cannot tell it while their disk is absent.
     #[serde(default)]
     pub(super) generation: u64,
+    /// Whether the stored shards and index nodes are a selection by `secret`. It stays set after the
+    /// quota has grown, until the rest has arrived.
+    #[serde(default)]
+    pub(super) has_partial_selection: bool,
     /// The edition that is offered under its announcement.
     pub(super) announced_edition: Option<ContentHash>,
     /// The stored editions and shards, the oldest first.
