@@ -103,8 +103,18 @@ characters and 239-byte names were shown as text, in English at 1,180 pixels and
 
 Left:
 
-- A new title withdraws nothing. A waiting collection is still released with its successor if both are in one batch, and a catalog keeps the directory
-  names under which it listed the files.
-- An episode that a later edition had already dropped does not withhold the earlier editions when it is withdrawn (by reading).
-- A partial mirror that becomes whole asks one source for exactly the shards that it lacked (by reading).
 - "It needs an import of its own" is also said of a recycle bin, which should not be imported.
+
+## Three of that trial's leaks, fixed afterwards
+
+| Leak | Rule now | Test, which failed before | Cost |
+| --- | --- | --- | --- |
+| A retitled collection was released in the batch of its successor, and with it the catalog that lists it. | An unreleased collection is removed as soon as a successor has another title. | `retitled_collection_is_not_released_in_the_batch_of_its_successor` | The catalog waits for `catalog remove` of the old hash. |
+| The withdrawal of an episode that a later edition had dropped did not reach the earlier editions, since a tombstone has no members. | A tombstone is `Superseded` only if the successor has all its members too. | `withdrawal_of_a_dropped_episode_reaches_the_earlier_editions_that_a_catalog_lists` | Dropping an episode withholds the catalog in the same way, even if nothing is withdrawn. |
+| A partial mirror whose quota grew opened 128 missing shards through the edition's routes, which shows their source the rest. | It saves that it was partial, and uses those routes only once no shard or index node is missing. | `partial_mirror_that_becomes_whole_shows_no_source_which_shards_it_lacked` | It fetches the rest by floods, at 4.6 to 8 shards a second. |
+
+Rejected by reasoning: keeping the members in a tombstone, which every edition would add to the manifest for good; and using the edition's routes only while no
+shard is stored, which would slow a whole mirror after each restart. A mirror whose state is lost while its shards are kept forgets that it was partial.
+
+Two are [known issues](../docs/known-issues.md#leaks). A catalog keeps the directory names under which it listed the files, and so a replaced title.
+`share remove` leaves a name in the user's own catalog. Removing it automatically would have every mirror delete a recording that the user only stopped serving.

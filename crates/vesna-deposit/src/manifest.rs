@@ -102,8 +102,8 @@ pub(crate) enum Cause {
     Removed,
     /// The deposit ends, and the local copy was hashed in full or the custodian never had one.
     Ended,
-    /// It is a visible edition, and `successor` is a released one of the same name. It returns if
-    /// the library offers it.
+    /// It is a visible edition, and `successor` is a released one with its name and all its members.
+    /// It returns if the library offers it.
     Superseded { successor: RowKey },
 }
 

@@ -20,7 +20,8 @@ pub(super) struct Restrictions {
 
 impl Replica {
     /// Removes the editions whose successors are released, and the shards that no catalog names.
-    /// It removes none that the library offers. A closed deposit does not wait for the release.
+    /// It removes none that the library offers. A closed deposit does not wait for the release, nor
+    /// does an unreleased collection whose successor has another title.
     pub(super) fn retire_lists(&mut self, storage: &impl DepositorStorage) {
         if !self.have_lists_changed || self.header.is_list_lost {
             return;
@@ -28,14 +29,20 @@ impl Replica {
         let is_served = |slot: &Slot| slot.is_release_confirmed() && self.is_stored(slot);
         let editions = self.iter_editions().filter(|(slot, _)| slot.presence != Presence::Offered);
         let editions = editions.filter_map(|(slot, old)| {
-            let (new_slot, new) =
-                self.find_successor(storage, old, |new| self.is_closed() || is_served(new))?;
-            // A shard that lists `old` publishes its name, which may never have been released.
-            let cause =
-                match old.is_visible() && !self.is_closed() && old.file.name == new.file.name {
-                    true => Cause::Superseded { successor: new_slot.record.key() },
-                    false => Cause::Removed,
-                };
+            let is_waiting_collection = old.kind == FileKind::Collection
+                && old.timing < Timing::Replacement
+                && !slot.record.was_released
+                && !slot.record.get_status().is_released;
+            let is_retitled = |new: &Slot| {
+                is_waiting_collection && new.entry().is_some_and(|it| it.file.name != old.file.name)
+            };
+            let (new_slot, new) = self.find_successor(storage, old, |new| {
+                self.is_closed() || is_served(new) || is_retitled(new)
+            })?;
+            let cause = match old.is_visible() && !self.is_closed() && is_covered_by(old, new) {
+                true => Cause::Superseded { successor: new_slot.record.key() },
+                false => Cause::Removed,
+            };
             Some((slot.record.key(), cause))
         });
         for (key, cause) in Vec::from_iter(editions) {
@@ -195,6 +202,14 @@ impl Replica {
             self.modify_entry(key, |collection| collection.rename_digest ^= digest);
         }
     }
+}
+
+/// Returns whether `new` has the name and every member of `old`, so that a withdrawal which concerns
+/// `old` also reaches `new`. An adopted edition has no known members, and may name any file.
+fn is_covered_by(old: &Entry, new: &Entry) -> bool {
+    old.file.name == new.file.name
+        && !old.members.is_empty()
+        && old.members.iter().all(|key| new.members.binary_search(key).is_ok())
 }
 
 fn publishes_directory(slot: &Slot) -> bool {

@@ -120,7 +120,7 @@ impl Disk {
         Deposits::new(custodian, Depositor::new(SECRET, header, records.collect(), [1; 32]))
     }
 
-    /// Creates and accepts a file with new content of at least `size` bytes. Its name has its index.
+    /// Creates and accepts a file with new content of at least `size` bytes. Its title tag is its index.
     /// An edition replaces each earlier one with the same `path`.
     pub(crate) fn add_file(
         &mut self,
@@ -137,10 +137,10 @@ impl Disk {
         let name = match kind {
             FileKind::Recording => format!("{index:06}.mp3"),
             FileKind::Shard => String::new(),
-            _ => format!("{index:06}.vesna-collection"),
+            _ => "programme.vesna-collection".into(),
         };
         let directory = if kind == FileKind::Recording { "radio" } else { "" }.into();
-        let tags = Tags::default();
+        let tags = Tags { title: format!("{index:06}"), ..Tags::default() };
         let file = FileInfo { hash, name, directory, size: tree.size(), tags };
         let location = format!("{HOME_DIRECTORY}{path}").into_bytes();
         if matches!(kind, FileKind::Collection | FileKind::Catalog) {
@@ -253,7 +253,7 @@ impl DepositorStorage for Disk {
     }
 
     fn is_successor(&self, new: (&FileInfo, &[u8]), old: (&FileInfo, &[u8])) -> bool {
-        new.1 == old.1 && new.0.name > old.0.name
+        new.1 == old.1 && new.0.tags.title > old.0.tags.title
     }
 
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {

@@ -663,7 +663,7 @@ impl Model {
     }
 
     fn get_name(&self, hash: &ContentHash) -> String {
-        self.network.library().get_file(hash).described.file.name.clone()
+        self.network.library().get_file(hash).described.file.tags.title.clone()
     }
 
     fn check(&self, is_true: bool, hash: &ContentHash, failure: &str) {

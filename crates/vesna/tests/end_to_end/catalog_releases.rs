@@ -138,3 +138,80 @@ fn programme_keeps_its_released_edition_when_a_withdrawal_leaves_out_two_timed_o
     // `News/1.mp3` and the edition that has only that.
     assert_eq!(update["file_count"], 2, "{update}");
 }
+
+/// Lists a waiting collection in a catalog, and then retitles it. Returns the link of the catalog and
+/// the hash of the first collection.
+fn retitle_listed_collection(publisher: &TestNode, custodian: &TestNode) -> [String; 2] {
+    let [catalog_link, ..] = release_catalog(publisher, custodian);
+    publisher.share_file("Trial/1.mp3", b"testimony");
+    let create_collection = |title| {
+        publisher.query_json(&["collection", "create", "radio/Trial", "--title", title]).remove(0)
+    };
+    let hash = get_text(&create_collection("Ivanov testifies"), "hash");
+    let is_deposited = |title| publisher.expect_success(&["deposit", "files"]).contains(title);
+    wait_until(|| is_deposited("Ivanov"));
+    publisher.expect_success(&["catalog", "add", &hash]);
+    wait_until_complete(publisher);
+    create_collection("A witness testifies");
+    wait_until(|| is_deposited("A witness"));
+    [catalog_link, hash]
+}
+
+#[test]
+fn retitled_collection_is_not_released_in_the_batch_of_its_successor() {
+    let [publisher, custodian] = &start_line();
+    let [_, hash] = retitle_listed_collection(publisher, custodian);
+    expect_withheld_catalog(publisher, &hash);
+}
+
+#[test]
+#[should_panic(expected = "known issue: Browse shows the replaced title")]
+fn known_issue_catalog_keeps_a_replaced_title_as_a_directory_name() {
+    let [publisher, custodian, listener] = &start_line();
+    let [catalog_link, hash] = retitle_listed_collection(publisher, custodian);
+    publisher.expect_success(&["catalog", "remove", &hash]);
+    release_files(publisher, 0);
+    let names = list_names(listener, &[&catalog_link]);
+    let has_old_title = names.iter().any(|name| name.contains("Ivanov"));
+    assert!(!has_old_title, "known issue: Browse shows the replaced title: {names:?}");
+}
+
+#[test]
+fn withdrawal_of_a_dropped_episode_reaches_the_earlier_editions_that_a_catalog_lists() {
+    let [publisher, custodian] = &start_line();
+    let episode_hash = publisher.share_file("News/2.mp3", b"second");
+    publisher.share_file("News/1.mp3", b"first");
+    let programme_link = sign_programme(publisher);
+    let hash = get_text(&publisher.query_json(&["collection", "list"])[0], "hash");
+    create_catalog(publisher);
+    publisher.expect_success(&["catalog", "add", &programme_link]);
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 6, 0]);
+
+    let [old_path, new_path] =
+        [EPISODE_PATH, "radio/2.mp3"].map(|path| publisher.resolve_path(path));
+    std::fs::rename(old_path, new_path).unwrap();
+    publisher.expect_success(&["share", "add", "radio"]);
+    sign_programme(publisher);
+    release_files(publisher, 0);
+    wait_for_deposit(publisher, "complete", [0, 0, 6, 0]);
+
+    publisher.expect_success(&["share", "remove", "radio/2.mp3"]);
+    publisher.expect_success(&["catalog", "remove", &episode_hash]);
+    expect_withheld_catalog(publisher, &hash);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the user's catalog still lists")]
+fn known_issue_share_remove_does_not_report_that_the_own_catalog_lists_the_file() {
+    let [publisher] = &start_line();
+    let hash = publisher.share_file("witness.mp3", b"witness");
+    create_catalog(publisher);
+    publisher.expect_success(&["catalog", "add", &hash]);
+    let output = publisher.expect_success(&["share", "remove", "radio/witness.mp3"]);
+    let is_listed = publisher.query_json(&["catalog", "list"])[0]["file_count"] != 0;
+    assert!(
+        !is_listed || output.contains(&format!("catalog remove {hash}")),
+        "known issue: the user's catalog still lists the file, and no command is named: {output}"
+    );
+}
