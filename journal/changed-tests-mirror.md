@@ -6,3 +6,6 @@
 | `placement::tests::shards_beyond_the_listing_limit_are_counted` | Other quotas and footprints | The limit is now 1/256 of the quota, between 32 MiB and 2 GiB. The test still has a case that skips 8 shards. |
 | The helper `read_shard` of `vesna-store/tests/store/mirror.rs` | Reads in a task | `poll_shard` is deleted. |
 | The mock library of `vesna-deposit/tests/protocol` | All editions have one name, and their index is in the title tag. No assertion has changed. | Each had its own name, which now means a new title. So the model also never produced a `Superseded` tombstone. |
+
+A model that did not write that change read its diff. No assertion changed, and real editions of one programme share a name too. Editions with different names are now
+covered only by the end-to-end tests.
