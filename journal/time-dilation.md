@@ -37,6 +37,34 @@ A node's own processing, its disk and the real network all appear faster by the 
 lines of 3 to 45 ms, so this matters only for the final hash of a file, and for timeouts of slow computers. CPU time is not dilated, and is reported
 against the dilated duration. It is higher than on an idle computer, because 300 processes share the caches, and the guest counts some stolen time.
 
+## Against real time
+
+    vesna-testnet generate bench-copies --nodes 200 --duration-s 70 --seed 1 --output copies.jsonl
+    vesna-testnet run copies.jsonl --dilation 2 --output-directory out --work-directory /dev/shm
+
+One `dist` build of 054b79e ran each file in real time and then with dilation 2, on an otherwise idle virtual machine with 32 cores (AMD EPYC).
+Each cell has real time, then dilation 2. Rates are median / slowest 5% in Mbit/s. Every run is listed. The checker found no violation, no circuit
+broke, recall was 100.00%, and the same number of fetches completed.
+
+| Seed | Fetches | Rate | Mean rate | Steady rate, median | From the warm-up |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 23 | 14.67 / 8.35; 18.12 / 8.58 | 16.5; 17.3 | 23.3; 26.7 | 15.22 / 4.03; 13.21 / 5.05 |
+| 2 | 18 | 17.55 / 0.36; 20.67 / 0.38 | 20.1; 20.5 | 33.9; 31.7 | 10.50 / 0.54; 11.00 / 0.54 |
+| 3 | 13 | 20.97 / 5.88; 22.80 / 5.95 | 22.1; 22.0 | 27.3; 26.4 | 14.56 / 0.31; 13.66 / 1.18 |
+| Pooled | 54, and 104 from the warm-up | 17.17 / 5.88; 19.05 / 5.95 | 19.1; 19.5 | 29.7; 27.6 | 12.64 / 2.16; 12.02 / 1.92 |
+
+| Seed | Search latency: median / p95, s | Mean upload, Mbit/s | Memory: mean / largest, MB | The machine's CPU, % |
+| --- | --- | --- | --- | --- |
+| 1 | 0.94 / 1.55; 0.92 / 1.53 | 16.1; 16.7 | 32.8 / 47.0; 32.9 / 48.2 | 44; 19 |
+| 2 | 0.88 / 1.37; 0.82 / 1.31 | 14.2; 14.2 | 33.3 / 46.9; 33.2 / 44.2 | 39; 18 |
+| 3 | 0.88 / 1.36; 0.86 / 1.34 | 15.0; 14.7 | 33.0 / 47.9; 33.0 / 45.8 | 38; 19 |
+| Pooled | 0.90 / 1.43; 0.86 / 1.41 | 15.1; 15.2 | 33.0 / 47.9; 33.0 / 48.2 | |
+
+**The dilated median is higher on every seed, by 11% pooled,** and searches are 4% quicker. The mean rate differs by 2%, and the warm-up's median and the
+steady rate are 5 and 7% lower. So the median's difference may be the noise of 54 fetches, but a bias of that size is not excluded. No seed was repeated
+to measure that noise. In the real-time run of seed 1, the virtual CPUs waited 59 s in total for the host, against under 1 s on the other seeds.
+Dilation 6, and a dilated machine that is full, were not compared.
+
 ## Wrong guesses
 
 - We first took the falling median of the real-time run, from 9.2 to 1.1 Mbit/s, for a congestion collapse. Its total goodput was nearly flat, from
