@@ -73,6 +73,14 @@ completed fetch does not depend on that.
   lines were full while a tenth were nearly idle. After its start, the median fetch runs at 15.6 Mbit/s, so the start costs 28%, and more for small files: those under
   10 MB have a median of 7.8, and those of 20 to 40 MB 13.1.
 
+## What stands in the way
+
+- **The typical fetch** shares a full line in mid-route, or its entry's uplink. Its rate is 88% of the best median that a flow model found, so routing has little left.
+  Its start is mostly holds and virtual hops, and [shorter virtual hops named more holders](search-limits.md).
+- **The slowest fetches** fill their own line.
+- The changes since this run gain [2 to 8% each in the simulator](limits-of-a-fetch.md), and [nothing in the evening on real processes](speed-changes-on-real-processes.md).
+  That did not justify another run of this size.
+
 ## The checker
 
 It found no wrong content among 17,782 delivered files, no wrong result among 1.9 million, and a recall of 100% of 32,310. **`BoundedNodes` was violated:** 10 of the
