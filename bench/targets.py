@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the targets of docs/performance.md with vesna-testnet.
+"""Measures the targets of docs/internals/performance.md with vesna-testnet.
 
 `run` starts the named scenarios side by side, once for each seed. `report` prints the figures of
 each scenario, pooled over its seeds. Two builds are compared by giving both runs the same

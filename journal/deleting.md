@@ -65,7 +65,7 @@ cached files there, the whole wipe took 0.23 s (one run, debug build).
 
 A file that was moved out of the shares and of its output directory, as into the trash, has only a tombstone. The wipe first said
 nothing of it, and reported success. It now counts the tombstones that match no file. Deleting by hand leaves the same tombstone, and [the
-status is 1](bug-wipe-exits-0-with-missing-downloads.md) for both.
+status is 1](bugs/wipe-exits-0-with-missing-downloads.md) for both.
 
 A file that an earlier release cleared from the list has no record. So the wipe also names the
 download directory if anything is left in it. A running collection could save files between the wipe's listing and the node's exit;

@@ -49,7 +49,7 @@ the entry of 78 to 87% of circuits instead of 46%, so it was not kept. [The benc
 
 The two parts share a line. A friend that loads it while fetching a file sees the fetch slow down. Only a fixed division of the
 uplink would remove that, and it would halve every weak holder's rate and every relay's capacity even when the other part is idle.
-[The threat model](../docs/threat-model.md) has the measurements.
+[The threat model](../docs/internals/threat-model.md) has the measurements.
 
 ## Mistakes
 

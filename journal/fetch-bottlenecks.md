@@ -86,5 +86,5 @@ their results came after the timeout. The simulator now pauses them too.
 | With one cell at a time | 0.09 / 0 | 0.19 / 0.01 | 94.2 | 3.13 |
 | **With paused searches** | **0.22 / 0.06** | 0.30 / 0.05 | 98.0 | 2.83 |
 
-So the simulated gain of version 3 over 61d13dc above is too high, and [real processes](../docs/performance.md) are the measure. One known difference
+So the simulated gain of version 3 over 61d13dc above is too high, and [real processes](../docs/internals/performance.md) are the measure. One known difference
 remains: the simulator paces at 95% of a line, and a real node fills it.

@@ -11,7 +11,7 @@ Two rehearsals of 2,040 nodes came first. They showed that 2,048 cores cannot ru
 
 ## Where the time goes
 
-One run of 3a903bc, by the method and with the limits of [Scale](../docs/scale.md#method). 8,763 fetches were measured, with 7,500 running. Columns are means over the
+One run of 3a903bc, by the method and with the limits of [Scale](../docs/internals/scale.md#method). 8,763 fetches were measured, with 7,500 running. Columns are means over the
 fetches at the 45th to 55th percentile of the rate, and over the slowest.
 
 | | Typical | Slowest 5% | Slowest 1% |

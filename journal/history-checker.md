@@ -4,7 +4,7 @@
 
 Tests that come with the code share its mistakes. The checker was therefore written from the user documentation, before reading the
 node's source, and it sees only a scenario and what the API showed. The difficulty is that a history names no path.
-`docs/promises.md` has the rules and the current results.
+`docs/internals/promises.md` has the rules and the current results.
 
 ## Rules without paths
 
@@ -133,7 +133,7 @@ circuit that had already closed. It also rejected 31 romanized matches.
 ## The checks of 0.2.1
 
 **The five seeds** ran unchanged at a104ca3, on a machine that also compiled and tested. Seeds 1 and 5 violated nothing, seed 3 `PunctualHarness`, and seed 4
-that and `BoundedNodes`. [The manual](../docs/promises.md#results) has the verdicts of a later run.
+that and `BoundedNodes`. [The manual](../docs/internals/promises.md#results) has the verdicts of a later run.
 On seed 2 the harness got 24% of a core instead of 40%, and fell 12 s behind. That violated `PunctualHarness`, `MonotonicProgress`,
 `ReportedBreaks`, `NoFailure`, `NoStall` and `Recall`. The one fall of progress is among records with one timestamp, after 30 s without any.
 The others were not traced. One more run, at e45368e, was on time and violated nothing.
@@ -153,9 +153,9 @@ paused (22), cut off (13) and denied UDP (9). Links had no added latency. Its ow
 | A node stays within its memory, and does not panic | 78 | 0 |
 | A `complete` list, or `get --search` with status 0, has every reachable file | 1,422 | 7 |
 
-Five of the seven fit [a holder's change of entry](bug-hits-lost-when-holders-entry-changes.md), and two were not traced. In an earlier run at
+Five of the seven fit [a holder's change of entry](bugs/hits-lost-when-holders-entry-changes.md), and two were not traced. In an earlier run at
 8441465, with 46 searches a second and each one-word title repeated 1.7 times a second, recall was 44%; those lists said `incomplete`.
 
-**The 95 scripts** that showed the bugs of fb2d487 ran at e45368e, and 92 passed. The others show [routes of 18 relays](bug-routes-overflow-below-18-relays.md),
-[the memory of 4,900 downloads](bug-waiting-downloads-exceed-memory-limit.md) and [a small MTU](bug-small-mtu-link-is-online-but-carries-no-download.md).
+**The 95 scripts** that showed the bugs of fb2d487 ran at e45368e, and 92 passed. The others show [routes of 18 relays](bugs/routes-overflow-below-18-relays.md),
+[the memory of 4,900 downloads](bugs/waiting-downloads-exceed-memory-limit.md) and [a small MTU](bugs/small-mtu-link-is-online-but-carries-no-download.md).
 At a932ba7, 93 passed, that of the small MTU among them. So did the same 93 at 5b4e8c1 and 5287984.

@@ -37,7 +37,7 @@ reads how much later a holder's hits arrive on any link.
 | **1.2** | | 0.7 | 0.452 | 0.376 |
 | 1.0 | 1 | 0 | 0.455 | 0.385 |
 
-Each is one seed. Recall stayed at 100%, and the search latency within 1%. [The threat model](../docs/threat-model.md#small-networks) has three seeds of the result.
+Each is one seed. Recall stayed at 100%, and the search latency within 1%. [The threat model](../docs/internals/threat-model.md#small-networks) has three seeds of the result.
 On 10,000 nodes, the probe fell from 28% to 0.4%, and the holders that a friend names with its own download from 5.0% to none of 1,372 (seed 1).
 
 ## What a friend can do with it

@@ -4,7 +4,7 @@
 
 Every node looks up every query, 400 a second, on its event loop. A library of 100,000 files must restart within 2 s and fit in
 100 MB with the rest of the node. At the other end, a test machine starts 1,000 nodes with 75 files each. All figures are from
-`cargo run --release -p vesna-store --example benchmark`, on a loaded 32-core machine; `docs/storage.md` has the current ones.
+`cargo run --release -p vesna-store --example benchmark`, on a loaded 32-core machine; `docs/internals/storage.md` has the current ones.
 
 ## Options
 

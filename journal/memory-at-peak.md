@@ -15,7 +15,7 @@ The mean node had 18.8 MB of shared, clean file pages (14.1 of them code), and 9
 | The holder's 4,096 circuits, mostly closed | 6.9 | Two expanded AES keys each, inside half-empty tree nodes until they were boxed | Keys are expanded at each use. At most 3 MiB, asserted at compile time. |
 | Chunks that were read for them | 6.3 | Each miss added one beyond a buffer that was full of untaken chunks. | A miss evicts the oldest, and the buffer has 192 instead of 256. 2.8 MB in the next run. |
 | The duplicate filter | 1.5 at 400 searches a second | Hashing touched every page of the first halves. | Levels that fill in order: 0.5 MB, with fingerprints of 32 bits instead of 22 |
-| Open searches | about 2 kB for each result | [Copies of each name](bug-open-searches-exceed-memory-bound.md) | Shared descriptions |
+| Open searches | about 2 kB for each result | [Copies of each name](bugs/open-searches-exceed-memory-bound.md) | Shared descriptions |
 
 ## Result
 

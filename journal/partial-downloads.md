@@ -3,7 +3,7 @@
 ## Problem
 
 Chunks arrive out of order, on the event loop, which must not wait for a flush. After SIGKILL no verified chunk may be fetched
-again, and after a power loss no unverified one may be trusted. `docs/storage.md` has the current figures and their command.
+again, and after a power loss no unverified one may be trusted. `docs/internals/storage.md` has the current figures and their command.
 
 ## Which chunks are stored
 

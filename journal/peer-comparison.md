@@ -4,7 +4,7 @@
 
 Every other benchmark runs on a line emulator that we wrote. If it flatters the transport, all of those figures are wrong together.
 `bench/line.py` runs the release binary over the kernel's UDP stack, `tc tbf` and `wirefilter` instead, with the parameters of the
-Tor measurement. The current figures are in `docs/peers.md`.
+Tor measurement. The current figures are in `docs/internals/peers.md`.
 
 ## Checking the links first
 

@@ -23,7 +23,7 @@ The mix of broad queries was fixed before the first run, and not adjusted.
 
 Real processes on 32 virtual cores (AMD EPYC), the versions in turn, 17839cf first. The scenario files of both had equal hashes. Rates
 are median / slowest 5% in Mbit/s. *Running* is per node, in the first and the last third. CPU is the machine's.
-[Performance](../docs/performance.md) has the pooled figures.
+[Performance](../docs/internals/performance.md) has the pooled figures.
 
 | Preset, seed | Version | Rate | From the warm-up | Completed | Stalled; failed | Running | Recall, % | CPU, % |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -10,7 +10,7 @@ drivers saw the first in 7 of about 1,400, 4 of 1,836 and 1 of 1,231 lists, alwa
 
 | Option | Result |
 | --- | --- |
-| Detect every loss | [Impossible](bug-search-lost-at-entry-restart.md): if all of a holder's hits are lost, nothing differs from a network without it. |
+| Detect every loss | [Impossible](bugs/search-lost-at-entry-restart.md): if all of a holder's hits are lost, nothing differs from a network without it. |
 | Look up the revocation of each signed result | Not built. It costs a flood for each key, and would tell the network which publishers a user knows. |
 | Rename the JSON values | Not done. `complete` was documented as "no holder that answered has more", which is true, and scripts test `is_complete`. |
 | **Change what people read** | A list has *finished*, or *more may be available*. A gap *was not found*. A result is *signed by NAME*, without the filled mark of a verified edition. |

@@ -101,7 +101,7 @@ Offering a query before it has arrived would make a hop one message, and halve a
 | --- | --- |
 | Recall of 99% on every seed of 200 nodes | The [weak holder](search-capacity.md#the-weak-holder) must send 452 hits a second. Beside its uploads that leaves 135 bytes for each, and a hash, a name, a key and a tag have that many without any route. With an uplink of 1, 1.18, 2 and 2.5 times its own, recall is 79.9, 82.4, 98.4 and 100%. The 45 bytes that a hit could still lose equal the second. |
 | A series in a share's root within 5 s | Two floods, 1.5 s to count the holders, and 2 s over which hits are spread. A quota for each holder would save nine holders their second page, but shows each holder's number of matches, which links its files. |
-| Many waiting downloads | [No rule](bug-returned-holder-is-found-late.md) finds them sooner without more floods, or without linking them. |
+| Many waiting downloads | [No rule](bugs/returned-holder-is-found-late.md) finds them sooner without more floods, or without linking them. |
 
 ## Capacity
 

@@ -22,7 +22,7 @@ stayed in a vector with room for four.
 - **One budget for the results of all searches,** checked where a hit is opened. A refused hit is treated as a lost one: its file is not excluded
   from later pages, so the existing rules make the list incomplete, and let a continuation find it.
 - **A search gets as much as remains free,** and at least 400 results. So a broad search takes 1,500, and no search is ended for another.
-- **A continued search has a larger budget.** The user has asked for those results, and [six lists of 2,600](bug-common-limit-truncates-searches.md)
+- **A continued search has a larger budget.** The user has asked for those results, and [six lists of 2,600](bugs/common-limit-truncates-searches.md)
   must stay whole. They alone exceed what a busy relay has left.
 - **The hit cache has 3.5 MB.** The files of a list share their route, and the holders of a file its description. With four holders, it keeps
   4,000 files instead of 2,048. Of files with a route each, it keeps 4,000 instead of 8,192, and the download of any other floods a locator.

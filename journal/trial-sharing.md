@@ -61,7 +61,7 @@ refused command accepts nothing.
 What held: `--auto` under a mount or a swapped directory with 3,000 old files, also across a restart, and in a directory that is emptied every
 night; options in three nested shares; Ctrl-C in `share add --auto` and `collection create`; the nightly script; two tabs; 8,000 pending
 files in the page (3 s, unoptimized); `share_downloads` with a withdrawal and a restart; markup, control characters and bidirectional
-overrides in the page, the terminal and JSON; and the fields of the share routes in docs/api.md.
+overrides in the page, the terminal and JSON; and the fields of the share routes in docs/internals/api.md.
 
 Left as it is: a renamed inner share stays listed as missing, which is true of its path, and only withholds. A rename after the dialog is
 closed is not matched to its unchecked file; the next preview shows that file as new.

@@ -2,7 +2,7 @@
 
 In version 1, the friend that carried a download nearly always knew that its neighbour was the end, and which query the
 circuit belonged to. Nothing at an acceptable speed hides the first fact, so this design tried to hide the second. The
-prototype is commit `79f1ac1`, followed by its revert. [Entries](../docs/protocol.md) were chosen instead.
+prototype is commit `79f1ac1`, followed by its revert. [Entries](../docs/internals/protocol.md) were chosen instead.
 
 ## The design
 

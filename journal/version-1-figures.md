@@ -1,6 +1,6 @@
 # What version 1 reached
 
-The figures of protocol version 1, against the targets of its time. [Performance](../docs/performance.md) has the current ones.
+The figures of protocol version 1, against the targets of its time. [Performance](../docs/internals/performance.md) has the current ones.
 Real processes ran on emulated home lines, with default settings.
 
 ## On 500 nodes

@@ -1,6 +1,6 @@
 # Version 2 against version 1, on real processes
 
-The figures are in `docs/performance.md` as of `12702c6`. Its peak is commit `f7ec12f` against `17839cf`, and so are most
+The figures are in `docs/internals/performance.md` as of `12702c6`. Its peak is commit `f7ec12f` against `17839cf`, and so are most
 of its other rows. `churn`, `faults`, `rolling-restart`, the single runs with placed copies and the scenarios with one relay are
 `e96816b`, which withholds a requested query until it is flooded. That commit repeated the peak's first seed at 10.89 / 1.54 Mbit/s,
 against 10.62 / 1.53. The two versions ran on different sets of like machines, a quarter of an hour apart, and not alternately.

@@ -2,7 +2,7 @@
 //!
 //! The input is a scenario and its history, and nothing from inside a node. A history names no
 //! path, so a rule applies only where its premise holds for every path that the graph allows.
-//! `docs/promises.md` lists the rules, and what a history cannot show.
+//! `docs/internals/promises.md` lists the rules, and what a history cannot show.
 
 mod load;
 mod network;

@@ -1,7 +1,7 @@
 //! Scenarios and histories: what a test network does, and what its users saw.
 //!
 //! Nothing here depends on the protocol, so one scenario runs against any version, on real
-//! processes or in the simulator. `docs/scenarios.md` defines both formats.
+//! processes or in the simulator. `docs/internals/scenarios.md` defines both formats.
 
 mod content;
 mod deposits;

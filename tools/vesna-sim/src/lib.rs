@@ -1,7 +1,7 @@
 //! Runs the shipped [`vesna_proto::Protocol`] on simulated networks, in seeded virtual time.
 //!
 //! A [`Network`] executes a [`vesna_scenario::Scenario`]. The same scenario and seed give the same
-//! history on any number of threads. `docs/simulator.md` describes the model of lines and links.
+//! history on any number of threads. `docs/internals/simulator.md` describes the model of lines and links.
 
 pub mod anonymity;
 mod catalog;

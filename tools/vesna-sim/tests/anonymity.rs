@@ -1,5 +1,5 @@
 //! The anonymity benchmark on a small network: its guessers win without their defences, and the
-//! shipped tuning keeps them near the figures of `docs/threat-model.md`.
+//! shipped tuning keeps them near the figures of `docs/internals/threat-model.md`.
 //!
 //! Routes are short here, so a neighbour is the entry in more than a third of the circuits' cases.
 

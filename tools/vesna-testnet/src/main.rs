@@ -1,6 +1,6 @@
 //! Runs scenarios on real Vesna processes over emulated home lines. Linux only.
 //!
-//! `docs/testnet.md` describes the commands, the formats and the emulation.
+//! `docs/internals/testnet.md` describes the commands, the formats and the emulation.
 
 mod api;
 mod audit;

@@ -10,6 +10,9 @@ pub(crate) mod signal;
 pub(crate) mod tcp;
 
 fn create_crypto_provider() -> rustls::crypto::CryptoProvider {
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange; see docs/links.md")]
+    #[allow(
+        deprecated,
+        reason = "ring has no post-quantum key exchange; see docs/internals/links.md"
+    )]
     rustls::crypto::ring::default_provider()
 }

@@ -1,5 +1,5 @@
 //! The routes that browse catalogs. Links and paths are in bodies, since a browser records URLs.
-#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+#![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
 use axum::routing::{get, post};
 use axum::{Json, Router};

@@ -1,5 +1,5 @@
 //! The routes of the catalogs that the user maintains.
-#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+#![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
 use axum::extract::DefaultBodyLimit;
 use axum::routing::{get, post};

@@ -1,5 +1,5 @@
 //! The routes of the user's own collections, and of publishers' keys.
-#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+#![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
 use std::path::PathBuf;
 

@@ -1,5 +1,5 @@
 //! The routes of the node's own deposit, and of those that it stores for friends.
-#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+#![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
 use std::collections::BTreeSet;
 

@@ -2,7 +2,7 @@
 //!
 //! They connect to ports of their own, which serve only the routers of [`scope`] and [`feed`]. This
 //! file has the owner's routes, which decide who may connect.
-#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+#![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
 mod feed;
 mod gateway;

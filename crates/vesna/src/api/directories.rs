@@ -1,5 +1,5 @@
 //! Lists a directory for the page's picker.
-#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+#![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};

@@ -1,5 +1,5 @@
 //! The routes that export a collection to a removable disk, and import one.
-#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+#![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
 use std::path::PathBuf;
 

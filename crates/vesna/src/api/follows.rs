@@ -1,5 +1,5 @@
 //! The routes that open and follow other people's collections.
-#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+#![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
 use axum::routing::{get, post};
 use axum::{Json, Router};

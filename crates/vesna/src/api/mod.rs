@@ -1,4 +1,4 @@
-//! The local HTTP API, as `docs/api.md` specifies it.
+//! The local HTTP API, as `docs/internals/api.md` specifies it.
 //!
 //! It listens on loopback only; other devices get the separate routers of `devices`. Whoever can read the [`Endpoint`] file owns the node; other users
 //! of the machine and other sites in the owner's browser get nothing but the page's assets.

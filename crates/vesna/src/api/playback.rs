@@ -1,5 +1,5 @@
 //! The routes of a player: the stream of a file that may still be arriving, and its position.
-#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+#![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
 use std::ops::Range;
 use std::sync::Arc;

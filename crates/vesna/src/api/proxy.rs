@@ -1,5 +1,5 @@
 //! Sets the node's proxy, or that of one friend.
-#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+#![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
 use axum::routing::post;
 use axum::{Json, Router};

@@ -1,5 +1,5 @@
 //! The routes of searches, and of the order of a series.
-#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+#![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
 use std::ops::Not;
 use std::time::Duration;

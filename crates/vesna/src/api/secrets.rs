@@ -1,5 +1,5 @@
 //! The routes that protect, copy or destroy the data directory.
-#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+#![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
 use axum::routing::{get, post};
 use axum::{Json, Router};

@@ -1,5 +1,5 @@
 //! The routes of shares and of the library.
-#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+#![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
 use std::ops::ControlFlow;
 use std::path::PathBuf;

@@ -1,6 +1,6 @@
 //! Set-up, locking and unlocking, and the API of a process whose node waits for those.
 
-#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+#![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -1,5 +1,5 @@
 //! The routes about the node as a whole.
-#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+#![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
 use axum::response::Response;
 use axum::routing::{get, post};

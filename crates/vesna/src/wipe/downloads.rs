@@ -1,5 +1,5 @@
 //! Deletes the completed downloads of a wiped node, and reports those that remain.
-#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+#![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -1,4 +1,4 @@
-// The client of the local API (docs/api.md).
+// The client of the local API (docs/internals/api.md).
 //
 // The token exists in this module's memory only, because browsers write sessionStorage to disk.
 // To survive a reload, the tab stores a login code, which works once and expires in 10 minutes.

@@ -5,7 +5,7 @@
 //! protocol and turns the observers' logs into cases: what one observer measured on one link, beside
 //! the truth that only the simulator knows. A guesser first estimates whether the friend on that
 //! link is the user's entry, and then which friend of the entry the user is.
-//! `docs/threat-model.md` has the results.
+//! `docs/internals/threat-model.md` has the results.
 
 mod altered_slots;
 mod backlog;

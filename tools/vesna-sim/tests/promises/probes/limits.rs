@@ -1,4 +1,4 @@
-//! The probes that succeed, as `docs/threat-model.md` says. A test fails if that is outdated.
+//! The probes that succeed, as `docs/internals/threat-model.md` says. A test fails if that is outdated.
 
 use std::collections::BTreeSet;
 

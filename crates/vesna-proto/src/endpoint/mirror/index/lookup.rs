@@ -25,7 +25,7 @@ pub struct IndexListing {
 /// One row of an [`IndexListing`]. Its texts and totals are the claims of the catalog's signer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
-#[expect(missing_docs, reason = "docs/api.md describes the fields")]
+#[expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 pub enum IndexEntry {
     Directory {
         name: String,

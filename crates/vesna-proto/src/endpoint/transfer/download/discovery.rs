@@ -26,7 +26,7 @@ const MIN_BACKOFF_SHARE: f64 = 0.005;
 const MAX_BACKOFF: Duration = Duration::from_secs(30 * 60);
 
 /// A node whose downloads have no route repeats one of their locators this often, in the first
-/// hours. See `journal/bug-returned-holder-is-found-late.md`.
+/// hours. See `journal/bugs/returned-holder-is-found-late.md`.
 const HOLDER_POLL_INTERVAL: Duration = Duration::from_secs(120);
 
 /// After hours, a download's interval may grow to this share of the time waited, up to the limit.
