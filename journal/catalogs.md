@@ -47,7 +47,7 @@ content hash cannot verify a fragment.
 | A file's name from its link | Only if all hits agree | A vote is what failed before. |
 | The interval between polls | 10 s times the square of (1 + the query rate), up to 6 hours | A fixed 6 hours makes a network of five nodes look broken. |
 
-[A review](review-of-catalogs.md) found further faults.
+[A review](reviews/catalogs.md) found further faults.
 
 ## What went wrong
 

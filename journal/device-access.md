@@ -24,7 +24,7 @@ second way in widens what a neighbour or a stolen phone can learn.
 - A request for a hash copies it from the library, and a link of the user's own shows the edition from the disk. Both were first refused for a device.
 - Refusing the user's own *links* was not enough, since anybody can sign a redirect to the user's key.
 - Any refusal was itself the answer to "do you share this?", and the stream of a stranger's collection's member read the shared copy. The devices' routes now get
-  only a restricted `Handle`, and a request stores the restriction. See [the trial](trial-devices.md).
+  only a restricted `Handle`, and a request stores the restriction. See [the trial](trials/devices.md).
 
 ## Open
 

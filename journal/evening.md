@@ -124,7 +124,7 @@ crowd, and 6.17 against 8.12 for one in a priority shard.
 
 The runs of 40,000 nodes are `a511efc`. The comparison with the previous release, the anonymity tables, the five fault seeds and the faults on
 2,000 nodes are `0dac84f`. The other workloads are from commits up to `cd800e3`, but for the bottleneck's recall and the restart's searches,
-which [recall.md](recall.md) and [scale.md](scale.md) describe.
+which [recall.md](recall.md) and [scale.md](measurements/scale.md) describe.
 
 ## Do longer holds cost anonymity?
 

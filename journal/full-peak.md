@@ -65,7 +65,7 @@ completed fetch does not depend on that.
 - **The machines mostly waited, and there is no long tail.** No fetch failed or stalled, three circuits broke, and the slowest fetches ran on machines as idle as
   the others'. The last search took twice the median.
 - **The slowest fetches are within 1.5 times of their limit,** once the user's other downloads are counted. What remains for them is the order of those downloads, which
-  [gains 11% and shows a source another download's size](limits-of-a-fetch.md#what-each-change-gains).
+  [gains 11% and shows a source another download's size](measurements/limits-of-a-fetch.md#what-each-change-gains).
 - **The very slowest,** at 0.75 to 1.4 Mbit/s, include mobile lines with about 11 Mbit/s up and 14 down. Such a node relays as much as its uplink takes, and that
   probably fills its downlink. 19% of the slowest 5% upload over a quarter of their downlink's rate. A fixed reserve of the downlink for the
   node's own use would leak nothing, and is not built.
@@ -76,9 +76,9 @@ completed fetch does not depend on that.
 ## What stands in the way
 
 - **The typical fetch** shares a full line in mid-route, or its entry's uplink. Its rate is 88% of the best median that a flow model found, so routing has little left.
-  Its start is mostly holds and virtual hops, and [shorter virtual hops named more holders](search-limits.md).
+  Its start is mostly holds and virtual hops, and [shorter virtual hops named more holders](measurements/search-limits.md).
 - **The slowest fetches** fill their own line.
-- The changes since this run gain [2 to 8% each in the simulator](limits-of-a-fetch.md), and [nothing in the evening on real processes](speed-changes-on-real-processes.md).
+- The changes since this run gain [2 to 8% each in the simulator](measurements/limits-of-a-fetch.md), and [nothing in the evening on real processes](measurements/speed-changes-on-real-processes.md).
   That did not justify another run of this size.
 
 ## The checker

@@ -28,7 +28,7 @@ simulated peak at 3 million files from 347 to 323 MB. The copies [were packed la
 
 ## The import
 
-An automatic import from the library [had defeated withdrawals](bugs/own-mirror-serves-withdrawn-library-file.md), so it is a command, and skips withdrawn hashes, [pending files and downloads](trial-mirrors.md).
+An automatic import from the library [had defeated withdrawals](bugs/own-mirror-serves-withdrawn-library-file.md), so it is a command, and skips withdrawn hashes, [pending files and downloads](trials/mirrors.md).
 A copy is staged in a file of its own outside the index, and adopted by the writing thread, so it cannot collide with a fetch of the same file or hold up a withdrawal.
 The policy is asked before the write and again at the adoption. A hash cannot tell a damaged file from an unlisted one, so names and sizes decide what is reported, and never what is stored.
 

@@ -16,7 +16,7 @@ entry to each other node's entry, for 11 queries, seed 1. The lines are idle; bu
 The losses are calculated from these paths and the distribution of virtual hops. The first agrees with the recall of 99.91% in the real evening of 40,000.
 The second alone misses the target of 99.5%. With all online, the median is 8 relays among 40,000 nodes and 9 among 100,000, and the longest path has 15.
 
-[Shorter holds](search-limits.md#the-seconds) later lengthened the paths of that larger evening: 0.39% have 20 relays or more, 0.096% have 21, and 0.005% are lost.
+[Shorter holds](measurements/search-limits.md#the-seconds) later lengthened the paths of that larger evening: 0.39% have 20 relays or more, 0.096% have 21, and 0.005% are lost.
 
 ## Options
 

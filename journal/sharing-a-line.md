@@ -1,7 +1,7 @@
 # Who gets a full line
 
 Three rules divided a full line badly: among a crowd, between a node's relay and its endpoint, and among one user's downloads.
-Figures are simulated, as median / slowest 5% in Mbit/s. [*Quiet* scenarios and *paired* gains](fetch-bottlenecks.md#method) are described with the bottlenecks.
+Figures are simulated, as median / slowest 5% in Mbit/s. [*Quiet* scenarios and *paired* gains](measurements/fetch-bottlenecks.md#method) are described with the bottlenecks.
 
 ## A crowd of listeners
 
@@ -27,7 +27,7 @@ query. And the endpoint's 120 circuits, all on one link, weighed as 4, like any 
 
 | Each row adds a change | The crowd, seed 3 | Slow lines, paired, seeds 1 and 2 | The evening, paired, seed 1 |
 | --- | --- | --- | --- |
-| None, on the [corrected simulator](fetch-bottlenecks.md#the-simulator-against-real-processes) | 0.21 / 0.16 | 1.13 / 0.24 | 4.03 / 0.11 |
+| None, on the [corrected simulator](measurements/fetch-bottlenecks.md#the-simulator-against-real-processes) | 0.21 / 0.16 | 1.13 / 0.24 | 4.03 / 0.11 |
 | While its cells have waited for 64 ms, the relay counts the endpoint's as its own load | 0.24 / 0.17 | +2.2% | |
 | **The endpoint's circuits weigh as up to 32** | **0.35 / 0.24** | +2.7% | +6.9% |
 

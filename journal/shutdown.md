@@ -33,4 +33,4 @@ A typed address is added to those of the invite, since those work again when the
 
 One run of a debug build on tmpfs, on a busy machine: 500 MB in 10 files are exported in 0.5 s and imported in 0.6 s, and `cp` takes 0.35 s. 3,000 files of 2 kB take
 0.2 s and 4.9 s, and 10,000 take 0.5 s and 20 s. So small files cost an import 2 ms each, in the path that saves any download. No real stick was timed.
-[The trial](trial-shutdown.md#the-import-of-small-files) has halved that.
+[The trial](trials/shutdown.md#the-import-of-small-files) has halved that.

@@ -24,7 +24,7 @@ clears a table of several hundred kilobytes for each hit.
 | --- | --- |
 | A forger names lists and never sends them | The search ends `incomplete`, which a forged *more* already achieved. Requests are paced but do not wait for each other, and first attempts go first. |
 | A forger copies a true list's digest | One attempt of 4 s is lost. A list that does not match its digest is discarded. |
-| A forger sends long texts | A search accepts 4 MiB of listed text, about what 8,192 hits could carry before. [A description has a limit too](review-version-3.md#long-descriptions). |
+| A forger sends long texts | A search accepts 4 MiB of listed text, about what 8,192 hits could carry before. [A description has a limit too](reviews/version-3.md#long-descriptions). |
 | A forger times the request | It gets a round trip to the searcher without a download, behind the same virtual hops as a circuit's. |
 | A relay replays a request | The holder answers under a new nonce, within a fifth of its uplink. A replayed open already showed as much. |
 | A relay reads lengths | A page has 1,024 bytes or the length of a data cell, so it shows only that a description is long. |

@@ -4,7 +4,7 @@ Every bug that is known since fb2d487, with its file and its first test. The fil
 **This list is as of 0.2.1.** The four rules ended most of its open and partly fixed rows: see [the allow-list](../allow-list.md), [the manifest](../deposit-manifest.md),
 [the download record](../download-record.md) and [requests](../requests.md). The files in `changed-tests/` say what became of each test, and the
 [known issues](../../docs/known-issues.md) list what is open now.
-[The audit](../destructive-operations.md) lists the places that can destroy data.
+[The audit](../reviews/destructive-operations.md) lists the places that can destroy data.
 
 ## Open
 

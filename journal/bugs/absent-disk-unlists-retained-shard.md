@@ -1,6 +1,6 @@
 # A mirror erased a listed file after its disk was absent
 
-**Found by:** a reading of the code, while tracing a failure of the [model of mirrors](../mirror-model.md).
+**Found by:** a reading of the code, while tracing a failure of the [model of mirrors](../reviews/mirror-model.md).
 
 **Symptom.** A shard that the mirror only retained changed while its disk was absent. Its file was later hidden, and deleted after 30 days.
 

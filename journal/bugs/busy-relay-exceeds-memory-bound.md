@@ -7,7 +7,7 @@
 **Cause.** Two, both after the process had waited for a core.
 
 1. The emulated line read its real socket without limit, and gave the node 512 packets for each call. At the peak it held 14,547 packets,
-   of which 13,795 had already left the line. So this was not [the modem's queue](../scale.md#memory-in-busy-relay): a real node has those
+   of which 13,795 had already left the line. So this was not [the modem's queue](../measurements/scale.md#memory-in-busy-relay): a real node has those
    packets in the kernel's buffer, or loses them.
 2. After such a loss, one packet opens every earlier QUIC stream of its link. The node reserved a whole message for each at once.
    With the first cause removed, heaptrack showed 22 MB of message buffers, against 6 MiB that the queues may hold.

@@ -1,6 +1,6 @@
 # A fault of the disk changed the generations of a mirror's copies
 
-**Found by:** the [model of mirrors](../mirror-model.md), whose seed 15 failed at times.
+**Found by:** the [model of mirrors](../reviews/mirror-model.md), whose seed 15 failed at times.
 
 **Symptom.** After a late mount or a repair of a large copy, renames and withdrawals of other files waited for 30 days. After a late mount, a
 seized key could also rename all 40 earlier copies instead of 2.

@@ -1,6 +1,6 @@
 # A mirror did not repeat a change that its disk had refused
 
-**Found by:** the [model of mirrors](../mirror-model.md), with a disk that is read-only for 4 s.
+**Found by:** the [model of mirrors](../reviews/mirror-model.md), with a disk that is read-only for 4 s.
 
 **Symptom.** A file kept its old name, or stayed hidden after a revocation, while the status was idle. The same followed a failed read of a shard.
 

@@ -1,6 +1,6 @@
 # A series at peak took 114 s and broke circuits (not reproduced)
 
-**Found by** [the benchmark of a series](../series-at-peak.md#a-possible-regression), on seed 3 of 0dac84f.
+**Found by** [the benchmark of a series](../measurements/series-at-peak.md#a-possible-regression), on seed 3 of 0dac84f.
 
 **Symptom.** 300 episodes of 200 kB took 114 s instead of 47, and sources reported 123 breaks as `congested`.
 

@@ -46,9 +46,9 @@ displace up to half of the first queries on a saturated line. A refused circuit 
 **Why the recall stays open.** A fix needs searches that do not flood. Mirrors on fast lines avoid the holder's case. The table of results had left
 out some failing runs, and lists them now.
 
-**Not explained, and without a test.** A series of 300 small files [took 114 s instead of 47](../series-at-peak.md#a-possible-regression). On a machine
+**Not explained, and without a test.** A series of 300 small files [took 114 s instead of 47](../measurements/series-at-peak.md#a-possible-regression). On a machine
 at 100% CPU, `busy-relay` broke 8,000 circuits as `congested`. The first was not run again, and
-[the second only once more](../scale.md#memory-in-busy-relay).
+[the second only once more](../measurements/scale.md#memory-in-busy-relay).
 
 **Tests.** `saturated_holder_answers_the_second_search_of_a_fetch`, which failed before, and
 `retries_get_half_of_a_short_budget_and_the_highest_count_is_first`. On one of ten seeds of the first (7), 4 of 20 fetches have no

@@ -1,6 +1,6 @@
 # A relay without CPU time sheds circuits (no fault of the node)
 
-**Found by** [a run of `busy-relay`](../scale.md#the-searches-that-a-busy-relays-restart-adds) on a machine at 100% CPU.
+**Found by** [a run of `busy-relay`](../measurements/scale.md#the-searches-that-a-busy-relays-restart-adds) on a machine at 100% CPU.
 
 **Symptom.** 8,000 breaks as `congested`, also before the scenario's faults.
 

@@ -1,6 +1,6 @@
 # A member can tell that files belong together (open)
 
-**Found by** [a review of the protocol](../review-of-version-2.md).
+**Found by** [a review of the protocol](../reviews/version-2.md).
 
 **How it shows.** Any member can test whether files have one holder: one with more than 8 matches says so, and one file can use up the uplink
 or the budget for hits that another needs. A repeated query can be confined to one entry's clients after a holder's restart. Two relays can

@@ -1,6 +1,6 @@
 # Circuits broke as `timeout` without a fault (not reproduced)
 
-**Found by** the checker, on [40,000 nodes of version 1](../version-1-figures.md#what-falls-short) and
+**Found by** the checker, on [40,000 nodes of version 1](../measurements/version-1-figures.md#what-falls-short) and
 [under replication](../waiting-downloads.md#the-reason-for-a-break).
 
 **Symptom.** A few breaks had the reason `timeout`, although no link or node had failed.

@@ -24,4 +24,4 @@ both answers differed from that for an unreachable catalog, which the test did n
 | `bad_input_is_refused_and_turns_nothing_on` | One more assertion | `device listen OFF` |
 
 Reviewed against 054b79e5 by a model that did not write them: all three are as strict. Each of the five removed assertions has a successor that compares the answer with that
-for an absent file, and those of the three lookups also require the exact reason. The helpers moved unchanged. No test had a followed own link, which [leaked](../trial-devices.md#leaks).
+for an absent file, and those of the three lookups also require the exact reason. The helpers moved unchanged. No test had a followed own link, which [leaked](../trials/devices.md#leaks).

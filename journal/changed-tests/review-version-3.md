@@ -45,4 +45,4 @@ get a timeout of a day, which keeps their former behaviour. The tests of the mir
 
 | Test | Change | Covered now by |
 | --- | --- | --- |
-| `long_description_arrives_whole_despite_lost_and_altered_pages` | Its longest name has 7,400 letters instead of 70,000, [which is refused](../review-version-3.md#long-descriptions). | `list_of_more_pages_than_a_window_arrives_whole_and_in_slices`, `description_that_would_stall_its_searcher_is_refused` |
+| `long_description_arrives_whole_despite_lost_and_altered_pages` | Its longest name has 7,400 letters instead of 70,000, [which is refused](../reviews/version-3.md#long-descriptions). | `list_of_more_pages_than_a_window_arrives_whole_and_in_slices`, `description_that_would_stall_its_searcher_is_refused` |

@@ -77,7 +77,7 @@ fell from 189 to 160 ms, and a search in the evening with copies from 1.50 to 1.
 | 3 | 2.52 / 2.35 | 3.71 / 3.49 | 0.360 / 0.332 | -1.9 |
 | 4 | 2.38 / 2.22 | 3.50 / 3.28 | 0.319 / 0.294 | +4.7 |
 
-The slowest fifth gains 13% in the evening, and 5% on slow lines, which is within the noise. The slow lines' second runs also have the new rule for [late copies](late-delivery.md#the-late-copy-yields).
+The slowest fifth gains 13% in the evening, and 5% on slow lines, which is within the noise. The slow lines' second runs also have the new rule for [late copies](../late-delivery.md#the-late-copy-yields).
 
 **Virtual hops keep their 180 ms.** With 150 they would match the real ones again. But the guesser of holders then named more on each of three seeds, which may be chance, and the gain is under 0.1 s.
 
@@ -99,9 +99,9 @@ Offering a query before it has arrived would make a hop one message, and halve a
 
 | Target | Bound |
 | --- | --- |
-| Recall of 99% on every seed of 200 nodes | The [weak holder](search-capacity.md#the-weak-holder) must send 452 hits a second. Beside its uploads that leaves 135 bytes for each, and a hash, a name, a key and a tag have that many without any route. With an uplink of 1, 1.18, 2 and 2.5 times its own, recall is 79.9, 82.4, 98.4 and 100%. The 45 bytes that a hit could still lose equal the second. |
+| Recall of 99% on every seed of 200 nodes | The [weak holder](../search-capacity.md#the-weak-holder) must send 452 hits a second. Beside its uploads that leaves 135 bytes for each, and a hash, a name, a key and a tag have that many without any route. With an uplink of 1, 1.18, 2 and 2.5 times its own, recall is 79.9, 82.4, 98.4 and 100%. The 45 bytes that a hit could still lose equal the second. |
 | A series in a share's root within 5 s | Two floods, 1.5 s to count the holders, and 2 s over which hits are spread. A quota for each holder would save nine holders their second page, but shows each holder's number of matches, which links its files. |
-| Many waiting downloads | [No rule](bugs/returned-holder-is-found-late.md) finds them sooner without more floods, or without linking them. |
+| Many waiting downloads | [No rule](../bugs/returned-holder-is-found-late.md) finds them sooner without more floods, or without linking them. |
 
 ## Capacity
 
@@ -112,4 +112,4 @@ Offering a query before it has arrived would make a hop one message, and halve a
 | `slow-hop` | No failed fetch of 2,008 | 0 |
 
 **100,000 nodes at 1,000 searches a second were not simulated.** A query costs the simulator about 16 µs at each node, so one second of that takes 27 minutes of a core.
-A relay's flood does not depend on the number of nodes, so the second row has that load, and [the paths](route-length.md) were measured apart. Neither has the hits of a broad query from 50,000 holders.
+A relay's flood does not depend on the number of nodes, so the second row has that load, and [the paths](../route-length.md) were measured apart. Neither has the hits of a broad query from 50,000 holders.

@@ -21,7 +21,7 @@ One run each, of the `peak` preset with seed 1. Rates are the median and the slo
 | `b2136c0` | 10,000 | 156 | 73% | 0.20 | 5.81 / 1.42 | The third scenario again, after every fix. |
 
 The gain from 4.80 to 5.81 is that of many commits together, among them tolerance of delay spikes in the link layer,
-shorter holds at strong relays, the emulator's [deduction of transit time](line-emulation.md), and running the nodes at a
+shorter holds at strong relays, the emulator's [deduction of transit time](../line-emulation.md), and running the nodes at a
 lower priority than the machines' network software. It was not split.
 
 ## Wrong guesses

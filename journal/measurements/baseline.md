@@ -5,8 +5,8 @@ Later versions are measured against `da0f174`, an early commit that runs whole s
 
 It is not a naive design. It already had sealed routes, offers in place of full queries, holds that favour strong relays,
 several coupled circuits per download, marking at relays and a paced uplink. The comparison therefore shows the tuning since
-then, not the gain of those mechanisms, for which see [the flood](flood.md), [several routes](several-routes.md) and
-[congestion control](congestion-control.md).
+then, not the gain of those mechanisms, for which see [the flood](../flood.md), [several routes](../several-routes.md) and
+[congestion control](../congestion-control.md).
 
 ## How the figures moved
 

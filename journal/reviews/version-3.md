@@ -30,7 +30,7 @@ Repeating one request for a long page also stopped downloads by link, if their d
 
 ### A collection that was created again
 
-[The trial of restores](trial-restores-and-box.md#a-removed-collection) left this open. The custodian remembers that the image's edition was released, and so took its
+[The trial of restores](../trials/restores-and-box.md#a-removed-collection) left this open. The custodian remembers that the image's edition was released, and so took its
 revision for a replacement.
 
 | Option | Result |
@@ -46,7 +46,7 @@ My first form failed its test. The withdrawal of the file was repeated before th
 | Question | Answer |
 | --- | --- |
 | Can an honest hit take a wrong link? | No. The link's index is inside the encrypted block, and gets a new meaning only with a new salt. |
-| Does a relay keep a link, or anything for over 60 s? | The filter names none: its checksum covers the query's ID and route, and is erased with its entry. A pending request names the link that was asked, and since [late deliveries](late-delivery.md) also the next one, for 2 s at most. |
+| Does a relay keep a link, or anything for over 60 s? | The filter names none: its checksum covers the query's ID and route, and is erased with its entry. A pending request names the link that was asked, and since [late deliveries](../late-delivery.md) also the next one, for 2 s at most. |
 | Can a circuit change its file after access is granted? | No. Only the first open sets it, and counter 0 is refused. |
 | Does a group have a root's, a hidden, a served, a withdrawn or an unreleased file? | No. Each open and each page looks up the current offer. |
 | Is a search complete without a list that a hit has named? | No. A failed, deferred or refused list makes it incomplete. |

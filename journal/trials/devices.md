@@ -17,7 +17,7 @@ Each let a paired device learn what the node holds. Each has a test in `device-s
 
 One rule replaces the refusals: a device's routes have a `Handle` whose only sources are the network and the downloads. Reading found three more paths, which
 the rule closes and no test failed for alone: a request took its default name from the owner's searches, which list own files; the owner's browse cache
-holds own catalogs; and a stream took its media type from any copy. [What remains](device-access.md#open).
+holds own catalogs; and a stream took its media type from any copy. [What remains](../device-access.md#open).
 
 A review found a sixth. If a publisher with a custodian followed their own link, a device listed the episode that waited for its time. A followed link now takes
 an own edition only once a holder offers it (`device-follows.test.js`).

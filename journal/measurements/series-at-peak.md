@@ -27,4 +27,4 @@ holder, on 1.4 Mbit/s.
 
 With the protocol of 0dac84f on an idle machine, seed 3 was unfinished at 80 s in one run, and took 114 s in another, against 44 to 49 s above.
 All hashes matched in the second. Its sources reported 123 breaks as `congested`. The cause is not known. One suspect is the
-[deleted division](circuit-count.md#two-older-mechanisms) of spare capacity, which was not measured with hundreds of small files.
+[deleted division](../circuit-count.md#two-older-mechanisms) of spare capacity, which was not measured with hundreds of small files.

@@ -1,6 +1,6 @@
 # What version 1 reached
 
-The figures of protocol version 1, against the targets of its time. [Performance](../docs/internals/performance.md) has the current ones.
+The figures of protocol version 1, against the targets of its time. [Performance](../../docs/internals/performance.md) has the current ones.
 Real processes ran on emulated home lines, with default settings.
 
 ## On 500 nodes
@@ -120,7 +120,7 @@ bundled in larger datagrams.
 - **The slowest fetches** have one holder, on ADSL. The eight slowest at 40,000 nodes ran at 0.09 to 0.14 Mbit/s.
 - **Recall falls during a run** of 40,000 nodes, to 99.7% in the last 10 s measured, and had not levelled off. At 30,000
   nodes, the misses were rare files whose query also matches the most popular file, which keeps gaining holders. The
-  measured commit opened 512 hits for a query. The limit is 4,096, which [only the simulator has tested](search-overload.md).
+  measured commit opened 512 hits for a query. The limit is 4,096, which [only the simulator has tested](../search-overload.md).
 - At 500 nodes, every missed file was on one node, which answers for 1,319 files on a 1 Mbit/s uplink.
 - The five violations are circuits that broke with `timeout` although no fault was injected. Their fetches did not fail.
 - The busiest nodes use more than the 25 MB that is the target.

@@ -9,4 +9,4 @@ Three limits in the manual were judged against the design's rules.
 | After a backup from before 0.3.0, the current custodian's first list is believed. | Inherent | That backup has no record of what was sent. Serving the listed files needs the list, and withholding the withdrawn ones among them shows which those are. The custodian needs a file's exact hash, and gets one list. A listed collection stays hidden and is never signed again. |
 
 For the last one, hiding the whole list would close the test. It takes every only copy offline after a disaster, which an upgrade's test refuses:
-see [the trial](trial-deposits.md#claimed-copies). The threat model names the last two.
+see [the trial](../trials/deposits.md#claimed-copies). The threat model names the last two.

@@ -4,7 +4,7 @@ An independent trial of docs/blocked.md and docs/publishers.md, with real nodes 
 
 ## Defects
 
-The first six [publish early](publish.md#five-ways-to-publish-early). Each test was seen to fail, against the earlier binary or with its fix reverted.
+The first six [publish early](../publish.md#five-ways-to-publish-early). Each test was seen to fail, against the earlier binary or with its fix reverted.
 
 | Defect | Test |
 | --- | --- |
@@ -37,7 +37,7 @@ A wrong guess: that an export names a waiting episode once its file is deleted. 
 ## What remains
 
 - A backup from before `publish` lacks its time, and `share add` after that restore accepts the episode. Only a custodian still knows the time.
-- A custodian and its sole online friend can both be ahead. Like the first, this is inherent and in the manual. [A clock that is behind](publish.md#a-clock-that-is-behind) is now refused.
+- A custodian and its sole online friend can both be ahead. Like the first, this is inherent and in the manual. [A clock that is behind](../publish.md#a-clock-that-is-behind) is now refused.
 - A publisher's own export is reported as signed by an unknown key, as its own downloads are.
 
 ## The import of small files
@@ -48,7 +48,7 @@ A wrong guess: that an export names a waiting episode once its file is deleted. 
 | --- | --- | --- |
 | Before | 24.6, 21.7, 19.3 | 28.0, 23.6, 24.6 |
 | No directory is listed for each file | 23.7, 17.8, 17.9 | 20.4, 21.7, 22.0 |
-| And [long rows in parts](state-database.md#decisions) | 12.5, 10.4, 10.4 | 11.8, 13.2, 14.4 |
+| And [long rows in parts](../state-database.md#decisions) | 12.5, 10.4, 10.4 | 11.8, 13.2, 14.4 |
 
 The export's 0.45 s is still far off, and the profile is now flat. On ext4, in one run before these changes, 1,000 files took 33 s and their export 5.3 s. That is not CPU time:
 each saved download has two commits, and they run one at a time. One commit for the files of all four threads would gain four times at most. It is not built.

@@ -3,7 +3,7 @@
 ## Problem
 
 The changes of protocol version 3 were tuned in the simulator. On real processes, version 2 (4fc8f42) had
-[half the first release's rate](realistic-benchmark.md) on slow lines. These runs test whether the gain is real, and whether the promises
+[half the first release's rate](../realistic-benchmark.md) on slow lines. These runs test whether the gain is real, and whether the promises
 still hold. They measure all changes together, and attribute nothing to one of them.
 
 All ran on otherwise idle virtual machines with 32 cores (AMD EPYC), with `dist` builds. Every run is listed, and none was repeated.
@@ -83,7 +83,7 @@ The host was contended during the evening's runs, which may overstate that gain.
 ## What is worse, and what is open
 
 - **Memory rose by 3.4 MB for the mean node on slow lines, and seed 4 of the faults breaks the bound.** The duplicate filter grew by
-  2 MiB. The rest was not examined. This seed [has broken the bound before](bugs/source-seals-too-far-ahead.md).
+  2 MiB. The rest was not examined. This seed [has broken the bound before](../bugs/source-seals-too-far-ahead.md).
 - Two later changes keep the filter's pages for an overload unwritten: its checksums are ordered by their index in the bucket, and each bucket's second half
   is apart from its first. The second lowered the peak of a debug node with 20,000 waiting downloads from 28.2–28.4 to 27.3–27.4 MB (six runs each). Halves of
   four and twelve entries would save 0.5 MB more at first, but the peak's load would touch all their pages within about 20 minutes (calculated).

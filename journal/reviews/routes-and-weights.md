@@ -52,6 +52,6 @@ From the code, unless a row has figures.
 | **A full downlink is never the cause; the slowest 5% are the fastest** | Pass | Fail |
 
 None of those faults was in the code. The conversions in `epoll_wait` and `recvmmsg` were only read.
-[The figures](full-peak.md) have two biases in the product's favour. A full downlink is the first cause that is tested, and includes what the node
+[The figures](../full-peak.md) have two biases in the product's favour. A full downlink is the first cause that is tested, and includes what the node
 relays or receives twice. Limit A counts only the fastest entry and the holders at time 0, so the true limit can be higher.
 The rows on the user's other downloads come from no code in the repository, and were not checked.

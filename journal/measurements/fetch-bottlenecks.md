@@ -2,7 +2,7 @@
 
 ## Method
 
-Figures are simulated, on the [benchmark's](realistic-benchmark.md) scenario files, as median / slowest 5% in Mbit/s. One run takes 8 to 15
+Figures are simulated, on the [benchmark's](../realistic-benchmark.md) scenario files, as median / slowest 5% in Mbit/s. One run takes 8 to 15
 minutes of a core, on a machine that had little to spare, so there are few seeds. Three things made runs cheaper or more telling:
 
 - A throwaway build replaced X25519, which is 40% of the time, and logged each circuit's wait at each node.
@@ -86,5 +86,5 @@ their results came after the timeout. The simulator now pauses them too.
 | With one cell at a time | 0.09 / 0 | 0.19 / 0.01 | 94.2 | 3.13 |
 | **With paused searches** | **0.22 / 0.06** | 0.30 / 0.05 | 98.0 | 2.83 |
 
-So the simulated gain of version 3 over 61d13dc above is too high, and [real processes](../docs/internals/performance.md) are the measure. One known difference
+So the simulated gain of version 3 over 61d13dc above is too high, and [real processes](../../docs/internals/performance.md) are the measure. One known difference
 remains: the simulator paces at 95% of a line, and a real node fills it.

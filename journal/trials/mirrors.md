@@ -46,7 +46,7 @@ The cause is the limit of 16 running copies. Each shard is a download with a loc
 In a second run, 300 shards of one file each arrived in 35 s, and `running_count` was 11 to 16 in nearly every sample. So each took about 2 s on loopback, which is
 the order of the virtual hops' delays for a locator, its hit and a request. The first run's rate would be 3.5 s each; its shards were larger, and that was not sampled.
 Nothing was changed. A higher limit multiplies every mirror's floods. Opening shards through the edition's routes, as files use their shard's, would need the holders to grant that,
-and [was built later](catalog-routes.md).
+and [was built later](../catalog-routes.md).
 
 ## Three wrong reports, fixed afterwards
 
@@ -116,5 +116,5 @@ Left:
 Rejected by reasoning: keeping the members in a tombstone, which every edition would add to the manifest for good; and using the edition's routes only while no
 shard is stored, which would slow a whole mirror after each restart. A mirror whose state is lost while its shards are kept forgets that it was partial.
 
-Two are [known issues](../docs/known-issues.md#leaks). A catalog keeps the directory names under which it listed the files, and so a replaced title.
+Two are [known issues](../../docs/known-issues.md#leaks). A catalog keeps the directory names under which it listed the files, and so a replaced title.
 `share remove` leaves a name in the user's own catalog. Removing it automatically would have every mirror delete a recording that the user only stopped serving.

@@ -61,7 +61,7 @@ These held:
 
 ## What remains
 
-Each became a [known issue](../docs/known-issues.md).
+Each became a [known issue](../../docs/known-issues.md).
 
 | Defect | Why it is not fixed |
 | --- | --- |

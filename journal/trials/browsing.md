@@ -27,9 +27,9 @@ every released member of a shard, which would release the name of a recording th
 
 ## Left
 
-- `share remove` leaves the name in the user's own catalog until `catalog remove`. It says so only in general words, and the page has no such command. It is a [known issue](../docs/known-issues.md#leaks).
+- `share remove` leaves the name in the user's own catalog until `catalog remove`. It says so only in general words, and the page has no such command. It is a [known issue](../../docs/known-issues.md#leaks).
 - A maintainer that stopped 15 s after `catalog remove` left its mirrors with the old edition. Listeners saw the names, and a restore from those mirrors listed
   the files again. The command now says to leave the node running; nothing shows when mirrors have the edition.
 - A withdrawn episode also withdraws the programme's editions that name it. They withhold the catalog until `catalog remove` names them too, as `deposit status` says.
 - A row's playing time does not show that some durations are unknown. A file of 2000 below `Радио 2000` gets no directory for its year.
-- `catalog add --files` in random order is [4.4 times cheaper now](browsing.md#measurements), and still quadratic beyond 256 MiB.
+- `catalog add --files` in random order is [4.4 times cheaper now](../browsing.md#measurements), and still quadratic beyond 256 MiB.

@@ -12,7 +12,7 @@ Simulated, one run each, with X25519 replaced by a stub to save CPU time. Rates 
 | The fullest line: with mirrors; without, % | 50 | 76; 74 | **69; 55** |
 | Recall at 4,000 searches/s: `searches-only --nodes 200 --seed 3 --load 10`, % | 95 | 65 | 99.5 |
 
-*Before* is from the research on 4fc8f42, except for `bench-evening`, which is 0642c283. [Short routes](short-routes.md) alone brought that to 1.43, and
+*Before* is from the research on 4fc8f42, except for `bench-evening`, which is 0642c283. [Short routes](../short-routes.md) alone brought that to 1.43, and
 the changes to pages and lists did the rest.
 
 ## The flood is near its roofline

@@ -43,7 +43,7 @@ A collection that an old disk creates before it has learned of the removal is re
 
 One of nine later sequences found a further case: remove a collection, withdraw one of its files, create it again, and return to an image
 from before all three while the new edition waits. The image's edition, signed again without that file, was released at once as a replacement.
-So the link returned before its release time, with only files that were released. [The review](review-version-3.md#a-collection-that-was-created-again) has the fix.
+So the link returned before its release time, with only files that were released. [The review](../reviews/version-3.md#a-collection-that-was-created-again) has the fix.
 
 ## What held
 

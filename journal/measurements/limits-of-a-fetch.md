@@ -5,7 +5,7 @@
 Figures are simulated, as median / slowest 5% in Mbit/s, with `vesna-sim run --log-flows` and `bench/bottlenecks.py`. The machine had two to
 seven times as many busy threads as cores, which limited the seeds. A throwaway build charged for chunks without carrying them, and replaced
 X25519. Unless a row says otherwise, the scenarios are [*quiet*](fetch-bottlenecks.md#method): seed 1 of `bench-evening` gives 5.61 / 0.76
-that way, and 5.39 / 0.64 with its searches. *Middle*, *low* and *paired* are [as before](circuit-count.md#method), with a standard error.
+that way, and 5.39 / 0.64 with its searches. *Middle*, *low* and *paired* are [as before](../circuit-count.md#method), with a standard error.
 
 ## Where the time goes
 
