@@ -15,7 +15,7 @@ drivers saw the first in 7 of about 1,400, 4 of 1,836 and 1 of 1,231 lists, alwa
 | Rename the JSON values | Not done. `complete` was documented as "no holder that answered has more", which is true, and scripts test `is_complete`. |
 | **Change what people read** | A list has *finished*, or *more may be available*. A gap *was not found*. A result is *signed by NAME*, without the filled mark of a verified edition. |
 
-The missed hits are limits in `docs/search.md`. Their tests were deleted rather than inverted: a test that a hit is lost guards nothing.
+The missed hits are limits in `docs/internals/search.md`. Their tests were deleted rather than inverted: a test that a hit is lost guards nothing.
 
 ## The time of a search
 

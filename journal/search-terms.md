@@ -4,7 +4,7 @@
 
 A query carries a few fixed-size hashes, so matching must be equality of hashes: no edit distance and no prefixes. Yet
 `Tchaikovsky` must find `Чайковского`. Every rule that merges spellings also merges some different words, and each false match
-costs a hit that crosses the network. `docs/search.md` has the current figures and their command, and
+costs a hit that crosses the network. `docs/internals/search.md` has the current figures and their command, and
 `search-exactness.md` the later step that rejects false matches.
 
 ## Options

@@ -58,7 +58,7 @@ These had another right answer:
 | `restored_publisher_withholds_an_old_version_only_if_…` | Deleted with its heuristic. After a restore to another path, an edit does not hide the old version. |
 | `new_edition_after_a_restore_…`, `restored_catalog_keeps_…`, `emptied_custodian_gets_a_released_edition_…` | Editions are not read back after a restore, so they count as missing, and an emptied custodian lacks one until the next release. Shards never count as missing. |
 | `collection_with_a_hidden_name_is_kept_and_stays_withheld_after_a_rename` | Deleted: a released edition outlives a rename, so it returns with its directory names, as it does without a custodian. |
-| `catalog_with_a_withdrawal_waits_for_no_recording` | Deleted: every list waits for its own files. **A removal from a catalog therefore waits too,** as `docs/catalogs.md` says. |
+| `catalog_with_a_withdrawal_waits_for_no_recording` | Deleted: every list waits for its own files. **A removal from a catalog therefore waits too,** as `docs/internals/catalogs.md` says. |
 | `withdrawal_directly_after_a_rename_covers_over_1000_files` | Renamed files are pending, and not counted. Now `renamed_shares::withdrawal_directly_after_a_rename_excludes_…`. |
 | `hidden_or_renamed_path_…`, `rename_withholds_…`, `move_to_a_share_…`, `offered_edition_outlasts_a_moved_directory_…` | They accept the moved files by a command, and read the edition's state instead of the count of missing files. |
 

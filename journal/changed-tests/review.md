@@ -52,6 +52,6 @@ The other 17 restored tests were not seen to fail.
 
 ## Weaker than 0.2.1
 
-- A catalog's edition with a removal waits for the maintainer's own waiting files. Before, it waited for none. The command and `docs/catalogs.md` now say so.
+- A catalog's edition with a removal waits for the maintainer's own waiting files. Before, it waited for none. The command and `docs/internals/catalogs.md` now say so.
 - If a whole shared directory is deleted, its waiting files are still released, since it looks like an absent disk. `share remove` stops them.
 - After a restore to another path, an edit does not hide the old version at the custodian.

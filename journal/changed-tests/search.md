@@ -5,9 +5,9 @@
 | `known_issue_break_of_a_starved_circuit_restarts_its_timeout` | Fixed. Its case is one of five. | `break_of_a_starved_circuit_does_not_postpone_the_report_of_congestion` |
 | `known_issue_returned_holder_is_found_late_in_a_busy_network` | Deleted. It asked for 30 s, which no network can afford for every waiting download. The documented figure is 3 minutes. | `download_that_has_waited_for_hours_searches_every_3_minutes_at_the_peak` |
 | `waiting_download_never_stops_and_slows_with_the_load_of_the_network` | Same limits, but for one of 100 waiting downloads. A single one now floods more often. | `waiting_downloads_share_their_locators_and_yield_to_an_overload` |
-| Simulator: the eight `known_issue_` tests of `completeness.rs`, and `known_issue_saturated_holder_loses_one_hit_of_a_sample` and `known_issue_redundant_hits_are_lost_unchecked_in_a_busy_network`; `known_issue_partitioned_entry_stays_active_in_a_quiet_network` | Deleted. Each expected a search to know of an answer that never arrived. No label claims that now, and `docs/search.md` lists the cases. | `second_search_finds_the_file_whose_hit_was_lost_without_a_sign`; the other tests of both files are unchanged |
+| Simulator: the eight `known_issue_` tests of `completeness.rs`, and `known_issue_saturated_holder_loses_one_hit_of_a_sample` and `known_issue_redundant_hits_are_lost_unchecked_in_a_busy_network`; `known_issue_partitioned_entry_stays_active_in_a_quiet_network` | Deleted. Each expected a search to know of an answer that never arrived. No label claims that now, and `docs/internals/search.md` lists the cases. | `second_search_finds_the_file_whose_hit_was_lost_without_a_sign`; the other tests of both files are unchanged |
 | `known_issue_holder_ignores_some_of_50_searches_a_second_for_one_word`, `known_issue_forged_claims_of_more_matches_prevent_paging` | The same reason. They now test the documented behaviour. | `holder_answers_most_of_50_searches_a_second_for_one_word`, `search_that_forged_hits_have_stopped_can_be_continued` |
-| `known_issue_file_of_an_earlier_page_gets_no_second_name`, `known_issue_some_spellings_and_forms_are_not_found` | Deleted. They are limits in `docs/search.md`. | |
+| `known_issue_file_of_an_earlier_page_gets_no_second_name`, `known_issue_some_spellings_and_forms_are_not_found` | Deleted. They are limits in `docs/internals/search.md`. | |
 | `known_issue_word_finds_another_with_its_stem`, `known_issue_series_of_one_name_with_disjoint_numbers_are_merged` | Limits of the heuristics, now asserted as documented | `word_with_the_same_stem_is_only_similar`, and the same name without the prefix |
 | Simulator: the five tests of `probes/known_issues.rs`, now `probes/limits.rs`; two of `anonymity.rs`; three of `reasons.rs`; `known_issue_user_without_an_online_entry_finds_nothing` | Inherent limits of the threat model. Each has the same set-up, and asserts the limit instead of being expected to fail. | The same names without the prefix; `unused_route_through_a_removed_entry_times_out`, `route_to_a_source_that_has_lost_its_keys_times_out` |
 | `known_issue_numbered_anthology_with_other_names_takes_an_episode`, `known_issue_file_that_two_series_share_is_listed_only_in_the_longer`, `known_issue_long_directory_is_cut_differently_for_each_tagged_file` | Fixed | `numbered_anthology_with_other_names_takes_no_episode`, `file_that_two_series_share_is_listed_in_both`, `cut_of_a_directory_does_not_depend_on_the_other_texts` |

@@ -64,7 +64,7 @@ In `shared_editions.rs`, no file is moved to a `(retracted)` directory, and a ne
 | The notice of the upgrade from 0.1.0, in `sharing.rs` and `library.test.js` | The notice is deleted. |
 | `collection_is_listed_as_incomplete_after_one_of_its_files_is_renamed` | It has a second file, since the renamed one is now pending. |
 | store: two tests of titles that 0.2.0 stored | Deleted. The importer approves no title with hidden names that lacks a recorded approval, which ends that known issue. |
-| store: `known_issue_disk_image_is_restored_on_the_day_of_later_editions`; both `known_issue_author_of_*` | Inherent limits. The first is in `docs/collections.md`, and the others are ordinary tests. |
+| store: `known_issue_disk_image_is_restored_on_the_day_of_later_editions`; both `known_issue_author_of_*` | Inherent limits. The first is in `docs/internals/collections.md`, and the others are ordinary tests. |
 | Tests that read or blocked `collections.vesna`, `editions.vesna` or `shares.vesna`; `copy_group` and `file_id` | They use the state database, and the `copies` item. |
 
 ## Scripts of the bugs of fb2d487

@@ -60,6 +60,6 @@ node had 43.3 MB. The checker found no violation.
   takes a timeout behind a long queue for a lost route, came later and was not measured here.
 - The evening's rate did not change. Its searches are 5% quicker, and its nodes upload 4% more.
 - Both versions have 126 violations of `MatchingResults` on seed 3 of the evening. Only the first of each run was kept. There, the query `march 2001`
-  found names with the dates `2001-03-18` and `22.03.2001`, which is [the documented behaviour](../../docs/search.md). The generator uses `march` as a topic,
+  found names with the dates `2001-03-18` and `22.03.2001`, which is [the documented behaviour](../../docs/internals/search.md). The generator uses `march` as a topic,
   and the checker does not accept it as a month. The other 125 of each run were not read, and the checker is unchanged.
   That scenario has one query with `march` and a year, and 148 online files with such a date, which would explain all of them.

@@ -1,6 +1,6 @@
 # A review of deposits for leaks and losses
 
-The review was made by a model that had written none of the code. It listed the promises of the design and of `docs/deposits.md`, read
+The review was made by a model that had written none of the code. It listed the promises of the design and of `docs/internals/deposits.md`, read
 the code against each, and tried them on running nodes. It also read the other changes since 12702c6 that bear on anonymity.
 
 The transfer and the custodian held. Nearly all faults were at the publisher, where two rare events meet: its ledger is new, and

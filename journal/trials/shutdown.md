@@ -1,6 +1,6 @@
 # Trial: the USB stick, addresses, discovery and `publish`
 
-An independent trial of docs/blocked.md and docs/publishers.md, with real nodes of a debug build, network namespaces, and Chromium in English and Russian.
+An independent trial of docs/blocked.md and docs/publishing.md, with real nodes of a debug build, network namespaces, and Chromium in English and Russian.
 
 ## Defects
 
