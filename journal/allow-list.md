@@ -4,15 +4,7 @@
 
 Up to 0.2.1, everything in a share was offered unless it resembled something private. The resemblance grew with each bug report: a path, an
 inode, a name, a parent's inode, a size, 4 KiB from the middle, a sketch of the audio. That made 26 kinds of mark and 8 verdicts, and twelve
-open bugs remained in this group alone.
-
-Inference failed for three reasons, none of which another heuristic could remove.
-
-- **The events are ambiguous.** "A file vanished and a similar one appeared" is a retag of a private memo, and also next week's episode with the
-  same jingle. Each rule that caught the first withheld some of the second, which needed a rule for approvals, which needed one for edits of
-  approved files.
-- **The evidence is partial.** A scan sees states, not operations. Two operations between scans, a stopped node or exFAT each erase a clue.
-- **A miss published.** So every gap was a leak, and the manual needed a table of fifteen events to say what was public.
+open bugs remained in this group alone. [No further heuristic](why-inference-failed.md) could have ended them.
 
 ## Decision
 

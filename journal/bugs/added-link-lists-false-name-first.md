@@ -1,4 +1,4 @@
-# The key of an added link lists a false name first (open)
+# The key of an added link lists a false name first (a limit of the design)
 
 **Found by:** a review of the code. A collection that a maintainer adds can list another's file under a false name or size, or fill the
 planned size.

@@ -1,4 +1,4 @@
-# A node remembers a search that it answered for hours (open)
+# A node remembers a search that it answered for hours (a limit of the design)
 
 **Found by** comparing the protocol with the promise that nothing about a search is kept beyond 60 s.
 

@@ -1,4 +1,4 @@
-# An anthology took an episode from its series (partly fixed)
+# An anthology took an episode from its series (ended in 0.3.0)
 
 ## Found
 

@@ -1,4 +1,4 @@
-# An anthology took an episode from a series that needed pages (partly fixed)
+# An anthology took an episode from a series that needed pages (a limit of the design)
 
 ## Found
 

@@ -1,4 +1,4 @@
-# Budgets omitted matches from complete lists (partly fixed)
+# Budgets omitted matches from complete lists (a limit of the design)
 
 **Found by** an independent test of the core, which showed the first two rows, and by a review of every limit on hits. Without any fault,
 lists were `complete` and short, or empty.

@@ -1,4 +1,4 @@
-# A publisher's catalog released the name of a file that was withdrawn before its release (partly fixed)
+# A publisher's catalog released the name of a file that was withdrawn before its release (ended in 0.3.0)
 
 **Found by** an independent test of the operator's tools.
 

@@ -1,4 +1,4 @@
-# A corrected clock removed absent downloads from the list (partly fixed)
+# A corrected clock removed absent downloads from the list (ended in 0.3.0)
 
 **Found by** an independent test with a wrong clock.
 

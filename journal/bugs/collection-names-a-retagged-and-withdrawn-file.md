@@ -1,4 +1,4 @@
-# A collection names a withdrawn recording that was retagged under a new name (open)
+# A collection names a withdrawn recording that was retagged under a new name (ended in 0.3.0)
 
 **Found by** an independent test of the library.
 

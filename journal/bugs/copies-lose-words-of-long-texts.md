@@ -1,4 +1,4 @@
-# Copies lose the last words of long texts (open)
+# Copies lose the last words of long texts (a limit of the design)
 
 **Found by** an independent test of limits.
 

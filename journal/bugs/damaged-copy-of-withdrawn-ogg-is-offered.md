@@ -1,4 +1,4 @@
-# A copy of a withdrawn Ogg or fragmented MP4 file with a gap was offered (partly fixed)
+# A copy of a withdrawn Ogg or fragmented MP4 file with a gap was offered (ended in 0.3.0)
 
 **Found by** an independent test of the fix for [short Ogg pages](retag-of-short-ogg-pages-is-offered.md), which had caused it.
 

@@ -1,4 +1,4 @@
-# Deleting the last retracted episode ends the sharing of a collection (open)
+# Deleting the last retracted episode ends the sharing of a collection (ended in 0.3.0)
 
 **Found by** an independent test of the fixes to downloads.
 

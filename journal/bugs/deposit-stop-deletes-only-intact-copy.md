@@ -1,4 +1,4 @@
-# After silent damage, `deposit stop` deletes the only intact copy (open)
+# After silent damage, `deposit stop` deletes the only intact copy (ended in 0.3.0)
 
 **Found by** an independent test for lost data, which damaged one sector on the block device.
 

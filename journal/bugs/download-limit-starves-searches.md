@@ -1,4 +1,4 @@
-# A download limit hid a node's files while most of it was unused
+# A download limit hid a node's files while most of it was unused (a limit of the design)
 
 **Found by** an independent record of clients' requests, checked against the promises.
 

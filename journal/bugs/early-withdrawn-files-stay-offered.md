@@ -1,4 +1,4 @@
-# Withdrawn files of an early edition stayed offered
+# Withdrawn files of an early edition stayed offered (a limit of the design)
 
 **Found by:** an independent test of mirrors. Of 3 withdrawn files among the first 20 of 100, a mirror hid one.
 

@@ -1,4 +1,4 @@
-# An edit of a withdrawn file is offered if it overwrites an offered file (partly fixed)
+# An edit of a withdrawn file is offered if it overwrites an offered file (ended in 0.3.0)
 
 **Found by** a review of the fix for retagged files.
 

@@ -1,4 +1,4 @@
-# An edited copy of a withdrawn file was offered (partly fixed)
+# An edited copy of a withdrawn file was offered (ended in 0.3.0)
 
 **Found by** independent tests of withdrawals.
 

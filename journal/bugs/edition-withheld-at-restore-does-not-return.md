@@ -1,4 +1,4 @@
-# An edition that is withheld at a restore does not return (open)
+# An edition that is withheld at a restore does not return (ended in 0.3.0)
 
 **Found by:** an independent test of recent fixes.
 

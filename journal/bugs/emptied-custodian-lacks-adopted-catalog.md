@@ -1,4 +1,4 @@
-# An emptied custodian did not get a superseded catalog back (partly fixed)
+# An emptied custodian did not get a superseded catalog back (a limit of the design)
 
 **Found by** an independent test of recent fixes.
 

@@ -1,4 +1,4 @@
-# An entry can see what its client does (open)
+# An entry can see what its client does (a limit of the design)
 
 **Found by** comparing the threat model with the promise that relays do not learn who is at either end.
 

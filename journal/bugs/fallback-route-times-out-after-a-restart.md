@@ -1,4 +1,4 @@
-# A route through a retired fallback timed out after a restart (partly fixed)
+# A route through a retired fallback timed out after a restart (ended in 0.3.0)
 
 **Found by** an independent test of routes and transfers.
 

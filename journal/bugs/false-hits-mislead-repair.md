@@ -1,4 +1,4 @@
-# False hits mislead repair (open)
+# False hits mislead repair (a limit of the design)
 
 **Found by:** a review of the code. A member that adds hits for a rare shard keeps repair from choosing it. A new shard that no mirror
 takes by weight needs its maintainer online.

@@ -1,4 +1,4 @@
-# Two friends could learn the addresses of the others
+# Two friends could learn the addresses of the others (a limit of the design)
 
 ## Found
 

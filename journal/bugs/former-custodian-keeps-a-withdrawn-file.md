@@ -1,4 +1,4 @@
-# A former custodian keeps a file that was withdrawn while it was offline (open)
+# A former custodian keeps a file that was withdrawn while it was offline (ended in 0.3.0)
 
 **Found by** an independent test of the [change that keeps lost recordings](former-custodian-deletes-a-file-lost-after-the-command.md),
 which caused it.

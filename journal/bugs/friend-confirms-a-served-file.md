@@ -1,4 +1,4 @@
-# A friend can confirm that a node serves a file (open)
+# A friend can confirm that a node serves a file (a limit of the design)
 
 **Found by** the [anonymity benchmark](../anonymity-benchmark.md), and again with pings on real processes.
 

@@ -1,4 +1,4 @@
-# A friend can sometimes name a user (open)
+# A friend can sometimes name a user (a limit of the design)
 
 **Found by** the [anonymity benchmark](../naming-users.md) and the model of online times.
 

@@ -1,4 +1,4 @@
-# A friend's record has the time of the last connection (open)
+# A friend's record has the time of the last connection (a limit of the design)
 
 **Found by** an independent test of what a seized disk shows.
 

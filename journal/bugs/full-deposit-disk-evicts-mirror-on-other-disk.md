@@ -1,4 +1,4 @@
-# A full disk of deposits evicted the mirror's copies on another disk (partly fixed)
+# A full disk of deposits evicted the mirror's copies on another disk (ended in 0.3.0)
 
 ## Found by
 

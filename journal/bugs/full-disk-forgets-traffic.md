@@ -1,4 +1,4 @@
-# A restart on a full disk forgets the month's traffic (open)
+# A restart on a full disk forgets the month's traffic (ended in 0.3.0)
 
 **Found by** an independent record of clients' requests, checked against the promises.
 

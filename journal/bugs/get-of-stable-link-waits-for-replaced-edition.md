@@ -1,4 +1,4 @@
-# A stable link waited for a replaced edition (partly fixed)
+# A stable link waited for a replaced edition (ended in 0.3.0)
 
 **Found by** an independent check of recorded requests in a mesh under faults.
 

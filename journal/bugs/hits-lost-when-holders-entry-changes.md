@@ -1,4 +1,4 @@
-# A holder missed searches while its entry changed (partly fixed)
+# A holder missed searches while its entry changed (a limit of the design)
 
 ## Found
 

@@ -1,4 +1,4 @@
-# An invite named the address behind a dropped VPN (partly fixed)
+# An invite named the address behind a dropped VPN (a limit of the design)
 
 **Found by** an independent test of connections behind a VPN with a kill switch.
 

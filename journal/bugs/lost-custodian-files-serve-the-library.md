@@ -1,4 +1,4 @@
-# A start without both custodian files served the library
+# A start without both custodian files served the library (a limit of the design)
 
 **Found by** the review of deposits, which left it open.
 

@@ -1,4 +1,4 @@
-# A start from the menu offers a set-up below an unmounted disk (partly fixed)
+# A start from the menu offers a set-up below an unmounted disk (a limit of the design)
 
 **Found by** an independent test of the fixes of the operator's tools.
 

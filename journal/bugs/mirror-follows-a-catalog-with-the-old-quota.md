@@ -1,4 +1,4 @@
-# The mirror followed a new catalog with the old quota (partly fixed)
+# The mirror followed a new catalog with the old quota (ended in 0.3.0)
 
 **Found by** a reading of the code, then reproduced by the test below.
 

@@ -1,4 +1,4 @@
-# The library's model accepted either result for too long (partly fixed)
+# The library's model accepted either result for too long (ended in 0.3.0)
 
 **Found by** a review of the tests.
 

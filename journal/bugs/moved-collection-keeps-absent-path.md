@@ -1,4 +1,4 @@
-# A moved collection keeps an absent path (partly fixed)
+# A moved collection keeps an absent path (ended in 0.3.0)
 
 **Found by** an independent test of everyday use.
 

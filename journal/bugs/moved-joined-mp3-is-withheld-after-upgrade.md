@@ -1,4 +1,4 @@
-# A joined MP3 file that was offered before an upgrade is withheld when it moves (open)
+# A joined MP3 file that was offered before an upgrade is withheld when it moves (ended in 0.3.0)
 
 **Found by** an independent test of [the search for joined tags](partly-parsed-tag-passes-as-clean.md), which had caused it.
 

@@ -1,4 +1,4 @@
-# The next edition unshares an edited episode (open)
+# The next edition unshares an edited episode (ended in 0.3.0)
 
 **Found by** an independent test of everyday use.
 

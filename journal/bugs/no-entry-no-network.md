@@ -1,4 +1,4 @@
-# A user without an online entry is cut off (open)
+# A user without an online entry is cut off (a limit of the design)
 
 **Found by** the runs of [the evening](../evening.md).
 

@@ -1,4 +1,4 @@
-# A longer anthology with numbered names takes an episode (open)
+# A longer anthology with numbered names takes an episode (ended in 0.3.0)
 
 ## Found by
 

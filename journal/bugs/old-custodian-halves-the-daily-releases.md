@@ -1,4 +1,4 @@
-# A custodian of 0.2.0 halves the daily releases (open)
+# A custodian of 0.2.0 halves the daily releases (ended in 0.3.0)
 
 **Found by** an independent test of the fixes to deposits.
 

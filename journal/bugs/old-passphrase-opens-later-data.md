@@ -1,4 +1,4 @@
-# An old passphrase and an old copy open later data (open)
+# An old passphrase and an old copy open later data (a limit of the design)
 
 **Found by** a review of [the limits on seizure](../seizure.md#what-remains).
 

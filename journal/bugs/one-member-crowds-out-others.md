@@ -1,4 +1,4 @@
-# One member can crowd out others (open)
+# One member can crowd out others (a limit of the design)
 
 **Found by** reviews of [circuits](../circuit-leaks.md#what-remains) and of [overload](../search-overload.md#what-remains).
 

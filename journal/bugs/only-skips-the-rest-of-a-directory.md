@@ -1,4 +1,4 @@
-# `get --only DIRECTORY` skipped the rest of a directory (partly fixed)
+# `get --only DIRECTORY` skipped the rest of a directory (ended in 0.3.0)
 
 **Found by** a review of the code for selections, and repeated with two nodes.
 

@@ -1,4 +1,4 @@
-# After `deposit stop`, the original of an edited file cannot be withdrawn (open)
+# After `deposit stop`, the original of an edited file cannot be withdrawn (ended in 0.3.0)
 
 **Found by** an independent test of the [change that keeps lost recordings](former-custodian-deletes-a-file-lost-after-the-command.md),
 which caused it.

@@ -1,4 +1,4 @@
-# An original that replaced a download before the upgrade was deleted (partly fixed)
+# An original that replaced a download before the upgrade was deleted (ended in 0.3.0)
 
 **Found by** an independent test of the fixes to the wipe.
 

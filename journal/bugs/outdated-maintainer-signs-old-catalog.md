@@ -1,4 +1,4 @@
-# An outdated maintainer signed an old catalog (partly fixed)
+# An outdated maintainer signed an old catalog (a limit of the design)
 
 **Found by:** a review of the code. A restored disk image, or a second node with the key, signed a catalog without the newer files, and
 with a winning serial.

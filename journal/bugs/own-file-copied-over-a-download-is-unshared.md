@@ -1,4 +1,4 @@
-# Copying a shared file over a download unshares it (open)
+# Copying a shared file over a download unshares it (ended in 0.3.0)
 
 **Found by** an independent test of everyday use.
 

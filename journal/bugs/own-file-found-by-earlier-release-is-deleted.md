@@ -1,4 +1,4 @@
-# An own file that an earlier release had found was deleted (partly fixed)
+# An own file that an earlier release had found was deleted (ended in 0.3.0)
 
 ## Found by
 

@@ -1,4 +1,4 @@
-# A restore in the page deleted friends' deposits and a newer publishing key (partly fixed)
+# A restore in the page deleted friends' deposits and a newer publishing key (ended in 0.3.0)
 
 ## Found by
 

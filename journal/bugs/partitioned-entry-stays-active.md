@@ -1,4 +1,4 @@
-# In a quiet network, a node that does not relay keeps a partitioned entry (open)
+# In a quiet network, a node that does not relay keeps a partitioned entry (a limit of the design)
 
 **Found by** an independent check of clients' histories.
 

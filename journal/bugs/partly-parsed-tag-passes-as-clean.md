@@ -1,4 +1,4 @@
-# A tag that was read in part passed as clean (partly fixed)
+# A tag that was read in part passed as clean (a limit of the design)
 
 **Found by** an independent test of the review of metadata.
 

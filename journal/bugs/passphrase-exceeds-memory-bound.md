@@ -1,4 +1,4 @@
-# Checking a passphrase exceeds the bound on memory (open)
+# Checking a passphrase exceeds the bound on memory (a limit of the design)
 
 **Found by** an independent check of clients' histories.
 

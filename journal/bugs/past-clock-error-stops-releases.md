@@ -1,4 +1,4 @@
-# A past clock error stopped releases for 30 days (partly fixed)
+# A past clock error stopped releases for 30 days (ended in 0.3.0)
 
 **Found by** an independent test of scheduled releases.
 

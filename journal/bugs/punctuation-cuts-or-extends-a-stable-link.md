@@ -1,4 +1,4 @@
-# Punctuation cut or extended a stable link's title (partly fixed)
+# Punctuation cut or extended a stable link's title (ended in 0.3.0)
 
 **Found by** an independent test of the operator's tools.
 

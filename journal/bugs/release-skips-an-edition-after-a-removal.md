@@ -1,4 +1,4 @@
-# `deposit release` right after `catalog add` and `catalog remove` leaves the edition waiting (open)
+# `deposit release` right after `catalog add` and `catalog remove` leaves the edition waiting (ended in 0.3.0)
 
 **Found by** an independent test of deposits.
 

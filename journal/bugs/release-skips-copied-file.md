@@ -1,4 +1,4 @@
-# `deposit release` skips a file that was just copied and deleted (open)
+# `deposit release` skips a file that was just copied and deleted (ended in 0.3.0)
 
 **Found by** an independent test of renames and exclusions in deposits.
 

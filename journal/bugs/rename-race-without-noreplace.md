@@ -1,4 +1,4 @@
-# A file that appears just before a plain rename is overwritten (open)
+# A file that appears just before a plain rename is overwritten (a limit of the design)
 
 **Found by** the list of the previous release's known issues.
 

@@ -1,4 +1,4 @@
-# `share remove` of a renamed directory left its deleted files served (open)
+# `share remove` of a renamed directory left its deleted files served (ended in 0.3.0)
 
 **Found by** an independent test of the operator's tools.
 

@@ -1,4 +1,4 @@
-# A repeated jump of the clock pauses releases (open)
+# A repeated jump of the clock pauses releases (ended in 0.3.0)
 
 **Found by:** an independent test of recent fixes.
 

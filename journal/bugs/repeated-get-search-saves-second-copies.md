@@ -1,4 +1,4 @@
-# A repeated `get --search` saved a series twice (partly fixed)
+# A repeated `get --search` saved a series twice (ended in 0.3.0)
 
 **Found by** an independent test of the clients.
 

@@ -1,4 +1,4 @@
-# A redaction that was renamed at once left the original served (partly fixed)
+# A redaction that was renamed at once left the original served (ended in 0.3.0)
 
 **Found by** an independent test of the operator's tools.
 

@@ -1,4 +1,4 @@
-# After a restart, a partial download searched last
+# After a restart, a partial download searched last (partly fixed)
 
 ## Found by
 

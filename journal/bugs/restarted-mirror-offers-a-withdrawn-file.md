@@ -1,4 +1,4 @@
-# A restarted mirror offered a withdrawn file again (partly fixed)
+# A restarted mirror offered a withdrawn file again (ended in 0.3.0)
 
 **Found by** an independent test of mirrors.
 

@@ -1,4 +1,4 @@
-# A restore left a deleted file withheld (partly fixed)
+# A restore left a deleted file withheld (ended in 0.3.0)
 
 **Found by** an independent test of 65f0674.
 

@@ -1,4 +1,4 @@
-# Editions lost until midnight after a restore (partly fixed)
+# Editions lost until midnight after a restore (a limit of the design)
 
 **Found by:** a review of the code. After older files were put back, the day's next editions had serials that were already used.
 

@@ -1,4 +1,4 @@
-# Deleting a download withheld the files that were retagged beside it (partly fixed)
+# Deleting a download withheld the files that were retagged beside it (ended in 0.3.0)
 
 **Found by** an independent test of the fixes to withdrawals and renames.
 

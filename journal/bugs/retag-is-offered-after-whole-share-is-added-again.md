@@ -1,4 +1,4 @@
-# Adding a removed share again offers a retag of an unreviewed file (open)
+# Adding a removed share again offers a retag of an unreviewed file (ended in 0.3.0)
 
 **Found by** an independent test of the library.
 

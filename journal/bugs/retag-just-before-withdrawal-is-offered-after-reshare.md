@@ -1,4 +1,4 @@
-# Sharing a directory again offered an unreviewed file that was retagged just before the withdrawal (partly fixed)
+# Sharing a directory again offered an unreviewed file that was retagged just before the withdrawal (ended in 0.3.0)
 
 **Found by** an independent test of the library.
 

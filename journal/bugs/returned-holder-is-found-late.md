@@ -1,4 +1,4 @@
-# In a busy network, a holder that returned was found after up to 45 minutes
+# In a busy network, a holder that returned was found after up to 45 minutes (partly fixed)
 
 **Found by** an independent check of clients' histories.
 

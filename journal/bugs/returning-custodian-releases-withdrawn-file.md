@@ -1,4 +1,4 @@
-# A returning custodian released a withdrawn file
+# A returning custodian released a withdrawn file (a limit of the design)
 
 **Found by:** a review of the code. A custodian released its overdue batch at its start, before an online publisher could withdraw from
 it.

@@ -1,4 +1,4 @@
-# A returning deposit disk released a postponed file early (partly fixed)
+# A returning deposit disk released a postponed file early (ended in 0.3.0)
 
 **Found by** an independent test of the fixes of deposits.
 

@@ -1,4 +1,4 @@
-# A share lost its options if another directory took its path (partly fixed)
+# A share lost its options if another directory took its path (ended in 0.3.0)
 
 **Found by** an independent test of the fixes to withdrawals and renames.
 

@@ -1,4 +1,4 @@
-# Circuits broke when a better entry came online
+# Circuits broke when a better entry came online (a limit of the design)
 
 ## Found by
 

@@ -1,4 +1,4 @@
-# Hits are lost across 16 relays or more (open)
+# Hits are lost across 16 relays or more (a limit of the design)
 
 **Found by** an independent test of the protocol's core. Across 18 relays, for which the manual said that a route has room, a quarter of
 the files were not found, and the lists were `complete`. Across 15, all were found. The brief asks for 7 hops.

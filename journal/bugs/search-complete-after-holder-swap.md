@@ -1,4 +1,4 @@
-# A list was complete although a holder had left, or its page was lost
+# A list was complete although a holder had left, or its page was lost (a limit of the design)
 
 **Found by** an independent check of clients' histories. A holder of 100 episodes was killed after its first hit, and a holder of 10
 others started: `complete` with 11 files. Through a relay of 128 kbit/s, with no fault, lists were `complete` with 8 to 11 of 12 files.

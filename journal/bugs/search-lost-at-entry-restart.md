@@ -1,4 +1,4 @@
-# A search whose query was lost was complete and empty
+# A search whose query was lost was complete and empty (a limit of the design)
 
 **Found by** an independent check of clients' histories. A search that waited for its entry's restart was `complete` with no result in
 21 of 40 runs. A saturated relay that dropped the query gave the same answer.

@@ -1,4 +1,4 @@
-# A seized key hid more by filling a mirror first (partly fixed)
+# A seized key hid more by filling a mirror first (a limit of the design)
 
 **Found by:** a review of the code. On a mirror that was under 5% full, a seized key could hide, and then erase, every earlier copy.
 

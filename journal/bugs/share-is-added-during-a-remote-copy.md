@@ -1,4 +1,4 @@
-# A file is offered while another machine copies it (open)
+# A file is offered while another machine copies it (a limit of the design)
 
 **Found by** an independent test of shares.
 

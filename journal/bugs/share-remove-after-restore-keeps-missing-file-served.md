@@ -1,4 +1,4 @@
-# After a restore, `share remove` left deleted files served (open)
+# After a restore, `share remove` left deleted files served (ended in 0.3.0)
 
 **Found by** an independent test of the operator's tools.
 

@@ -1,4 +1,4 @@
-# A short Unicode title is decoded as Russian (partly fixed)
+# A short Unicode title is decoded as Russian (a limit of the design)
 
 **Found by** an independent test of the review of metadata.
 

@@ -1,4 +1,4 @@
-# A holder misses searches while its entry's other friends are silent (open)
+# A holder misses searches while its entry's other friends are silent (a limit of the design)
 
 **Found by** an independent check of clients' histories.
 

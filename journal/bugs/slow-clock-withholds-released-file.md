@@ -1,4 +1,4 @@
-# A slow clock withholds a file that was deleted after its release (open)
+# A slow clock withholds a file that was deleted after its release (ended in 0.3.0)
 
 **Found by** an independent test of scheduled releases.
 

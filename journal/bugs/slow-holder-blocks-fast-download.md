@@ -1,4 +1,4 @@
-# Downloads from a slow holder kept every circuit
+# Downloads from a slow holder kept every circuit (partly fixed)
 
 ## Found by
 

@@ -1,4 +1,4 @@
-# A source with a full uplink exceeded the bound on memory (partly fixed)
+# A source with a full uplink exceeded the bound on memory (ended in 0.3.0)
 
 ## Found by
 

@@ -1,4 +1,4 @@
-# A stable link's request moved to an older edition (partly fixed)
+# A stable link's request moved to an older edition (ended in 0.3.0)
 
 **Found by** an independent test of [the fix for a stable link beside a hash link](stable-link-waits-beside-a-hash-link.md), which had
 widened it.

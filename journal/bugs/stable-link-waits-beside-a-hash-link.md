@@ -1,4 +1,4 @@
-# A stable link waited for a replaced edition beside a hash link (partly fixed)
+# A stable link waited for a replaced edition beside a hash link (ended in 0.3.0)
 
 **Found by** the author of the fix for [a lost selection](replaced-request-loses-its-selection.md), as its cost.
 

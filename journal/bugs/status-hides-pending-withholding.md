@@ -1,4 +1,4 @@
-# `deposit status` showed nothing pending while an original was still due (partly fixed)
+# `deposit status` showed nothing pending while an original was still due (ended in 0.3.0)
 
 **Found by** an independent test of the operator's tools.
 

@@ -1,4 +1,4 @@
-# A member can tell that files belong together (open)
+# A member can tell that files belong together (a limit of the design)
 
 **Found by** [a review of the protocol](../reviews/version-2.md).
 

@@ -1,4 +1,4 @@
-# Long tags split a series into several directories (partly fixed)
+# Long tags split a series into several directories (ended in 0.3.0)
 
 **Found by** an independent test of search and the clients. `get --search` saved six tagged parts of one directory in two directories,
 one of which ended in `…`, and with cut names.

@@ -1,4 +1,4 @@
-# A trashed subdirectory keeps a renamed collection from being followed (open)
+# A trashed subdirectory keeps a renamed collection from being followed (ended in 0.3.0)
 
 **Found by** an independent test of the fixes to restores.
 

@@ -1,4 +1,4 @@
-# Sharing a directory that 0.2.0 withdrew offers its unreviewed files (open)
+# Sharing a directory that 0.2.0 withdrew offers its unreviewed files (ended in 0.3.0)
 
 **Found by** an independent test of the library.
 

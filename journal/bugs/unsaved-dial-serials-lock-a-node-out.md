@@ -1,4 +1,4 @@
-# Unsaved serial numbers locked a node out
+# Unsaved serial numbers locked a node out (partly fixed)
 
 ## Found
 

@@ -8,4 +8,6 @@ Windows, macOS, Firefox, a Snap browser, a suspended laptop, or real routers and
 
 **Why it stays open.** Those need a cluster and hardware that were not available. The simulator needs about 32 GB for 40,000 nodes.
 
+**Since then.** The [full peak](../full-peak.md) has run once, with slowed clocks, and the player is tested in Firefox. The other platforms remain untested.
+
 **Test.** None. No failure is known, so no test can be expected to fail.

@@ -1,4 +1,4 @@
-# An upgrade silently ended a collection whose title is a hidden directory name (partly fixed)
+# An upgrade silently ended a collection whose title is a hidden directory name (ended in 0.3.0)
 
 **Found by** an independent test of the fix for [titles with hidden names](collection-title-keeps-hidden-directory-names.md), which had
 caused it.

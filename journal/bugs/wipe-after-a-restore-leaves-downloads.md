@@ -1,4 +1,4 @@
-# The wipe after a restore left the downloads, with status 0 (partly fixed)
+# The wipe after a restore left the downloads, with status 0 (a limit of the design)
 
 **Found by** an independent test of the operator's tools.
 

@@ -1,4 +1,4 @@
-# The wipe deletes no download of a running, encrypted 0.2.0 (open)
+# The wipe deletes no download of a running, encrypted 0.2.0 (a limit of the design)
 
 **Found by** an independent test of the operator's tools.
 

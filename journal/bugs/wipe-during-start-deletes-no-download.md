@@ -1,4 +1,4 @@
-# A wipe during the start of an encrypted node deletes no download (open)
+# A wipe during the start of an encrypted node deletes no download (a limit of the design)
 
 **Found by** an independent test of the fixes to restores.
 

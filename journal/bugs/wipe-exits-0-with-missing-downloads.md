@@ -1,4 +1,4 @@
-# The wipe reported success although a download could remain
+# The wipe reported success although a download could remain (a limit of the design)
 
 **Found by** the list of the previous release's known issues.
 

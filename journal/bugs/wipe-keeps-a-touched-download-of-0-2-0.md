@@ -1,4 +1,4 @@
-# The wipe keeps a download of 0.2.0 that was touched before the upgrade (open)
+# The wipe keeps a download of 0.2.0 that was touched before the upgrade (ended in 0.3.0)
 
 **Found by** an independent test of the fixes to the wipe.
 

@@ -1,4 +1,4 @@
-# The wipe keeps downloads that were restored without their times (open)
+# The wipe keeps downloads that were restored without their times (ended in 0.3.0)
 
 **Found by** an independent test of the fixes to downloads.
 

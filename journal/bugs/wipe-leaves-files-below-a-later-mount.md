@@ -1,4 +1,4 @@
-# The wipe left files below a disk that was mounted later (partly fixed)
+# The wipe left files below a disk that was mounted later (ended in 0.3.0)
 
 **Found by** an independent test of the fixes to the wipe.
 

@@ -1,4 +1,4 @@
-# A source that has lost its keys is reported as a timeout
+# A source that has lost its keys is reported as a timeout (a limit of the design)
 
 ## Found by
 

@@ -1,4 +1,4 @@
-# A catalog's withdrawal waited behind expired priorities
+# A catalog's withdrawal waited behind expired priorities (a limit of the design)
 
 **Found by:** a review of the code. A withdrawn file stayed offered, possibly for months, on mirrors that had it from an expired
 priority shard.

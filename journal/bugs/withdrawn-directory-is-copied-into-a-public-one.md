@@ -1,4 +1,4 @@
-# A withdrawn directory's copy in a public one offered its new files (partly fixed)
+# A withdrawn directory's copy in a public one offered its new files (ended in 0.3.0)
 
 **Found by** an independent test of withdrawals.
 

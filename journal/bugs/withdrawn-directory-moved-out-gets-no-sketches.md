@@ -1,4 +1,4 @@
-# A withdrawn directory that was moved out at once got no sketches (partly fixed)
+# A withdrawn directory that was moved out at once got no sketches (ended in 0.3.0)
 
 **Found by** an independent test of the sketches.
 
