@@ -23,7 +23,7 @@ files in 65,000 shards.
 
 **The goal of 300 MB is not met for stored copies.** A query is answered on the event loop from memory, so each copy keeps its texts and its search
 terms there. One allocation for the six texts was cheap to build. Less needs the descriptions and the term index on disk, and an asynchronous answer to queries.
-[The manual](../docs/internals/mirrors.md#a-mirror-of-the-whole-archive) has the figures. Dropping the empty descriptions of shards from the listing lowered the
+[The manual](../docs/internals/catalogs.md#a-mirror-of-the-whole-archive) has the figures. Dropping the empty descriptions of shards from the listing lowered the
 simulated peak at 3 million files from 347 to 323 MB. The copies [were packed later](stored-copies-in-memory.md).
 
 ## The import
