@@ -4,6 +4,7 @@
 //! path, so a rule applies only where its premise holds for every path that the graph allows.
 //! `docs/internals/promises.md` lists the rules, and what a history cannot show.
 
+mod dates;
 mod load;
 mod network;
 mod rules;

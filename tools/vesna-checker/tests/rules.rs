@@ -203,6 +203,20 @@ fn result_must_match_query() {
 }
 
 #[test]
+fn result_must_have_date_in_queried_month() {
+    for (date, expected) in [("2001-03-18", &[][..]), ("2001-04-03", &[Rule::MatchingResults])] {
+        assert_violates(expected, |case| {
+            case.add_search(45.0, 0, &[]);
+            let search = case.scenario.last_mut().unwrap();
+            search["query"] = "march 2001".into();
+            case.history.push(json!({"event": "result", "op": search["id"], "t_s": 46, "file": 1}));
+            let file = case.scenario.iter_mut().find(|record| record["name"] == "Концерт.mp3");
+            file.unwrap()["name"] = format!("Концерт {date}.mp3").into();
+        });
+    }
+}
+
+#[test]
 fn verified_bytes_are_kept() {
     for verified_bytes in [0, FILE_SIZE + 1] {
         assert_violates(&[Rule::MonotonicProgress], |case| {
