@@ -3,9 +3,11 @@
 //! Which friend presented which key is known in memory only. Only that friend and the node's user
 //! delete anything: a lower quota refuses further files.
 
+mod account;
 mod inventory;
 mod release;
 mod requests;
+mod storage;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
@@ -14,12 +16,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use vesna_proto::{LinkId, Time};
 
+pub use self::account::{Account, HeldRow};
 use self::inventory::Inventory;
-pub use self::inventory::{Account, HeldRow};
+pub use self::storage::CustodianStorage;
+use crate::DepositId;
 use crate::message::{
     Exchange, Purpose, Refusal, Report, Request, Response, ToCustodian, ToDepositor,
 };
-use crate::{CustodianStorage, DepositId};
 
 /// How often the wall clock is compared with the release times, and the copies are checked.
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);

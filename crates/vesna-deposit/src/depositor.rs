@@ -14,6 +14,7 @@ mod recovery;
 mod replica;
 mod session;
 mod status;
+mod storage;
 mod upload;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,10 +34,11 @@ use self::session::{Context, RETRY_INTERVAL, Session};
 pub use self::status::{
     DepositProgress, DepositedFile, FileState, FileTotals, FormerState, SessionState,
 };
+pub use self::storage::{DepositorStorage, LibraryFile, LibraryState, ReleaseTime};
 use crate::manifest::Phase;
 use crate::message::{ToCustodian, ToDepositor};
 use crate::padding::Pacer;
-use crate::{CustodianLink, DepositId, DepositorStorage, ManifestSecret, Schedule};
+use crate::{CustodianLink, DepositId, ManifestSecret, Schedule};
 
 /// What a depositor stores beside its records.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

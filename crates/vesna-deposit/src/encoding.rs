@@ -66,3 +66,8 @@ pub(crate) mod description {
         Ok(FileInfo { hash: ContentHash(hash), name, directory, size, tags })
     }
 }
+
+/// Returns the first `LEN` bytes of `digest`.
+pub(crate) fn truncate_digest<const LEN: usize>(digest: [u8; 32]) -> [u8; LEN] {
+    std::array::from_fn(|index| digest[index])
+}

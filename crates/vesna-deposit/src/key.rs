@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, LinkId};
 use zeroize::Zeroizing;
 
-use crate::encoding::encode_value;
+use crate::encoding::{encode_value, truncate_digest};
 use crate::manifest::{Head, Row, RowKey, Tag};
 
 /// A sealed location is padded to a multiple of this many bytes.
@@ -136,11 +136,6 @@ impl ManifestKeys {
             Err(_) => Vec::new(),
         }
     }
-}
-
-/// Returns the first `LEN` bytes of `digest`.
-pub(crate) fn truncate_digest<const LEN: usize>(digest: [u8; 32]) -> [u8; LEN] {
-    std::array::from_fn(|index| digest[index])
 }
 
 fn compute_keyed_hash<const LEN: usize>(key: &[u8; 32], bytes: &[u8]) -> [u8; LEN] {

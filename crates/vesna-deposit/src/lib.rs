@@ -16,7 +16,6 @@ mod manifest;
 mod message;
 mod padding;
 mod schedule;
-mod storage;
 
 use std::collections::BTreeMap;
 
@@ -24,10 +23,11 @@ pub use vesna_proto::FileKind;
 use vesna_proto::deposit_channel::{Input, InputKind, Output};
 use vesna_proto::{LinkId, Time, WallClock};
 
-pub use self::custodian::{Account, Custodian, DepositSummary, HeldRow};
+pub use self::custodian::{Account, Custodian, CustodianStorage, DepositSummary, HeldRow};
 pub use self::depositor::{
     AbsentCollection, ChoiceError, DepositProgress, DepositedFile, Depositor, DepositorHeader,
-    FileState, FileTotals, FormerState, Record, RecoveryError, SessionState,
+    DepositorStorage, FileState, FileTotals, FormerState, LibraryFile, LibraryState, Record,
+    RecoveryError, ReleaseTime, SessionState,
 };
 pub use self::import::{
     ImportedCopy, ImportedDeposit, ImportedFile, ImportedRole, import_account, import_depositor,
@@ -37,9 +37,6 @@ pub use self::manifest::RowKey;
 pub use self::message::Refusal;
 use self::message::{Message, Unreadable};
 pub use self::schedule::Schedule;
-pub use self::storage::{
-    CustodianStorage, DepositorStorage, LibraryFile, LibraryState, ReleaseTime,
-};
 
 /// Both sides of the deposit protocol at one node.
 pub struct Deposits {

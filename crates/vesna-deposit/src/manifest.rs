@@ -4,8 +4,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, FileKind, MAX_FILE_SIZE};
 
 use crate::Schedule;
-use crate::encoding::{bytes, description};
-use crate::key::truncate_digest;
+use crate::encoding::{bytes, description, truncate_digest};
 
 /// The most rows of one manifest, tombstones included.
 pub(crate) const MAX_ROW_COUNT: usize = 4_000_000;

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use vesna_proto::FileKind;
 
-use super::inventory::{Account, Inventory};
+use super::account::Account;
+use super::inventory::Inventory;
 use crate::CustodianStorage;
 use crate::manifest::{Entry, RowKey, Timing};
 

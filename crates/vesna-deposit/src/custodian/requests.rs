@@ -5,9 +5,8 @@ use std::ops::Bound;
 
 use vesna_proto::{ContentHash, tree};
 
-use super::inventory::{
-    Account, HeldRow, Inventory, PartialCopy, Slot, compute_footprint, measure_row,
-};
+use super::account::{Account, HeldRow};
+use super::inventory::{Inventory, PartialCopy, Slot, compute_footprint, measure_row};
 use crate::CustodianStorage;
 use crate::manifest::{Cause, MAX_ROW_COUNT, Row, RowKey, Tag, Timing, Visibility};
 use crate::message::{Chunk, ListedRow, MAX_BATCH_FILE_COUNT, Refusal, Update, collect_page};

@@ -4,19 +4,10 @@
 //! other can claim a hash to test whether the library has or has withdrawn it. So every claimed copy
 //! is hidden, and changes no row until the library's own entry is sent or a command names it.
 
-use vesna_proto::{ContentHash, FileInfo, FileKind};
+use vesna_proto::{ContentHash, FileKind};
 
-use super::replica::Replica;
+use super::replica::{Claim, Replica};
 use crate::manifest::{Cause, Entry, RowKey, Visibility};
-
-/// A custodian's unauthenticated description of a copy.
-#[derive(Clone)]
-pub(super) struct Claim {
-    pub(super) file: FileInfo,
-    pub(super) kind: FileKind,
-    pub(super) is_visible: bool,
-    pub(super) is_released: bool,
-}
 
 impl Replica {
     pub(super) fn find_claim(&self, hash: &ContentHash) -> Option<&Claim> {

@@ -7,8 +7,7 @@ use vesna_proto::{FileInfo, FileKind};
 
 use super::replica::{Presence, Replica, Slot};
 use crate::DepositorStorage;
-use crate::encoding::encode_value;
-use crate::key::truncate_digest;
+use crate::encoding::{encode_value, truncate_digest};
 use crate::manifest::{Cause, DirectoryNames, Entry, RowKey, Timing, Visibility};
 
 /// The state of a member that hides the collections which name it.

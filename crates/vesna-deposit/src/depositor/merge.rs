@@ -7,8 +7,7 @@ use std::collections::BTreeMap;
 
 use vesna_proto::FileKind;
 
-use super::claims::Claim;
-use super::replica::{Presence, Record, RemoteRow, Replica, Slot, Standing};
+use super::replica::{Claim, Presence, Record, RemoteRow, Replica, Slot, Standing};
 use crate::manifest::{
     Body, Cause, CopyStatus, Entry, Epoch, Row, RowKey, Tag, Timing, Visibility,
 };

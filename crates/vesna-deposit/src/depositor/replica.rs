@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, FileKind};
 
-use super::claims::Claim;
 use crate::key::ManifestKeys;
 use crate::manifest::{
     Body, Cause, CopyStatus, Digest, Entry, Epoch, Phase, Row, RowKey, Settings, Tag, Timing,
@@ -414,4 +413,13 @@ fn update_index<T: Ord>(index: &mut BTreeSet<T>, position: Option<T>, is_added: 
     } else {
         index.remove(&position);
     }
+}
+
+/// A custodian's unauthenticated description of a copy.
+#[derive(Clone)]
+pub(super) struct Claim {
+    pub(super) file: FileInfo,
+    pub(super) kind: FileKind,
+    pub(super) is_visible: bool,
+    pub(super) is_released: bool,
 }

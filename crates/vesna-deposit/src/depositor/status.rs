@@ -5,8 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, FileKind, LinkId};
 
-use super::claims::Claim;
-use super::replica::{Presence, Priority, Replica, Slot, Standing};
+use super::replica::{Claim, Presence, Priority, Replica, Slot, Standing};
 use super::{Deposit, Depositor};
 use crate::manifest::{Cause, Entry, Phase, Timing};
 use crate::{DepositorStorage, LibraryState, Refusal};

@@ -1,74 +1,10 @@
-//! The interfaces through which the two sides of a deposit use the disk. Every call may block.
+//! The interface through which a depositor uses the disk and the library. Every call may block.
 
 use std::io;
 
-use vesna_proto::{ChunkSet, ContentHash, FileInfo, FileKind};
+use vesna_proto::{ContentHash, FileInfo, FileKind};
 
-use crate::{Account, DepositId, DepositorHeader, HeldRow, Record, RowKey};
-
-/// A custodian's state and copies. Each deposit has its own copies, also of a file that another has.
-pub trait CustodianStorage {
-    /// Stores `account` and `rows` in one durable transaction. `None` deletes a row.
-    fn save_account(
-        &mut self,
-        id: DepositId,
-        account: &Account,
-        rows: &[(RowKey, Option<&HeldRow>)],
-    ) -> io::Result<()>;
-
-    /// Opens the copies of a deposit anew, and returns the complete ones. None is served until
-    /// [`Self::serve_file`]. It fails while their disk is absent.
-    fn open_copies(&mut self, id: DepositId) -> io::Result<Vec<FileInfo>>;
-
-    /// Checks a bounded part of the open copies for damage. Returns whether a copy was lost or
-    /// found, or the disk was unmounted, since [`Self::open_copies`].
-    fn check_copies(&mut self, id: DepositId) -> bool;
-
-    /// Serves the copy of `hash` under `description`, or stops serving it. It changes only memory.
-    /// The number tells directories of one name apart, and is 0 if the directory is unknown.
-    fn serve_file(
-        &mut self,
-        id: DepositId,
-        hash: &ContentHash,
-        description: Option<(&FileInfo, u64)>,
-    );
-
-    /// Starts or resumes a partial copy for each hash and size, and deletes the other partial ones.
-    /// Returns the stored chunks of as many of the first files as the disk has space for.
-    fn start_files(
-        &mut self,
-        id: DepositId,
-        files: &[(ContentHash, u64)],
-    ) -> io::Result<Vec<ChunkSet>>;
-
-    /// Stores a verified chunk of a partial copy.
-    fn write_file_chunk(
-        &mut self,
-        id: DepositId,
-        hash: &ContentHash,
-        size: u64,
-        index: u32,
-        encoded_chunk: &[u8],
-    ) -> io::Result<()>;
-
-    /// Returns the encoded chunk `index` of a complete copy, served or not.
-    fn read_file_chunk(
-        &mut self,
-        id: DepositId,
-        hash: &ContentHash,
-        index: u32,
-    ) -> io::Result<Vec<u8>>;
-
-    /// Completes the partial copies of `files`, and returns when that would survive a power loss.
-    fn commit_files(&mut self, id: DepositId, files: &[FileInfo]) -> io::Result<()>;
-
-    /// Deletes the complete or partial copies of `hashes`, if any, and returns when that would
-    /// survive a power loss.
-    fn delete_files(&mut self, id: DepositId, hashes: &[ContentHash]) -> io::Result<()>;
-
-    /// Deletes the copies of a deposit, and then its account and rows.
-    fn delete_deposit(&mut self, id: DepositId) -> io::Result<()>;
-}
+use crate::{DepositId, DepositorHeader, Record};
 
 /// A file that is meant for deposit.
 #[derive(Clone, Debug, PartialEq, Eq)]
