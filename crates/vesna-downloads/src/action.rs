@@ -1,11 +1,13 @@
 //! What the state machine asks of its caller, and the caller's answers.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use vesna_proto::{ContentHash, Resume};
 
-use crate::{CollectionOrigin, Download, DownloadFailure, SeriesId, SignedDirectory};
+use crate::record::SavedFile;
+use crate::{CollectionOrigin, Download, DownloadFailure, Listing, SeriesId};
 
 /// Work for the caller. Actions on the storage for one hash must run in order.
 #[derive(Debug, PartialEq)]
@@ -131,18 +133,6 @@ impl TargetKind {
     }
 }
 
-/// The file of a completed request.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct SavedFile {
-    /// Where the file is.
-    #[serde(with = "crate::path_format")]
-    pub path: PathBuf,
-    /// Its size, in bytes.
-    pub size: u64,
-    /// The number of directories above `path` that have their names from the request.
-    pub directory_count: usize,
-}
-
 /// Which files [`Action::Remove`] refuses to delete. It never deletes one that no download created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deletion {
@@ -198,4 +188,15 @@ pub enum SaveError {
     DiskFull,
     /// The request fails.
     Failed(DownloadFailure),
+}
+
+/// The directory of a signed collection, and the names that it should have.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SignedDirectory {
+    /// The collection's request.
+    pub id: u64,
+    /// The directory.
+    pub path: PathBuf,
+    /// The opened edition.
+    pub listing: Arc<Listing>,
 }

@@ -5,8 +5,6 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, StallReason};
 
-use crate::{Playback, Presence};
-
 /// A request for a file or a collection. Requests for one hash to several paths share one transfer.
 ///
 /// The large fields that most lack are boxed, since a reply may have 20,000.
@@ -168,4 +166,39 @@ pub struct Membership {
     pub id: u64,
     /// The index of the file in the collection, from 0.
     pub index: usize,
+}
+
+/// How far the user has listened. It has no time of day, which a seized machine would show.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Playback {
+    /// Where playing continues, in seconds.
+    pub position_s: u32,
+    /// The playing time in seconds, or 0 if it is unknown.
+    pub duration_s: u32,
+    /// Whether the recording has been played to its end, or the user has marked it so.
+    pub is_played: bool,
+    /// Higher for a position that was saved later.
+    pub serial: u64,
+}
+
+/// What is at the path of a download.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Presence {
+    /// The downloaded content.
+    #[default]
+    Present,
+    /// A file with other content, as after its tags were edited.
+    Altered,
+    /// Nothing can be said, because its disk or its output directory is absent or unreadable.
+    DiskAbsent,
+    /// No file.
+    Gone,
+}
+
+impl Presence {
+    /// Returns the state of a finished entry whose file has this presence.
+    pub(crate) fn to_state(self) -> DownloadState {
+        if self == Self::Present { DownloadState::Completed } else { DownloadState::Missing }
+    }
 }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use vesna_proto::{ContentHash, StallReason, Tags};
 
 use crate::collection::Collection;
-use crate::removal::RemovalStage;
 use crate::{
     DownloadFailure, DownloadState, FileRecord, Label, Membership, Pending, Presence, Request,
     SavedFile,
@@ -213,4 +212,31 @@ impl Entry {
     pub(crate) fn is_saved(&self) -> bool {
         self.file.is_some() && self.presence == Presence::Present
     }
+}
+
+/// What a removal does with the file of a completed request. Partial data is always deleted.
+///
+/// Unless its files are deleted, a collection that has completed some of them but not all stays
+/// listed in the state [`DownloadState::Cancelled`], until it is removed again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Removal {
+    /// The file stays on disk.
+    KeepFile,
+    /// The user has seen the request unfinished. If it has created its file since, that is deleted.
+    /// The files of a collection stay.
+    DeleteIfNew,
+    /// The file is deleted, with [`Deletion::Checked`].
+    DeleteFile,
+    /// The user has seen the file's [`Presence`]. It is deleted with [`Deletion::Confirmed`] if it is
+    /// believed to have its content or to be gone, and otherwise with [`Deletion::Forced`].
+    DeleteAsShown,
+    /// The file is deleted, with [`Deletion::Forced`].
+    ForceDelete,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct RemovalStage {
+    pub(crate) removal: Removal,
+    /// Whether [`Action::Remove`] has been issued.
+    pub(crate) is_started: bool,
 }

@@ -8,7 +8,7 @@ use vesna_proto::ContentHash;
 use crate::DownloadState;
 use crate::entry::{Entry, Role};
 use crate::members::Members;
-use crate::playback::Playbacks;
+use crate::playbacks::Playbacks;
 
 #[derive(Default)]
 pub(crate) struct EntryList {

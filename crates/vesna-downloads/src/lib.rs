@@ -15,36 +15,31 @@ mod collection;
 mod download;
 mod entry;
 mod entry_list;
-mod location;
 mod machine;
 mod members;
 pub mod path_format;
 mod plan;
-mod playback;
-mod prefetch;
-mod progress;
-mod queries;
-mod records;
-mod removal;
-mod renames;
+mod playbacks;
+mod record;
 mod request;
 mod selection;
-mod stored;
-mod transfer;
 
-pub use action::{Action, Change, Deletion, Recovery, SaveError, SavedFile, Target, TargetKind};
-pub use collection::{CollectionOrigin, NewEdition};
+pub use action::{
+    Action, Change, Deletion, Recovery, SaveError, SignedDirectory, Target, TargetKind,
+};
+pub use collection::{
+    CollectionOrigin, RETRACTED_SUFFIX, SavedCollection, get_retracted_directory,
+};
 pub use download::{
     CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Membership,
+    Playback, Presence,
 };
-pub use location::{FoundDirectory, Predecessor, SeriesId};
-pub use machine::{Downloads, MAX_UNFINISHED_COUNT, RequestError};
-pub use plan::{Choices, ListedFile, Listing, Pending};
-pub use playback::Playback;
-pub use prefetch::NewPrefetch;
-pub use records::{FileRecord, Presence};
-pub use removal::{DeletedFile, Removal};
-pub use renames::{RETRACTED_SUFFIX, SignedDirectory, get_retracted_directory};
+pub use entry::Removal;
+pub use machine::{
+    DeletedFile, Downloads, FoundDirectory, MAX_UNFINISHED_COUNT, NewEdition, NewPrefetch,
+    Predecessor, RequestChanges, RequestError, RequestRow, RowContent, StoredRequests,
+};
+pub use plan::{Choices, ListedFile, Listing, Pending, SeriesId};
+pub use record::{FileRecord, SavedFile};
 pub use request::{EditionRank, Label, NewRequest, Request, has_file_extension};
 pub use selection::Selection;
-pub use stored::{RequestChanges, RequestRow, RowContent, SavedCollection, StoredRequests};

@@ -1,5 +1,19 @@
 //! The state machine, and the commands that start, pause and resume requests.
 
+mod collection;
+mod location;
+mod members;
+mod playback;
+mod prefetch;
+mod progress;
+mod queries;
+mod rate_meter;
+mod records;
+mod removal;
+mod renames;
+mod stored;
+mod transfer;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -7,10 +21,15 @@ use std::time::Duration;
 use serde::Serialize;
 use vesna_proto::{ContentHash, StallReason, Time};
 
+pub use self::collection::{FoundDirectory, NewEdition};
+pub use self::location::Predecessor;
+pub use self::prefetch::NewPrefetch;
+pub use self::removal::DeletedFile;
+use self::renames::RunningRenames;
+pub use self::stored::{RequestChanges, RequestRow, RowContent, StoredRequests};
+use self::transfer::Transfer;
 use crate::entry::{Entry, Role};
 use crate::entry_list::EntryList;
-use crate::renames::RunningRenames;
-use crate::transfer::Transfer;
 use crate::{
     Action, Change, DownloadFailure, DownloadState, EditionRank, NewRequest, Request, Selection,
     has_file_extension,
@@ -47,30 +66,30 @@ pub enum RequestError {
 /// A node's download requests.
 #[derive(Default)]
 pub struct Downloads {
-    pub(crate) last_id: u64,
-    pub(crate) entries: EntryList,
+    last_id: u64,
+    entries: EntryList,
     /// The last result of [`Self::share_request`], while an entry has it.
-    pub(crate) shared_request: Weak<Request>,
-    pub(crate) transfers: BTreeMap<ContentHash, Box<Transfer>>,
+    shared_request: Weak<Request>,
+    transfers: BTreeMap<ContentHash, Box<Transfer>>,
     /// The hash of each [`Action::Publish`] that is not answered, by the ID of its target.
-    pub(crate) publishing_hashes: BTreeMap<u64, ContentHash>,
-    pub(crate) actions: VecDeque<Action>,
+    publishing_hashes: BTreeMap<u64, ContentHash>,
+    actions: VecDeque<Action>,
     /// The requests whose rows have changed.
-    pub(crate) unstored_ids: BTreeSet<u64>,
-    pub(crate) unstored_listing_ids: BTreeSet<u64>,
+    unstored_ids: BTreeSet<u64>,
+    unstored_listing_ids: BTreeSet<u64>,
     /// The collections whose members wait for [`Action::StoreEdition`].
-    pub(crate) unstored_edition_ids: BTreeSet<u64>,
+    unstored_edition_ids: BTreeSet<u64>,
     /// The entries whose completion only the storage has stored. See [`crate::StoredRequests::completions`].
-    pub(crate) unstored_completion_ids: BTreeSet<u64>,
+    unstored_completion_ids: BTreeSet<u64>,
     /// Those that the last [`Self::take_changes`] has returned.
-    pub(crate) taken_completion_ids: Vec<u64>,
+    taken_completion_ids: Vec<u64>,
     /// The signed collections that need an [`Action::RenameFiles`].
-    pub(crate) due_rename_ids: BTreeSet<u64>,
-    pub(crate) running_renames: BTreeMap<u64, RunningRenames>,
+    due_rename_ids: BTreeSet<u64>,
+    running_renames: BTreeMap<u64, RunningRenames>,
     /// The files that each prefetch whose edition has not arrived will select, by its ID.
-    pub(crate) waiting_prefetches: BTreeMap<u64, Vec<ContentHash>>,
+    waiting_prefetches: BTreeMap<u64, Vec<ContentHash>>,
     /// The time of the next progress report, while a transfer is running.
-    pub(crate) report_time: Option<Time>,
+    report_time: Option<Time>,
 }
 
 impl Downloads {
@@ -149,7 +168,7 @@ impl Downloads {
     }
 
     /// Adds a paused request for `new`, and returns its ID.
-    pub(crate) fn add_request(&mut self, new: &NewRequest) -> u64 {
+    fn add_request(&mut self, new: &NewRequest) -> u64 {
         let request = Request {
             stable_link: new.stable_link.as_deref().map(Into::into),
             output_path: new.output_path.clone(),
@@ -168,7 +187,7 @@ impl Downloads {
     }
 
     /// Returns `request`, or the last one if that is equal, as those of one command usually are.
-    pub(crate) fn share_request(&mut self, request: Arc<Request>) -> Arc<Request> {
+    fn share_request(&mut self, request: Arc<Request>) -> Arc<Request> {
         let shared =
             self.shared_request.upgrade().filter(|last| *last == request).unwrap_or(request);
         self.shared_request = Arc::downgrade(&shared);
@@ -176,7 +195,7 @@ impl Downloads {
     }
 
     /// Returns the collection `id` to the list, if it is cleared.
-    pub(crate) fn show_collection(&mut self, id: u64) {
+    fn show_collection(&mut self, id: u64) {
         if self.get_collection(id).is_some_and(|collection| collection.is_cleared) {
             self.update_collection(id, |collection| collection.is_cleared = false);
             for shown_id in [id].into_iter().chain(self.entries.list_member_ids(id)) {
@@ -200,7 +219,7 @@ impl Downloads {
     }
 
     /// Returns the request that `new` repeats: one with its output path, and its hash or stable link.
-    pub(crate) fn find_same_request(&self, new: &NewRequest) -> Option<&Entry> {
+    fn find_same_request(&self, new: &NewRequest) -> Option<&Entry> {
         let link_requests =
             self.entries.link_request_ids.iter().filter_map(|&id| self.entries.get(id));
         let link_requests = link_requests.take_while(|_| new.stable_link.is_some());
@@ -318,7 +337,7 @@ impl Downloads {
         Ok((collection_ids, file_ids))
     }
 
-    pub(crate) fn resolve_ids(&self, ids: &[u64]) -> Vec<u64> {
+    fn resolve_ids(&self, ids: &[u64]) -> Vec<u64> {
         ids.iter().map(|&id| self.resolve_id(id)).collect()
     }
 
@@ -352,7 +371,7 @@ impl Downloads {
     }
 
     /// Runs the entry `id`. If it was completed, its file is verified again.
-    pub(crate) fn resume_entry(&mut self, now: Time, id: u64) {
+    fn resume_entry(&mut self, now: Time, id: u64) {
         let Some(entry) = self.entries.get(id) else { return };
         if entry.is_record_only() || entry.removal.is_some() {
             return;
@@ -368,7 +387,7 @@ impl Downloads {
         }
     }
 
-    pub(crate) fn change_state(&mut self, now: Time, id: u64, state: DownloadState) {
+    fn change_state(&mut self, now: Time, id: u64, state: DownloadState) {
         let hash = self.entries.update(id, |entry| {
             let is_fetched_again =
                 entry.state == DownloadState::Missing && state == DownloadState::Running;
@@ -386,7 +405,7 @@ impl Downloads {
 
     /// Returns the entries for files among `ids` and their members that satisfy `predicate`, or an
     /// error for an unknown ID.
-    pub(crate) fn list_file_ids(
+    fn list_file_ids(
         &self,
         ids: &[u64],
         predicate: impl Fn(&Entry) -> bool,
@@ -401,14 +420,14 @@ impl Downloads {
         Ok(file_ids)
     }
 
-    pub(crate) fn check_capacity(&self, added_count: usize) -> Result<(), RequestError> {
+    fn check_capacity(&self, added_count: usize) -> Result<(), RequestError> {
         if added_count > 0 && self.entries.unfinished_count + added_count > MAX_UNFINISHED_COUNT {
             return Err(RequestError::TooManyDownloads { max_count: MAX_UNFINISHED_COUNT });
         }
         Ok(())
     }
 
-    pub(crate) fn fail_entry(&mut self, id: u64, failure: DownloadFailure) {
+    fn fail_entry(&mut self, id: u64, failure: DownloadFailure) {
         self.entries.update(id, |entry| {
             entry.set_state(DownloadState::Failed);
             entry.failure = Some(failure.into());
@@ -417,7 +436,7 @@ impl Downloads {
     }
 
     /// Notifies the user of `change` to the entry `id`, and has its request stored.
-    pub(crate) fn report_change(&mut self, id: u64, change: Change) {
+    fn report_change(&mut self, id: u64, change: Change) {
         let Some(entry) = self.entries.get(id) else { return };
         let members = entry.get_membership().and_then(|own| self.entries.get_members(own.id));
         let extra_delay = match (change, members) {
@@ -433,7 +452,7 @@ impl Downloads {
     }
 
     /// Notifies the user of `change` to the entry `id`, if that is in the list.
-    pub(crate) fn notify_user(&mut self, id: u64, change: Change) {
+    fn notify_user(&mut self, id: u64, change: Change) {
         if let Some(entry) = self.entries.get(id).filter(|entry| !self.is_cleared(entry)) {
             self.actions.push_back(Action::Notify(change, self.describe_entry(entry).into()));
         }

@@ -274,3 +274,27 @@ impl EarlierEdition<'_> {
         }
     }
 }
+
+/// Identifies the editions that have one key, or none, and one title.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SeriesId([u8; 16]);
+
+impl SeriesId {
+    /// Returns the series of the collections with `publisher_key` and `title`.
+    pub fn new(publisher_key: Option<&str>, title: &str) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("vesna series ID");
+        let key = publisher_key.unwrap_or_default();
+        hasher.update(&(key.len() as u64).to_le_bytes());
+        hasher.update(key.as_bytes()).update(title.as_bytes());
+        let mut id = [0; 16];
+        hasher.finalize_xof().fill(&mut id);
+        Self(id)
+    }
+}
+
+impl Listing {
+    /// Returns the series of which this is an edition.
+    pub fn compute_series_id(&self) -> SeriesId {
+        SeriesId::new(self.publisher_key.as_deref(), &self.title)
+    }
+}

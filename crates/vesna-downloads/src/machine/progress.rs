@@ -4,64 +4,15 @@ use std::time::Duration;
 
 use vesna_proto::{ContentHash, DownloadStatus, StallReason, Time};
 
+use super::rate_meter::{BLOCK_TIMEOUT, REPORT_INTERVAL};
+use super::transfer::{Stage, Transfer};
 use crate::entry::{Activity, Entry};
-use crate::transfer::{Stage, Transfer};
 use crate::{Change, Downloads};
-
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-
-/// A transfer without new bytes for this long is *idle*.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Periodic checks of idle transfers are that many times rarer as there are multiples of this count,
 /// up to the factor. So a long queue costs a constant share of the CPU.
 const TRANSFERS_PER_CHECK: usize = 2000;
 const MAX_CHECK_FACTOR: usize = 10;
-
-/// The time constant of the displayed rate: a few round trips of a circuit.
-const RATE_TIME_CONSTANT_S: f64 = 4.0;
-
-/// The time without a chunk after which a transfer whose circuits break counts as blocked. A route
-/// through a relay that restarts, or a new one, takes less.
-const BLOCK_TIMEOUT: Duration = Duration::from_secs(15);
-
-/// The smoothed rate of one transfer.
-pub(crate) struct RateMeter {
-    sample_time: Time,
-    /// When the transfer started, or a sample last had new bytes.
-    progress_time: Time,
-    verified_bytes: Option<u64>,
-    bytes_per_s: f64,
-}
-
-impl RateMeter {
-    pub(crate) fn new(now: Time) -> Self {
-        Self { sample_time: now, progress_time: now, verified_bytes: None, bytes_per_s: 0.0 }
-    }
-
-    fn is_due(&self, now: Time, idle_interval: Duration) -> bool {
-        now - self.progress_time < IDLE_TIMEOUT
-            || now - self.sample_time + REPORT_INTERVAL > idle_interval
-    }
-
-    /// Returns the rate in bytes per second. Samples closer than half a report are skipped.
-    fn record_status(&mut self, now: Time, status: &DownloadStatus) -> u64 {
-        let elapsed_s = (now - self.sample_time).as_secs_f64();
-        if elapsed_s >= REPORT_INTERVAL.as_secs_f64() / 2.0 || self.verified_bytes.is_none() {
-            if let Some(earlier_bytes) = self.verified_bytes {
-                let sample = status.verified_bytes.saturating_sub(earlier_bytes) as f64 / elapsed_s;
-                let is_first_sample = self.bytes_per_s < 1.0;
-                let weight = if is_first_sample { 1.0 } else { elapsed_s / RATE_TIME_CONSTANT_S };
-                self.bytes_per_s += (sample - self.bytes_per_s) * weight.min(1.0);
-                if sample > 0.0 {
-                    self.progress_time = now;
-                }
-            }
-            (self.sample_time, self.verified_bytes) = (now, Some(status.verified_bytes));
-        }
-        if status.stall.is_some() { 0 } else { self.bytes_per_s as u64 }
-    }
-}
 
 impl Downloads {
     /// Returns when [`Self::handle_timeout`] has work.
@@ -103,7 +54,7 @@ impl Downloads {
         self.apply_status(now, hash, status);
     }
 
-    pub(crate) fn schedule_report(&mut self, now: Time) {
+    pub(super) fn schedule_report(&mut self, now: Time) {
         self.report_time.get_or_insert(now + REPORT_INTERVAL);
     }
 

@@ -2,49 +2,17 @@
 
 use std::path::{Path, PathBuf};
 
-use serde::{Deserialize, Serialize};
-use vesna_proto::{ContentHash, Time};
+use vesna_proto::Time;
 
 use crate::collection::Collection;
+use crate::download::Presence;
 use crate::entry::{Entry, Role};
-use crate::{Change, DownloadState, Downloads, Label, Membership, SavedFile};
+use crate::record::FileRecord;
+use crate::{Change, Downloads, Label, Membership, SavedFile};
 
 /// The IDs of the entries that are only a record. Each is derived from the path, so it is the same
 /// after a restart and is never that of a request.
 const RECORD_IDS: std::ops::Range<u64> = 100_000_000_000..1_000_000_000_000;
-
-/// The storage's record of a saved file.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct FileRecord {
-    /// Where it was saved.
-    pub file: SavedFile,
-    /// The content that was saved.
-    pub hash: ContentHash,
-    /// What is there now.
-    pub presence: Presence,
-}
-
-/// What is at the path of a download.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Presence {
-    /// The downloaded content.
-    #[default]
-    Present,
-    /// A file with other content, as after its tags were edited.
-    Altered,
-    /// Nothing can be said, because its disk or its output directory is absent or unreadable.
-    DiskAbsent,
-    /// No file.
-    Gone,
-}
-
-impl Presence {
-    /// Returns the state of a finished entry whose file has this presence.
-    pub(crate) fn to_state(self) -> DownloadState {
-        if self == Self::Present { DownloadState::Completed } else { DownloadState::Missing }
-    }
-}
 
 impl Downloads {
     /// Handles simultaneous `changes`, each with the path that a record had, and the record unless
@@ -89,7 +57,7 @@ impl Downloads {
     }
 
     /// Updates the entries that have the file of `record`, or adds one.
-    pub(crate) fn apply_record(&mut self, now: Time, record: FileRecord) {
+    pub(super) fn apply_record(&mut self, now: Time, record: FileRecord) {
         let path = &record.file.path;
         self.release_path(now, path, |entry| entry.hash != record.hash);
         let ids = self.list_ids_by_path(path);
@@ -152,7 +120,7 @@ impl Downloads {
     }
 
     /// Makes `record` the file of the entry `id`, and takes it from entries that are only a record.
-    pub(crate) fn assign_file(&mut self, now: Time, id: u64, record: FileRecord) {
+    pub(super) fn assign_file(&mut self, now: Time, id: u64, record: FileRecord) {
         let path = record.file.path.clone();
         self.release_path(now, &path, |entry| {
             entry.id != id && (entry.hash != record.hash || entry.is_record_only())
@@ -207,7 +175,7 @@ impl Downloads {
     }
 
     /// Adds an entry for `record`, which no request has.
-    pub(crate) fn add_record_entry(&mut self, record: FileRecord) {
+    pub(super) fn add_record_entry(&mut self, record: FileRecord) {
         let path = &record.file.path;
         let collection = self.find_owning_collection(path);
         let role = match collection {

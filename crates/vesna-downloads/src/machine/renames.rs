@@ -8,49 +8,21 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use vesna_proto::{ContentHash, Time};
 
-use crate::collection::Collection;
+use super::queries::remove_name_number;
+use crate::action::SignedDirectory;
+use crate::collection::{Collection, RETRACTED_SUFFIX, get_retracted_directory};
 use crate::entry::{Entry, Role};
-use crate::queries::remove_name_number;
 use crate::{Action, Change, Downloads, Listing, Target};
 
-/// What the name of a collection's directory gains in that of its retracted files.
-pub const RETRACTED_SUFFIX: &str = " (retracted)";
-
-/// The directory of a signed collection, and the names that it should have.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SignedDirectory {
-    /// The collection's request.
-    pub id: u64,
-    /// The directory.
-    pub path: PathBuf,
-    /// The opened edition.
-    pub listing: Arc<Listing>,
-}
-
 /// An [`Action::RenameFiles`] that is not answered.
-pub(crate) struct RunningRenames {
+pub(super) struct RunningRenames {
     directory: PathBuf,
     /// Of the files that it may rename.
     hashes: HashSet<ContentHash>,
-}
-
-/// Returns where the retracted files of the collection in `directory` are kept.
-pub fn get_retracted_directory(directory: &Path) -> PathBuf {
-    let mut name = directory.file_name().unwrap_or_default().to_owned();
-    name.push(RETRACTED_SUFFIX);
-    directory.with_file_name(name)
-}
-
-impl Collection {
-    /// Anyone can make an update of an unsigned collection, so that renames nothing.
-    pub(crate) fn is_signed(&self) -> bool {
-        self.listing.publisher_key.is_some()
-    }
 }
 
 /// Returns the path of the file of `entry` in `directory`, with and without its number.
@@ -118,7 +90,7 @@ impl Downloads {
 
     /// Returns the former paths for `successor`, which takes over the directory of the collection
     /// `id`: where that has or would save each file that `successor` renames, corrects or drops.
-    pub(crate) fn list_former_paths(&self, id: u64, successor: &Listing) -> BTreeSet<String> {
+    pub(super) fn list_former_paths(&self, id: u64, successor: &Listing) -> BTreeSet<String> {
         let Some(collection) = self.get_collection(id).filter(|own| own.is_signed()) else {
             return BTreeSet::new();
         };
@@ -139,7 +111,7 @@ impl Downloads {
 
     /// Returns the former paths for `listing`, which takes `directory` from no collection: those
     /// of the downloads there that it does not list.
-    pub(crate) fn list_dropped_paths(
+    pub(super) fn list_dropped_paths(
         &self,
         directory: &Path,
         listing: &Listing,
@@ -151,7 +123,7 @@ impl Downloads {
     }
 
     /// Has the names of the collection `id` corrected and checked, if it is signed and listed.
-    pub(crate) fn schedule_renames(&mut self, id: u64) {
+    pub(super) fn schedule_renames(&mut self, id: u64) {
         if self.get_collection(id).is_some_and(|own| own.is_signed() && !own.is_cleared) {
             self.due_rename_ids.insert(id);
             self.entries.stale_collections.insert(id);
@@ -159,17 +131,17 @@ impl Downloads {
     }
 
     /// Returns whether the collection `id` must neither start a member nor finish.
-    pub(crate) fn has_unsettled_names(&self, id: u64) -> bool {
+    pub(super) fn has_unsettled_names(&self, id: u64) -> bool {
         self.due_rename_ids.contains(&id) || self.running_renames.contains_key(&id)
     }
 
     /// Returns whether the storage may be renaming a file with `hash`, whose path is then stale.
-    pub(crate) fn is_being_renamed(&self, hash: ContentHash) -> bool {
+    pub(super) fn is_being_renamed(&self, hash: ContentHash) -> bool {
         self.running_renames.values().any(|renames| renames.hashes.contains(&hash))
     }
 
     /// Issues the scheduled renames of each stored edition in whose directory the storage is idle.
-    pub(crate) fn start_due_renames(&mut self) {
+    pub(super) fn start_due_renames(&mut self) {
         for id in self.due_rename_ids.clone() {
             let Some(directory) = self.describe_signed_directory(id) else {
                 self.due_rename_ids.remove(&id);
@@ -240,7 +212,7 @@ impl Downloads {
     }
 
     /// Returns the signed collection whose directory of retracted files has `path`.
-    pub(crate) fn find_retracting_collection(&self, path: &Path) -> Option<(u64, &Collection)> {
+    pub(super) fn find_retracting_collection(&self, path: &Path) -> Option<(u64, &Collection)> {
         path.ancestors().skip(1).find_map(|directory| {
             let name = directory.file_name()?.to_str()?.strip_suffix(RETRACTED_SUFFIX)?;
             let id = *self.entries.collections_by_directory.get(&directory.with_file_name(name))?;

@@ -9,31 +9,11 @@ use std::time::Duration;
 
 use vesna_proto::{ContentHash, Time};
 
-use crate::entry::{Entry, Role};
+use crate::entry::{Entry, Removal, RemovalStage, Role};
 use crate::{Action, Change, Deletion, DownloadState, Downloads, Presence, RequestError};
 
 /// The completed files that stay listed. The oldest is removed first; its file stays.
 const MAX_COMPLETED_COUNT: usize = 10_000;
-
-/// What a removal does with the file of a completed request. Partial data is always deleted.
-///
-/// Unless its files are deleted, a collection that has completed some of them but not all stays
-/// listed in the state [`DownloadState::Cancelled`], until it is removed again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Removal {
-    /// The file stays on disk.
-    KeepFile,
-    /// The user has seen the request unfinished. If it has created its file since, that is deleted.
-    /// The files of a collection stay.
-    DeleteIfNew,
-    /// The file is deleted, with [`Deletion::Checked`].
-    DeleteFile,
-    /// The user has seen the file's [`Presence`]. It is deleted with [`Deletion::Confirmed`] if it is
-    /// believed to have its content or to be gone, and otherwise with [`Deletion::Forced`].
-    DeleteAsShown,
-    /// The file is deleted, with [`Deletion::Forced`].
-    ForceDelete,
-}
 
 /// An entry for a file that a deletion removes. It need not be listed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,13 +26,6 @@ pub struct DeletedFile {
     pub size: Option<u64>,
     /// What is at `path`.
     pub presence: Presence,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct RemovalStage {
-    removal: Removal,
-    /// Whether [`Action::Remove`] has been issued.
-    is_started: bool,
 }
 
 impl Downloads {
@@ -211,7 +184,7 @@ impl Downloads {
     }
 
     /// Erases the entry `id`, which has no members.
-    pub(crate) fn drop_entry(&mut self, now: Time, id: u64) {
+    pub(super) fn drop_entry(&mut self, now: Time, id: u64) {
         self.report_change(id, Change::Removed);
         self.waiting_prefetches.remove(&id);
         let Some(entry) = self.entries.remove(id) else { return };
@@ -225,7 +198,7 @@ impl Downloads {
     }
 
     /// Ends a removal of the collection `id`, none of whose members is being removed.
-    pub(crate) fn finish_collection_removal(&mut self, now: Time, id: u64) {
+    pub(super) fn finish_collection_removal(&mut self, now: Time, id: u64) {
         let Some(entry) = self.entries.get(id) else { return };
         if (self.is_cleared(entry) || entry.removal.is_some())
             && self.entries.iter_members(id).all(|member| member.file.is_none())
@@ -264,7 +237,7 @@ impl Downloads {
     }
 
     /// Issues the pending removals for `hash`, on which the storage is not working.
-    pub(crate) fn issue_removals(&mut self, hash: ContentHash) {
+    pub(super) fn issue_removals(&mut self, hash: ContentHash) {
         if self.is_being_renamed(hash) {
             return;
         }
@@ -283,7 +256,7 @@ impl Downloads {
     }
 
     /// Takes the oldest requests off the list while newer ones have [`MAX_COMPLETED_COUNT`] files.
-    pub(crate) fn remove_oldest_completed(&mut self, now: Time) {
+    pub(super) fn remove_oldest_completed(&mut self, now: Time) {
         let mut newer_count = self.entries.finished_file_count;
         let mut ids = Vec::new();
         for (&id, file_count) in &self.entries.finished_file_counts {

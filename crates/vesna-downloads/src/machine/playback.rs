@@ -2,62 +2,13 @@
 //!
 //! The position belongs to the content, so copies share it. It is erased with the last of them.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, Time};
 
+use crate::download::Playback;
 use crate::entry::{Activity, Entry};
 use crate::{Action, Download, DownloadState, Downloads, RequestError};
-
-/// How far the user has listened. It has no time of day, which a seized machine would show.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Playback {
-    /// Where playing continues, in seconds.
-    pub position_s: u32,
-    /// The playing time in seconds, or 0 if it is unknown.
-    pub duration_s: u32,
-    /// Whether the recording has been played to its end, or the user has marked it so.
-    pub is_played: bool,
-    /// Higher for a position that was saved later.
-    pub serial: u64,
-}
-
-#[derive(Default)]
-pub(crate) struct Playbacks {
-    by_hash: BTreeMap<ContentHash, Playback>,
-    /// The keys of `by_hash` of which an entry has changed since they were last checked.
-    stale_hashes: BTreeSet<ContentHash>,
-    unstored_hashes: BTreeSet<ContentHash>,
-    /// Those that the last [`Self::take_changes`] has returned.
-    taken_hashes: BTreeSet<ContentHash>,
-}
-
-impl Playbacks {
-    pub(crate) fn restore(by_hash: BTreeMap<ContentHash, Playback>) -> Self {
-        Self { stale_hashes: by_hash.keys().copied().collect(), by_hash, ..Self::default() }
-    }
-
-    pub(crate) fn get(&self, hash: ContentHash) -> Option<Playback> {
-        self.by_hash.get(&hash).copied()
-    }
-
-    pub(crate) fn mark_stale(&mut self, hash: ContentHash) {
-        if self.by_hash.contains_key(&hash) {
-            self.stale_hashes.insert(hash);
-        }
-    }
-
-    pub(crate) fn take_changes(&mut self) -> Vec<(ContentHash, Option<Playback>)> {
-        self.taken_hashes = std::mem::take(&mut self.unstored_hashes);
-        self.taken_hashes.iter().map(|&hash| (hash, self.get(hash))).collect()
-    }
-
-    pub(crate) fn handle_store_failure(&mut self) {
-        self.unstored_hashes.append(&mut self.taken_hashes);
-    }
-}
 
 impl Downloads {
     /// Runs an unfinished entry for the file `hash`, and returns its ID. A running one is preferred.
@@ -118,7 +69,7 @@ impl Downloads {
     }
 
     /// Erases the playbacks whose last download has been deleted or cancelled, or is gone.
-    pub(crate) fn erase_orphaned_playbacks(&mut self) {
+    pub(super) fn erase_orphaned_playbacks(&mut self) {
         while let Some(hash) = self.entries.playbacks.stale_hashes.pop_first() {
             if self.find_playable_entry(hash).is_none() {
                 self.store_playback(hash, None);

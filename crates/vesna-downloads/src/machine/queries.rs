@@ -167,19 +167,19 @@ impl Downloads {
     }
 
     /// Returns the entry that a command may name as `id`. A cleared collection is only its files.
-    pub(crate) fn get_entry(&self, id: u64) -> Result<&Entry, RequestError> {
+    pub(super) fn get_entry(&self, id: u64) -> Result<&Entry, RequestError> {
         let entry =
             self.entries.get(id).filter(|entry| entry.file.is_some() || !self.is_cleared(entry));
         entry.ok_or(RequestError::UnknownDownload { id })
     }
 
     /// Returns the collection that `entry` is or belongs to.
-    pub(crate) fn find_collection(&self, entry: &Entry) -> Option<&Collection> {
+    pub(super) fn find_collection(&self, entry: &Entry) -> Option<&Collection> {
         self.get_collection(entry.get_membership().map_or(entry.id, |membership| membership.id))
     }
 
     /// Returns whether `entry` is not in the list.
-    pub(crate) fn is_cleared(&self, entry: &Entry) -> bool {
+    pub(super) fn is_cleared(&self, entry: &Entry) -> bool {
         match (&entry.role, self.find_collection(entry)) {
             (Role::Unrequested, _) => true,
             (Role::Member { membership, .. }, Some(collection)) => {
@@ -189,7 +189,7 @@ impl Downloads {
         }
     }
 
-    pub(crate) fn build_target(&self, entry: &Entry) -> Target {
+    pub(super) fn build_target(&self, entry: &Entry) -> Target {
         let mut target = Target {
             id: entry.id,
             hash: entry.hash,
@@ -233,7 +233,7 @@ impl Downloads {
         target
     }
 
-    pub(crate) fn describe_entry(&self, entry: &Entry) -> Download {
+    pub(super) fn describe_entry(&self, entry: &Entry) -> Download {
         let Activity { bytes_per_s, circuit_count, stall, .. } = entry.activity;
         let is_cleared = self.is_cleared(entry);
         Download {
@@ -277,7 +277,7 @@ impl Downloads {
 }
 
 /// Returns `a.mp3` for the `name` `a (2).mp3`, and any name without such a number as it is.
-pub(crate) fn remove_name_number(name: &str) -> String {
+pub(super) fn remove_name_number(name: &str) -> String {
     if let Some((stem, suffix)) = name.rsplit_once(" (")
         && let Some((number, extension)) = suffix.split_once(')')
         && number.parse::<u8>().is_ok()

@@ -1,7 +1,6 @@
 //! The rows in which requests are stored, and the list that is computed from them at a start.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Not;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,13 +8,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, Time};
 
-use crate::collection::Collection;
+use crate::collection::{Collection, SavedCollection};
 use crate::entry::{Entry, Role};
-use crate::playback::Playbacks;
-use crate::{
-    Action, Choices, CollectionOrigin, Downloads, FileRecord, Label, Listing, Pending, Playback,
-    Presence, Request,
-};
+use crate::playbacks::Playbacks;
+use crate::{Action, Downloads, FileRecord, Label, Listing, Pending, Playback, Presence, Request};
 
 /// All that [`Downloads::restore`] needs beside the records of the saved files.
 #[derive(Clone, Default)]
@@ -80,37 +76,6 @@ pub enum RowContent {
     },
     /// A collection that has a [`Listing`].
     Collection(Box<SavedCollection>),
-}
-
-/// What the request for a collection stores once the collection has arrived.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct SavedCollection {
-    /// Where its files are saved.
-    #[serde(with = "crate::path_format")]
-    pub directory: PathBuf,
-    /// The ID of the first listed file. The others follow.
-    pub first_member_id: u64,
-    /// Who has chosen the files.
-    pub origin: CollectionOrigin,
-    /// The selected and the declined files.
-    pub choices: Choices,
-    /// Whether the node has opened an edition with a higher serial.
-    #[serde(skip_serializing_if = "Not::not")]
-    pub is_superseded: bool,
-    /// Whether no lookup of its stable link has been completed and stored since it was opened.
-    #[serde(skip_serializing_if = "Not::not")]
-    pub needs_lookup: bool,
-    /// Whether the user has taken it off the list. It stays while one of its files does.
-    #[serde(skip_serializing_if = "Not::not")]
-    pub is_cleared: bool,
-    /// The relative paths of the files that a signed edition has changed, until they are renamed.
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    pub former_paths: BTreeSet<String>,
-    /// The IDs of the requests whose directory it has taken over, the latest first. A client may
-    /// still wait for one of them.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub replaced_ids: Vec<u64>,
 }
 
 impl StoredRequests {
@@ -260,7 +225,7 @@ impl Downloads {
     }
 
     /// Has the row of the request that `id` is or belongs to stored, or erased if `id` is unknown.
-    pub(crate) fn mark_unstored(&mut self, id: u64, extra_delay: Duration) {
+    pub(super) fn mark_unstored(&mut self, id: u64, extra_delay: Duration) {
         let request_id = match self.entries.get(id).map(|entry| &entry.role) {
             Some(Role::Retracted(_) | Role::Unrequested) => return,
             Some(Role::Member { membership, .. }) => membership.id,

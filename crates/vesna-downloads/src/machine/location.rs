@@ -7,26 +7,14 @@ use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, Time};
 
+use super::collection::FoundDirectory;
 use crate::entry::Role;
+use crate::plan::SeriesId;
 use crate::{
     Action, Change, Downloads, FileRecord, Listing, NewEdition, Pending, get_retracted_directory,
 };
-
-/// Identifies the editions that have one key, or none, and one title.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SeriesId([u8; 16]);
-
-/// See [`NewEdition::found_directory`].
-#[derive(Clone, Debug)]
-pub struct FoundDirectory {
-    /// The directory.
-    pub path: PathBuf,
-    /// The edition takes it only if each download in it has one of these hashes.
-    pub hashes: HashSet<ContentHash>,
-}
 
 /// An opened edition that a new one may follow.
 pub struct Predecessor {
@@ -38,26 +26,6 @@ pub struct Predecessor {
     pub listing: Arc<Listing>,
     /// The intact files in `directory`.
     pub saved_files: Vec<FileRecord>,
-}
-
-impl SeriesId {
-    /// Returns the series of the collections with `publisher_key` and `title`.
-    pub fn new(publisher_key: Option<&str>, title: &str) -> Self {
-        let mut hasher = blake3::Hasher::new_derive_key("vesna series ID");
-        let key = publisher_key.unwrap_or_default();
-        hasher.update(&(key.len() as u64).to_le_bytes());
-        hasher.update(key.as_bytes()).update(title.as_bytes());
-        let mut id = [0; 16];
-        hasher.finalize_xof().fill(&mut id);
-        Self(id)
-    }
-}
-
-impl Listing {
-    /// Returns the series of which this is an edition.
-    pub fn compute_series_id(&self) -> SeriesId {
-        SeriesId::new(self.publisher_key.as_deref(), &self.title)
-    }
 }
 
 impl Downloads {
@@ -104,7 +72,7 @@ impl Downloads {
     }
 
     /// Returns the found directory of `edition`, if it may take that.
-    pub(crate) fn check_found_directory<'a>(&self, edition: &'a NewEdition) -> Option<&'a Path> {
+    pub(super) fn check_found_directory<'a>(&self, edition: &'a NewEdition) -> Option<&'a Path> {
         let found = edition.found_directory.as_ref().filter(|_| !edition.is_key_retired)?;
         self.can_take_directory(found).then_some(&found.path)
     }

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use vesna_proto::{ContentHash, DownloadStatus, FileInfo, StallReason, Time};
 
+use super::rate_meter::RateMeter;
 use crate::entry::{Activity, Entry, Role};
-use crate::progress::RateMeter;
 use crate::{
     Action, Change, DownloadFailure, DownloadState, Downloads, FileRecord, Presence, Recovery,
     SaveError, SavedFile, Target,
@@ -27,14 +27,14 @@ const DISK_FULL_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// How often verified data may turn out changed on disk before the request fails.
 const MAX_CORRUPTION_COUNT: u32 = 3;
 
-pub(crate) struct Transfer {
-    pub(crate) stage: Stage,
+pub(super) struct Transfer {
+    pub(super) stage: Stage,
     corruption_count: u32,
     /// The requests whose destination had no space, since the last wait for it.
     full_ids: BTreeSet<u64>,
 }
 
-pub(crate) enum Stage {
+pub(super) enum Stage {
     /// The storage is verifying the chunks that it has.
     Recovering,
     /// The protocol is running the download. `size` is proved.
@@ -147,7 +147,7 @@ impl Downloads {
     }
 
     /// Goes on with the next request for `hash`, if there is one.
-    pub(crate) fn end_publication(&mut self, now: Time, hash: ContentHash) {
+    pub(super) fn end_publication(&mut self, now: Time, hash: ContentHash) {
         self.transfers.remove(&hash);
         self.advance_transfer(now, hash);
     }
@@ -181,13 +181,13 @@ impl Downloads {
     }
 
     /// Returns whether an answer of the storage about `hash` is due.
-    pub(crate) fn is_storage_busy(&self, hash: ContentHash) -> bool {
+    pub(super) fn is_storage_busy(&self, hash: ContentHash) -> bool {
         let stage = self.transfers.get(&hash).map(|transfer| &transfer.stage);
         matches!(stage, Some(Stage::Recovering | Stage::Publishing { .. }))
     }
 
     /// Starts or stops the transfer of `hash` to match its requests.
-    pub(crate) fn advance_transfer(&mut self, now: Time, hash: ContentHash) {
+    pub(super) fn advance_transfer(&mut self, now: Time, hash: ContentHash) {
         let is_requested = self.find_active_entry(hash).is_some();
         match self.transfers.get(&hash).map(|transfer| &transfer.stage) {
             // The handler of the storage's answer goes on from here.
@@ -198,7 +198,7 @@ impl Downloads {
         }
     }
 
-    pub(crate) fn recover_chunks(&mut self, now: Time, hash: ContentHash) {
+    pub(super) fn recover_chunks(&mut self, now: Time, hash: ContentHash) {
         match self.find_active_entry(hash) {
             Some(entry) => {
                 self.actions.push_back(Action::Recover(self.build_target(entry)));
@@ -209,7 +209,7 @@ impl Downloads {
     }
 
     /// Asks the storage to save the complete content for [`Self::find_next_to_publish`].
-    pub(crate) fn publish_file(&mut self, now: Time, hash: ContentHash, size: u64) {
+    pub(super) fn publish_file(&mut self, now: Time, hash: ContentHash, size: u64) {
         self.set_proved_size(hash, size);
         // The last chunks of a transfer are not flushed before the storage answers.
         let stage = self.transfers.get(&hash).map(|transfer| &transfer.stage);
@@ -246,7 +246,7 @@ impl Downloads {
     }
 
     /// Stops the protocol's download, so that the next one starts with no backoff.
-    pub(crate) fn stop_receiving(&mut self, hash: ContentHash) {
+    pub(super) fn stop_receiving(&mut self, hash: ContentHash) {
         if let Some(Transfer { stage: Stage::Receiving { .. }, .. }) =
             self.transfers.get(&hash).map(Box::as_ref)
         {

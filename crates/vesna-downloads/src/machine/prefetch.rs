@@ -50,7 +50,7 @@ impl Downloads {
     }
 
     /// Selects one file of the collection `id` for each of `hashes` that has never been selected.
-    pub(crate) fn select_prefetched(&mut self, now: Time, id: u64, hashes: &[ContentHash]) {
+    pub(super) fn select_prefetched(&mut self, now: Time, id: u64, hashes: &[ContentHash]) {
         for &hash in hashes {
             let Some(collection) = self.get_collection(id) else { return };
             let files = collection.listing.files.iter().enumerate();
@@ -88,7 +88,7 @@ impl Downloads {
     }
 
     /// Makes the entry `id` an ordinary download, if it is prefetched.
-    pub(crate) fn claim_member(&mut self, id: u64) {
+    pub(super) fn claim_member(&mut self, id: u64) {
         let entry = self.entries.get(id).filter(|entry| self.is_prefetched(entry));
         if let Some((own, hash)) =
             entry.and_then(|entry| Some((entry.get_membership()?, entry.hash)))
@@ -152,7 +152,7 @@ impl Downloads {
         entries.all(|own| self.is_prefetched(own) || self.waiting_prefetches.contains_key(&own.id))
     }
 
-    pub(crate) fn is_prefetched(&self, entry: &Entry) -> bool {
+    pub(super) fn is_prefetched(&self, entry: &Entry) -> bool {
         let collection = entry.get_membership().and_then(|own| self.get_collection(own.id));
         collection.is_some_and(|collection| collection.prefetched.contains(&entry.hash))
     }
