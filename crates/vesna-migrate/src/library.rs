@@ -13,9 +13,9 @@ use serde_json::{Value, json};
 use vesna_proto::ContentHash;
 use vesna_store::library_state::{
     ENTRIES, EXCLUSIONS, Entry, EntryPath, Exclusion, Fingerprint, FingerprintKey, KEY, SHARES,
-    ShareRule, UNNAMED_DIRECTORIES, WITHDRAWN_PATHS, write_scan_cache,
+    ShareRule, UNNAMED_DIRECTORIES, WITHDRAWN_PATHS,
 };
-use vesna_store::{Changeset, DataDirectory, DocumentFormat, Error};
+use vesna_store::{Changeset, DataDirectory, DocumentFormat, Error, write_scan_cache};
 use walkdir::WalkDir;
 
 use crate::old::index::{self, Index, IndexEntry};

@@ -1,12 +1,12 @@
 //! Writes a whole file, so that a crash or a power loss leaves all of it or none.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::Path;
 
 use tempfile::TempPath;
 
-use crate::directory::generate_bytes;
+use crate::cipher::generate_bytes;
 use crate::platform;
 
 /// What [`replace_file`] appends to a file's name for the copy that it writes first.
@@ -62,4 +62,12 @@ pub(crate) fn write_file(
     }
     temporary_path.disable_cleanup(true);
     if is_durable { platform::sync_parent(path) } else { Ok(()) }
+}
+
+/// Fills `file` with zeros, and flushes it.
+pub(crate) fn overwrite_file(mut file: File) -> io::Result<()> {
+    match file.metadata()?.len() {
+        0 => Ok(()),
+        len => io::copy(&mut io::repeat(0).take(len), &mut file).and_then(|_| file.sync_data()),
+    }
 }

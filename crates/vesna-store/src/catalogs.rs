@@ -12,7 +12,6 @@ mod session;
 
 use std::collections::HashSet;
 use std::io;
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -26,13 +25,14 @@ pub use self::health::{CatalogHealth, CatalogSample, FileAtRisk};
 pub use self::saved::SavedCatalog;
 use self::session::EditingSession;
 pub use self::session::{CatalogChange, CatalogUpdate};
+use crate::cipher::generate_bytes;
 use crate::collection::normalize_title;
-use crate::directory::{CATALOG_DIRECTORY, SharedDocument, generate_bytes};
-use crate::error::IoResultExt;
+use crate::directory::{CATALOG_DIRECTORY, SharedDocument};
+use crate::error::{CatalogError, IoResultExt};
 use crate::list_members::list_catalog_members;
 use crate::{
     Announcement, CopyDescription, CopyStore, DataDirectory, Edition, EditionKind, EditionTotals,
-    Error, ErrorKind, Library, StableLink,
+    Error, Library, StableLink,
 };
 
 /// A catalog that the user maintains.
@@ -49,59 +49,6 @@ pub struct OwnCatalog {
     pub totals: CatalogTotals,
     /// The size to which the catalog is expected to grow, in bytes.
     pub planned_bytes: u64,
-}
-
-/// Why a catalog cannot be changed or mirrored.
-#[derive(Debug, Serialize, thiserror::Error)]
-#[serde(tag = "reason", rename_all = "snake_case")]
-#[expect(missing_docs, reason = "the messages describe the variants")]
-pub enum CatalogError {
-    #[error("you maintain no such catalog; `vesna catalog create` starts one")]
-    CatalogUnknown,
-    #[error("you maintain {count} catalogs; name one with --catalog")]
-    CatalogAmbiguous { count: usize },
-    #[error("you have signed a collection as {title:?}; give the catalog another title")]
-    CatalogTitleTaken { title: String },
-    #[error("a part of the catalog is missing here; `vesna catalog restore LINK` fetches it")]
-    CatalogIncomplete,
-    #[error(
-        "{count} of the catalog's shards were not found; repeat the command later, or give up their files with --drop-missing"
-    )]
-    CatalogShardsNotFound { count: usize },
-    #[error("the catalog is damaged, or needs a newer version of Vesna")]
-    CatalogMalformed,
-    #[error("the file {hash} has no name, or an impossible size")]
-    CatalogInvalidFile { hash: ContentHash },
-    #[error(
-        "the catalog would list {total_size} bytes, and its planned size is {planned_bytes}; check the claimed sizes, or raise it with `vesna catalog create TITLE --planned-gb GB`"
-    )]
-    CatalogOverPlannedSize { total_size: u64, planned_bytes: u64 },
-    #[error("the catalog does not list the file {hash}")]
-    CatalogLacksFile { hash: ContentHash },
-    #[error(
-        "{path:?} is missing or damaged; restore it, or give up the copies by emptying the directory `mirror` beside it"
-    )]
-    MirrorKeyLost { path: PathBuf },
-    #[error("at most {max_count} catalogs can be saved; `vesna browse LINK --remove` removes one")]
-    TooManySavedCatalogs { max_count: usize },
-    #[error("this catalog is neither saved nor suggested; `vesna browse` lists those")]
-    CatalogNotSaved,
-}
-
-impl CatalogError {
-    pub(crate) fn kind(&self) -> ErrorKind {
-        match self {
-            Self::CatalogUnknown
-            | Self::CatalogNotSaved
-            | Self::CatalogShardsNotFound { .. }
-            | Self::CatalogLacksFile { .. } => ErrorKind::NotFound,
-            Self::CatalogTitleTaken { .. }
-            | Self::CatalogIncomplete
-            | Self::MirrorKeyLost { .. }
-            | Self::CatalogOverPlannedSize { .. } => ErrorKind::Conflict,
-            _ => ErrorKind::InvalidInput,
-        }
-    }
 }
 
 /// The user's catalogs. Its public methods block.

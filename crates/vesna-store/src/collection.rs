@@ -23,7 +23,7 @@
 
 mod announcement;
 mod edition;
-mod keys;
+mod header;
 mod publishers;
 mod resolution;
 mod stable_link;
@@ -33,21 +33,20 @@ use std::collections::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 use vesna_proto::terms::cut_text;
-use vesna_proto::wire::{DecodeError, Reader};
+use vesna_proto::wire::Reader;
 use vesna_proto::{ContentHash, MAX_FILE_SIZE, Tags};
 
-pub use self::announcement::describe_unsigned;
 pub use self::announcement::{Announcement, CollectionClaim};
-use self::edition::Header;
-pub use self::edition::{Edition, EditionKind, EditionTotals};
-use self::keys::SIGNATURE_LEN;
-pub use self::keys::{PublisherKey, SigningKey};
-pub use self::publishers::{
-    KnownPublisher, PUBLISHERS, PublisherError, Publishers, provision_signing_key,
-};
+pub use self::announcement::{EditionStatus, describe_unsigned};
+pub use self::edition::Edition;
+use self::header::Header;
+pub use self::header::{EditionKind, EditionTotals};
+pub use self::publishers::{KnownPublisher, PUBLISHERS, Publishers, provision_signing_key};
 pub(crate) use self::publishers::{Signer, keep_signing_directory};
-pub use self::resolution::{EditionStatus, Resolution};
+pub use self::resolution::Resolution;
 pub use self::stable_link::StableLink;
+use crate::error::CollectionError;
+use crate::publisher_key::{PublisherKey, SIGNATURE_LEN};
 
 /// The first bytes of every collection, of any version.
 pub const COLLECTION_MAGIC: &[u8; 16] = b"vesna-collection";
@@ -99,37 +98,6 @@ pub struct CollectionMember {
     pub tags: Tags,
 }
 
-/// Why a collection is refused.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
-#[serde(tag = "reason", rename_all = "snake_case")]
-#[expect(missing_docs, reason = "the messages describe the variants")]
-pub enum CollectionError {
-    #[error("the collection is damaged, or is not a collection")]
-    CollectionMalformed,
-    #[error("the collection has format version {version}, which needs a newer version of Vesna")]
-    CollectionTooNew { version: u8 },
-    #[error("the collection has {size} bytes, and the limit is {max_size}")]
-    CollectionTooLarge { size: u64, max_size: u64 },
-    #[error("the collection has {count} files, and must have 1 to {max_count}")]
-    CollectionFileCount { count: usize, max_count: usize },
-    #[error("a collection's title must have 1 to {max_len} bytes and no control character")]
-    CollectionTitle { max_len: usize },
-    #[error("the collection has the path {path:?}, which leaves its directory or cannot be saved")]
-    CollectionUnsafePath { path: String },
-    #[error("the collection has the path {path:?} twice")]
-    CollectionRepeatedPath { path: String },
-    #[error("the collection gives {path:?} the impossible size {size}")]
-    CollectionFalseSize { path: String, size: u64 },
-    #[error("the collection's signature is invalid, so it was altered or forged")]
-    CollectionForged,
-}
-
-impl From<DecodeError> for CollectionError {
-    fn from(_: DecodeError) -> Self {
-        Self::CollectionMalformed
-    }
-}
-
 impl Collection {
     /// Refuses a collection of `size` bytes that is too large to read.
     pub fn check_size(size: u64) -> Result<(), CollectionError> {
@@ -164,7 +132,7 @@ impl Collection {
             let (hash, size) = (ContentHash(reader.read_array()?), reader.read_u64()?);
             let path = read_text(&mut reader)?;
             generations.push(if version == VERSION { 0 } else { reader.read_u32()? });
-            let has_tags = version == edition::TAGGED_VERSION;
+            let has_tags = version == header::TAGGED_VERSION;
             let tags = if has_tags { read_tags(&mut reader)? } else { Tags::default() };
             members.push(CollectionMember { path, size, hash, tags });
         }
@@ -233,7 +201,7 @@ impl CollectionMember {
 /// Reads the magic, and returns the supported version after it.
 fn read_version(reader: &mut Reader<'_>) -> Result<u8, CollectionError> {
     match (&reader.read_array()?, reader.read_u8()?) {
-        (COLLECTION_MAGIC, version @ VERSION..=edition::TAGGED_VERSION) => Ok(version),
+        (COLLECTION_MAGIC, version @ VERSION..=header::TAGGED_VERSION) => Ok(version),
         (COLLECTION_MAGIC, version @ 1..) => Err(CollectionError::CollectionTooNew { version }),
         _ => Err(CollectionError::CollectionMalformed),
     }

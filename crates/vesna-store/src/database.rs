@@ -5,7 +5,6 @@
 //! since a write-ahead log would keep them. See `journal/state-database.md`.
 
 mod changeset;
-mod file;
 mod reserve;
 mod row;
 mod snapshot;
@@ -16,10 +15,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::changeset::{Changeset, Table};
-use self::file::SealedTable;
-pub(crate) use self::file::{DatabaseFile, JOURNAL_FILE, STATE};
 use self::row::Row;
 pub use self::snapshot::{SealedSnapshot, Snapshot};
+use crate::directory::STATE;
+use crate::directory::database_file::SealedTable;
 use crate::{DataDirectory, Error};
 
 impl DataDirectory {

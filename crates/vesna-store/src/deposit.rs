@@ -31,7 +31,7 @@ pub use self::copies::get_deposit_path;
 use self::feed::Feed;
 use self::lists::Lists;
 pub use self::location::Location;
-pub(crate) use self::sources::{OpenDeposits, Sources};
+pub(crate) use self::sources::Sources;
 use crate::event::EventQueue;
 use crate::library::CommandListener;
 use crate::{Changeset, DataDirectory, Error};

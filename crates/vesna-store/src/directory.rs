@@ -3,17 +3,16 @@
 //! A directory counts as initialized from the moment at which it has an [`IDENTITY`], until a
 //! [`wipe()`] begins.
 
-mod cipher;
+pub(crate) mod database_file;
 mod detached_files;
 mod document;
-mod encrypt;
-mod format;
 mod key_file;
 mod lock;
 mod old_files;
 mod own_files;
 mod passphrase;
 mod shared_document;
+pub(crate) mod staging;
 mod temporary;
 mod wipe;
 mod wipe_markers;
@@ -27,15 +26,14 @@ use parking_lot::{Mutex, MutexGuard};
 use vesna_proto::ContentHash;
 use zeroize::Zeroizing;
 
-pub(crate) use self::cipher::{Cipher, generate_bytes};
+use self::database_file::DatabaseFile;
 pub use self::detached_files::{DetachedFiles, SealedFiles};
+pub(crate) use self::document::build_label;
 pub use self::document::{DetachedDocument, DocumentFormat, Migration};
-pub use self::encrypt::add_passphrase;
-pub(crate) use self::format::{Format, HEADER_LEN};
 pub(crate) use self::lock::LOCK_FILE;
 use self::lock::LockFile;
 pub use self::old_files::has_old_file;
-use self::own_files::list_files;
+pub(crate) use self::own_files::list_files;
 pub(crate) use self::passphrase::SealedMasterKey;
 pub use self::passphrase::{
     PassphraseVerifier, change_passphrase, check_passphrase, has_passphrase, seal_archive,
@@ -43,14 +41,17 @@ pub use self::passphrase::{
 };
 pub(crate) use self::shared_document::SharedDocument;
 pub use self::temporary::create_recorded_file;
-pub use self::wipe::{
-    destroy_keys, discard_volatile_state, list_unreachable_paths, may_have_only_copies, wipe,
-};
+pub(crate) use self::wipe::delete_state;
+pub use self::wipe::{destroy_keys, list_unreachable_paths, may_have_only_copies, wipe};
 pub use self::wipe_markers::{WipeMarkers, has_unrecorded_downloads, list_covered_directories};
 use crate::atomic_file::{WriteMode, write_file};
-use crate::database::{DatabaseFile, STATE};
+use crate::cipher::Cipher;
 use crate::error::IoResultExt;
+use crate::file_format::Format;
 use crate::{Error, platform};
+
+/// The name of the database in the data directory.
+pub(crate) const STATE: &str = "state";
 
 /// The name of the document with the node's identity.
 pub const IDENTITY: &str = "identity";
@@ -81,7 +82,7 @@ const CREATION_MARKER: &str = "identity.pending";
 
 /// The files that cannot be computed or fetched again. Each gets an empty marker file once it
 /// exists, so that its loss is an error and not an empty list.
-const IRREPLACEABLE: [&str; 13] = [
+pub(crate) const IRREPLACEABLE: [&str; 13] = [
     STATE,
     PASSPHRASE,
     IDENTITY,
@@ -162,7 +163,7 @@ impl DataDirectory {
         }
         let lock_file = LockFile::acquire(path)?;
         end_creation(path);
-        encrypt::resolve_interrupted(path)?;
+        staging::resolve_interrupted(path)?;
         let directory = Self::new(path, passphrase::unlock(path, passphrase)?, lock_file)?;
         directory.verify_database()?;
         if wipe_markers::has_lost_state(path) {
@@ -170,7 +171,7 @@ impl DataDirectory {
         }
         directory.mark_mount_points();
         temporary::delete_recorded_files(path);
-        encrypt::encrypt_old_partials(&directory);
+        staging::encrypt_old_partials(&directory);
         Ok(directory)
     }
 
@@ -312,6 +313,15 @@ pub(crate) fn list_content_files(subdirectory: &Path) -> impl Iterator<Item = Pa
     paths.filter(|path| parse_file_stem(path).is_some())
 }
 
-fn parse_file_stem(path: &Path) -> Option<ContentHash> {
+pub(crate) fn parse_file_stem(path: &Path) -> Option<ContentHash> {
     path.file_stem()?.to_str()?.parse().ok()
+}
+
+/// Also deletes `subdirectory`, unless it has other files.
+fn delete_content_files(subdirectory: &Path) -> Result<(), Error> {
+    for path in list_content_files(subdirectory) {
+        fs::remove_file(&path).add_context("delete", &path)?;
+    }
+    let _ = fs::remove_dir(subdirectory);
+    Ok(())
 }

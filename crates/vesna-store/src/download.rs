@@ -1,11 +1,10 @@
 //! Downloads on disk, from the first chunk to the final name.
 
 mod collection;
-pub(crate) mod content_file;
 mod destination;
 mod directories;
 mod flusher;
-pub(crate) mod name;
+mod mount_point;
 mod operations;
 mod partial;
 mod publish;
@@ -20,28 +19,28 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use vesna_downloads::{Deletion, Recovery, SavedFile, SignedDirectory, Target};
+use vesna_downloads::{Deletion, SavedFile, SignedDirectory, Target};
 use vesna_proto::{ContentHash, WriteError, WriteStatus};
 
 pub use self::collection::expects_collection;
-pub use self::destination::{Output, OutputKind, check_download_directory, find_mount_point};
+pub use self::destination::{Output, OutputKind, check_download_directory};
 use self::directories::Directories;
 use self::flusher::Flusher;
-pub use self::name::sanitize_path;
+pub use self::mount_point::find_mount_point;
 use self::operations::Operations;
 use self::partial::{OpenPartials, PartialPaths};
 pub(crate) use self::records::REQUEST_COMPLETIONS;
 pub use self::records::{
-    CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange,
-    DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat, InventoryFile,
-    SavedDownload, SeriesContent, StoredPath, Tombstone, TombstoneLocation,
+    CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadInventory,
+    DownloadOrigin, DownloadRecord, DownloadRecords, FileStat, InventoryFile, SeriesContent,
+    StoredPath, Tombstone, TombstoneLocation,
 };
 pub use self::stream::StreamBlock;
 use crate::chunk_io::ChunkWriter;
 use crate::directory::{PARTIAL_DIRECTORY, list_content_files};
-use crate::event::EventQueue;
+use crate::event::{DownloadEvent, EventQueue};
 use crate::library::Library;
-use crate::{Collection, CopyStore, DataDirectory, Error, Event, ImportSource, JobQueue};
+use crate::{CopyStore, DataDirectory, Error, Event, ImportSource, JobQueue};
 
 /// Enough that flushing a large file does not hold up the small ones.
 const MAX_THREAD_COUNT: usize = 4;
@@ -66,58 +65,6 @@ pub(crate) struct DownloadStore {
     searched_at: Option<Instant>,
     jobs: Arc<JobQueue<ContentHash>>,
     flusher: Flusher,
-}
-
-/// The answer to an operation on a download.
-#[derive(Debug)]
-pub enum DownloadEvent {
-    /// The answer to [`crate::Store::recover_download`].
-    Recovered {
-        /// The content.
-        hash: ContentHash,
-        /// What is stored of it.
-        recovery: Recovery,
-    },
-    /// The answer to [`crate::Store::publish_download`].
-    Published {
-        /// The request.
-        id: u64,
-        /// The file, which now survives a power loss, and whether it did not exist before.
-        result: Result<(SavedFile, bool), Error>,
-    },
-    /// The answer to [`crate::Store::publish_download`] for a valid collection.
-    CollectionRead {
-        /// The request.
-        id: u64,
-        /// The content.
-        collection: Collection,
-        /// The bytes of its own file.
-        content: Vec<u8>,
-        /// An unused directory for its files, which is reserved until the caller releases it.
-        vacant_directory: PathBuf,
-    },
-    /// The files of downloads were altered, renamed, found missing or found again. The changes are
-    /// simultaneous, since one file may have taken the path of another.
-    RecordsChanged(Vec<DownloadChange>),
-    /// The answer to [`crate::Store::check_downloads`], which follows the events of the changes.
-    Checked {
-        /// The ID of each signed directory, and the indexes of its names that have other content.
-        conflicts: Vec<(u64, Vec<usize>)>,
-    },
-    /// The answer to [`crate::Store::rename_downloads`], which follows the events of the changes.
-    Renamed {
-        /// The collection's request.
-        id: u64,
-        /// The indexes of its files under whose names there is other content.
-        conflicts: Vec<usize>,
-    },
-    /// The answer to [`crate::Store::remove_download`].
-    Removed {
-        /// The request.
-        id: u64,
-        /// Whether everything was erased.
-        result: Result<(), Error>,
-    },
 }
 
 impl DownloadStore {

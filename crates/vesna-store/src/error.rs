@@ -1,9 +1,20 @@
 //! Why an operation failed.
 
+mod catalog;
+mod collection;
+mod export;
+mod publication;
+
 use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
+
+pub use self::catalog::CatalogError;
+pub use self::collection::CollectionError;
+pub use self::export::ExportError;
+pub use self::publication::PublicationError;
+use crate::PublisherError;
 
 /// Why an operation failed. The message names a path, so it is for the user and not for the log.
 #[derive(Debug, Serialize, thiserror::Error)]
@@ -124,19 +135,19 @@ pub enum Error {
     Io { action: &'static str, path: PathBuf, cause: io::Error },
     #[error(transparent)]
     #[serde(untagged)]
-    Catalog(#[from] crate::CatalogError),
+    Catalog(#[from] CatalogError),
     #[error(transparent)]
     #[serde(untagged)]
-    Collection(#[from] crate::CollectionError),
+    Collection(#[from] CollectionError),
     #[error(transparent)]
     #[serde(untagged)]
-    Export(#[from] crate::ExportError),
+    Export(#[from] ExportError),
     #[error(transparent)]
     #[serde(untagged)]
-    Publication(#[from] crate::PublicationError),
+    Publication(#[from] PublicationError),
     #[error(transparent)]
     #[serde(untagged)]
-    Publisher(#[from] crate::PublisherError),
+    Publisher(#[from] PublisherError),
 }
 
 /// The class of an [`Error`].
@@ -213,6 +224,28 @@ impl Error {
             | Self::Missing { .. }
             | Self::UnsupportedVersion { .. }
             | Self::Damaged { .. } => ErrorKind::Io,
+        }
+    }
+}
+
+impl PublisherError {
+    fn kind(&self) -> ErrorKind {
+        match self {
+            Self::UnknownPublisher { .. } | Self::NoPublishingKey | Self::NotFollowed => {
+                ErrorKind::NotFound
+            }
+            Self::PublisherExists { .. }
+            | Self::PublishingKeyExists
+            | Self::KeyNotExported
+            | Self::TooManyRedirects
+            | Self::KeyRevoked { .. }
+            | Self::KeyRedirected { .. } => ErrorKind::Conflict,
+            Self::InvalidPublisherKey
+            | Self::MistypedPublisherKey
+            | Self::InvalidPublisherName { .. }
+            | Self::InvalidKeyFile
+            | Self::InvalidRevocation
+            | Self::TooManyFollows { .. } => ErrorKind::InvalidInput,
         }
     }
 }

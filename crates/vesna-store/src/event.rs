@@ -1,12 +1,16 @@
 //! What the background threads report to the event loop.
 
 use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::task::Waker;
 
 use parking_lot::Mutex;
+use vesna_downloads::{Recovery, SavedFile};
+use vesna_proto::ContentHash;
 
-use crate::DownloadEvent;
+use crate::saved_download::SavedDownload;
+use crate::{Collection, Error};
 
 /// The capacity that an empty [`EventQueue`] keeps.
 const RETAINED_EVENT_CAPACITY: usize = 128;
@@ -72,4 +76,67 @@ impl<T> EventQueue<T> {
     pub fn wake_loop(&self) {
         (self.wake)();
     }
+}
+
+/// The answer to an operation on a download.
+#[derive(Debug)]
+pub enum DownloadEvent {
+    /// The answer to [`crate::Store::recover_download`].
+    Recovered {
+        /// The content.
+        hash: ContentHash,
+        /// What is stored of it.
+        recovery: Recovery,
+    },
+    /// The answer to [`crate::Store::publish_download`].
+    Published {
+        /// The request.
+        id: u64,
+        /// The file, which now survives a power loss, and whether it did not exist before.
+        result: Result<(SavedFile, bool), Error>,
+    },
+    /// The answer to [`crate::Store::publish_download`] for a valid collection.
+    CollectionRead {
+        /// The request.
+        id: u64,
+        /// The content.
+        collection: Collection,
+        /// The bytes of its own file.
+        content: Vec<u8>,
+        /// An unused directory for its files, which is reserved until the caller releases it.
+        vacant_directory: PathBuf,
+    },
+    /// The files of downloads were altered, renamed, found missing or found again. The changes are
+    /// simultaneous, since one file may have taken the path of another.
+    RecordsChanged(Vec<DownloadChange>),
+    /// The answer to [`crate::Store::check_downloads`], which follows the events of the changes.
+    Checked {
+        /// The ID of each signed directory, and the indexes of its names that have other content.
+        conflicts: Vec<(u64, Vec<usize>)>,
+    },
+    /// The answer to [`crate::Store::rename_downloads`], which follows the events of the changes.
+    Renamed {
+        /// The collection's request.
+        id: u64,
+        /// The indexes of its files under whose names there is other content.
+        conflicts: Vec<usize>,
+    },
+    /// The answer to [`crate::Store::remove_download`].
+    Removed {
+        /// The request.
+        id: u64,
+        /// Whether everything was erased.
+        result: Result<(), Error>,
+    },
+}
+
+/// One element of [`DownloadEvent::RecordsChanged`].
+#[derive(Debug)]
+pub struct DownloadChange {
+    /// The path that the download had. A record that is new has it still.
+    pub path: PathBuf,
+    /// The downloaded content.
+    pub hash: ContentHash,
+    /// What the download is now, or `None` if its record is erased.
+    pub download: Option<SavedDownload>,
 }

@@ -7,37 +7,48 @@
 mod atomic_file;
 mod catalogs;
 mod chunk_io;
+mod cipher;
 mod collection;
+mod content_file;
 mod copy_store;
 mod database;
 mod deposit;
 mod directory;
 mod download;
+mod encrypt;
 mod error;
 mod event;
 mod export;
+mod file_format;
+mod file_name;
 mod jobs;
+mod legacy_text;
 mod library;
 mod link_text;
 mod list_members;
 mod lru;
 mod mirror;
+mod open_deposits;
 mod panic;
 mod platform;
+mod publisher_key;
+mod regular_file;
 mod requests;
+mod saved_download;
 mod store;
 mod tree_file;
+mod volatile_state;
 
 pub use atomic_file::{REPLACEMENT_SUFFIX, create_file, replace_file};
 pub use catalogs::{
-    CatalogChange, CatalogError, CatalogHealth, CatalogSample, CatalogUpdate, Catalogs, FileAtRisk,
-    OwnCatalog, SavedCatalog,
+    CatalogChange, CatalogHealth, CatalogSample, CatalogUpdate, Catalogs, FileAtRisk, OwnCatalog,
+    SavedCatalog,
 };
 pub use collection::{
     Announcement, COLLECTION_MAGIC, COLLECTION_SUFFIX, Collection, CollectionClaim,
-    CollectionError, CollectionMember, Edition, EditionKind, EditionStatus, EditionTotals,
-    KnownPublisher, MAX_COLLECTION_SIZE, PUBLISHERS, PublisherError, PublisherKey, Publishers,
-    Resolution, SigningKey, StableLink, describe_unsigned, provision_signing_key,
+    CollectionMember, Edition, EditionKind, EditionStatus, EditionTotals, KnownPublisher,
+    MAX_COLLECTION_SIZE, PUBLISHERS, Publishers, Resolution, StableLink, describe_unsigned,
+    provision_signing_key,
 };
 pub use copy_store::{CopyDescription, CopyStore, CopyUsage};
 pub use database::{Changeset, SealedSnapshot, Snapshot, Table};
@@ -48,33 +59,34 @@ pub use deposit::{
 pub use directory::{
     DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DetachedFiles, DocumentFormat, FRIENDS,
     IDENTITY, IDENTITY_FORMAT, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS, SHARES,
-    SealedFiles, WipeMarkers, add_passphrase, change_passphrase, check_passphrase,
-    create_recorded_file, destroy_keys, discard_volatile_state, has_old_file, has_passphrase,
-    has_unrecorded_downloads, is_initialized, list_covered_directories, list_unreachable_paths,
-    may_have_only_copies, seal_archive, unseal_archive, wipe,
+    SealedFiles, WipeMarkers, change_passphrase, check_passphrase, create_recorded_file,
+    destroy_keys, has_old_file, has_passphrase, has_unrecorded_downloads, is_initialized,
+    list_covered_directories, list_unreachable_paths, may_have_only_copies, seal_archive,
+    unseal_archive, wipe,
 };
 pub use download::{
-    CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadChange,
-    DownloadEvent, DownloadInventory, DownloadOrigin, DownloadRecord, DownloadRecords, FileStat,
-    InventoryFile, Output, OutputKind, SavedDownload, SeriesContent, StoredPath, StreamBlock,
-    Tombstone, TombstoneLocation, check_download_directory, expects_collection, find_mount_point,
-    sanitize_path,
+    CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadInventory,
+    DownloadOrigin, DownloadRecord, DownloadRecords, FileStat, InventoryFile, Output, OutputKind,
+    SeriesContent, StoredPath, StreamBlock, Tombstone, TombstoneLocation, check_download_directory,
+    expects_collection, find_mount_point,
 };
-pub use error::{Error, ErrorKind};
-pub use event::{Event, EventQueue, IndexProgress};
+pub use encrypt::add_passphrase;
+pub use error::{CatalogError, CollectionError, Error, ErrorKind, ExportError, PublicationError};
+pub use event::{DownloadChange, DownloadEvent, Event, EventQueue, IndexProgress};
 pub use export::{
-    CopyProgress, CopyStage, Export, ExportError, ExportPlan, ExportSummary, ImportSource,
-    Manifest, ProgressListener,
+    CopyProgress, CopyStage, Export, ExportPlan, ExportSummary, ImportSource, Manifest,
+    ProgressListener,
 };
+pub use file_name::sanitize_path;
 pub use jobs::JobQueue;
 pub use library::{
     Acceptance, CollectionCause, CollectionState, CommandClient, CommandEffect, CommandListener,
     ContentReader, Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, ImportPlan,
     Library, LibraryBackup, LibraryEntry, LocalFile, Offer, Omission, OmissionPage, OmissionReason,
-    OwnCollection, Page, Prefetch, Preview, PreviewFile, PreviewItem, PublicationError,
-    PublicationStage, PublicationStatus, PublishOptions, PublishOutcome, RECORDING_EXTENSIONS,
-    Share, ShareOptions, ShareRemoval, ShareRule, Suspension, Totals, is_hidden, is_recording,
-    provision_shares, state as library_state,
+    OwnCollection, Page, Prefetch, Preview, PreviewFile, PreviewItem, PublicationStage,
+    PublicationStatus, PublishOptions, PublishOutcome, RECORDING_EXTENSIONS, Share, ShareOptions,
+    ShareRemoval, ShareRule, Suspension, Totals, is_hidden, is_recording, provision_shares,
+    state as library_state, write_scan_cache,
 };
 pub use link_text::{decode_link_text, encode_link_text};
 pub use mirror::{
@@ -82,5 +94,8 @@ pub use mirror::{
     has_mirror, read_mirror_purges,
 };
 pub use panic::install_panic_hook;
+pub use publisher_key::{PublisherError, PublisherKey, SigningKey};
+pub use saved_download::SavedDownload;
 pub use store::Store;
 pub use vesna_downloads::path_format;
+pub use volatile_state::discard_volatile_state;

@@ -24,9 +24,10 @@ use zeroize::Zeroizing;
 pub use self::import::{Examination, MirrorImporter, SourceFile, StagedFile};
 use self::tasks::BlockingMirror;
 use crate::chunk_io::{ChunkSink, ChunkWriter};
-use crate::deposit::OpenDeposits;
-use crate::directory::{MIRROR_DIRECTORY, MIRROR_KEY, build_file_path, generate_bytes};
+use crate::cipher::generate_bytes;
+use crate::directory::{MIRROR_DIRECTORY, MIRROR_KEY, build_file_path};
 use crate::error::IoResultExt;
+use crate::open_deposits::OpenDeposits;
 use crate::{
     CatalogError, Catalogs, Changeset, CopyDescription, CopyStore, DataDirectory, DetachedDocument,
     Error, Table, platform,

@@ -16,11 +16,12 @@ use vesna_proto::{
 };
 
 use crate::chunk_io::ChunkReader;
-use crate::deposit::{DepositStore, OpenDeposits, Sources, load_has_custodian};
+use crate::deposit::{DepositStore, Sources, load_has_custodian};
 use crate::download::{DownloadRecords, DownloadStore};
 use crate::event::EventQueue;
 use crate::library::Library;
 use crate::mirror::{Mirror, MirrorImporter, StagedFile};
+use crate::open_deposits::OpenDeposits;
 use crate::{
     Announcement, Catalogs, CopyStore, DataDirectory, Error, Event, JobQueue, LocalFile, Output,
     Totals,

@@ -13,7 +13,8 @@ use positioned_io::{ReadAt, WriteAt};
 use vesna_proto::tree::{self, NODE_LEN, Node};
 use vesna_proto::{CHUNK_LEN, ContentHash, MAX_FILE_SIZE, ReadError};
 
-use crate::directory::{Cipher, Format, HEADER_LEN, generate_bytes};
+use crate::cipher::{Cipher, generate_bytes};
+use crate::file_format::{Format, HEADER_LEN};
 use crate::platform;
 
 const NONCE_LEN: usize = 16;

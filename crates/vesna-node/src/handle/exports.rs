@@ -75,7 +75,7 @@ impl Handle {
                     Link::Stable(link) => link,
                     Link::Content(link) => library.find_export_link(&link.hash)?,
                 };
-                Ok(library.plan_export(link, &records)?)
+                Ok(library.plan_export(link, |hash| records.find_downloads(hash))?)
             });
             Ok(plan.wait()?.write(&directory, listener)?)
         })

@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::mirror::ShardSource;
 use vesna_proto::{ContentHash, FileInfo};
 
-use super::{CatalogError, Catalogs, decode_catalog};
+use super::{Catalogs, decode_catalog};
 use crate::Error;
-use crate::directory::generate_bytes;
-use crate::error::IoResultExt;
+use crate::cipher::generate_bytes;
+use crate::error::{CatalogError, IoResultExt};
 
 /// A file with at most this many online copies is at risk.
 const MAX_RISKY_COUNT: u32 = 1;

@@ -4,7 +4,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{CatalogError, Catalogs};
+use super::Catalogs;
+use crate::error::CatalogError;
 use crate::{Announcement, Changeset, Error, Resolution, StableLink, Table};
 
 const SAVED_CATALOGS: Table<StableLink, Row> = Table::new("saved_catalogs");

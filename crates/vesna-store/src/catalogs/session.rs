@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::mirror::{Catalog, CatalogEditor, Shard};
 use vesna_proto::{ContentHash, FileInfo};
 
-use super::{CatalogError, OwnCatalog};
-use crate::error::IoResultExt;
+use super::OwnCatalog;
+use crate::error::{CatalogError, IoResultExt};
 use crate::{Announcement, CopyStore, Error, StableLink};
 
 /// The editions of one link that stay listed. The older one serves the link until mirrors have

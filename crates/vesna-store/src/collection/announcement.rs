@@ -16,13 +16,11 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::wire::Reader;
 use vesna_proto::{ContentHash, FileInfo, Tags};
 
-use super::edition::Header;
-use super::keys::SIGNATURE_LEN;
+use super::header::Header;
 use super::stable_link::to_file_stem;
-use super::{
-    COLLECTION_SUFFIX, Collection, CollectionError, EditionKind, EditionStatus, EditionTotals,
-    PublisherKey, SigningKey, StableLink, check_title,
-};
+use super::{COLLECTION_SUFFIX, Collection, EditionKind, EditionTotals, StableLink, check_title};
+use crate::error::CollectionError;
+use crate::publisher_key::{PublisherKey, SIGNATURE_LEN, SigningKey};
 
 /// These keep an announcement's signature and that of a collection's content apart.
 const SIGNATURE_CONTEXT: &[u8] = b"vesna 2 edition announcement";
@@ -229,4 +227,17 @@ fn get_suffix(kind: EditionKind) -> &'static str {
         EditionKind::Redirect { .. } => ".vesna-redirect",
         EditionKind::Revocation => ".vesna-revocation",
     }
+}
+
+/// Whether an edition is the one that its link names, as far as this node knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EditionStatus {
+    /// No newer one is known.
+    #[default]
+    Current,
+    /// There is a newer edition, or the key is redirected.
+    Superseded,
+    /// The key is revoked, so anyone may have signed the edition.
+    Revoked,
 }

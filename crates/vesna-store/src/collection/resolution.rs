@@ -6,7 +6,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Announcement, EditionKind, PublisherKey, StableLink};
+use super::announcement::EditionStatus;
+use super::{Announcement, EditionKind, StableLink};
+use crate::publisher_key::PublisherKey;
 
 /// The most keys from a link to its editions. Each redirect costs a round of searches.
 pub(super) const MAX_KEY_COUNT: usize = 4;
@@ -20,19 +22,6 @@ pub struct Resolution {
     pub statements: Vec<Announcement>,
     /// The newest edition of the last key. `None` if there is none, or if a key is revoked.
     pub edition: Option<Announcement>,
-}
-
-/// Whether an edition is the one that its link names, as far as this node knows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum EditionStatus {
-    /// No newer one is known.
-    #[default]
-    Current,
-    /// There is a newer edition, or the key is redirected.
-    Superseded,
-    /// The key is revoked, so anyone may have signed the edition.
-    Revoked,
 }
 
 impl Resolution {

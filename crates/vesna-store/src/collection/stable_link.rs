@@ -6,7 +6,8 @@ use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use vesna_proto::wire::{derive_edition_words, derive_statement_words};
 
-use super::{PublisherKey, check_title, normalize_title};
+use super::{check_title, normalize_title};
+use crate::publisher_key::PublisherKey;
 use crate::{decode_link_text, encode_link_text};
 
 /// Names the newest edition that a key has signed under a title.

@@ -2,8 +2,9 @@ use data_encoding::BASE64_NOPAD;
 use proptest::prelude::*;
 use vesna_proto::{FileInfo, terms};
 
-use super::CollectionError::*;
 use super::*;
+use crate::CollectionError::*;
+use crate::SigningKey;
 
 fn build_member(path: &str, size: u64) -> CollectionMember {
     CollectionMember {

@@ -22,7 +22,8 @@ use vesna_proto::mirror::CopyState;
 use vesna_proto::{CHUNK_LEN, ChunkSet, tree};
 
 use super::CopyDescription;
-use crate::directory::{Cipher, Format, HEADER_LEN, generate_bytes};
+use crate::cipher::{Cipher, generate_bytes};
+use crate::file_format::{Format, HEADER_LEN};
 use crate::{Error, platform};
 
 const CHUNKS_OFFSET: usize = 4096;

@@ -10,7 +10,7 @@ use vesna_proto::{ContentHash, tree};
 
 use super::CopyStore;
 use super::key_table::BUCKET_COUNT;
-use crate::directory::generate_bytes;
+use crate::cipher::generate_bytes;
 use crate::error::is_damage;
 
 /// The most lengths that one step checks, and the most chunks that it reads, which are 4 MiB.

@@ -7,10 +7,10 @@ use std::path::Path;
 
 use serde::Serialize;
 
-use super::file::SealedTable;
 use super::row::Row;
 use crate::Error;
-use crate::directory::Cipher;
+use crate::cipher::Cipher;
+use crate::directory::database_file::SealedTable;
 use crate::error::IoResultExt;
 
 /// A map from `K` to `V` in the state database. Equal keys must have equal JSON.

@@ -8,11 +8,9 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
 use crate::Error;
-use crate::directory::Cipher;
+use crate::cipher::Cipher;
+use crate::directory::database_file::RowId;
 use crate::error::IoResultExt;
-
-/// The keyed hash of a row's key.
-pub(super) type RowId = [u8; 16];
 
 /// Compact JSON has no line feed of its own.
 const SEPARATOR: char = '\n';

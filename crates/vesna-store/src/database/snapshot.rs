@@ -7,9 +7,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::row::Row;
-use super::{Changeset, DatabaseFile, STATE, Table};
+use super::{Changeset, Table};
 use crate::Error;
-use crate::directory::{SealedMasterKey, build_file_path};
+use crate::directory::database_file::DatabaseFile;
+use crate::directory::{STATE, SealedMasterKey, build_file_path};
 
 /// Sealed tables and the sealed master key, which can be opened after a wipe has destroyed both.
 pub struct SealedSnapshot {

@@ -5,6 +5,7 @@ use std::path::Path;
 use proptest::prelude::*;
 
 use super::*;
+use crate::directory::database_file::JOURNAL_FILE;
 use crate::{IDENTITY, add_passphrase, destroy_keys, wipe};
 
 const NAMES: Table<u32, String> = Table::new("names");

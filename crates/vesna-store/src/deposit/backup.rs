@@ -5,8 +5,9 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use vesna_deposit::{Account, DepositId};
 
+use super::commands::COMMANDS;
 use super::copies::get_deposit_path;
-use super::tables::{ACCOUNTS, COMMANDS, COPY_KEYS, CopyKey, DEPOSITOR, RECORDS, RETRACTED_FILES};
+use super::tables::{ACCOUNTS, COPY_KEYS, CopyKey, DEPOSITOR, RECORDS, RETRACTED_FILES};
 use crate::error::IoResultExt;
 use crate::library::CollectionBackup;
 use crate::{Changeset, DataDirectory, Error, SealedSnapshot, Snapshot, platform};

@@ -11,11 +11,13 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
 
-use super::tables::COMMANDS;
 use super::verification::UnverifiedFile;
 use crate::event::EventQueue;
 use crate::library::{CommandEffect, CommandListener};
-use crate::{Changeset, DataDirectory, Error, Event};
+use crate::{Changeset, DataDirectory, Error, Event, Table};
+
+/// The library's commands that the manifest lacks, by their sequence numbers.
+pub(super) const COMMANDS: Table<u64, Command> = Table::new("depositor_commands");
 
 /// What a deposit cannot derive from the library's state after a command.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

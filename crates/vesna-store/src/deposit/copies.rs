@@ -16,7 +16,8 @@ use vesna_proto::{CHUNK_LEN, ChunkSet, ContentHash, FileInfo};
 
 use super::tables::{ACCOUNTS, COPY_KEYS, CopyKey, HELD_ROWS};
 use super::{DepositStore, convert_error};
-use crate::directory::{DEPOSIT_DIRECTORY, generate_bytes};
+use crate::cipher::generate_bytes;
+use crate::directory::DEPOSIT_DIRECTORY;
 use crate::{Changeset, CopyDescription, CopyStore, DataDirectory, platform};
 
 /// The bytes that deposits leave free for the user. A mirror leaves more, and so gives way first.

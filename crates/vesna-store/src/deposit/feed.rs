@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use vesna_deposit::{Depositor, DepositorStorage, FileState, LibraryState, SessionState};
 use vesna_proto::ContentHash;
 
-use super::commands::Command;
-use super::tables::{COMMANDS, RETRACTED_FILES};
+use super::commands::{COMMANDS, Command};
+use super::tables::RETRACTED_FILES;
 use super::verification::{UnverifiedFile, Verifier};
 use super::{DepositStore, Location};
 use crate::library::EntryState;

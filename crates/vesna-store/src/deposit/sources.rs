@@ -3,14 +3,13 @@
 //! The endpoint reaches them through this type alone, and only the deposits while the node has a
 //! custodian.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 
 use parking_lot::RwLock;
 use vesna_deposit::DepositId;
-use vesna_proto::mirror::CopyState;
 use vesna_proto::terms::extract_file_terms;
 use vesna_proto::{
     ContentHash, FileInfo, FileKind, GroupClaim, GroupId, GroupKind, GroupMatches, Locator,
@@ -19,47 +18,11 @@ use vesna_proto::{
 
 use crate::list_members::{ListMembers, read_members};
 use crate::mirror::SharedMirror;
-use crate::{Announcement, Catalogs, CopyStore, Library};
+use crate::open_deposits::OpenDeposits;
+use crate::{Catalogs, CopyStore, Library};
 
 /// The name, in their groups' IDs, of the library's catalogs together with the user's own shards.
 const CATALOG_STORE: &[u8] = b"catalogs";
-
-/// The copies of each deposit. The lock is never held across disk I/O.
-#[derive(Default)]
-pub(crate) struct OpenDeposits(pub(super) RwLock<BTreeMap<DepositId, Arc<CopyStore>>>);
-
-impl OpenDeposits {
-    /// Returns the copies of a deposit that has released `hash`.
-    pub(crate) fn find_released(&self, hash: &ContentHash) -> Option<Arc<CopyStore>> {
-        let locator = hash.to_locator();
-        self.0.read().values().find(|store| store.find_by_locator(&locator).is_some()).cloned()
-    }
-
-    /// Returns the rank of a new copy of `hash`, which is after those of the other deposits. So a
-    /// later deposit renames nothing.
-    pub(super) fn compute_rank(&self, hash: &ContentHash) -> u32 {
-        let stores = self.0.read();
-        let copies = stores.values().filter_map(|store| store.get_description(hash));
-        let ranks = copies.filter(|copy| copy.state != CopyState::Partial).map(|copy| copy.rank);
-        ranks.max().map_or(0, |rank| rank.saturating_add(1))
-    }
-
-    /// Replaces a deposit's description of `file` by that of the deposit that stored it first,
-    /// among those that `is_match`. A signed description stays.
-    fn apply_precedence(&self, file: &mut FileInfo, is_match: impl Fn(&FileInfo) -> bool) {
-        let stores = self.0.read();
-        let copies = stores.values().filter_map(|store| store.get_description(&file.hash));
-        let copies = Vec::from_iter(copies.filter(|copy| copy.state.is_offered()));
-        if copies.len() > 1
-            && copies.iter().any(|copy| copy.file == *file)
-            && Announcement::from_file(file).is_none()
-            && let Some(first) =
-                copies.into_iter().filter(|copy| is_match(&copy.file)).min_by_key(|copy| copy.rank)
-        {
-            *file = first.file;
-        }
-    }
-}
 
 pub(crate) struct Sources {
     pub(super) library: Arc<Library>,

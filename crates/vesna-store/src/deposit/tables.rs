@@ -7,9 +7,8 @@ use serde::{Deserialize, Serialize};
 use vesna_deposit::{Account, DepositId, DepositorHeader, HeldRow, Record, RowKey};
 use vesna_proto::{ContentHash, FileInfo};
 
-use super::commands::Command;
 use crate::Table;
-use crate::directory::Cipher;
+use crate::cipher::Cipher;
 
 const ROW_LABEL: &str = "manifest row";
 
@@ -24,9 +23,6 @@ pub const RETAINED_LISTS: Table<ContentHash, RetainedList> = Table::new("deposit
 
 /// The files that an earlier release was to withhold, until the custodian's manifest has arrived.
 pub const RETRACTED_FILES: Table<ContentHash, ()> = Table::new("depositor_retractions");
-
-/// The library's commands that the manifest lacks, by their sequence numbers.
-pub(super) const COMMANDS: Table<u64, Command> = Table::new("depositor_commands");
 
 /// The deposits that the user has accepted.
 pub const ACCOUNTS: Table<DepositId, Account> = Table::new("custodian_accounts");

@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
-use super::{Cipher, DocumentFormat, SealedMasterKey, build_file_path, read_file};
+use super::{DocumentFormat, SealedMasterKey, build_file_path, read_file};
 use crate::Error;
+use crate::cipher::Cipher;
 
 /// Some files of a data directory, and its sealed master key.
 pub struct SealedFiles {

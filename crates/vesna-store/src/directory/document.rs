@@ -11,10 +11,12 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use zeroize::Zeroizing;
 
-use super::wipe::overwrite_file;
-use super::{Cipher, DataDirectory, Format, SealedMasterKey, build_file_path, read_file};
+use super::{DataDirectory, SealedMasterKey, build_file_path, read_file};
 use crate::Error;
+use crate::atomic_file::overwrite_file;
+use crate::cipher::Cipher;
 use crate::error::IoResultExt;
+use crate::file_format::Format;
 
 /// Converts a document to the next version, or returns `None` if it is malformed.
 pub type Migration = fn(Value) -> Option<Value>;
@@ -211,7 +213,7 @@ impl DetachedDocument {
 }
 
 /// Returns the label that binds a sealed document to its file, and to the header's `version`.
-pub(super) fn build_label(name: &str, version: u8) -> String {
+pub(crate) fn build_label(name: &str, version: u8) -> String {
     match version {
         1 => name.to_owned(),
         _ => format!("{name} {version}"),

@@ -10,8 +10,9 @@ use std::io;
 use positioned_io::{ReadAt, WriteAt};
 use zeroize::Zeroizing;
 
-use super::{DataDirectory, Format};
+use super::DataDirectory;
 use crate::error::IoResultExt;
+use crate::file_format::Format;
 use crate::{Error, platform};
 
 const NAME: &str = "keys";

@@ -4,10 +4,11 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use super::{EXTENSION, Format, HEADER_LEN, IRREPLACEABLE};
+use super::database_file::JOURNAL_FILE;
+use super::{EXTENSION, IRREPLACEABLE};
 use crate::Error;
-use crate::database::JOURNAL_FILE;
 use crate::error::IoResultExt;
+use crate::file_format::{Format, HEADER_LEN};
 
 /// The names that the node uses besides [`IRREPLACEABLE`]. They identify a file whose header is
 /// damaged.
@@ -41,7 +42,7 @@ const FILE_NAMES: &[&str] = &[
 ];
 
 /// Returns the node's files directly in `directory`.
-pub(super) fn list_files(directory: &Path) -> Result<Vec<PathBuf>, Error> {
+pub(crate) fn list_files(directory: &Path) -> Result<Vec<PathBuf>, Error> {
     let paths: io::Result<Vec<PathBuf>> = fs::read_dir(directory)
         .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
     let mut paths = paths.add_context("list", directory)?;

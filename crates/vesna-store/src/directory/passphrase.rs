@@ -9,12 +9,13 @@ use std::path::{Path, PathBuf};
 
 use zeroize::Zeroizing;
 
-use super::wipe::overwrite_file;
 use super::{
-    Cipher, DataDirectory, Format, PASSPHRASE, build_file_path, build_marker_path, read_file,
-    replace_file_with,
+    DataDirectory, PASSPHRASE, build_file_path, build_marker_path, read_file, replace_file_with,
 };
+use crate::atomic_file::overwrite_file;
+use crate::cipher::Cipher;
 use crate::error::IoResultExt;
+use crate::file_format::Format;
 use crate::{Error, platform};
 
 /// The name of an empty file that is locked while the passphrase is changed.

@@ -10,8 +10,9 @@ use std::path::{Path, PathBuf};
 
 use tempfile::TempPath;
 
-use super::{DataDirectory, generate_bytes, list_content_files};
+use super::{DataDirectory, list_content_files};
 use crate::atomic_file::{WriteMode, write_file};
+use crate::cipher::generate_bytes;
 use crate::error::IoResultExt;
 use crate::platform;
 

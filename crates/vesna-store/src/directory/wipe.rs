@@ -1,17 +1,19 @@
 //! Destroys a data directory: first its secrets, whoever holds the lock, and then the rest.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+use super::delete_content_files;
 use super::lock::{self, LOCK_FILE, LockFile};
+use super::staging;
 use super::wipe_markers::is_disk_unmounted;
 use super::{
-    DEPOSIT_DIRECTORY, DataDirectory, IRREPLACEABLE, PASSPHRASE, PUBLISHERS, SUBDIRECTORIES,
-    build_file_path, encrypt, is_initialized, list_content_files, list_files, temporary,
+    DEPOSIT_DIRECTORY, PASSPHRASE, PUBLISHERS, SUBDIRECTORIES, build_file_path, is_initialized,
+    list_files, temporary,
 };
+use crate::atomic_file::overwrite_file;
 use crate::error::IoResultExt;
-use crate::{Changeset, Error, deposit_tables, platform};
+use crate::{Error, platform};
 
 /// Overwrites the master key, and then every other document, smallest first.
 ///
@@ -23,7 +25,7 @@ pub fn destroy_keys(path: &Path) -> Result<(), Error> {
     }
     let mark_result = lock::set_wipe_mark(path).add_context("write in", path);
     let mut files = list_files(path)?;
-    for directory in encrypt::list_directories(path) {
+    for directory in staging::list_directories(path) {
         files.extend(list_files(&directory)?);
     }
     let key_name = build_file_path(Path::new(""), PASSPHRASE);
@@ -82,27 +84,14 @@ pub fn may_have_only_copies(path: &Path) -> bool {
         || build_file_path(path, PUBLISHERS).exists()
 }
 
-/// Deletes the requests, caches, keys and copies of a stopped node without a passphrase. Its identity,
-/// its friends and what its user has shared or agreed to stay.
-pub fn discard_volatile_state(path: &Path) -> Result<(), Error> {
-    let directory = DataDirectory::open(path, None)?;
-    let mut changes = Changeset::default();
-    crate::requests::clear_tables(&mut changes);
-    changes.clear(deposit_tables::RECORDS);
-    changes.clear(deposit_tables::HELD_ROWS);
-    changes.clear(deposit_tables::COPY_KEYS);
-    directory.commit(changes)?;
-    delete_state(path, &IRREPLACEABLE)
-}
-
-pub(super) fn delete_state(directory: &Path, kept_names: &[&str]) -> Result<(), Error> {
+pub(crate) fn delete_state(directory: &Path, kept_names: &[&str]) -> Result<(), Error> {
     temporary::delete_recorded_files(directory);
     for path in list_files(directory)? {
         if kept_names.iter().all(|name| path != build_file_path(directory, name)) {
             fs::remove_file(&path).add_context("delete", &path)?;
         }
     }
-    for path in encrypt::list_directories(directory) {
+    for path in staging::list_directories(directory) {
         fs::remove_dir_all(&path).add_context("delete", &path)?;
     }
     for deposit in fs::read_dir(directory.join(DEPOSIT_DIRECTORY)).into_iter().flatten().flatten() {
@@ -112,21 +101,4 @@ pub(super) fn delete_state(directory: &Path, kept_names: &[&str]) -> Result<(), 
         delete_content_files(&directory.join(name))?;
     }
     Ok(())
-}
-
-/// Also deletes `subdirectory`, unless it has other files.
-pub(super) fn delete_content_files(subdirectory: &Path) -> Result<(), Error> {
-    for path in list_content_files(subdirectory) {
-        fs::remove_file(&path).add_context("delete", &path)?;
-    }
-    let _ = fs::remove_dir(subdirectory);
-    Ok(())
-}
-
-/// Fills `file` with zeros, and flushes it.
-pub(super) fn overwrite_file(mut file: File) -> io::Result<()> {
-    match file.metadata()?.len() {
-        0 => Ok(()),
-        len => io::copy(&mut io::repeat(0).take(len), &mut file).and_then(|_| file.sync_data()),
-    }
 }

@@ -3,9 +3,9 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use super::{DataDirectory, HEADER_LEN, REQUESTS, SHARES, SUBDIRECTORIES, build_file_path};
-use crate::database::STATE;
+use super::{DataDirectory, REQUESTS, SHARES, STATE, SUBDIRECTORIES, build_file_path};
 use crate::error::IoResultExt;
+use crate::file_format::HEADER_LEN;
 use crate::{Error, platform};
 
 /// The name of the marker that says that some downloads may have no record.

@@ -9,10 +9,10 @@ use std::path::{Path, PathBuf};
 use vesna_downloads::{Target, TargetKind, has_file_extension};
 use vesna_proto::ContentHash;
 
-use super::content_file::ContentFile;
-use super::destination::check_mount_point;
+use super::mount_point::check_mount_point;
 use super::operations::Operations;
 use super::partial::{self, PartialPaths};
+use crate::content_file::ContentFile;
 use crate::error::IoResultExt;
 use crate::{COLLECTION_MAGIC, COLLECTION_SUFFIX, Collection, Error};
 

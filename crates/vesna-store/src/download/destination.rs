@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use vesna_downloads::{SavedFile, Target, TargetKind};
-use walkdir::WalkDir;
 
 use super::directories::Directories;
-use super::name::{self, NameLimit};
+use super::mount_point::{check_mount_point, find_mount_point, has_visible_file};
 use super::records::{DownloadRecords, has_trailing_separator};
 use crate::error::{IoResultExt, is_disk_full};
+use crate::file_name::NameLimit;
 use crate::platform::is_mount_point;
-use crate::{DataDirectory, Error, platform};
+use crate::{DataDirectory, Error, file_name, platform};
 
 /// What an output path names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +65,7 @@ impl Destination {
                 (path.parent().unwrap_or(path).into(), Name::Exact(path.into()));
             return Self { mount_point, directory, directory_count: 0, name };
         }
-        let components = name::sanitize_directory(&target.directory);
+        let components = file_name::sanitize_directory(&target.directory);
         let directory_count =
             components.len() + usize::from(matches!(target.kind, TargetKind::Member(_)));
         let limit = NameLimit::probe(path);
@@ -73,7 +73,7 @@ impl Destination {
             mount_point,
             directory: directories.choose_directory(path, components, limit),
             directory_count,
-            name: Name::Preferred(name::sanitize_name(&target.name), limit),
+            name: Name::Preferred(file_name::sanitize_name(&target.name), limit),
         }
     }
 
@@ -111,9 +111,9 @@ impl Destination {
     pub(super) fn iter_paths(&self) -> Box<dyn Iterator<Item = PathBuf> + '_> {
         match &self.name {
             Name::Exact(path) => Box::new([path.clone()].into_iter()),
-            Name::Preferred(name, limit) => {
-                Box::new(name::iter_candidates(name, *limit).map(|name| self.directory.join(name)))
-            }
+            Name::Preferred(name, limit) => Box::new(
+                file_name::iter_candidates(name, *limit).map(|name| self.directory.join(name)),
+            ),
         }
     }
 
@@ -143,21 +143,6 @@ pub(crate) fn check_output_path(
     Ok(Output { kind, mount_point: existing.as_deref().and_then(find_mount_point) })
 }
 
-/// Returns where the disk of the canonical `path` is mounted, unless that is the root.
-pub fn find_mount_point(path: &Path) -> Option<PathBuf> {
-    path.ancestors().find(|path| is_mount_point(path)).map(Into::into)
-}
-
-/// Returns whether a file below `directory` is not hidden, as the node's temporary copies are.
-pub(super) fn has_visible_file(directory: &Path) -> bool {
-    WalkDir::new(directory).into_iter().any(|entry| match entry {
-        Ok(entry) => {
-            !entry.file_type().is_dir() && !entry.file_name().as_encoded_bytes().starts_with(b".")
-        }
-        Err(error) => error.io_error().is_none_or(|error| error.kind() != io::ErrorKind::NotFound),
-    })
-}
-
 /// Fails if `path` is at or below the empty mount point of an absent disk that has downloads.
 pub(crate) fn check_disk_presence(records: &DownloadRecords, path: &Path) -> Result<(), Error> {
     let is_empty =
@@ -177,23 +162,6 @@ impl Output {
     pub fn is_directory_absent(directory: &Path, mount_point: Option<&Path>) -> bool {
         directory.try_exists().is_ok_and(|exists| !exists)
             && check_mount_point(mount_point, directory).is_ok()
-    }
-}
-
-/// Fails if `directory` is at or below `mount_point`, and no disk is mounted there.
-///
-/// The disk's files may have been copied to the parent's file system for good, as on a new
-/// computer. The first directory below `mount_point` then exists.
-pub(super) fn check_mount_point(mount_point: Option<&Path>, directory: &Path) -> Result<(), Error> {
-    let Some(mount_point) = mount_point.filter(|path| !is_mount_point(path)) else { return Ok(()) };
-    let resolved = directory.ancestors().find_map(|ancestor| {
-        Some(ancestor.canonicalize().ok()?.join(directory.strip_prefix(ancestor).ok()?))
-    });
-    match resolved.as_deref().unwrap_or(directory).strip_prefix(mount_point) {
-        Ok(rest) if rest.iter().next().is_none_or(|name| !mount_point.join(name).exists()) => {
-            Err(Error::OutputDiskAbsent { path: mount_point.to_owned() })
-        }
-        _ => Ok(()),
     }
 }
 

@@ -11,10 +11,10 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use vesna_downloads::{RETRACTED_SUFFIX, get_retracted_directory};
 
-use super::destination::has_visible_file;
-use super::name::{self, NameLimit};
+use super::mount_point::has_visible_file;
 use super::records::has_trailing_separator;
-use crate::{DataDirectory, Error};
+use crate::file_name::NameLimit;
+use crate::{DataDirectory, Error, file_name};
 
 /// The home directory has subdirectories from which programs are started. A download that brings
 /// directories of its own is saved below this one instead.
@@ -104,7 +104,7 @@ impl Directories {
                 && is_empty(&get_retracted_directory(path))
                 && !in_use.iter().filter_map(Weak::upgrade).any(contains_path)
         };
-        let mut candidates = self.iter_candidates(parent, name::sanitize_name(title), limit);
+        let mut candidates = self.iter_candidates(parent, file_name::sanitize_name(title), limit);
         let directory = candidates.find(is_vacant).unwrap_or_default();
         self.reserve_directory(directory.clone());
         directory
@@ -113,7 +113,7 @@ impl Directories {
     /// Returns `parent` as the directory of a collection `title` in it spells that, if it has one.
     /// An edition finds the one that it follows by comparing those paths.
     fn respell_parent(&self, parent: &Path, title: &str) -> PathBuf {
-        let name = fold_name(Path::new(&name::sanitize_name(title)));
+        let name = fold_name(Path::new(&file_name::sanitize_name(title)));
         let reserved = self.reserved.lock();
         let namesakes = reserved.iter().filter(|(other, _)| other.starts_with(&name));
         let directories = namesakes.flat_map(|(_, paths)| paths);
@@ -189,7 +189,7 @@ impl Directories {
                 && !fold_name(path).ends_with(RETRACTED_SUFFIX)
         };
         let iter_paths = move |parent: PathBuf, name| {
-            name::iter_directory_candidates(name, limit).map(move |name| parent.join(name))
+            file_name::iter_directory_candidates(name, limit).map(move |name| parent.join(name))
         };
         let home = std::env::home_dir().and_then(|home| home.canonicalize().ok());
         let is_home_or_above = home

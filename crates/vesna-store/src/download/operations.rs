@@ -10,13 +10,12 @@ use vesna_proto::{ContentHash, Resume};
 
 use super::destination::Destination;
 use super::directories::Directories;
-use super::name;
 use super::partial::{self, PartialPaths};
 use super::publish::SaveAttempt;
 use super::records::DownloadRecords;
 use crate::event::EventQueue;
 use crate::library::Library;
-use crate::{DataDirectory, DownloadEvent, Error, ExportError, ImportSource};
+use crate::{DataDirectory, DownloadEvent, Error, ExportError, ImportSource, file_name};
 
 /// What the jobs share.
 pub(super) struct Operations {
@@ -151,7 +150,7 @@ impl Operations {
         let name = Some(target.name.clone()).filter(|name| !name.is_empty());
         // A source that has itself downloaded the file gives no name.
         let name = name.unwrap_or_else(|| {
-            name::derive_default_name(&target.hash, &self.read_header(&target.hash))
+            file_name::derive_default_name(&target.hash, &self.read_header(&target.hash))
         });
         let saved_file = target.saved_file.clone().or_else(|| self.find_earlier_file(target));
         let target = &Target { name, saved_file, ..target.clone() };
@@ -253,7 +252,7 @@ impl Operations {
 fn find_default_name(target: &Target) -> Option<String> {
     let directory = target.output_path.as_ref().filter(|_| target.name.is_empty())?;
     let mut names = std::fs::read_dir(directory).ok()?.flatten().map(|entry| entry.file_name());
-    let stem = name::derive_default_stem(&target.hash);
+    let stem = file_name::derive_default_stem(&target.hash);
     names.find_map(|name| name.into_string().ok().filter(|name| name.starts_with(&stem)))
 }
 

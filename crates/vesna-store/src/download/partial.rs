@@ -18,15 +18,15 @@ use std::time::Instant;
 use positioned_io::ReadAt;
 use vesna_proto::{ChunkSet, ContentHash, ReadError, tree};
 
-use super::content_file::{self, ContentFile};
 use super::space::SpaceAllocator;
 use crate::chunk_io::ChunkSink;
+use crate::content_file::ContentFile;
 use crate::copy_store::CopyFile;
 use crate::directory::PARTIAL_DIRECTORY;
 use crate::error::is_damage;
 use crate::lru::Lru;
 use crate::tree_file::TreeFile;
-use crate::{DataDirectory, platform};
+use crate::{DataDirectory, content_file, platform};
 
 /// The longest gap, in bytes, that writing the last chunk may leave in the content.
 const MAX_GAP_LEN: u64 = 2 << 20;

@@ -13,13 +13,13 @@ use std::time::SystemTime;
 use vesna_downloads::SeriesId;
 use vesna_proto::ContentHash;
 
-use super::content_file::{self, ContentFile};
 use super::destination::Destination;
 use super::directories::Directories;
 use super::partial;
 use super::records::{DownloadRecords, NewFile};
+use crate::content_file::ContentFile;
 use crate::error::IoResultExt;
-use crate::{DataDirectory, Error, platform};
+use crate::{DataDirectory, Error, content_file, platform};
 
 const BUFFER_LEN: usize = 128 * 1024;
 

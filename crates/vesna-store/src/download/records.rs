@@ -25,7 +25,7 @@ use std::time::UNIX_EPOCH;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use serde::{Deserialize, Serialize};
-use vesna_downloads::{Presence, SavedFile};
+use vesna_downloads::Presence;
 use vesna_proto::ContentHash;
 
 pub use self::check::CheckScope;
@@ -37,8 +37,9 @@ pub(super) use self::saving::NewFile;
 pub use self::series::SeriesContent;
 use self::state::{Edit, Entry, State};
 pub use self::tombstone::{Tombstone, TombstoneLocation};
-use crate::event::EventQueue;
+use crate::event::{DownloadChange, EventQueue};
 use crate::library::{CommandEffect, CommandListener, DownloadLookup, Library};
+use crate::saved_download::SavedDownload;
 use crate::{Changeset, DataDirectory, DownloadEvent, Error, Event, Table};
 
 /// The record of each download, by [`DataDirectory::to_stored_path`].
@@ -64,36 +65,6 @@ impl StoredPath {
         hasher.update(&created_ns.to_le_bytes()).update(self.0.as_os_str().as_encoded_bytes());
         hasher.finalize().into()
     }
-}
-
-/// A file that a download has saved, whether or not the list of downloads still has it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SavedDownload {
-    /// Where it is.
-    pub file: SavedFile,
-    /// What it contained when it was saved.
-    pub hash: ContentHash,
-    /// What the last check found at its path.
-    pub presence: Presence,
-    /// In seconds since the Unix epoch.
-    pub saved_at_unix_s: u64,
-    /// Until when other nodes can fetch it by its hash, if they can now.
-    pub offered_until_unix_s: Option<u64>,
-    /// Whether it is a file of the user's, which a request has found at its destination.
-    pub is_own: bool,
-    /// Whether it may be the user's own, so that deleting it needs a confirmation.
-    pub is_unproven: bool,
-}
-
-/// One element of [`DownloadEvent::RecordsChanged`].
-#[derive(Debug)]
-pub struct DownloadChange {
-    /// The path that the download had. A record that is new has it still.
-    pub path: PathBuf,
-    /// The downloaded content.
-    pub hash: ContentHash,
-    /// What the download is now, or `None` if its record is erased.
-    pub download: Option<SavedDownload>,
 }
 
 /// The records of the completed downloads. Only the methods that say so read the disk.

@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 
 use vesna_downloads::{ListedFile, SignedDirectory, Target};
 
-use super::destination::{Destination, check_mount_point};
+use super::destination::Destination;
+use super::mount_point::check_mount_point;
 use super::operations::Operations;
 use crate::Error;
 

@@ -16,9 +16,8 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use vesna_proto::wire::Reader;
 
-use super::ExportError;
-use crate::error::IoResultExt;
-use crate::library::open_regular_file;
+use crate::error::{ExportError, IoResultExt};
+use crate::regular_file::open_regular_file;
 use crate::{
     Announcement, Collection, CollectionError, CollectionMember, Error, MAX_COLLECTION_SIZE,
     PublisherKey, Resolution, StableLink,

@@ -10,7 +10,7 @@ use walkdir::WalkDir;
 use super::manifest::MANIFEST_NAME;
 use super::{CopyProgress, CopyStage, ProgressListener};
 use crate::error::IoResultExt;
-use crate::library::open_regular_file;
+use crate::regular_file::open_regular_file;
 use crate::{CollectionMember, Error};
 
 const BUFFER_LEN: usize = 256 << 10;

@@ -14,13 +14,11 @@ use tempfile::TempPath;
 
 use super::manifest::MANIFEST_NAME;
 use super::scan::{MeteredReader, scan_directory};
-use super::{
-    CopyStage, ExportError, MAX_NAMED_COUNT, Manifest, ProgressListener, split_member_path,
-};
-use crate::directory::generate_bytes;
-use crate::download::name::{self, NameLimit};
-use crate::error::IoResultExt;
-use crate::{CollectionMember, Error, StableLink, platform};
+use super::{CopyStage, MAX_NAMED_COUNT, Manifest, ProgressListener, split_member_path};
+use crate::cipher::generate_bytes;
+use crate::error::{ExportError, IoResultExt};
+use crate::file_name::NameLimit;
+use crate::{CollectionMember, Error, StableLink, file_name, platform};
 
 const TEMPORARY_PREFIX: &str = ".vesna-export-";
 
@@ -128,8 +126,8 @@ impl ExportPlan {
     /// title, and whether it has one. If `parent` has one itself, that is the result.
     fn select_directory(&self, parent: &Path) -> Result<(PathBuf, bool), Error> {
         let collection = &self.manifest.collection;
-        let title = name::sanitize_name(&collection.title);
-        let names = name::iter_directory_candidates(title, NameLimit::probe(parent));
+        let title = file_name::sanitize_name(&collection.title);
+        let names = file_name::iter_directory_candidates(title, NameLimit::probe(parent));
         for path in [parent.to_owned()].into_iter().chain(names.map(|name| parent.join(name))) {
             match Manifest::read(&path) {
                 Ok(old) if old.collection.to_stable_link() != collection.to_stable_link() => {}
@@ -173,8 +171,8 @@ impl<'a> FileWriter<'a> {
     /// Returns the directory for `member`. It leaves the export through no symbolic link.
     fn create_parent(&self, member: &CollectionMember) -> Result<PathBuf, Error> {
         let mut path = self.directory.to_owned();
-        for name in name::sanitize_directory(split_member_path(member).0) {
-            let mut names = name::iter_directory_candidates(name, self.name_limit);
+        for name in file_name::sanitize_directory(split_member_path(member).0) {
+            let mut names = file_name::iter_directory_candidates(name, self.name_limit);
             let is_usable = |name: &String| {
                 path.join(name).symlink_metadata().ok().is_none_or(|metadata| metadata.is_dir())
             };
@@ -192,8 +190,9 @@ impl<'a> FileWriter<'a> {
         source: &Path,
     ) -> Result<bool, Error> {
         let parent = self.create_parent(member)?;
-        let name = name::sanitize_name(split_member_path(member).1);
-        let mut paths = name::iter_candidates(&name, self.name_limit).map(|name| parent.join(name));
+        let name = file_name::sanitize_name(split_member_path(member).1);
+        let mut paths =
+            file_name::iter_candidates(&name, self.name_limit).map(|name| parent.join(name));
         let is_free = |path: &PathBuf| {
             path.symlink_metadata().is_err()
                 && self.written_paths.insert(path.to_string_lossy().to_lowercase())

@@ -1,6 +1,5 @@
 //! The scan's cache: the hash, the tags and the tree of each file. Losing it only costs hashing.
 
-use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
@@ -12,13 +11,13 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, Tags, terms};
 
-use super::file_table::FileTable;
-use super::log::{Extent, Log, MAX_BATCH_LEN, read_batches};
+use super::log::{Extent, Log, read_batches};
 use super::stamp::Stamp;
 use super::state::Entry;
-use super::{Library, tags};
 use crate::DataDirectory;
-use crate::directory::{Format, HEADER_LEN, TREE_DIRECTORY, list_content_files};
+use crate::directory::TREE_DIRECTORY;
+use crate::file_format::{Format, HEADER_LEN};
+use crate::legacy_text::decode_names;
 use crate::tree_file::TreeFile;
 
 const INDEX: &str = "index";
@@ -108,7 +107,7 @@ pub(super) fn describe_path(
     hash: ContentHash,
     size: u64,
 ) -> FileInfo {
-    let mut names = tags::decode_names(path).rev();
+    let mut names = decode_names(path).rev();
     let name = names.next().unwrap_or_default();
     let mut directories: Vec<String> = names.take(directory_depth.into()).collect();
     directories.reverse();
@@ -130,9 +129,9 @@ pub fn write_scan_cache(
 
 pub(super) struct ScanCache {
     directory: DataDirectory,
-    log: Mutex<Log>,
+    pub(super) log: Mutex<Log>,
     /// Shared from the creation of a tree until the file table has its file.
-    tree_lock: RwLock<()>,
+    pub(super) tree_lock: RwLock<()>,
 }
 
 impl ScanCache {
@@ -169,69 +168,5 @@ impl ScanCache {
     pub(super) fn install_tree(&self, temporary_path: &Path, hash: &ContentHash) -> io::Result<()> {
         fs::create_dir_all(self.directory.path().join(TREE_DIRECTORY))?;
         fs::rename(temporary_path, self.get_tree_path(hash))
-    }
-}
-
-impl Library {
-    /// Appends the file table's changes to the log. While that is being rewritten, they wait.
-    pub(super) fn append_cache_records(&self) {
-        let Some(mut log) = self.cache.log.try_lock() else { return };
-        let records = self.table.write().take_unsaved_records();
-        if let Err(error) = records.chunks(MAX_BATCH_LEN).try_for_each(|batch| log.append(batch)) {
-            tracing::warn!(cause = %error.kind(), "cannot write the library index");
-            log.invalidate();
-        }
-    }
-
-    /// Rewrites the log if it is incomplete or has too many obsolete records. With
-    /// `erases_names`, one is too many.
-    pub(super) fn compact_cache(&self, erases_names: bool) -> io::Result<()> {
-        self.append_cache_records();
-        let mut log = self.cache.log.lock();
-        if !log.is_rewrite_due(self.table.read().scanned_count(), erases_names) {
-            return Ok(());
-        }
-        let file_terms = FileTable::collect_file_terms(&self.table);
-        log.rewrite(self.iter_table(None, |table, slot| {
-            let terms = table.find_file_id(&slot.path).and_then(|id| file_terms.get(id));
-            Some(Record::Insert(slot.facts.scanned.clone()?, terms.unwrap_or_default().to_vec()))
-        }))
-    }
-
-    /// Deletes the trees of the contents that have left the file table, unless a file is being hashed.
-    pub(super) fn delete_unused_trees(&self) {
-        let Some(_guard) = self.cache.tree_lock.try_write() else { return };
-        let hashes = self.table.write().take_dropped_hashes();
-        for hash in hashes {
-            if !self.table.read().has_scanned_content(&hash) {
-                let _ = fs::remove_file(self.cache.get_tree_path(&hash));
-            }
-        }
-    }
-
-    /// Deletes the trees that a crash left without a file, and forgets the files that it left
-    /// without a tree.
-    pub(super) fn check_trees(&self) {
-        let Some(_guard) = self.cache.tree_lock.try_write() else { return };
-        let tree_directory = self.directory.path().join(TREE_DIRECTORY);
-        let mut is_used_by_name: HashMap<OsString, bool> = list_content_files(&tree_directory)
-            .filter_map(|path| Some((path.file_name()?.to_owned(), false)))
-            .collect();
-        let files = self.iter_slots(None, |slot| {
-            let file = slot.facts.scanned.as_ref().filter(|file| file.stamp.has_stored_tree())?;
-            Some((file.path.clone(), file.hash(), file.stamp.size))
-        });
-        for (path, hash, size) in files {
-            let tree_path = self.cache.get_tree_path(&hash);
-            let is_complete = fs::metadata(&tree_path)
-                .is_ok_and(|metadata| metadata.len() == TreeFile::get_complete_len(size));
-            match tree_path.file_name().and_then(|name| is_used_by_name.get_mut(name)) {
-                Some(is_used) if is_complete => *is_used = true,
-                _ => self.report_corruption(Path::new(&path)),
-            }
-        }
-        for (name, _) in is_used_by_name.into_iter().filter(|&(_, is_used)| !is_used) {
-            let _ = fs::remove_file(tree_directory.join(name));
-        }
     }
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ffi::OsStr;
 use std::num::NonZeroU32;
 use std::ops::Bound;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::{RwLock, RwLockUpgradableReadGuard};
@@ -22,9 +22,8 @@ use super::path_key::PathKey;
 use super::prepared_terms::PreparedTerms;
 use super::rules::{Coverage, Rules};
 use super::search_index::{SearchIndex, SlotId};
-use super::state::{Exclusion, KnownPath};
+use super::state::{Entry, Exclusion, KnownPath};
 use super::status::{Observation, Offer, PathFacts, Status, compute_status};
-use super::suspension::SuspendedPath;
 use super::term_index::{FileId, FileTerms, SHARD_COUNT};
 
 /// The most changes that [`FileTable::list_changes`] can return.
@@ -479,6 +478,16 @@ impl FileTable {
     ) -> impl Iterator<Item = &(OmissionReason, PathKey)> {
         self.omissions.range((start, Bound::Unbounded))
     }
+
+    pub(super) fn is_suspended(&self, file: &ScannedFile) -> bool {
+        let hash = file.hash();
+        self.suspended_paths.iter().any(|suspended| {
+            let is_covered = |path: &Path| path.starts_with(&suspended.root);
+            is_covered(file.path())
+                || (suspended.covers_copies
+                    && self.find_by_hash(&hash).any(|slot| is_covered(slot.path())))
+        })
+    }
 }
 
 /// Removes what the cache need not keep about a path, and returns whether anything is left.
@@ -503,4 +512,19 @@ fn discard_obsolete_facts(facts: &mut PathFacts, coverage: Coverage) -> bool {
 
 fn get_prefix(locator: &Locator) -> u64 {
     u64::from_be_bytes(std::array::from_fn(|index| locator.0[index]))
+}
+
+pub(super) struct SuspendedPath {
+    pub(super) root: PathBuf,
+    /// Whether the withdrawal will exclude the contents below `root` in other paths too.
+    pub(super) covers_copies: bool,
+}
+
+impl Slot {
+    /// Returns the file as `entry` would offer it, unless it is offered like that already.
+    pub(super) fn describe_new_offer(&self, entry: &Entry) -> Option<ScannedFile> {
+        let file = self.facts.get_content().filter(|file| file.describes(entry))?;
+        (self.status.offer != Offer::ByName || file.directory_depth != entry.directory_depth)
+            .then(|| ScannedFile { directory_depth: entry.directory_depth, ..file.clone() })
+    }
 }

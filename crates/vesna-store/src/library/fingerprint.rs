@@ -6,7 +6,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
 
-use crate::directory::generate_bytes;
+use crate::cipher::generate_bytes;
 
 /// 120 bits of a keyed hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

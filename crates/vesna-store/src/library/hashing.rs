@@ -16,7 +16,6 @@ use vesna_proto::{CHUNK_LEN, ContentHash};
 use super::cache::{DESCRIPTION_VERSION, ScannedFile};
 use super::log::MAX_BATCH_LEN;
 use super::omission::is_transient;
-use super::open::open_regular_file;
 use super::reader::OpenFile;
 use super::stamp::Stamp;
 use super::state::Entry;
@@ -25,7 +24,8 @@ use super::tags::{self, Disclosure};
 use super::writers::list_paths_open_for_writing;
 use super::{Library, OmissionReason};
 use crate::IndexProgress;
-use crate::directory::generate_bytes;
+use crate::cipher::generate_bytes;
+use crate::regular_file::open_regular_file;
 use crate::tree_file::TreeFile;
 
 /// One thread hashes faster than a SATA disk reads. More than four would only add seeks.

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::DataDirectory;
-use crate::directory::Cipher;
+use crate::cipher::Cipher;
 
 /// The most records in a batch, which bounds a buffer and the time that the file table is locked.
 pub(super) const MAX_BATCH_LEN: usize = 256;

@@ -7,13 +7,13 @@ use std::path::{Path, PathBuf};
 use serde::{Serialize, Serializer};
 use walkdir::WalkDir;
 
-use super::tags;
+use crate::legacy_text::decode_names;
 
 /// Returns `path` as the API shows it, with names in legacy encodings decoded.
 pub(super) fn decode_path(path: &Path) -> PathBuf {
     match path.to_str() {
         Some(_) => path.to_owned(),
-        None => tags::decode_names(path).collect(),
+        None => decode_names(path).collect(),
     }
 }
 

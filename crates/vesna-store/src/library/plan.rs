@@ -11,7 +11,6 @@ use vesna_proto::{ContentHash, FileInfo};
 use walkdir::WalkDir;
 
 use super::cache::describe_path;
-use super::open::open_regular_file;
 use super::paths::resolve_path;
 use super::request::{Candidate, Request, RequestKind};
 use super::rules::Rules;
@@ -22,8 +21,9 @@ use super::{
     Disclosure, Library, Offer, OmissionReason, ShareOptions, compute_file_hash, names, tags,
 };
 use crate::Error;
-use crate::directory::generate_bytes;
+use crate::cipher::generate_bytes;
 use crate::error::IoResultExt;
+use crate::regular_file::open_regular_file;
 
 /// The files that a preview has shown, in the states in which it read them.
 #[derive(Default)]

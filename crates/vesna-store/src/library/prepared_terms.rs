@@ -10,10 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::cache::ScannedFile;
-use super::file_table::Slot;
 use super::hashing::run_workers;
-use super::state::Entry;
-use super::status::Offer;
 
 /// The files whose terms take far longer than starting a thread.
 const FILES_PER_THREAD: usize = 64;
@@ -47,15 +44,6 @@ impl PreparedTerms {
             }
             _ => file.extract_terms(),
         }
-    }
-}
-
-impl Slot {
-    /// Returns the file as `entry` would offer it, unless it is offered like that already.
-    pub(super) fn describe_new_offer(&self, entry: &Entry) -> Option<ScannedFile> {
-        let file = self.facts.get_content().filter(|file| file.describes(entry))?;
-        (self.status.offer != Offer::ByName || file.directory_depth != entry.directory_depth)
-            .then(|| ScannedFile { directory_depth: entry.directory_depth, ..file.clone() })
     }
 }
 

@@ -9,7 +9,7 @@ use vesna_proto::ReadError;
 use vesna_proto::tree::{self, Tree};
 
 use super::cache::{ScanCache, ScannedFile};
-use super::open::open_regular_file;
+use crate::regular_file::open_regular_file;
 use crate::tree_file::TreeFile;
 
 /// Its clones share the descriptors.

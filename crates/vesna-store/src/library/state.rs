@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
 
-pub use super::cache::write_scan_cache;
 pub use super::fingerprint::{Fingerprint, FingerprintKey};
 use crate::{Error, Snapshot, Table};
 

@@ -12,8 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Library;
-use super::cache::ScannedFile;
-use super::file_table::FileTable;
+use super::file_table::SuspendedPath;
 use crate::Error;
 
 const DOCUMENT_NAME: &str = "pending-withdrawals";
@@ -23,12 +22,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The canonical paths of the withdrawals that have not run yet, the oldest first.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct PendingWithdrawals(#[serde(with = "crate::path_format::list")] Vec<PathBuf>);
-
-pub(super) struct SuspendedPath {
-    root: PathBuf,
-    /// Whether the withdrawal will exclude the contents below `root` in other paths too.
-    covers_copies: bool,
-}
 
 /// The result of [`Library::suspend_path`], which ends when this is dropped.
 #[must_use]
@@ -109,17 +102,5 @@ impl Library {
         if let Err(error) = result {
             tracing::warn!(cause = ?error.kind(), "cannot save the pending withdrawals");
         }
-    }
-}
-
-impl FileTable {
-    pub(super) fn is_suspended(&self, file: &ScannedFile) -> bool {
-        let hash = file.hash();
-        self.suspended_paths.iter().any(|suspended| {
-            let is_covered = |path: &Path| path.starts_with(&suspended.root);
-            is_covered(file.path())
-                || (suspended.covers_copies
-                    && self.find_by_hash(&hash).any(|slot| is_covered(slot.path())))
-        })
     }
 }

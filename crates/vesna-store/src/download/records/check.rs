@@ -10,8 +10,10 @@ use vesna_proto::ContentHash;
 use super::file_stat::FileState;
 use super::state::{Edit, Entry};
 use super::tombstone::{assign_tombstones, find_files};
-use super::{DayCount, DownloadChange, DownloadOrigin, DownloadRecords, SavedDownload, Tombstone};
+use super::{DayCount, DownloadOrigin, DownloadRecords, Tombstone};
+use crate::event::DownloadChange;
 use crate::platform;
+use crate::saved_download::SavedDownload;
 
 /// For how long a download that is gone stays in memory with its path, and is searched for.
 const GONE_RETENTION: Duration = Duration::from_secs(120);

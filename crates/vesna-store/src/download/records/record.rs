@@ -9,7 +9,7 @@ use vesna_proto::ContentHash;
 
 use super::file_stat::FileState;
 use super::{FileStat, get_unix_time};
-use crate::download::destination::{check_mount_point, find_mount_point};
+use crate::download::mount_point::{check_mount_point, find_mount_point};
 
 /// For how many days of [`DayCount`] a tombstone, or a record on an absent disk, is kept.
 const RETENTION_DAY_COUNT: u32 = 90;

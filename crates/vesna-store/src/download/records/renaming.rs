@@ -7,12 +7,13 @@ use parking_lot::MutexGuard;
 use vesna_downloads::{Deletion, Presence, SeriesId};
 use vesna_proto::ContentHash;
 
+use super::DownloadRecords;
 use super::file_stat::FileState;
 use super::record::Rename;
 use super::state::{Edit, Entry};
-use super::{DownloadChange, DownloadRecords};
-use crate::download::destination::has_visible_file;
+use crate::download::mount_point::has_visible_file;
 use crate::error::IoResultExt;
+use crate::event::DownloadChange;
 use crate::{Error, platform};
 
 /// The most results that [`DownloadRecords::has_content`] keeps.

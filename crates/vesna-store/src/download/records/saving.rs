@@ -10,9 +10,10 @@ use vesna_proto::ContentHash;
 use super::file_stat::FileState;
 use super::record::resolve_parent;
 use super::state::{Edit, Entry};
-use super::{DownloadChange, DownloadOrigin, DownloadRecord, DownloadRecords, Tombstone};
-use crate::directory::generate_bytes;
+use super::{DownloadOrigin, DownloadRecord, DownloadRecords, Tombstone};
+use crate::cipher::generate_bytes;
 use crate::error::IoResultExt;
+use crate::event::DownloadChange;
 use crate::{Error, platform};
 
 /// For how long `share_downloads` offers a download, in seconds. The time is drawn at random, so

@@ -7,12 +7,13 @@ use vesna_downloads::{FileRecord, Listing, SavedFile, SeriesId};
 use vesna_proto::ContentHash;
 use walkdir::WalkDir;
 
+use super::DownloadRecords;
 use super::file_stat::FileState;
 use super::state::Edit;
-use super::{DownloadRecords, SavedDownload};
 use crate::Error;
 use crate::error::IoResultExt;
 use crate::library_state::{Fingerprint, FingerprintKey};
+use crate::saved_download::SavedDownload;
 
 /// The content that the user has requested for one series.
 pub struct SeriesContent {

@@ -11,8 +11,8 @@ use super::offering::Offering;
 use crate::export::FileSource;
 use crate::library::Library;
 use crate::{
-    Collection, CollectionMember, DownloadRecords, EditionStatus, Error, ExportError, ExportPlan,
-    Manifest, PublisherKey, Resolution, StableLink,
+    Collection, CollectionMember, EditionStatus, Error, ExportError, ExportPlan, Manifest,
+    PublisherKey, Resolution, SavedDownload, StableLink,
 };
 
 /// What to take from an export.
@@ -47,7 +47,7 @@ impl Library {
     pub fn plan_export(
         &self,
         link: StableLink,
-        records: &DownloadRecords,
+        find_downloads: impl Fn(&ContentHash) -> Vec<SavedDownload>,
     ) -> Result<ExportPlan, Error> {
         let mut resolution = self.get_resolution(link);
         let signed_link = StableLink::new(resolution.get_last_key(), &resolution.link.title);
@@ -67,7 +67,7 @@ impl Library {
             {
                 return FileSource::Excluded;
             }
-            let path = self.find_member_path(&member.hash, &roots, records);
+            let path = self.find_member_path(&member.hash, &roots, find_downloads(&member.hash));
             path.map_or(FileSource::Absent, FileSource::Path)
         };
         let sources = Vec::from_iter(collection.members.iter().map(find_source));
@@ -180,11 +180,11 @@ impl Library {
         &self,
         hash: &ContentHash,
         roots: &[&Path],
-        records: &DownloadRecords,
+        downloads: Vec<SavedDownload>,
     ) -> Option<PathBuf> {
         let mut paths = Vec::new();
         self.visit_offered_paths(hash, |path, _| paths.push(path.to_owned()));
-        let downloads = records.find_downloads(hash).into_iter();
+        let downloads = downloads.into_iter();
         let downloads = downloads.filter(|saved| saved.presence == Presence::Present);
         paths.extend(downloads.filter_map(|saved| saved.file.path.canonicalize().ok()));
         paths.into_iter().find(|path| roots.iter().any(|root| path.starts_with(root)))

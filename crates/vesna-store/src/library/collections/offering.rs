@@ -9,9 +9,9 @@ use vesna_proto::tree::Tree;
 use vesna_proto::{FileInfo, Locator, Tags, Term, terms};
 
 use super::record::{Origin, Record};
-use super::state::Restriction;
 use crate::collection::is_forbidden_in_path;
-use crate::library::{names, tags};
+use crate::legacy_text::decode_names;
+use crate::library::names;
 use crate::{Announcement, Collection, CollectionMember, Edition};
 
 pub(super) struct Offering {
@@ -102,5 +102,14 @@ pub(super) fn name_member(root: &Path, path: &Path) -> Option<String> {
 }
 
 pub(super) fn decode_name(name: &OsStr) -> String {
-    tags::decode_names(name.as_ref()).collect::<String>().replace(is_forbidden_in_path, "_")
+    decode_names(name.as_ref()).collect::<String>().replace(is_forbidden_in_path, "_")
+}
+
+/// What the user's withdrawals and options mean for a collection.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Restriction {
+    /// Whether its newest edition names something withdrawn or hidden.
+    pub(super) is_outdated: bool,
+    /// The index of its first edition that names a withdrawn file.
+    pub(super) first_withdrawn_index: Option<usize>,
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-use super::offering::{Offering, name_member};
+use super::offering::{Offering, Restriction, name_member};
 use super::record::Origin;
 use crate::library::Library;
 use crate::{Collection, CollectionMember};
@@ -54,15 +54,6 @@ pub(super) enum MemberState {
     Hidden,
     /// Its path or its content is excluded, or no share has its path.
     Withdrawn,
-}
-
-/// What the user's withdrawals and options mean for a collection.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Restriction {
-    /// Whether its newest edition names something withdrawn or hidden.
-    pub(super) is_outdated: bool,
-    /// The index of its first edition that names a withdrawn file.
-    pub(super) first_withdrawn_index: Option<usize>,
 }
 
 impl Library {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use positioned_io::ReadAt;
 
 use crate::library::compute_file_hash;
-use crate::library::open::open_regular_file;
+use crate::regular_file::open_regular_file;
 
 const SAMPLE_LEN: u64 = 4096;
 

@@ -5,8 +5,8 @@ use std::time::Instant;
 use vesna_deposit::ReleaseTime;
 use vesna_proto::ContentHash;
 
-use super::PublicationError;
 use crate::Error;
+use crate::error::PublicationError;
 use crate::library::Library;
 use crate::library::state::Publication;
 

@@ -4,13 +4,12 @@ use std::path::Path;
 
 use vesna_proto::ContentHash;
 
-use super::PublicationError;
-use crate::error::IoResultExt;
+use crate::error::{IoResultExt, PublicationError};
 use crate::library::fingerprint::Fingerprint;
-use crate::library::open::open_regular_file;
 use crate::library::stamp::Stamp;
 use crate::library::state::ACCEPTED_VALUES;
 use crate::library::{Disclosure, Library, compute_file_hash, tags};
+use crate::regular_file::open_regular_file;
 use crate::{Changeset, Error};
 
 /// A programme's values that are remembered, the most recently used ones.

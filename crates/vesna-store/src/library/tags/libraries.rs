@@ -11,7 +11,7 @@ use lofty::tag::{ItemKey, TagItem, TagType};
 use symphonia::core::io::MediaSourceStream;
 use symphonia::core::meta::{MetadataRevision, RawValue, Tag};
 
-use super::disclosures::describe_picture;
+use super::disclosure_kind::describe_picture;
 use super::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED, containers};
 
 /// The most seeks that parsing one file may make, which take about a millisecond from the page

@@ -1,8 +1,9 @@
 use std::io::Write;
 
-use encoding_rs::{IBM866, KOI8_R, UTF_8, WINDOWS_1251, WINDOWS_1252};
+use encoding_rs::{Encoding, IBM866, KOI8_R, UTF_8, WINDOWS_1251, WINDOWS_1252};
 
 use super::*;
+use crate::legacy_text::decode_names;
 
 /// Two seconds of silence each, written by FFmpeg with the tags that the first test expects.
 const SAMPLES: [&[u8]; 3] = [
@@ -95,6 +96,7 @@ fn legacy_encodings_are_detected_from_all_of_the_text() {
 
         #[cfg(unix)]
         {
+            use std::ffi::OsStr;
             use std::os::unix::ffi::OsStrExt;
             let legacy_path = format!("{title}/{artist}.mp3");
             let path = Path::new("Архив").join(OsStr::from_bytes(&encoding.encode(&legacy_path).0));

@@ -1,5 +1,7 @@
 //! The Ed25519 keys with which collections are signed. They are unrelated to a node's identity.
 
+mod error;
+
 use std::fmt;
 use std::str::FromStr;
 
@@ -7,9 +9,9 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::PublisherError;
+pub use self::error::PublisherError;
 
-pub(super) const SIGNATURE_LEN: usize = 64;
+pub(crate) const SIGNATURE_LEN: usize = 64;
 
 const KEY_DIGIT_COUNT: usize = 64;
 const CHECKSUM_DIGIT_COUNT: usize = 8;
@@ -23,7 +25,7 @@ const MARKER_BIT_COUNT: u32 = 12;
 /// [`SigningKey::derive_seed`] has 8 more for a checksum. An earlier one keeps the text that its
 /// listeners know.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct PublisherKey(pub(super) [u8; 32]);
+pub struct PublisherKey(pub(crate) [u8; 32]);
 
 impl PublisherKey {
     /// The start of every key's text, which tells it from a content hash.
@@ -71,7 +73,7 @@ impl PublisherKey {
         (marker.leading_zeros() >= MARKER_BIT_COUNT).then_some(checksum)
     }
 
-    pub(super) fn verify(&self, message: &[u8], signature: &[u8; SIGNATURE_LEN]) -> bool {
+    pub(crate) fn verify(&self, message: &[u8], signature: &[u8; SIGNATURE_LEN]) -> bool {
         UnparsedPublicKey::new(&ED25519, self.0).verify(message, signature).is_ok()
     }
 }
@@ -140,7 +142,7 @@ impl SigningKey {
         PublisherKey(std::array::from_fn(|index| bytes[index]))
     }
 
-    pub(super) fn sign(&self, message: &[u8]) -> [u8; SIGNATURE_LEN] {
+    pub(crate) fn sign(&self, message: &[u8]) -> [u8; SIGNATURE_LEN] {
         let signature = self.0.sign(message);
         std::array::from_fn(|index| signature.as_ref()[index])
     }

@@ -54,7 +54,7 @@ impl Cipher {
     }
 
     /// Returns a random salt, and `plaintext` sealed under the key of that salt and `passphrase`.
-    pub(super) fn seal_with_passphrase(
+    pub(crate) fn seal_with_passphrase(
         label: &str,
         plaintext: &[u8],
         passphrase: &str,
@@ -65,7 +65,7 @@ impl Cipher {
     }
 
     /// Reverses [`Self::seal_with_passphrase`] for what was read from `path`.
-    pub(super) fn open_with_passphrase(
+    pub(crate) fn open_with_passphrase(
         label: &str,
         stored: &[u8],
         passphrase: &str,
@@ -103,7 +103,7 @@ impl Cipher {
     }
 
     /// Like [`Self::seal`] for what `encode` writes. A large record is in memory at most once.
-    pub(super) fn write_sealed(
+    pub(crate) fn write_sealed(
         &self,
         label: &str,
         mut output: impl Write,

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use positioned_io::{ReadAt, WriteAt};
 use vesna_proto::CHUNK_LEN;
 
-use crate::directory::Cipher;
+use crate::cipher::Cipher;
 use crate::platform;
 
 pub(crate) const PLAINTEXT_EXTENSION: &str = "part";
@@ -24,7 +24,7 @@ pub(crate) struct ContentFile {
 
 impl ContentFile {
     /// Opens or creates the file at `path`, from [`select_path`], for content of `size` bytes.
-    pub(super) fn open_for_writing(path: &Path, size: u64, cipher: &Cipher) -> io::Result<Self> {
+    pub(crate) fn open_for_writing(path: &Path, size: u64, cipher: &Cipher) -> io::Result<Self> {
         // The file keeps the default permissions, because it may be renamed to its destination.
         let file = File::options().write(true).create(true).truncate(false).open(path)?;
         let keystream = derive_keystream(path, cipher);
@@ -34,16 +34,16 @@ impl ContentFile {
         Ok(Self { file, keystream })
     }
 
-    pub(super) fn open_for_reading(path: &Path, cipher: &Cipher) -> io::Result<Self> {
+    pub(crate) fn open_for_reading(path: &Path, cipher: &Cipher) -> io::Result<Self> {
         Ok(Self { file: File::open(path)?, keystream: derive_keystream(path, cipher) })
     }
 
-    pub(super) fn file(&self) -> &File {
+    pub(crate) fn file(&self) -> &File {
         &self.file
     }
 
     /// Writes the chunk `data`, which starts at `offset`.
-    pub(super) fn write_chunk(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
+    pub(crate) fn write_chunk(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
         let Some(keystream) = &self.keystream else { return self.file.write_all_at(offset, data) };
         let mut chunk = [0; CHUNK_LEN];
         apply_keystream(keystream, offset, data, &mut chunk);
@@ -51,7 +51,7 @@ impl ContentFile {
     }
 
     /// Returns a reader of the plaintext, which has `size` bytes.
-    pub(super) fn into_reader(self, size: u64) -> impl Read {
+    pub(crate) fn into_reader(self, size: u64) -> impl Read {
         positioned_io::Cursor::new(self).take(size)
     }
 }
@@ -73,7 +73,7 @@ impl ReadAt for ContentFile {
 }
 
 /// Returns the path of the content whose path without an extension is `base_path`.
-pub(super) fn select_path(base_path: &Path, cipher: &Cipher) -> PathBuf {
+pub(crate) fn select_path(base_path: &Path, cipher: &Cipher) -> PathBuf {
     let plaintext_path = base_path.with_extension(PLAINTEXT_EXTENSION);
     match cipher.master_key().is_none() || plaintext_path.exists() {
         true => plaintext_path,
@@ -81,7 +81,7 @@ pub(super) fn select_path(base_path: &Path, cipher: &Cipher) -> PathBuf {
     }
 }
 
-pub(super) fn is_encrypted(path: &Path) -> bool {
+pub(crate) fn is_encrypted(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == ENCRYPTED_EXTENSION)
 }
 

@@ -1,30 +1,21 @@
-//! Adds a passphrase to a data directory that has none.
-//!
-//! Encrypted copies of all files are written to [`STAGING`]. Renaming that to [`STAGED`] is the
-//! commit: before it the directory opens without the passphrase, and after it the next open
-//! finishes the replacement.
+//! Adds a passphrase to a data directory that has none, by staging an encrypted copy of each file.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+use std::{fs, io};
 
-use super::wipe::{delete_content_files, overwrite_file};
-use super::{
-    Cipher, DataDirectory, Format, HEADER_LEN, PARTIAL_DIRECTORY, PASSPHRASE, TREE_DIRECTORY,
-    build_file_path, document, has_passphrase, list_content_files, list_files, parse_file_stem,
+use crate::cipher::Cipher;
+use crate::content_file::PLAINTEXT_EXTENSION;
+use crate::directory::staging::{CONTENT_DIRECTORIES, STAGED, STAGING, resolve_interrupted};
+use crate::directory::{
+    DataDirectory, IRREPLACEABLE, STATE, TREE_DIRECTORY, build_label, has_passphrase,
+    list_content_files, list_files, parse_file_stem, read_file,
 };
-use crate::atomic_file::{self, WriteMode};
-use crate::database::STATE;
-use crate::download::content_file::{self, PLAINTEXT_EXTENSION};
 use crate::error::{IoResultExt, is_damage};
+use crate::file_format::{Format, HEADER_LEN};
 use crate::tree_file::TreeFile;
-use crate::{Error, platform};
-
-const STAGING: &str = "staging";
-const STAGED: &str = "staged";
-
-/// The subdirectories whose files are named after a content hash, and encrypted by the master key.
-const CONTENT_DIRECTORIES: [&str; 2] = [TREE_DIRECTORY, PARTIAL_DIRECTORY];
+use crate::{Error, WipeMarkers, content_file, platform};
 
 /// Encrypts the data directory of a stopped node. Its disk needs space for a second copy of the
 /// unfinished downloads.
@@ -34,20 +25,20 @@ pub fn add_passphrase(path: &Path, passphrase: &str) -> Result<(), Error> {
     }
     let source = DataDirectory::open(path, None)?;
     // The copy has no marker for a file that is lost, so its loss would go unnoticed.
-    super::IRREPLACEABLE.iter().try_for_each(|name| super::read_file(path, name).map(drop))?;
+    IRREPLACEABLE.iter().try_for_each(|name| read_file(path, name).map(drop))?;
     let result = stage_copy(&source, passphrase);
     // Windows cannot replace a file that SQLite has open.
     source.lock_database().close();
     resolve_interrupted(path).and(result)
 }
 
-fn stage_copy(source: &DataDirectory, passphrase: &str) -> Result<(), Error> {
+pub(crate) fn stage_copy(source: &DataDirectory, passphrase: &str) -> Result<(), Error> {
     let target = DataDirectory::create(&source.get_file_path(STAGING), Some(passphrase))?;
     for path in list_files(source.path())? {
         copy_record_file(&path, &target)?;
     }
     source.copy_database(&target)?;
-    super::WipeMarkers::read(source.path()).save(&target)?;
+    WipeMarkers::read(source.path()).save(&target)?;
     crate::collection::keep_signing_directory(source, &target)?;
     if let Some(keys) = source.load_keys()? {
         target.save_keys(&keys).add_context("write in", target.path())?;
@@ -77,9 +68,9 @@ fn copy_record_file(path: &Path, target: &DataDirectory) -> Result<(), Error> {
     let sealed = if Format::INDEX.split_header(&content, path).is_ok() {
         seal_batches(&name, &content[HEADER_LEN..], target.cipher())
     } else if let Ok((version, body)) = Format::ANY_DOCUMENT.split_header(&content, path) {
-        let label = document::build_label(&name, version);
+        let label = build_label(&name, version);
         target.cipher().seal(&label, &Cipher::PLAINTEXT.open(&label, body).ok_or_else(damaged)?)
-    } else if super::IRREPLACEABLE.contains(&&*name) {
+    } else if IRREPLACEABLE.contains(&&*name) {
         return Err(damaged());
     } else {
         return Ok(());
@@ -121,49 +112,9 @@ fn copy_content_file(path: &Path, subdirectory: &str, target: &DataDirectory) ->
     }
 }
 
-/// Discards an uncommitted copy, or puts a committed one in place. Each step can be repeated.
-pub(super) fn resolve_interrupted(directory: &Path) -> Result<(), Error> {
-    let [staging, staged] = [STAGING, STAGED].map(|name| build_file_path(directory, name));
-    fs::remove_dir_all(&staging).allow_missing().add_context("delete", &staging)?;
-    if !staged.is_dir() {
-        return Ok(());
-    }
-    let move_file = |path: &Path| {
-        let target = directory.join(path.strip_prefix(&staged).unwrap_or(path));
-        (target.parent().map_or(Ok(()), platform::create_durable_directory))
-            .and_then(|()| move_across_disks(path, &target))
-            .add_context("rename", path)
-    };
-    let flush =
-        |path: &Path| platform::sync_directory(path).allow_missing().add_context("flush", path);
-    // Until the master key has moved, every file outside `staged` is plaintext.
-    let staged_key_path = build_file_path(&staged, PASSPHRASE);
-    if staged_key_path.exists() {
-        for path in list_files(directory)? {
-            let file = File::options().write(true).open(&path);
-            file.and_then(overwrite_file).add_context("overwrite", &path)?;
-            if !staged.join(path.file_name().unwrap_or_default()).exists() {
-                fs::remove_file(&path).add_context("delete", &path)?;
-            }
-        }
-        for name in CONTENT_DIRECTORIES {
-            delete_content_files(&directory.join(name))?;
-        }
-        move_file(&staged_key_path)?;
-        flush(directory)?;
-    }
-    for name in CONTENT_DIRECTORIES {
-        list_content_files(&staged.join(name)).try_for_each(|path| move_file(&path))?;
-        flush(&directory.join(name))?;
-    }
-    list_files(&staged)?.iter().try_for_each(|path| move_file(path))?;
-    flush(directory)?;
-    fs::remove_dir_all(&staged).add_context("delete", &staged)
-}
-
 /// Fails if `target` is on another disk than `source`, and that is absent or too small for the
 /// files of `source`. After the commit, that failure would keep the node from starting.
-fn check_target_disk(source: &Path, target: &Path) -> io::Result<()> {
+pub(crate) fn check_target_disk(source: &Path, target: &Path) -> io::Result<()> {
     if target.is_symlink() {
         fs::metadata(target)?;
     }
@@ -181,49 +132,11 @@ fn check_target_disk(source: &Path, target: &Path) -> io::Result<()> {
     }
 }
 
-/// Renames `source`, or copies it if `target` is in a subdirectory on another disk.
-fn move_across_disks(source: &Path, target: &Path) -> io::Result<()> {
-    match fs::rename(source, target) {
-        Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {
-            let copy_content = |file: &mut File| io::copy(&mut File::open(source)?, file).map(drop);
-            let temporary_path = target.with_extension("new");
-            atomic_file::write_file(target, &temporary_path, WriteMode::Replace, copy_content)?;
-            fs::remove_file(source)
-        }
-        result => result,
-    }
-}
-
-/// Returns the directories that an interrupted [`add_passphrase`] has left in `directory`.
-pub(super) fn list_directories(directory: &Path) -> impl Iterator<Item = PathBuf> {
-    let paths = [STAGING, STAGED].map(|name| build_file_path(directory, name));
-    paths.into_iter().filter(|path| path.is_dir())
-}
-
-/// Encrypts the unfinished downloads that release 0.1.0 left as plaintext in spite of a passphrase.
-/// One that cannot be copied, as on a full disk, stays usable and is tried again at the next start.
-pub(super) fn encrypt_old_partials(directory: &DataDirectory) {
-    let cipher = directory.cipher();
-    let encrypt_partial = |path: &Path| {
-        let (tree_path, copy_path) = (path.with_extension("tree"), path.with_extension("new"));
-        TreeFile::open(&tree_path, cipher)?.copy_to(&copy_path, cipher, true)?;
-        fs::rename(&copy_path, &tree_path)?;
-        content_file::write_encrypted_copy(path, path, cipher)?;
-        fs::remove_file(path)
-    };
-    for path in list_content_files(&directory.path().join(PARTIAL_DIRECTORY)) {
-        if cipher.master_key().is_some()
-            && path.extension().is_some_and(|extension| extension == PLAINTEXT_EXTENSION)
-            && let Err(error) = encrypt_partial(&path)
-        {
-            tracing::warn!(cause = %error.kind(), "cannot encrypt an unfinished download");
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::directory::build_file_path;
+    use crate::directory::staging::list_directories;
     use crate::{FRIENDS, IDENTITY};
 
     #[test]

@@ -87,7 +87,7 @@ fn iter_suffixes() -> impl Iterator<Item = String> {
 }
 
 /// Returns a name for the content of `hash`, with an extension if `header` starts a recording.
-pub(super) fn derive_default_name(hash: &ContentHash, header: &[u8]) -> String {
+pub(crate) fn derive_default_name(hash: &ContentHash, header: &[u8]) -> String {
     let stem = derive_default_stem(hash);
     match infer::get(header) {
         Some(format)
@@ -100,7 +100,7 @@ pub(super) fn derive_default_name(hash: &ContentHash, header: &[u8]) -> String {
 }
 
 /// Returns the start of the result of [`derive_default_name`].
-pub(super) fn derive_default_stem(hash: &ContentHash) -> String {
+pub(crate) fn derive_default_stem(hash: &ContentHash) -> String {
     hex::encode(&hash.0[..8])
 }
 

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use rusqlite::{Connection, ErrorCode, OpenFlags, Params, TransactionBehavior};
 
-use super::row::RowId;
-use crate::directory::{build_file_path, build_marker_path, create_marker};
+use super::{STATE, build_file_path, build_marker_path, create_marker};
 use crate::error::IoResultExt;
 use crate::{Error, platform};
 
-/// The name of the database in the data directory.
-pub(crate) const STATE: &str = "state";
+/// The keyed hash of a row's key.
+pub(crate) type RowId = [u8; 16];
+
 /// The file that SQLite keeps beside it during a transaction.
 pub(crate) const JOURNAL_FILE: &str = "state.vesna-journal";
 
@@ -37,11 +37,11 @@ const MAX_PART_LEN: usize = 16 << 10;
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The changes of one table.
-pub(super) struct SealedTable {
-    pub(super) name: String,
-    pub(super) is_cleared: bool,
+pub(crate) struct SealedTable {
+    pub(crate) name: String,
+    pub(crate) is_cleared: bool,
     /// `None` deletes a row. In this order, each page is written once.
-    pub(super) rows: BTreeMap<RowId, Option<Vec<u8>>>,
+    pub(crate) rows: BTreeMap<RowId, Option<Vec<u8>>>,
 }
 
 /// The database of one data directory. It is opened on demand, and closed after an error.
@@ -77,7 +77,7 @@ impl DatabaseFile {
         self.connection = None;
     }
 
-    pub(super) fn write_transaction(
+    pub(crate) fn write_transaction(
         &mut self,
         batches: impl Iterator<Item = Result<impl AsRef<[SealedTable]>, Error>>,
     ) -> Result<(), Error> {
@@ -114,7 +114,7 @@ impl DatabaseFile {
         Ok(())
     }
 
-    pub(super) fn read_row(&mut self, name: &str, id: RowId) -> Result<Option<Vec<u8>>, Error> {
+    pub(crate) fn read_row(&mut self, name: &str, id: RowId) -> Result<Option<Vec<u8>>, Error> {
         self.run_query(|connection| {
             let (mut value, range) = (None, (name, id, build_part_id(&id, u32::MAX)));
             visit_rows(connection, "name = ? AND id BETWEEN ? AND ?", range, |_, _, sealed| {
@@ -126,7 +126,7 @@ impl DatabaseFile {
     }
 
     /// Passes `visit` the table and the sealed bytes of each row in `names`, as of one moment.
-    pub(super) fn scan_tables(
+    pub(crate) fn scan_tables(
         &mut self,
         names: &[&str],
         mut visit: impl FnMut(&str, &[u8]) -> Result<(), Error>,
@@ -139,7 +139,7 @@ impl DatabaseFile {
     }
 
     /// Checks the structure of the file, and passes `visit` every row.
-    pub(super) fn check_and_scan(
+    pub(crate) fn check_and_scan(
         &mut self,
         mut visit: impl FnMut(&str, RowId, &[u8]) -> Result<(), Error>,
     ) -> Result<(), Error> {
