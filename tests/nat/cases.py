@@ -1,4 +1,4 @@
-"""The cases of docs/internals/connections.md, and those of `*_cases.py`, each in a network of its own."""
+"""The cases of docs/friends.md, and those of `*_cases.py`, each in a network of its own."""
 
 import importlib
 import os

@@ -1,7 +1,7 @@
 //! One mirror copies a whole catalog, in virtual time and on a disk that keeps one byte for a file.
 //!
 //! `FILE_COUNT=3000000 cargo test --release -p vesna-proto --test full_mirror linear -- --nocapture`
-//! prints the figures of docs/mirrors.md. CPU time and memory are measured on Linux only.
+//! prints the figures of docs/internals/catalogs.md. CPU time and memory are measured on Linux only.
 
 #![expect(clippy::unwrap_used, reason = "a failure of a helper fails its test")]
 

@@ -1,4 +1,4 @@
-//! Months in queries and numeric dates in names, derived from `docs/search.md`.
+//! Months in queries and numeric dates in names, derived from `docs/internals/search.md`.
 //!
 //! Years of two digits, and dates that directories give, are not covered.
 

@@ -1,4 +1,4 @@
-//! A necessary condition for a name to match a query, derived from `docs/search.md`.
+//! A necessary condition for a name to match a query, derived from `docs/internals/search.md`.
 //!
 //! Matching ignores case, diacritics, romanization and case endings. Those change vowels, a few
 //! digraphs and the end of a word, so the consonants that remain of each word of the query must

@@ -71,7 +71,7 @@ impl Model {
             .collect()
     }
 
-    /// Applies the rule of editions in docs/downloads.md.
+    /// Applies the rule of editions in docs/internals/downloads.md.
     fn predict_files(&self, edition: &Files) -> Files {
         let contains =
             |files: &Files, content: &String| files.values().any(|other| other == content);
