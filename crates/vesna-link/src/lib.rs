@@ -12,7 +12,6 @@
 //! ```
 
 mod congestion;
-mod context;
 mod event;
 mod friend;
 #[cfg(test)]

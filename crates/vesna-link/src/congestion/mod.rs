@@ -5,6 +5,7 @@
 
 pub(crate) mod capacity_probe;
 pub(crate) mod delay;
+mod epoch;
 pub(crate) mod handshakes;
 mod loss;
 pub(crate) mod pacer;

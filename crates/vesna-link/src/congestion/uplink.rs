@@ -11,7 +11,6 @@ use vesna_proto::LinkId;
 use super::capacity_probe::{MAX_LIMITED_DURATION, ProbeResult, REMEASURE_GROWTH};
 use super::handshakes::HandshakeBudget;
 use super::pacer::{Lead, Pacer};
-use super::path::Path;
 use super::rate::{ControllerScope, Load, Overflows, RateController, Sample};
 
 /// The rate until the first probe has been reported: 1.6 Mbit/s.
@@ -164,30 +163,8 @@ impl Uplink {
         self.controller.record_sample(sample);
     }
 
-    /// Ends the epoch of the uplink and of every connected link.
-    pub(crate) fn end_epoch(&mut self, now: Instant, paths: &mut [&mut Path]) {
-        let mut lossy = paths
-            .iter()
-            .map(|path| &path.controller)
-            .filter(|controller| controller.is_overflowing);
-        let overflows = Overflows {
-            is_shared: lossy.clone().count() >= paths.len().min(2),
-            has_main_link: lossy
-                .any(|controller| controller.usage.sent > 0.7 * self.controller.usage.sent),
-        };
-        self.end_own_epoch(now, paths.len(), overflows);
-        for path in paths.iter_mut() {
-            path.end_epoch(now, self.get_congestion());
-        }
-        if self.is_probe_due(now) {
-            // The friend with the fastest line is the least likely to be the bottleneck.
-            let fastest = paths.iter_mut().max_by_key(|path| path.controller.get_peak() as u64);
-            fastest.into_iter().for_each(|path| path.restart_probes());
-        }
-    }
-
     /// Ends the uplink's epoch, unless it shows a queue that no second link has confirmed yet.
-    fn end_own_epoch(&mut self, now: Instant, link_count: usize, overflows: Overflows) {
+    pub(super) fn end_own_epoch(&mut self, now: Instant, link_count: usize, overflows: Overflows) {
         let is_confirmed = link_count < 2 || self.sources.is_some_and(|(_, confirmed)| confirmed);
         let is_overdue = now - self.last_epoch_time > MAX_CONFIRMATION_DELAY;
         if is_confirmed || is_overdue || !self.controller.is_queue_suspected() {
@@ -208,7 +185,7 @@ impl Uplink {
     }
 
     /// Returns the delay of the modem's queue in seconds, if the uplink is congested.
-    fn get_congestion(&self) -> Option<f64> {
+    pub(super) fn get_congestion(&self) -> Option<f64> {
         (self.last_load == Load::Congested).then(|| self.controller.get_queue_delay())
     }
 
@@ -221,7 +198,7 @@ impl Uplink {
     }
 
     /// Returns whether the uplink should be measured again.
-    fn is_probe_due(&self, now: Instant) -> bool {
+    pub(super) fn is_probe_due(&self, now: Instant) -> bool {
         let capacity = self.controller.get_capacity();
         let is_reduced = capacity < 0.8 * self.controller.get_peak() || self.probe_rates.is_empty();
         let interval = if is_reduced { RECOVERY_PROBE_INTERVAL } else { ROUTINE_PROBE_INTERVAL };

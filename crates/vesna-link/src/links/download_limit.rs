@@ -5,7 +5,6 @@
 
 use std::time::{Duration, Instant};
 
-use crate::congestion::path::MIN_FRIEND_LIMIT;
 use crate::peer::Peer;
 use crate::transport::signal::Signal;
 
@@ -14,25 +13,6 @@ pub(crate) const DIVISION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The share whose half carries an entry's summaries at over twice the peak: 256 kbit/s.
 const MAX_SEARCH_SHARE: f64 = 32_000.0;
-
-/// One friend's share.
-#[derive(Default)]
-pub(crate) struct DownloadShare {
-    /// What the friend was last told; `None` is no limit.
-    rate: Option<f64>,
-    /// The time of the last division, and the bytes received until then.
-    baseline: Option<(Instant, u64)>,
-}
-
-impl DownloadShare {
-    /// Returns what the friend would use; infinite if it uses most of its share.
-    fn measure_demand(&mut self, now: Instant, received_bytes: u64) -> f64 {
-        let baseline = self.baseline.replace((now, received_bytes));
-        let Some(((time, bytes), rate)) = baseline.zip(self.rate) else { return f64::INFINITY };
-        let used = (received_bytes - bytes) as f64 / (now - time).as_secs_f64();
-        if used < 0.75 * rate { (1.5 * used).max(MIN_FRIEND_LIMIT) } else { f64::INFINITY }
-    }
-}
 
 /// Divides `limit` among the connected friends, and signals the shares that have changed.
 pub(crate) fn divide_limit(now: Instant, limit: Option<f64>, peers: &mut [Peer]) {

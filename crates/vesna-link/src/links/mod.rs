@@ -16,7 +16,6 @@ use rand::{Rng, SeedableRng};
 use vesna_proto::{Beacon, Lane, LinkId};
 
 use crate::congestion::uplink::Uplink;
-use crate::context::Context;
 use crate::event::{Event, LinkStatus, OfflineReason, RateLimits, Stats};
 use crate::friend::address::Address;
 use crate::friend::identity::Identity;
@@ -27,6 +26,7 @@ use crate::io::read_schedule::ReadSchedule;
 use crate::io::socket::Socket;
 use crate::peer::Peer;
 use crate::timing::{BULK_LINGER, BULK_TICK};
+use crate::transport::Context;
 use crate::transport::quic::tls::TlsIdentity;
 use crate::transport::tcp::listener::Listener;
 

@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use vesna_proto::wire::VERSIONS;
 use vesna_proto::{Lane, MAX_MESSAGE_LEN};
 
-use crate::transport::carrier::Class;
+use crate::transport::datagram::Class;
 use crate::transport::quic::framing::SIGNAL_STREAM;
 use crate::transport::signal::{Hello, Signal};
 use crate::{Event, Friend, Identity, Links, OfflineReason, Socket, UdpSocket};

@@ -10,8 +10,8 @@ use vesna_proto::Lane;
 
 use super::{Links, MessageSource, iter_unpaused};
 use crate::io::socket::Socket;
-use crate::transport::carrier::Class;
 use crate::transport::connection::{Connection, MAX_SEND_QUOTA};
+use crate::transport::datagram::Class;
 
 impl Links {
     /// Pulls as many messages from `source` as the lines can take now, and sends them.

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use super::schedule::DIAL_TIMEOUT;
-use crate::context::Context;
 use crate::event::{OfflineReason, Transport};
+use crate::transport::Context;
 use crate::transport::carrier::Carrier;
 use crate::transport::quic::envelope::{Envelope, HandshakePacket};
 use crate::transport::quic::session::{Dial, Reception, Session};

@@ -1,6 +1,7 @@
 //! One friend: its record, its handshakes and its connection.
 
 mod dial;
+pub(crate) mod download_share;
 mod freezes;
 mod handshake;
 mod keys;
@@ -12,18 +13,18 @@ use std::time::{Duration, Instant};
 
 use vesna_proto::{Beacon, LinkId};
 
-use crate::context::Context;
 use crate::event::{Event, LinkStatus, OfflineReason, Transport};
 use crate::friend::own_addresses::is_dialable;
 use crate::friend::proxy::Proxy;
 use crate::friend::record::Friend;
 use crate::friend::serials::get_next_serial;
 use crate::io::socket::Socket;
-use crate::links::download_limit::DownloadShare;
 use crate::transport::connection::Connection;
 use crate::transport::quic::session::Session;
 use crate::transport::signal::Signal;
 
+use crate::transport::Context;
+use download_share::DownloadShare;
 use freezes::FreezeSeries;
 use handshake::Handshake;
 use keys::{Keyring, OpenedBeacon};

@@ -5,9 +5,9 @@ use std::time::Instant;
 
 use super::Peer;
 use crate::congestion::delay::Trailer;
-use crate::context::Context;
 use crate::event::Transport;
 use crate::friend::identity::Secret;
+use crate::transport::Context;
 use crate::transport::carrier::Carrier;
 use crate::transport::quic::envelope::Envelope;
 use crate::transport::quic::session::Reception;

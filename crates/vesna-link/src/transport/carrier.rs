@@ -3,10 +3,10 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
-use super::quic::envelope::MAX_SEALED_LEN;
+use super::Context;
+use super::datagram::{Class, MAX_SEALED_LEN};
 use super::tcp::group::StreamGroup;
 use super::tcp::stream::Route;
-use crate::context::Context;
 use crate::event::Transport;
 use crate::friend::address::Address;
 use crate::io::socket::{SendBatch, Socket};
@@ -15,17 +15,6 @@ pub(crate) enum Carrier {
     /// Every candidate address until the friend replies; from then on exactly one.
     Udp(Vec<SocketAddr>),
     Tcp(StreamGroup),
-}
-
-/// Whether datagrams may wait behind bulk.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Class {
-    Priority,
-    Bulk,
-    /// As `Priority`, on a session that is not up yet.
-    Handshake {
-        is_dialer: bool,
-    },
 }
 
 impl Carrier {

@@ -12,9 +12,7 @@ use crate::congestion::capacity_probe::ProbeReport;
 use crate::event::OfflineReason;
 use crate::friend::address::{read_socket_address, write_socket_address};
 use crate::friend::identity::Secret;
-
-/// The most addresses that a node advertises, and that it remembers for a friend.
-pub(crate) const MAX_ADDRESS_COUNT: usize = 6;
+use crate::friend::own_addresses::MAX_ADDRESS_COUNT;
 
 const HELLO: u8 = 0;
 const ADDRESSES: u8 = 1;

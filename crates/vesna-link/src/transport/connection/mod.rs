@@ -17,6 +17,7 @@ use peak_rate::PeakRate;
 pub(crate) use send::MAX_SEND_QUOTA;
 use throttling::{MAX_THROTTLED_RATE, ThrottleDetector};
 
+use super::Context;
 use super::carrier::Carrier;
 use super::quic::endpoint::AckCounters;
 use super::quic::envelope::Envelope;
@@ -27,7 +28,6 @@ use super::signal::Signal;
 use crate::congestion::capacity_probe::{ProbeReceiver, ProbeReport};
 use crate::congestion::delay::{Stamp, Trailer};
 use crate::congestion::path::{Feedback, Path};
-use crate::context::Context;
 use crate::event::{Event, OfflineReason, Transport};
 use crate::io::socket::Socket;
 use crate::timing::{BULK_LINGER, LINK_TIMEOUT};

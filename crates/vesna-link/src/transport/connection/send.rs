@@ -10,12 +10,11 @@ use vesna_proto::{Lane, MAX_MESSAGE_LEN};
 
 use super::Connection;
 use crate::congestion::pacer::Lead;
-use crate::context::Context;
 use crate::event::Transport;
 use crate::io::socket::Socket;
 use crate::timing::BULK_LINGER;
-use crate::transport::carrier::Class;
-use crate::transport::quic::envelope::MAX_SEALED_LEN;
+use crate::transport::Context;
+use crate::transport::datagram::{Class, MAX_SEALED_LEN};
 use crate::transport::quic::framing::{ORDERED_STREAM_COUNT, get_stream_index};
 use crate::transport::quic::lengths::draw_probe_len;
 

@@ -9,13 +9,11 @@ use vesna_proto::wire::{DecodeError, Reader};
 
 use super::mask::{SEAL_OVERHEAD, SealKeys};
 use crate::congestion::capacity_probe::Probe;
+use crate::transport::datagram::MAX_SEALED_LEN;
 
 /// The first wire version with this envelope. It never changes: later versions are negotiated
 /// inside TLS, and may add kinds of envelope, which this version ignores.
 const ENVELOPE_VERSION: u8 = 2;
-
-/// The longest sealed datagram. It fits the smallest MTU of IPv6.
-pub(crate) const MAX_SEALED_LEN: usize = 1232;
 
 const FRAGMENT_OVERHEAD: usize = SEAL_OVERHEAD + 14;
 const MAX_FRAGMENT_LEN: usize = MAX_SEALED_LEN - FRAGMENT_OVERHEAD;

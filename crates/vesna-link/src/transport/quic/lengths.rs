@@ -12,10 +12,11 @@ use std::ops::RangeInclusive;
 
 use rand::{Rng, RngExt};
 
-use super::envelope::{MAX_SEALED_LEN, MAX_UNSPLIT_LEN};
+use super::envelope::MAX_UNSPLIT_LEN;
 use super::mask::MASK_OVERHEAD;
 use crate::event::Transport;
 use crate::friend::identity::Secret;
+use crate::transport::datagram::MAX_SEALED_LEN;
 
 /// The QUIC packet length that every path carries: QUIC's minimum, up to that of IPv6.
 const BASE_MTUS: RangeInclusive<u16> = 1200..=(MAX_SEALED_LEN - MASK_OVERHEAD) as u16;

@@ -14,11 +14,12 @@ use super::framing::{Malformed, SIGNAL_STREAM, Streams};
 use super::lengths::Padding;
 use super::mask::{MASK_OVERHEAD, MaskKeys, SealKeys};
 use crate::congestion::delay::{DelayMeter, Departure, Trailer};
-use crate::context::Context;
 use crate::event::OfflineReason;
 use crate::friend::identity::{Fingerprint, Secret};
 use crate::io::socket::Socket;
-use crate::transport::carrier::{Carrier, Class};
+use crate::transport::Context;
+use crate::transport::carrier::Carrier;
+use crate::transport::datagram::Class;
 use crate::transport::signal::Signal;
 
 /// The most full packets that fit one send call.

@@ -17,7 +17,7 @@ use super::tls::OuterTls;
 use super::token::Token;
 use crate::event::OfflineReason;
 use crate::io::socket::Socket;
-use crate::transport::carrier::Class;
+use crate::transport::datagram::Class;
 
 /// With CUBIC, one connection carries under 3 Mbit/s at 0.5% loss and a round trip of 50 ms. See
 /// `journal/tcp-transport.md`.
