@@ -16,9 +16,9 @@ use zeroize::Zeroizing;
 
 use crate::command::Command;
 use crate::context::get_unix_time;
-use crate::documents::Document;
+use crate::documents::{Document, FRIENDS_FORMAT};
 use crate::error::system::SystemError;
-use crate::friends::format::{self, StoredFriends};
+use crate::friends::format::StoredFriends;
 use crate::node::import_old_files;
 use crate::quota::{StoredUsage, USAGE};
 use crate::{Error, Handle, Reply};
@@ -70,7 +70,7 @@ pub fn export_backup(
     let identity = DetachedDocument::load(data_directory, IDENTITY_FORMAT, passphrase)?
         .ok_or_else(|| vesna_store::Error::NotInitialized { path: data_directory.to_owned() })?;
     let friends =
-        DetachedDocument::load(data_directory, format::FORMAT, passphrase)?.unwrap_or_default();
+        DetachedDocument::load(data_directory, FRIENDS_FORMAT, passphrase)?.unwrap_or_default();
     let publishers = DetachedDocument::load(data_directory, PUBLISHERS, passphrase)?;
     let mirror_catalog =
         DetachedDocument::load(data_directory, Document::Mirror.get_format(), passphrase)?;
@@ -187,7 +187,7 @@ impl OpenedBackup {
             friends.trust.entry_vacancy_count = 0;
         }
 
-        directory.save(format::FORMAT, &friends)?;
+        directory.save(FRIENDS_FORMAT, &friends)?;
         publishers.map_or(Ok(()), |document| directory.save(PUBLISHERS, &document))?;
         custodian.map_or(Ok(()), |document| directory.save("custodian", &document))?;
         accounts.map_or(Ok(()), |document| directory.save("accounts", &document))?;

@@ -10,8 +10,8 @@ use vesna_store::Store;
 
 use crate::channel::Subscribers;
 use crate::documents::{Document, Documents};
-use crate::editions::Resolver;
 use crate::error::system::SystemError;
+use crate::resolver::Resolver;
 use crate::{Error, Event};
 
 /// The clock, the layers below the node, and the node's outputs. It holds no component.

@@ -10,7 +10,7 @@ use std::task::Waker;
 use std::thread::{self, JoinHandle};
 
 use flume::RecvTimeoutError;
-use vesna_deposit::{CustodianLink, DepositKey, Deposits, SessionState};
+use vesna_deposit::{CustodianLink, Deposits, SessionState};
 use vesna_proto::deposit_channel::Output;
 use vesna_proto::{LinkId, Time};
 use vesna_store::DepositStore;
@@ -21,6 +21,7 @@ use crate::channel::Responder;
 use crate::clock::ProtocolClock;
 use crate::context::{Context, get_unix_time};
 use crate::error::system::SystemError;
+use crate::friends::DepositFriend;
 
 /// The most inputs that wait for the thread. Further ones wait in the protocol, which bounds them
 /// for each link.
@@ -30,18 +31,6 @@ type Job = Box<dyn FnOnce(&mut DepositWorker) + Send>;
 
 /// A command, which gets the friend list of the time at which it was given.
 pub(crate) type DepositCall = Box<dyn FnOnce(&mut DepositWorker, &[DepositFriend]) + Send>;
-
-/// What deposits know of a friend that has connected.
-pub(crate) struct DepositFriend {
-    pub(crate) name: String,
-    pub(crate) link: LinkId,
-    /// Whether it is an entry that is verified or chosen, or any entry if none is.
-    pub(crate) can_be_custodian: bool,
-    /// Whether it cannot connect, because it runs an older protocol.
-    pub(crate) is_outdated: bool,
-    /// The key of this node's deposit with that friend.
-    pub(crate) key: DepositKey,
-}
 
 /// The loop's side of the thread. Dropping it saves the state and waits for the thread.
 pub(crate) struct DepositThread {

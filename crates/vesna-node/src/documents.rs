@@ -3,6 +3,8 @@
 //! Each document has at most one write in flight. Changes made in the meantime share the next
 //! write, so a burst of commands costs two flushes and not one each.
 
+mod friends_format;
+
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::{Duration, Instant};
@@ -10,6 +12,7 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use vesna_store::{Changeset, DataDirectory, DocumentFormat, EventQueue, JobQueue};
 
+pub(crate) use self::friends_format::FRIENDS_FORMAT;
 use crate::Error;
 use crate::channel::Responder;
 
@@ -35,7 +38,7 @@ impl Document {
 
     pub(crate) fn get_format(self) -> DocumentFormat {
         match self {
-            Self::Friends => crate::friends::format::FORMAT,
+            Self::Friends => FRIENDS_FORMAT,
             Self::UplinkRate => "uplink".into(),
             Self::Mirror => vesna_store::MIRROR_CATALOG.into(),
             Self::Usage => "usage".into(),

@@ -3,9 +3,7 @@
 mod browse_cache;
 mod fetched;
 mod listing;
-mod polling;
 mod prefetch;
-mod resolver;
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -18,14 +16,11 @@ use vesna_store::{Collection, JobQueue, PublisherError};
 pub(crate) use self::browse_cache::BrowseCache;
 pub(crate) use self::fetched::FetchedCollections;
 pub use self::listing::{EditionListing, FollowStatus, ListedFile};
-pub(crate) use self::polling::poll_follows;
 pub use self::prefetch::MAX_KEEP_COUNT;
 pub(crate) use self::prefetch::{PrefetchPlan, find_active_prefetch, record_requests};
-pub use self::resolver::Resolved;
-pub(crate) use self::resolver::Resolver;
-pub(crate) use self::resolver::{LookupScope, ResolutionId};
 use crate::channel::Responder;
 use crate::context::Context;
+use crate::resolver::{LookupScope, ResolutionId, Resolved};
 use crate::{Announcement, Cause, Error, ErrorKind, Resolution};
 
 /// The time in which the slowest lines fetch the largest collection.

@@ -21,20 +21,20 @@ use unicode_normalization::UnicodeNormalization;
 use vesna_link::{Fingerprint, Identity, Proxy};
 use vesna_proto::LinkId;
 
-pub use self::description::{ConnectionProblem, EntryList, Friend, FriendSummary};
+pub(crate) use self::deposits::DepositFriend;
 use self::discovery::Discovery;
 pub(crate) use self::discovery::DiscoveryRun;
 pub use self::discovery::DiscoveryState;
 use self::format::{FriendRecord, StoredFriends, Trust};
 pub use self::invites::{FriendName, Invite};
 use self::presence::UsualQueryRate;
-pub(crate) use self::proxies::parse_proxy_address;
-pub use self::proxies::{ProxyDescription, ProxyRequest};
+pub use self::proxies::ProxyRequest;
 use self::trust::InstanceHistory;
 use crate::Error;
 use crate::context::Context;
 use crate::documents::Document;
 use crate::error::friends::FriendError;
+use crate::friend_status::Friend;
 
 /// How long a link whose new keys could not be saved stays closed.
 const UNSAVED_KEYS_DELAY: Duration = Duration::from_secs(10);

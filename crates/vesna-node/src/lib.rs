@@ -3,6 +3,7 @@
 //! [`init`] creates a data directory, [`Node::start`] runs the loop on a thread of its own, and a
 //! [`Handle`] sends it commands from any thread or task.
 
+mod address_text;
 mod backup;
 mod beacons;
 mod breaks;
@@ -19,6 +20,8 @@ mod editions;
 mod error;
 mod event;
 mod event_loop;
+mod follow_polling;
+mod friend_status;
 mod friends;
 pub mod gigabytes;
 mod handle;
@@ -31,6 +34,7 @@ mod port_mapping;
 pub mod provision;
 mod quota;
 mod reachability;
+mod resolver;
 mod route_keys;
 mod searches;
 mod series;
@@ -44,23 +48,21 @@ pub use content_link::{ContentLink, Link, LinkError};
 pub use context::get_unix_time;
 pub use deposits::{DepositPage, DepositStatus, OwnDeposit, StoredDeposit};
 pub use downloads::{CopyKind, DeleteOptions, DeletionPlan, OtherCopy, PlannedFile};
-pub use editions::{EditionListing, FollowStatus, ListedFile, MAX_KEEP_COUNT, Resolved};
+pub use editions::{EditionListing, FollowStatus, ListedFile, MAX_KEEP_COUNT};
 pub use error::{Cause, Error, ErrorKind};
 pub use event::{CircuitBreak, Event};
-pub use friends::{
-    ConnectionProblem, DiscoveryState, EntryList, Friend, FriendName, FriendSummary, Invite,
-    ProxyDescription, ProxyRequest, find_named_friend,
-};
-pub use handle::mirror_import::{ImportProblem, ImportState, ImportStatus};
+pub use friend_status::{ConnectionProblem, EntryList, Friend, FriendSummary, ProxyDescription};
+pub use friends::{DiscoveryState, FriendName, Invite, ProxyRequest, find_named_friend};
 pub use handle::{
     CatalogDirectory, ContentStream, CopyUpdate, DirectoryRequest, FetchedCollection, Handle,
     ImportSummary, PublishReport, PublishResult,
 };
 pub use library::ShareProgress;
 pub use local_network::LocalNetwork;
-pub use mirror::{FollowedCatalog, MirrorStatus};
+pub use mirror::{FollowedCatalog, ImportProblem, ImportState, ImportStatus, MirrorStatus};
 pub use node::{Node, add_passphrase, check_listen_address, create_identity, init, wipe};
 pub use quota::QuotaState;
+pub use resolver::Resolved;
 pub use searches::{
     SearchAlias, SearchOptions, SearchProgress, SearchResult, SearchRow, SearchState, SearchUpdate,
     Suggestion,

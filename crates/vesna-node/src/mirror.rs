@@ -1,6 +1,8 @@
 //! Follows the link of the mirror's catalog, and reports the mirror's status. The protocol runs the
 //! mirror, and the store holds its copies.
 
+mod import;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,10 +13,11 @@ use vesna_proto::Time;
 use vesna_proto::mirror::{MirrorProgress, Publication};
 use vesna_store::{Announcement, CatalogSample, EditionKind, Resolution, StableLink};
 
+pub(crate) use self::import::Import;
+pub use self::import::{ImportProblem, ImportState, ImportStatus};
 use crate::context::{Context, get_unix_time};
 use crate::documents::Document;
-use crate::editions::ResolutionId;
-use crate::handle::mirror_import::Import;
+use crate::resolver::ResolutionId;
 
 /// The bounds of the mean time between two polls of the link.
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(10);

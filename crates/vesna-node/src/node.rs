@@ -136,7 +136,7 @@ impl Node {
         }
         let (handle, rng) = (node.handle.clone(), create_rng()?);
         (thread::Builder::new().name("follow".into()))
-            .spawn(move || crate::editions::poll_follows(&handle, rng))
+            .spawn(move || crate::follow_polling::poll_follows(&handle, rng))
             .map_err(|error| SystemError::from_failure("start the polling thread", error))?;
         Ok(node)
     }

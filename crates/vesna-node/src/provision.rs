@@ -12,6 +12,7 @@ use vesna_link::Identity;
 use vesna_store::DataDirectory;
 
 use crate::Error;
+use crate::documents::FRIENDS_FORMAT;
 use crate::error::friends::FriendError;
 use crate::error::system::SystemError;
 use crate::friends::format::{self, FriendRecord, StoredFriends, Trust};
@@ -94,7 +95,7 @@ pub fn provision_node(data_directory: &Path, spec: &NodeSpec) -> Result<(), Erro
     let shares = spec.shares.iter().map(canonicalize).collect::<Result<Vec<_>, _>>()?;
 
     let directory = DataDirectory::create(data_directory, None)?;
-    directory.save_unsynced(format::FORMAT, &friends)?;
+    directory.save_unsynced(FRIENDS_FORMAT, &friends)?;
     vesna_store::provision_shares(&directory, shares)?;
     Ok(directory.save_unsynced(vesna_store::IDENTITY_FORMAT, &identity)?)
 }

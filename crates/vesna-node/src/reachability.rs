@@ -13,11 +13,11 @@ use vesna_link::{Address, Links, OfflineReason};
 use vesna_proto::{Beacon, LinkId};
 use vesna_store::EventQueue;
 
+use crate::address_text::{parse_advertised_address, parse_proxy_address};
 use crate::beacons::{BeaconSchedule, QueryTotals, Trigger};
 use crate::context::Context;
 use crate::error::friends::FriendError;
-use crate::error::system::SystemError;
-use crate::friends::{Friends, parse_proxy_address};
+use crate::friends::Friends;
 use crate::interfaces::{find_default_ip, is_on_default_interface, list_interface_addresses};
 use crate::port_mapping::PortMapper;
 use crate::status::ListenState;
@@ -320,17 +320,6 @@ impl Reachability {
             }
         }
     }
-}
-
-/// Parses an advertised address, whose port is `default_port` unless it names one.
-pub(crate) fn parse_advertised_address(text: &str, default_port: u16) -> Result<Address, Error> {
-    let text = text.trim();
-    if let Ok(ip) = text.trim_matches(['[', ']']).parse::<IpAddr>() {
-        return Ok(Address::Ip(SocketAddr::new(ip, default_port)));
-    }
-    text.parse()
-        .or_else(|_| format!("{text}:{default_port}").parse())
-        .map_err(|_| SystemError::InvalidAddress { address: text.to_owned() }.into())
 }
 
 #[cfg(test)]

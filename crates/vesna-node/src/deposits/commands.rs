@@ -7,11 +7,12 @@ use std::path::{Path, PathBuf};
 use vesna_deposit::{ChoiceError, CustodianLink, DepositorHeader, RecoveryError, Schedule};
 use vesna_proto::ContentHash;
 
-use super::{DepositFriend, DepositWorker};
+use super::DepositWorker;
 use crate::Error;
 use crate::channel::Responder;
 use crate::error::deposits::DepositError;
 use crate::error::friends::FriendError;
+use crate::friends::DepositFriend;
 
 impl DepositWorker {
     pub(crate) fn request_deposit(

@@ -2,10 +2,11 @@
 
 use vesna_deposit::DepositId;
 
+use super::DepositWorker;
 use super::commands::find_friend;
-use super::{DepositFriend, DepositWorker};
 use crate::Error;
 use crate::error::deposits::DepositError;
+use crate::friends::DepositFriend;
 
 /// The fewest digits of its ID by which a deposit is named, so that a slip matches none.
 const MIN_ID_LEN: usize = 8;

@@ -6,8 +6,9 @@ use vesna_deposit::{
 };
 use vesna_proto::{ContentHash, LinkId};
 
-use super::{DepositFriend, DepositWorker};
+use super::DepositWorker;
 use crate::context::get_unix_time;
+use crate::friends::DepositFriend;
 
 /// A node's own deposit, and those that it stores for its friends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

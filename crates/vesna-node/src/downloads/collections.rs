@@ -1,28 +1,16 @@
 //! Passes collections from the store to the state machine.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
-use vesna_downloads::{CollectionOrigin, FoundDirectory, Listing, NewEdition, Target, TargetKind};
+use vesna_downloads::{CollectionOrigin, NewEdition, Target, TargetKind};
 use vesna_proto::{ContentHash, FileInfo, StallReason};
 use vesna_store::Collection;
 
 use super::DownloadDriver;
 use super::actions::to_failure_cause;
-use super::lookups::Lookup;
+use super::lookups::{Lookup, ReadCollection};
 use crate::context::Context;
 use crate::{Download, EditionStatus, Resolution};
-
-/// The content of the request `id`, which the state machine has not been given yet.
-pub(super) struct ReadCollection {
-    pub(super) id: u64,
-    pub(super) hash: ContentHash,
-    collection: Collection,
-    listing: Arc<Listing>,
-    content: Vec<u8>,
-    vacant_directory: PathBuf,
-    pub(super) found_directory: Option<FoundDirectory>,
-}
 
 impl DownloadDriver {
     /// Opens `collection`, the content of `id`, once the files of its earlier editions are checked.

@@ -8,7 +8,8 @@ use vesna_proto::Time;
 
 use super::DownloadDriver;
 use crate::context::Context;
-use crate::editions::{ResolutionId, to_edition_rank};
+use crate::editions::to_edition_rank;
+use crate::resolver::ResolutionId;
 use crate::{Link, Resolution};
 
 /// The wait before a lookup doubles from the first to the second.

@@ -16,8 +16,8 @@ use vesna_proto::ContentHash;
 use vesna_store::{DownloadRecords, SeriesContent};
 
 use super::DownloadDriver;
-use super::collections::ReadCollection;
 use super::jobs::JobKind;
+use super::lookups::ReadCollection;
 use super::queries::to_record;
 use crate::context::Context;
 

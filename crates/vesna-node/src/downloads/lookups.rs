@@ -6,18 +6,32 @@
 //! lookup is due, so a restart or a failure only postpones it.
 
 use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
+use vesna_downloads::{FoundDirectory, Listing};
 use vesna_proto::{ContentHash, Time};
+use vesna_store::Collection;
 
 use super::DownloadDriver;
-use super::collections::ReadCollection;
 use crate::context::Context;
-use crate::editions::ResolutionId;
+use crate::resolver::ResolutionId;
 use crate::{PublisherKey, Resolution, Resolved, StableLink};
 
 /// The wait before a failed lookup, or the failed save of its result, is repeated.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
+
+/// The content of the request `id`, which the state machine has not been given yet.
+pub(super) struct ReadCollection {
+    pub(super) id: u64,
+    pub(super) hash: ContentHash,
+    pub(super) collection: Collection,
+    pub(super) listing: Arc<Listing>,
+    pub(super) content: Vec<u8>,
+    pub(super) vacant_directory: PathBuf,
+    pub(super) found_directory: Option<FoundDirectory>,
+}
 
 /// The unfinished lookups, by the hash of the collection.
 pub(super) type Lookups = HashMap<ContentHash, Lookup>;

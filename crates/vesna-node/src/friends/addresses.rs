@@ -4,11 +4,12 @@ use std::net::{IpAddr, Ipv4Addr};
 
 use vesna_link::Address;
 
-use super::{Friend, Friends};
+use super::Friends;
 use crate::Error;
+use crate::address_text::parse_advertised_address;
 use crate::context::Context;
 use crate::error::friends::FriendError;
-use crate::reachability::parse_advertised_address;
+use crate::friend_status::Friend;
 
 impl Friends {
     /// Dials `name` at `text` too, in place of the address that was typed before. Empty text only

@@ -6,7 +6,18 @@ use vesna_proto::LinkId;
 
 use super::{FriendState, Friends};
 use crate::context::Context;
-use crate::deposits::DepositFriend;
+
+/// What deposits know of a friend that has connected.
+pub(crate) struct DepositFriend {
+    pub(crate) name: String,
+    pub(crate) link: LinkId,
+    /// Whether it is an entry that is verified or chosen, or any entry if none is.
+    pub(crate) can_be_custodian: bool,
+    /// Whether it cannot connect, because it runs an older protocol.
+    pub(crate) is_outdated: bool,
+    /// The key of this node's deposit with that friend.
+    pub(crate) key: DepositKey,
+}
 
 impl Friends {
     /// Returns whether the friend at `link` was last refused because it runs an older protocol.

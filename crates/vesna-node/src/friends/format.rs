@@ -1,15 +1,9 @@
 //! The stored list of friends.
 
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
 use vesna_link::{Fingerprint, Proxy};
-use vesna_store::DocumentFormat;
 
 use super::presence::{RunningMean, UsualQueryRate};
-
-/// Version 1 was only the array of records.
-pub(crate) const FORMAT: DocumentFormat =
-    DocumentFormat::new(vesna_store::FRIENDS, &[migrate_version_1]);
 
 /// The number of a node's first friends that become its entries.
 pub(crate) const DEFAULT_ENTRY_COUNT: usize = 2;
@@ -140,16 +134,4 @@ pub(super) fn insert_once(list: &mut Vec<Fingerprint>, fingerprint: Fingerprint)
     let is_absent = !list.contains(&fingerprint);
     list.extend(is_absent.then_some(fingerprint));
     is_absent
-}
-
-/// Makes the first two friends that have connected the entries.
-fn migrate_version_1(records: Value) -> Option<Value> {
-    let links = records.as_array()?.iter().map(|record| &record["link"]);
-    let entries: Vec<&Value> = links
-        .filter(|link| link["invite_expiry_time"].is_null())
-        .map(|link| &link["fingerprint"])
-        .take(2)
-        .collect();
-    let trust = json!({ "entries": entries, "entry_vacancy_count": 2 - entries.len() });
-    Some(json!({ "records": records, "trust": trust }))
 }

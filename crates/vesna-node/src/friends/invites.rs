@@ -5,9 +5,10 @@ use vesna_link::{Address, Fingerprint, Proxy};
 use vesna_proto::LinkId;
 
 use super::format::FriendRecord;
-use super::{Friend, FriendAction, FriendState, Friends, ProxyRequest};
+use super::{FriendAction, FriendState, Friends, ProxyRequest};
 use crate::context::{Context, get_unix_time};
 use crate::error::friends::FriendError;
+use crate::friend_status::Friend;
 use crate::{Error, StableLink};
 
 /// Short, because a code stays in a messenger, where whoever reads it first can redeem it.

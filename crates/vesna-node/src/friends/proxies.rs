@@ -5,14 +5,16 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use vesna_link::{Address, Credentials, Proxy};
+use vesna_link::{Credentials, Proxy};
 use zeroize::Zeroizing;
 
+use super::Friends;
 use super::format::StoredFriends;
-use super::{Friend, Friends};
 use crate::Error;
+use crate::address_text::parse_proxy_address;
 use crate::context::Context;
 use crate::error::system::SystemError;
+use crate::friend_status::Friend;
 
 /// A SOCKS5 proxy as the user has typed it. An empty field is absent.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,17 +28,6 @@ pub struct ProxyRequest {
     pub password: Zeroizing<String>,
     /// The only address that the proxy is asked for, in place of the friend's own.
     pub target: String,
-}
-
-/// What the user is told about a proxy.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProxyDescription {
-    /// Where the proxy listens.
-    pub address: SocketAddr,
-    /// See [`ProxyRequest::target`].
-    pub target: Option<String>,
-    /// Whether a user name and a password are stored.
-    pub has_password: bool,
 }
 
 impl ProxyRequest {
@@ -60,13 +51,6 @@ impl ProxyRequest {
 impl fmt::Debug for ProxyRequest {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("ProxyRequest(..)")
-    }
-}
-
-impl From<&Proxy> for ProxyDescription {
-    fn from(Proxy { address, credentials, target }: &Proxy) -> Self {
-        let target = target.as_ref().map(ToString::to_string);
-        Self { address: *address, target, has_password: credentials.is_some() }
     }
 }
 
@@ -117,20 +101,6 @@ impl StoredFriends {
                 })
                 .for_each(|record| record.proxy.clone_from(&other.proxy));
         }
-    }
-}
-
-/// Parses a SOCKS5 proxy as other programs write it. Empty text is no proxy.
-pub(crate) fn parse_proxy_address(text: &str) -> Result<Option<SocketAddr>, Error> {
-    let lowercase = text.trim().to_lowercase().replace("localhost:", "127.0.0.1:");
-    let address = match lowercase.split_once("://") {
-        None if lowercase.is_empty() => return Ok(None),
-        Some(("socks" | "socks5" | "socks5h", address)) => address.trim_end_matches('/'),
-        _ => &lowercase,
-    };
-    match address.parse() {
-        Ok(Address::Ip(address)) => Ok(Some(address)),
-        _ => Err(SystemError::InvalidProxy.into()),
     }
 }
 

@@ -9,10 +9,11 @@ use vesna_link::Fingerprint;
 use vesna_proto::LinkId;
 
 use super::format::insert_once;
-use super::{Friend, FriendState, Friends};
+use super::{FriendState, Friends};
 use crate::Error;
 use crate::context::Context;
 use crate::error::friends::FriendError;
+use crate::friend_status::Friend;
 
 /// The processes of one friend that are remembered. Two copies alternate, so a few suffice.
 const MAX_INSTANCE_COUNT: usize = 4;

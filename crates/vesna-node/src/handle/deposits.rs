@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use crate::command::Command;
-use crate::deposits::{DepositFriend, DepositWorker};
+use crate::deposits::DepositWorker;
 use crate::error::deposits::DepositError;
+use crate::friends::DepositFriend;
 use crate::{
     ContentHash, DepositPage, DepositStatus, Error, Handle, ReleaseSchedule, Reply, ShareRemoval,
 };

@@ -8,7 +8,8 @@ use vesna_store::{Collection, PublisherError};
 use crate::channel::{Responder, create_reply};
 use crate::command::Command;
 use crate::context::Context;
-use crate::editions::{EditionError, Editions, LookupScope};
+use crate::editions::{EditionError, Editions};
+use crate::resolver::LookupScope;
 use crate::{
     ContentHash, EditionListing, Error, ErrorKind, FollowStatus, Handle, Link, Reply, Resolution,
     Resolved, StableLink,
