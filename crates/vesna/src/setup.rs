@@ -1,5 +1,6 @@
 //! Creates, restores or opens a data directory whose node does not run.
 
+mod request;
 mod restore;
 
 use std::iter;
@@ -12,8 +13,8 @@ use serde::Serialize;
 use vesna_node::{Cause, Config, ErrorKind, Node, OpenedBackup};
 use vesna_store::DataDirectory;
 
+pub use self::request::{BackupUpload, StartupRequest};
 pub(crate) use self::restore::RestorePlan;
-use crate::api::types::{BackupUpload, StartupRequest};
 use crate::config;
 use crate::paths::find_default_directory;
 

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 
 pub(crate) use self::downloads::DownloadRecords;
 pub use self::downloads::{RemainingFile, WipeReport};
-use crate::api::{ENDPOINT_FILE_NAMES, LOCK_FILE_NAME};
+use crate::run_files::{ENDPOINT_FILE_NAMES, LOCK_FILE_NAME};
 use crate::service::Service;
 use crate::{autostart, config, login_file, process};
 

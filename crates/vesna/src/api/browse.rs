@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use vesna_node::{CatalogDirectory, DirectoryRequest, SavedCatalog};
 
 use super::follows::{CollectionLinkRequest, parse_stable_link};
-use super::routes::{App, AppRouter, Input, JsonResult};
+use super::handler::{App, AppRouter, Input, JsonResult};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

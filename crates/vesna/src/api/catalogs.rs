@@ -10,7 +10,7 @@ use vesna_node::{
 };
 
 use super::error::ApiError;
-use super::routes::{App, AppRouter, Input, JsonResult, LIST_BODY_LIMIT};
+use super::handler::{App, AppRouter, Input, JsonResult, LIST_BODY_LIMIT};
 
 /// The longest body of a request to add files, in bytes.
 pub const MAX_ADDITION_LEN: usize = 32 << 20;

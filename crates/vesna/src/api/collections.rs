@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 use vesna_node::{Announcement, ContentLink, KnownPublisher, OwnCollection, PublisherKey};
 use zeroize::Zeroizing;
 
-use super::routes::{App, AppRouter, Input, JsonResult, resolve_path};
-use super::secrets::run_to_completion;
-use super::types::{NameRequest, PassphraseRequest, PathRequest};
+use super::friends::NameRequest;
+use super::handler::{App, AppRouter, Input, JsonResult, resolve_path};
+use super::secrets::{PassphraseRequest, run_to_completion};
+use super::shares::PathRequest;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

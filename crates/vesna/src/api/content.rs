@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 use vesna_node::ContentHash;
 
 use super::error::ApiError;
-use super::routes::{App, AppRouter, resolve_path};
+use super::handler::{App, AppRouter, resolve_path};
 
 /// How much of a range is verified before its status is sent. A player asks for the whole rest of
 /// the file at each seek, and must not wait for gigabytes. Damage beyond this aborts the response.

@@ -9,8 +9,8 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use vesna_node::{ContentHash, DepositPage, DepositStatus, ReleaseSchedule, gigabytes};
 
-use super::routes::{App, AppRouter, Input, JsonResult, LIST_BODY_LIMIT};
-use super::types::NameRequest;
+use super::friends::NameRequest;
+use super::handler::{App, AppRouter, Input, JsonResult, LIST_BODY_LIMIT};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -5,8 +5,7 @@
 #![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
 mod feed;
-mod gateway;
-mod records;
+mod listeners;
 mod scope;
 
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -15,14 +14,14 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
-use vesna_node::{Cause, ErrorKind, Link, LocalNetwork, StableLink, get_unix_time};
+use vesna_node::{Link, LocalNetwork, StableLink, get_unix_time};
 
-pub(super) use self::gateway::{Gateway, serve_devices, update_listeners};
-use self::records::{Device, Grant, Site};
+pub(super) use self::listeners::{serve_devices, update_listeners};
 use super::error::ApiError;
 use super::friends::{NameRequest, encode_qr_rows};
+use super::gateway::{Device, DeviceError, Grant, Site};
 use super::guard::generate_secret;
-use super::routes::{App, AppRouter, Input, JsonResult};
+use super::handler::{App, AppRouter, Input, JsonResult};
 
 /// How long a pairing code works.
 const PAIRING_LIFETIME_S: u64 = 600;
@@ -86,41 +85,6 @@ pub struct NewDevice {
     pub qr_rows: Vec<String>,
     pub certificate_sha256: Option<String>,
     pub expires_at_unix_s: Option<u64>,
-}
-
-#[derive(Debug, Serialize, thiserror::Error)]
-#[serde(tag = "reason", rename_all = "snake_case")]
-enum DeviceError {
-    #[error(
-        "{address:?} is not a private IPv4 address of this computer, or its router does not answer; `vesna device list` shows the addresses"
-    )]
-    DeviceAddressInvalid { address: String },
-    #[error("cannot listen on {address}: {detail}")]
-    DevicePortUnavailable { address: String, detail: String },
-    #[error("devices cannot connect now; `vesna device list` says why")]
-    DeviceAccessClosed,
-    #[error("a device's name must have 1 to {max_len} characters, and no control character")]
-    DeviceNameInvalid { max_len: usize },
-    #[error("a device named {name:?} exists; remove it first, or choose another name")]
-    DeviceNameTaken { name: String },
-    #[error("there is no device named {name:?}")]
-    DeviceNotFound { name: String },
-    #[error("at most {max_count} devices and feeds can exist; remove one")]
-    TooManyDevices { max_count: usize },
-    #[error("a device cannot do this or see the cause; try it on the node's computer")]
-    DeviceRefused,
-}
-
-impl Cause for DeviceError {
-    fn kind(&self) -> ErrorKind {
-        match self {
-            Self::DeviceAddressInvalid { .. } | Self::DeviceNameInvalid { .. } => {
-                ErrorKind::InvalidInput
-            }
-            Self::DeviceNotFound { .. } => ErrorKind::NotFound,
-            _ => ErrorKind::Conflict,
-        }
-    }
 }
 
 pub(super) fn build_router() -> AppRouter {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use vesna_node::ErrorKind;
 
 use super::error::ApiError;
-use super::routes::{AppRouter, JsonResult, resolve_path};
+use super::handler::{AppRouter, JsonResult, resolve_path};
 
 /// The most file names in a listing. They only help the user to recognize the directory.
 const MAX_FILE_NAME_COUNT: usize = 100;

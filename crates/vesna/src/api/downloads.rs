@@ -15,8 +15,7 @@ use vesna_node::{
 };
 
 use super::error::ApiError;
-use super::follows::resolve_stable_links;
-use super::routes::{
+use super::handler::{
     App, AppRouter, Input, JsonResult, LIST_BODY_LIMIT, resolve_path, stream_list,
 };
 
@@ -284,4 +283,27 @@ async fn delete_downloads(
 
 async fn plan_deletion(app: App, Input(body): Input<DownloadIds>) -> JsonResult<DeletionPlan> {
     Ok(Json(app.node.plan_deletion(body.ids).await?))
+}
+
+/// Replaces each stable link in `items` by the hash of its newest edition, and keeps it in
+/// `stable_link`.
+pub(super) async fn resolve_stable_links(
+    app: &App,
+    items: &mut [DownloadItem],
+) -> Result<(), ApiError> {
+    let mut resolutions = Vec::new();
+    for item in items {
+        if let Link::Stable(link) = item.hash.parse()? {
+            item.stable_link = Some(link.to_string());
+            resolutions.push((item, app.node.resolve_link(link)));
+        }
+    }
+    for (item, resolution) in resolutions {
+        let file = resolution.await?.require_checked_collection()?.to_file_info();
+        item.hash = file.hash.to_string();
+        item.name = Some(file.name);
+        // A script may repeat the link every night, and must not hash all of its files each time.
+        item.members.get_or_insert(vesna_node::Selection::Added);
+    }
+    Ok(())
 }

@@ -12,12 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::guard::Guard;
 use crate::paths::stage_file;
-
-const FILE_NAME: &str = "api.json";
-
-/// The file's names while the node runs, and between runs. Reusing its disk block lets a node start
-/// on a full disk.
-pub(crate) const ENDPOINT_FILE_NAMES: [&str; 2] = [FILE_NAME, "api.spare"];
+use crate::run_files::{ENDPOINT_FILE_NAME, ENDPOINT_FILE_NAMES};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -45,7 +40,7 @@ impl Endpoint {
     ///
     /// The error is of the kind [`ErrorKind::NotFound`] if none does.
     pub fn read(data_directory: &Path) -> io::Result<Self> {
-        let file = File::open(data_directory.join(FILE_NAME))?;
+        let file = File::open(data_directory.join(ENDPOINT_FILE_NAME))?;
         if !has_shared_lock(&file)? {
             return Err(ErrorKind::NotFound.into());
         }

@@ -4,8 +4,8 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use vesna_node::{EntryList, Friend};
 
-use super::routes::{App, AppRouter, Input, JsonResult};
-use super::types::NameRequest;
+use super::friends::NameRequest;
+use super::handler::{App, AppRouter, Input, JsonResult};
 
 pub(super) fn build_router() -> AppRouter {
     Router::new()

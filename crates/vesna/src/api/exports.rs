@@ -9,7 +9,7 @@ use axum::routing::post;
 use serde::{Deserialize, Serialize};
 
 use super::error::ApiError;
-use super::routes::{App, AppRouter, Input, resolve_path, stream_lines};
+use super::handler::{App, AppRouter, Input, resolve_path, stream_lines};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -6,9 +6,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use vesna_node::{EditionListing, FollowStatus, Link, LinkError, StableLink};
 
-use super::error::ApiError;
-use super::routes::{App, AppRouter, Input, JsonResult};
-use super::types::DownloadItem;
+use super::handler::{App, AppRouter, Input, JsonResult};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -54,29 +52,6 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/follows/show", post(show_follow))
         .route("/api/follows/seen", post(mark_follow_seen))
         .route("/api/follows/remove", post(remove_follow))
-}
-
-/// Replaces each stable link in `items` by the hash of its newest edition, and keeps it in
-/// `stable_link`.
-pub(super) async fn resolve_stable_links(
-    app: &App,
-    items: &mut [DownloadItem],
-) -> Result<(), ApiError> {
-    let mut resolutions = Vec::new();
-    for item in items {
-        if let Link::Stable(link) = item.hash.parse()? {
-            item.stable_link = Some(link.to_string());
-            resolutions.push((item, app.node.resolve_link(link)));
-        }
-    }
-    for (item, resolution) in resolutions {
-        let file = resolution.await?.require_checked_collection()?.to_file_info();
-        item.hash = file.hash.to_string();
-        item.name = Some(file.name);
-        // A script may repeat the link every night, and must not hash all of its files each time.
-        item.members.get_or_insert(vesna_node::Selection::Added);
-    }
-    Ok(())
 }
 
 pub(super) fn parse_stable_link(text: &str) -> Result<StableLink, LinkError> {

@@ -9,7 +9,7 @@ use vesna_node::{Friend, FriendName, Invite, ProxyRequest};
 
 use super::error::ApiError;
 use super::follows::parse_stable_link;
-use super::routes::{App, AppRouter, Input, JsonResult};
+use super::handler::{App, AppRouter, Input, JsonResult};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

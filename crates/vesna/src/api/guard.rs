@@ -14,12 +14,12 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
+use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use tokio::sync::watch;
 
 use super::connections::Authentication;
 use super::error::ApiError;
-use super::types::Login;
 use crate::setup::StartupError;
 
 /// Long enough to copy a URL by hand, short enough to be useless in a browser's history.
@@ -47,6 +47,15 @@ const DEFAULT_HEADERS: [(&str, &str); 4] = [
     // Otherwise any site could detect a running node by a request that succeeds.
     ("cross-origin-resource-policy", "same-origin"),
 ];
+
+#[derive(Serialize, Deserialize)]
+#[expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
+pub struct Login {
+    pub token: String,
+    pub content_token: String,
+    pub proof_key: String,
+    pub link: Option<String>,
+}
 
 /// The secrets of one run of a node.
 pub(super) struct Guard {

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use vesna_node::{Link, LinkError};
 
 use super::error::ApiError;
-use super::guard::Guard;
-use super::routes::{Input, JsonResult};
+use super::guard::{Guard, Login};
+use super::handler::{Input, JsonResult};
 use crate::login_file;
 
 #[derive(Serialize, Deserialize)]
@@ -26,14 +26,6 @@ pub struct LoginCode {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LoginCodeRequest {
-    pub link: Option<String>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Login {
-    pub token: String,
-    pub content_token: String,
-    pub proof_key: String,
     pub link: Option<String>,
 }
 

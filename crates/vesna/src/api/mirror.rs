@@ -10,7 +10,7 @@ use serde_json::{Map, Value};
 use vesna_node::{ContentHash, ImportStatus, Link, MirrorStatus};
 
 use super::error::ApiError;
-use super::routes::{App, AppRouter, Input, JsonResult, LIST_BODY_LIMIT, resolve_path};
+use super::handler::{App, AppRouter, Input, JsonResult, LIST_BODY_LIMIT, resolve_path};
 use super::settings::{apply_changes, check_changes};
 
 #[derive(Serialize, Deserialize)]

@@ -18,7 +18,7 @@ use super::content::{BLOCK_LEN, Part, find_media_type, refuse_range};
 use super::downloads::{DownloadItem, DownloadList};
 use super::error::ApiError;
 use super::guard::Guard;
-use super::routes::{App, AppRouter, Input, JsonResult};
+use super::handler::{App, AppRouter, Input, JsonResult};
 use crate::setup::StartupError;
 
 /// The most recordings that the page offers to continue.

@@ -8,7 +8,7 @@ use axum::{Json, Router};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
-use super::routes::Input;
+use super::handler::Input;
 
 pub(super) const PATH: &str = "/proof";
 

@@ -8,7 +8,7 @@ use serde_json::Map;
 use vesna_node::ProxyRequest;
 
 use super::error::ApiError;
-use super::routes::{App, AppRouter, Input, JsonResult};
+use super::handler::{App, AppRouter, Input, JsonResult};
 use super::settings::apply_changes;
 
 #[derive(Serialize, Deserialize)]

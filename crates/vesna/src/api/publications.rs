@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use vesna_node::{ContentHash, PublicationStatus, PublishOptions, PublishResult};
 
 use super::error::ApiError;
-use super::routes::{App, AppRouter, Input, JsonResult, resolve_path};
+use super::handler::{App, AppRouter, Input, JsonResult, resolve_path};
 use crate::typed_time::parse_time;
 
 #[derive(Serialize, Deserialize)]

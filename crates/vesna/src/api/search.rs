@@ -13,7 +13,7 @@ use vesna_node::{ContentHash, ContentLink, Link, NextEpisode, SearchOptions, Sta
 
 use super::content::find_media_type;
 use super::error::ApiError;
-use super::routes::{App, AppRouter, Input, JsonResult, stream_lines};
+use super::handler::{App, AppRouter, Input, JsonResult, stream_lines};
 
 /// The longest search, in seconds. Hits are not accepted for longer.
 pub const MAX_SEARCH_TIMEOUT_S: f64 = 60.0;

@@ -9,7 +9,7 @@ use vesna_store::DownloadInventory;
 use zeroize::Zeroizing;
 
 use super::error::ApiError;
-use super::routes::{App, AppRouter, Input, JsonResult};
+use super::handler::{App, AppRouter, Input, JsonResult};
 use crate::wipe;
 pub use crate::wipe::{RemainingFile, WipeReport};
 

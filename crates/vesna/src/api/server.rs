@@ -3,7 +3,7 @@
 //! It is bound and published before the node starts. A client that connects in between waits in
 //! the socket's backlog, however long the passphrase or the index takes.
 
-use std::fs::{File, TryLockError};
+use std::fs::File;
 use std::io;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
@@ -17,15 +17,16 @@ use tokio::sync::Mutex;
 use vesna_node::{Handle, Node};
 
 use super::connections::Connections;
-use super::devices::{Gateway, serve_devices};
+use super::devices::serve_devices;
 use super::endpoint::{Endpoint, EndpointFile};
 use super::error::convert_rejection;
+use super::gateway::Gateway;
 use super::guard::{Guard, guard_request};
-use super::routes::{AppState, build_router};
+use super::handler::AppState;
+use super::router::build_router;
 use super::startup::Startup;
+use crate::run_files::lock_data_directory;
 use crate::{config, login_file, process};
-
-pub(crate) const LOCK_FILE_NAME: &str = "run.lock";
 
 /// The longest request body, in bytes. The longest valid one holds a path.
 const MAX_BODY_LEN: usize = 64 * 1024;
@@ -133,19 +134,4 @@ pub(crate) fn bind_listener(api_port: u16) -> Result<TcpListener> {
         0 => "cannot bind the API's port".to_owned(),
         _ => format!("cannot use api_port {api_port}; choose another one, or 0"),
     })
-}
-
-/// Takes the lock that a node's process holds from start to exit. Returns `None` if it is held.
-pub(crate) fn lock_data_directory(data_directory: &Path) -> Result<Option<File>> {
-    let path = data_directory.join(LOCK_FILE_NAME);
-    let describe_failure = || format!("cannot lock {}", path.display());
-    // A lock needs no write access, and a wipe must be able to end a node on a read-only disk.
-    let file = File::create(&path)
-        .or_else(|error| File::open(&path).or(Err(error)))
-        .with_context(describe_failure)?;
-    match file.try_lock() {
-        Ok(()) => Ok(Some(file)),
-        Err(TryLockError::WouldBlock) => Ok(None),
-        Err(TryLockError::Error(error)) => Err(error).with_context(describe_failure),
-    }
 }

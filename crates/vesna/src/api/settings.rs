@@ -6,7 +6,7 @@ use serde_json::{Map, Value};
 use vesna_node::Config;
 
 use super::error::ApiError;
-use super::routes::{App, AppRouter, Input, JsonResult, resolve_path};
+use super::handler::{App, AppRouter, Input, JsonResult, resolve_path};
 use crate::config::{convert_error, convert_limit, read_text, save_changed_text};
 
 pub(super) fn build_router() -> AppRouter {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use vesna_node::{LibraryPage, OmissionPage, OmissionReason, Share, ShareOptions, ShareRemoval};
 
 use super::error::ApiError;
-use super::routes::{
+use super::handler::{
     App, AppRouter, Input, JsonResult, LIST_BODY_LIMIT, resolve_path, stream_lines,
 };
 

@@ -11,13 +11,12 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify};
 use vesna_node::{Handle, Node};
-use zeroize::Zeroizing;
 
 use super::error::ApiError;
-use super::routes::{App, AppRouter, Input, JsonResult};
+use super::handler::{App, AppRouter, Input, JsonResult};
 use super::secrets::run_to_completion;
 use crate::service::Service;
-use crate::setup::{self, StartupError};
+use crate::setup::{self, StartupError, StartupRequest};
 use crate::wipe::{self, DownloadRecords, WipeReport};
 use crate::{autostart, config};
 
@@ -39,26 +38,6 @@ pub struct StartupStatus {
     pub language: String,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct StartupRequest {
-    pub passphrase: Option<Zeroizing<String>>,
-    pub backup: Option<BackupUpload>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct BackupUpload {
-    pub name: PathBuf,
-    #[serde(with = "hex")]
-    pub content: Vec<u8>,
-    pub new_passphrase: Option<Zeroizing<String>>,
-    #[serde(default)]
-    pub replace_identity: bool,
-    #[serde(default)]
-    pub resume_mirror: bool,
-}
-
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Autostart {
@@ -69,18 +48,6 @@ pub struct Autostart {
 pub struct AutostartStatus {
     pub is_enabled: bool,
     pub has_service: bool,
-}
-
-impl StartupRequest {
-    pub(crate) fn get_passphrase(&self) -> Option<&str> {
-        self.passphrase.as_deref().map(String::as_str)
-    }
-}
-
-impl BackupUpload {
-    pub(crate) fn get_new_passphrase(&self) -> Option<&str> {
-        self.new_passphrase.as_deref().map(String::as_str).filter(|text| !text.is_empty())
-    }
 }
 
 /// What the handlers share while no node runs.

@@ -11,7 +11,7 @@ use vesna_node::{Cause, ErrorKind, Status, TrafficSample};
 
 use super::connections::MAX_EVENT_STREAM_COUNT;
 use super::error::ApiError;
-use super::routes::{App, AppRouter, JsonResult, stream_lines};
+use super::handler::{App, AppRouter, JsonResult, stream_lines};
 
 #[derive(Serialize, Deserialize)]
 pub struct StatusResponse {

@@ -277,7 +277,7 @@ fn prompt_entry(name: &str, is_entry: bool) -> io::Result<Option<bool>> {
 }
 
 /// Returns `friend` when its link is up, or as it is after [`CONNECT_TIMEOUT`].
-pub(crate) fn wait_until_online(client: &Client, mut friend: Friend) -> Result<Friend> {
+pub(super) fn wait_until_online(client: &Client, mut friend: Friend) -> Result<Friend> {
     let deadline = Instant::now() + CONNECT_TIMEOUT;
     while !friend.online && Instant::now() < deadline {
         thread::sleep(CONNECT_POLL_INTERVAL);

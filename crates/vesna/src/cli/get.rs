@@ -117,7 +117,7 @@ pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) 
 }
 
 /// Requests a file, and shows a progress bar until it is verified and on disk.
-pub(crate) fn fetch_file(client: &Client, hash: ContentHash) -> Result<Download> {
+pub(super) fn fetch_file(client: &Client, hash: ContentHash) -> Result<Download> {
     let batch = DownloadBatch { items: vec![create_item(hash.to_string())], output: None };
     let outcome = Watcher::start(client, &batch, false)?.wait_for_next()?;
     let (download, result) = outcome.context("the node reported no download")?;

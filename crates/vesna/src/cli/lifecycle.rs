@@ -15,7 +15,8 @@ use vesna_node::Node;
 use super::mirror;
 use super::output::{can_prompt, print_notice};
 use super::passphrase::PassphraseSource;
-use crate::api::{Client, Endpoint, lock_data_directory};
+use crate::api::{Client, Endpoint};
+use crate::run_files::lock_data_directory;
 use crate::setup::{ListenRequest, choose_config, create_node};
 use crate::{autostart, config, daemon};
 

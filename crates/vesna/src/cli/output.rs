@@ -11,6 +11,8 @@ use anyhow::{Context, Result};
 use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
+use crate::text::is_unsafe;
+
 const SPINNER_INTERVAL: Duration = Duration::from_millis(200);
 
 /// In bytes. Linux silently discards what exceeds 4,095 in a line that can be edited.
@@ -18,14 +20,14 @@ const MAX_TERMINAL_LINE_LEN: usize = 4000;
 
 /// The form of a command's results.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Format {
+pub(super) enum Format {
     Text,
     Json,
 }
 
 impl Format {
     /// Prints one result: `object` as JSON, or else `text`.
-    pub(crate) fn print_result(self, object: &impl Serialize, text: impl Display) -> Result<()> {
+    pub(super) fn print_result(self, object: &impl Serialize, text: impl Display) -> Result<()> {
         match self {
             Self::Text => print_line(text),
             Self::Json => print_json(object),
@@ -33,7 +35,7 @@ impl Format {
     }
 
     /// Prints one result: `object` as JSON, or else `text` as a notice.
-    pub(crate) fn print_outcome(self, object: &impl Serialize, text: impl Display) -> Result<()> {
+    pub(super) fn print_outcome(self, object: &impl Serialize, text: impl Display) -> Result<()> {
         if self == Self::Json {
             return print_json(object);
         }
@@ -48,17 +50,17 @@ impl Format {
 pub(super) struct StdoutClosed;
 
 /// Prints one line on stdout.
-pub(crate) fn print_line(text: impl Display) -> Result<()> {
+pub(super) fn print_line(text: impl Display) -> Result<()> {
     write_stdout((sanitize_text(&text.to_string()) + "\n").as_bytes())
 }
 
 /// Prints one line of JSON on stdout.
-pub(crate) fn print_json(object: &impl Serialize) -> Result<()> {
+pub(super) fn print_json(object: &impl Serialize) -> Result<()> {
     write_stdout((escape_json(&serde_json::to_string(object)?) + "\n").as_bytes())
 }
 
 /// Prints one line on stderr. A failure to do so has nowhere to be reported.
-pub(crate) fn print_notice(text: impl Display) {
+pub(super) fn print_notice(text: impl Display) {
     let _ = writeln!(io::stderr(), "{}", sanitize_text(&text.to_string()));
 }
 
@@ -71,17 +73,17 @@ pub(super) fn write_stdout(bytes: &[u8]) -> Result<()> {
 }
 
 /// Returns whether a person can see a question and answer it.
-pub(crate) fn can_prompt() -> bool {
+pub(super) fn can_prompt() -> bool {
     io::stdin().is_terminal() && io::stderr().is_terminal()
 }
 
 /// Returns whether a person, and not a script, also reads the results.
-pub(crate) fn is_interactive() -> bool {
+pub(super) fn is_interactive() -> bool {
     can_prompt() && io::stdout().is_terminal()
 }
 
 /// Asks a question on stderr, and returns the line that is typed.
-pub(crate) fn prompt_line(question: &str) -> io::Result<String> {
+pub(super) fn prompt_line(question: &str) -> io::Result<String> {
     Ok(decode_input(prompt_bytes(question)?)?.trim().to_owned())
 }
 
@@ -100,7 +102,7 @@ fn prompt_pasted_lines(question: &str) -> io::Result<String> {
 }
 
 /// Returns the text on stdin up to its end, or its first `max_len` bytes.
-pub(crate) fn read_input(max_len: u64) -> io::Result<String> {
+pub(super) fn read_input(max_len: u64) -> io::Result<String> {
     let mut bytes = Vec::new();
     io::stdin().take(max_len).read_to_end(&mut bytes)?;
     decode_input(bytes)
@@ -119,12 +121,12 @@ fn decode_input(bytes: Vec<u8>) -> io::Result<String> {
 /// Asks a question on stderr, and returns the line that is typed, or all lines that are pasted.
 ///
 /// Pasted lines that are left unread would reach the shell, which runs and records them.
-pub(crate) fn prompt_text(question: &str) -> io::Result<String> {
+pub(super) fn prompt_text(question: &str) -> io::Result<String> {
     Ok(prompt_pasted_lines(question)?.trim().to_owned())
 }
 
 /// Like [`prompt_text`], but goes on until the last line is an empty one.
-pub(crate) fn prompt_paragraph(question: &str) -> io::Result<String> {
+pub(super) fn prompt_paragraph(question: &str) -> io::Result<String> {
     let mut text = prompt_pasted_lines(question)?;
     while !(text.ends_with('\n') && text.lines().next_back().unwrap_or_default().trim().is_empty())
     {
@@ -158,12 +160,12 @@ fn read_pending_input() -> io::Result<Vec<u8>> {
 }
 
 /// Asks a question whose default answer is no.
-pub(crate) fn confirm_action(question: &str) -> io::Result<bool> {
+pub(super) fn confirm_action(question: &str) -> io::Result<bool> {
     Ok(parse_answer(&prompt_line(&format!("{question} [y/N] "))?) == Some(true))
 }
 
 /// Asks until the answer is a yes, a no, or empty, which is `None`.
-pub(crate) fn prompt_answer(prompt: &str) -> io::Result<Option<bool>> {
+pub(super) fn prompt_answer(prompt: &str) -> io::Result<Option<bool>> {
     loop {
         let line = prompt_line(prompt)?;
         match parse_answer(&line) {
@@ -182,22 +184,22 @@ fn parse_answer(line: &str) -> Option<bool> {
 }
 
 /// Formats a number of bytes for people.
-pub(crate) fn format_size(size: u64) -> String {
+pub(super) fn format_size(size: u64) -> String {
     DecimalBytes(size).to_string()
 }
 
 /// Formats a rate for people.
-pub(crate) fn format_rate(kbit: u64) -> String {
+pub(super) fn format_rate(kbit: u64) -> String {
     format!("{:.1} Mbit/s", kbit as f64 / 1000.0)
 }
 
 /// Formats a count with its regular noun: "1 file", "2 files".
-pub(crate) fn format_count(count: u64, noun: &str) -> String {
+pub(super) fn format_count(count: u64, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
 /// Formats the time since `unix_s` in the largest unit of which it has at least two.
-pub(crate) fn format_age(unix_s: u64) -> String {
+pub(super) fn format_age(unix_s: u64) -> String {
     let age_s = vesna_node::get_unix_time().saturating_sub(unix_s);
     let units = [(86_400, "day"), (3600, "hour"), (60, "minute")];
     let (unit_s, noun) =
@@ -241,15 +243,6 @@ impl ProgressDisplay {
     pub(super) fn is_visible(&self) -> bool {
         !self.0.is_hidden()
     }
-}
-
-/// Returns whether `character` is a control, a line separator or a bidirectional override.
-pub(crate) fn is_unsafe(character: char) -> bool {
-    character.is_control()
-        || matches!(
-            character,
-            '\u{061c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}'
-        )
 }
 
 fn sanitize_text(text: &str) -> String {

@@ -14,6 +14,7 @@ use vesna_node::{
 };
 
 pub(super) use self::preview::describe_kind;
+use super::collection_text::describe_revision;
 use super::make_absolute;
 use super::output::{
     Format, ProgressDisplay, format_count, format_size, is_interactive, print_notice,
@@ -276,7 +277,7 @@ pub(super) fn list_warnings(client: &Client) -> Result<Vec<String>> {
 }
 
 /// Adds a share, and shows a progress bar until it is indexed.
-pub(crate) fn add_share(client: &Client, request: &ShareRequest) -> Result<ShareProgress> {
+pub(super) fn add_share(client: &Client, request: &ShareRequest) -> Result<ShareProgress> {
     wait_for_acceptance(client, "shares/add", request)
 }
 
@@ -380,7 +381,7 @@ fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
         };
         if !collection.is_fetched && !old_collections.iter().any(is_old) {
             is_listed = true;
-            print_notice(super::collection::describe_revision(&link, &collection));
+            print_notice(describe_revision(&link, &collection));
         }
     }
     let catalogs = client.get::<CatalogList>("catalogs");

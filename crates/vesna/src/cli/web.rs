@@ -57,7 +57,7 @@ fn is_remote_session() -> bool {
 }
 
 /// Like [`open_browser`], for a caller that has printed an address, so that a failure is minor.
-pub(crate) fn try_open_browser(data_directory: &Path, url: &str) {
+pub(super) fn try_open_browser(data_directory: &Path, url: &str) {
     print_notice(match open_browser(data_directory, url) {
         Ok(()) => "If no page opens, paste this address into a browser. It works once.",
         Err(_) => "Open this address in a browser. It works once, within 10 minutes.",

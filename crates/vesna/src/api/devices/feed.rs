@@ -14,12 +14,12 @@ use vesna_node::{
     ContentHash, Download, DownloadState, EditionListing, EditionStatus, ListedFile, StableLink,
 };
 
-use super::records::{Grant, Site};
 use crate::api::connections::Authentication;
 use crate::api::content::{find_media_type, get_content};
 use crate::api::error::ApiError;
-use crate::api::routes::{App, AppRouter};
-use crate::cli::output::is_unsafe;
+use crate::api::gateway::{Grant, Site};
+use crate::api::handler::{App, AppRouter};
+use crate::text::is_unsafe;
 
 /// Whether a request has come to the port for plain HTTP.
 #[derive(Clone, Copy)]

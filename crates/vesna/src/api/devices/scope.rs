@@ -18,15 +18,16 @@ use serde_json::{Map, Value, json};
 use tokio::task::spawn_blocking;
 use vesna_node::{ContentHash, Download, DownloadState, PublisherKey, SearchUpdate};
 
-use super::DeviceError;
-use super::records::Grant;
+use crate::api::browse::BrowseRequest;
 use crate::api::connections::Authentication;
+use crate::api::downloads::{DownloadBatch, DownloadItem};
 use crate::api::error::ApiError;
+use crate::api::follows::CollectionLinkRequest;
+use crate::api::gateway::{DeviceError, Grant};
 use crate::api::guard::{get_bearer_token, iter_query_tokens};
-use crate::api::routes::{App, AppRouter, AppState, Input, JsonResult, stream_lines};
-use crate::api::types::{
-    BrowseRequest, CollectionLinkRequest, DownloadBatch, DownloadItem, LoginCode, SearchRequest,
-};
+use crate::api::handler::{App, AppRouter, AppState, Input, JsonResult, stream_lines};
+use crate::api::login::LoginCode;
+use crate::api::search::SearchRequest;
 use crate::api::{downloads, follows, playback, search};
 
 /// The longest request body of a device, in bytes: 20,000 search results or paths of 200 bytes.
@@ -183,7 +184,7 @@ async fn start_downloads(app: App, Input(list): Input<ItemList>) -> Result<Respo
 
 /// A device names no output, so each file goes where a stranger's name for it would put it.
 async fn request_items(app: App, mut items: Vec<DownloadItem>) -> Result<Vec<Download>, ApiError> {
-    follows::resolve_stable_links(&app, &mut items).await?;
+    downloads::resolve_stable_links(&app, &mut items).await?;
     // The node would follow it later, perhaps by a redirect to one of the user's own collections.
     items.iter_mut().for_each(|item| item.stable_link = None);
     let list =

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use vesna_node::{LocalNetwork, StableLink, get_unix_time};
 
-use super::DeviceError;
+use super::error::DeviceError;
 use crate::api::error::ApiError;
 
 const MAX_DEVICE_COUNT: usize = 100;
@@ -17,43 +17,43 @@ const MAX_DEVICE_COUNT: usize = 100;
 const MAX_NAME_LEN: usize = 64;
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Records {
-    pub(super) site: Option<Site>,
-    pub(super) devices: Vec<Device>,
+pub(crate) struct Records {
+    pub(crate) site: Option<Site>,
+    pub(crate) devices: Vec<Device>,
 }
 
 /// Where devices connect. It outlasts turning access off, since they have stored its URLs.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct Site {
+pub(crate) struct Site {
     /// The address for TLS.
-    pub(super) address: SocketAddrV4,
+    pub(crate) address: SocketAddrV4,
     /// The address for the feeds on plain HTTP.
-    pub(super) plain_address: SocketAddrV4,
+    pub(crate) plain_address: SocketAddrV4,
     /// The network on which access was turned on, or `None` while it is off.
-    pub(super) network: Option<LocalNetwork>,
+    pub(crate) network: Option<LocalNetwork>,
     /// Self-signed, in DER.
     #[serde(with = "hex")]
-    pub(super) certificate: Vec<u8>,
+    pub(crate) certificate: Vec<u8>,
     /// In PKCS #8.
     #[serde(with = "hex")]
-    pub(super) private_key: Vec<u8>,
+    pub(crate) private_key: Vec<u8>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Device {
-    pub(super) name: String,
+pub(crate) struct Device {
+    pub(crate) name: String,
     /// The hash of its pairing code or of its token.
     #[serde(with = "hex")]
-    pub(super) secret_hash: SecretHash,
-    pub(super) grant: Grant,
+    pub(crate) secret_hash: SecretHash,
+    pub(crate) grant: Grant,
 }
 
-pub(super) type SecretHash = [u8; blake3::OUT_LEN];
+pub(crate) type SecretHash = [u8; blake3::OUT_LEN];
 
 /// What a device's secret opens.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub(super) enum Grant {
+pub(crate) enum Grant {
     /// One exchange for the token of [`Self::Paired`].
     Pairing { expires_at_unix_s: u64 },
     /// The routes of [`super::scope`].
@@ -63,17 +63,17 @@ pub(super) enum Grant {
 }
 
 impl Records {
-    pub(super) fn get_active_site(&self) -> Option<&Site> {
+    pub(crate) fn get_active_site(&self) -> Option<&Site> {
         self.site.as_ref().filter(|site| site.network.is_some())
     }
 
-    pub(super) fn find_device(&mut self, secret: &str) -> Option<&mut Device> {
+    pub(crate) fn find_device(&mut self, secret: &str) -> Option<&mut Device> {
         let hash = hash_secret(secret);
         self.devices.iter_mut().find(|device| device.secret_hash.ct_eq(&hash).into())
     }
 
     /// Adds `device`. It replaces one of its name that was never paired.
-    pub(super) fn add_device(&mut self, device: Device) -> Result<(), ApiError> {
+    pub(crate) fn add_device(&mut self, device: Device) -> Result<(), ApiError> {
         let count = self.devices.len();
         match self.devices.iter_mut().find(|own| own.name == device.name) {
             Some(own) if matches!(own.grant, Grant::Pairing { .. }) => *own = device,
@@ -84,7 +84,7 @@ impl Records {
         Ok(())
     }
 
-    pub(super) fn remove_device(&mut self, name: &str) -> Result<(), ApiError> {
+    pub(crate) fn remove_device(&mut self, name: &str) -> Result<(), ApiError> {
         let index = self.devices.iter().position(|device| device.name == name.trim());
         self.devices.remove(index.ok_or(DeviceError::DeviceNotFound { name: name.to_owned() })?);
         Ok(())
@@ -94,7 +94,7 @@ impl Records {
 impl Site {
     /// Returns a site at `address`, in which port 0 is any free one. On the IP of `old_site`, it keeps
     /// the ports and the certificate.
-    pub(super) fn new(
+    pub(crate) fn new(
         address: SocketAddrV4,
         network: LocalNetwork,
         old_site: Option<Self>,
@@ -115,14 +115,14 @@ impl Site {
     }
 
     /// Returns the certificate's SHA-256 fingerprint, in the groups in which browsers display it.
-    pub(super) fn format_fingerprint(&self) -> String {
+    pub(crate) fn format_fingerprint(&self) -> String {
         let fingerprint = digest(&SHA256, &self.certificate);
         Vec::from_iter(fingerprint.as_ref().iter().map(|byte| format!("{byte:02X}"))).join(" ")
     }
 }
 
 impl Device {
-    pub(super) fn new(name: &str, secret: &str, grant: Grant) -> Result<Self, DeviceError> {
+    pub(crate) fn new(name: &str, secret: &str, grant: Grant) -> Result<Self, DeviceError> {
         let name = name.trim();
         if !(1..=MAX_NAME_LEN).contains(&name.chars().count()) || name.contains(char::is_control) {
             return Err(DeviceError::DeviceNameInvalid { max_len: MAX_NAME_LEN });
@@ -132,16 +132,16 @@ impl Device {
 }
 
 impl Grant {
-    pub(super) fn is_open_pairing(&self) -> bool {
+    pub(crate) fn is_open_pairing(&self) -> bool {
         matches!(*self, Self::Pairing { expires_at_unix_s } if get_unix_time() < expires_at_unix_s)
     }
 
-    pub(super) fn is_plain_feed(&self) -> bool {
+    pub(crate) fn is_plain_feed(&self) -> bool {
         matches!(self, Self::Feed { is_plain_http: true, .. })
     }
 }
 
-pub(super) fn hash_secret(secret: &str) -> SecretHash {
+pub(crate) fn hash_secret(secret: &str) -> SecretHash {
     blake3::hash(secret.as_bytes()).into()
 }
 

@@ -14,17 +14,16 @@ use anyhow::{Context, Result, bail, ensure};
 use ureq::http::Method;
 use vesna_node::{ContentHash, SearchResult};
 
-pub(crate) use self::process::run_node_process;
+pub(super) use self::process::run_node_process;
 use self::process::{DemoNode, Processes};
-use crate::api::types::ShareRequest;
+use super::friend::wait_until_online;
+use super::get::fetch_file;
+use super::output::{can_prompt, format_size, print_line, prompt_line};
+use super::share::add_share;
+use super::web::try_open_browser;
 use crate::api::types::{
-    AcceptRequest, InviteResponse, MAX_SEARCH_TIMEOUT_S, NameRequest, SearchRequest,
+    AcceptRequest, InviteResponse, MAX_SEARCH_TIMEOUT_S, NameRequest, SearchRequest, ShareRequest,
 };
-use crate::cli::friend::wait_until_online;
-use crate::cli::get::fetch_file;
-use crate::cli::output::{can_prompt, format_size, print_line, prompt_line};
-use crate::cli::share::add_share;
-use crate::cli::web::try_open_browser;
 use crate::daemon::{build_runtime, wait_for_signal};
 
 const NAMES: [&str; 8] = ["Anna", "Boris", "Vera", "Gleb", "Dasha", "Egor", "Zoya", "Ilya"];
@@ -33,7 +32,7 @@ const FILE_NAME: &str = "Вивальди - Весна.wav";
 /// A transliteration of a word in [`FILE_NAME`].
 const QUERY: &str = "vesna";
 
-pub(crate) fn run_demo() -> Result<()> {
+pub(super) fn run_demo() -> Result<()> {
     print_line(format_args!("Starting {} nodes, each in its own process.", NAMES.len()))?;
     let mut processes = Processes::spawn(NAMES.len())?;
     let nodes = processes.connect()?;

@@ -1,4 +1,4 @@
-//! The router, and what the routes of every feature share.
+//! What the handlers of every feature share.
 //!
 //! A feature's module has its bodies, its handlers and a `build_router`. Most handlers are one
 //! call to the node's [`Handle`].
@@ -16,8 +16,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use vesna_node::{Handle, Node};
 
-use super::devices::Gateway;
 use super::error::{ApiError, RequestError};
+use super::gateway::Gateway;
 use super::guard::Guard;
 use crate::paths::expand_home;
 
@@ -38,33 +38,6 @@ pub(super) struct AppState {
 pub(super) type App = State<Arc<AppState>>;
 pub(super) type AppRouter = Router<Arc<AppState>>;
 pub(super) type JsonResult<T> = Result<Json<T>, ApiError>;
-
-pub(super) fn build_router(state: Arc<AppState>) -> Router {
-    Router::new()
-        .merge(super::browse::build_router())
-        .merge(super::collections::build_router())
-        .merge(super::content::build_router())
-        .merge(super::deposits::build_router())
-        .merge(super::devices::build_router())
-        .merge(super::directories::build_router())
-        .merge(super::downloads::build_router())
-        .merge(super::entries::build_router())
-        .merge(super::exports::build_router())
-        .merge(super::follows::build_router())
-        .merge(super::friends::build_router())
-        .merge(super::catalogs::build_router())
-        .merge(super::mirror::build_router())
-        .merge(super::playback::build_router())
-        .merge(super::proxy::build_router())
-        .merge(super::publications::build_router())
-        .merge(super::search::build_router())
-        .merge(super::secrets::build_router())
-        .merge(super::settings::build_router())
-        .merge(super::shares::build_router())
-        .merge(super::startup::build_router())
-        .merge(super::status::build_router())
-        .with_state(state)
-}
 
 /// A JSON body of any `Content-Type`, so that `curl -d` works. The guard stops forged requests.
 pub(super) struct Input<T>(pub(super) T);
