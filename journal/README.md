@@ -126,6 +126,7 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | --- | --- |
 | [catalogs](catalogs.md) | A mirror stores only what a signed catalog lists, and picks shards by secret weights and by rarity. |
 | [priority-files](priority-files.md) | The mirrors that would take a priority file poll every 4 minutes, and copy it at once. |
+| [catalog-review](catalog-review.md) | A catalog follows its maintainer's library only by a decision. |
 | [catalog-routes](catalog-routes.md) | A mirror of a whole catalog fetches its shards on one route. |
 | [mirrors-at-full-size](mirrors-at-full-size.md) | One task off the event loop compares the copies with the catalog, in linear time. |
 | [stored-copies-in-memory](stored-copies-in-memory.md) | The descriptions and terms of copies are packed in memory. |

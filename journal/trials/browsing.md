@@ -27,7 +27,7 @@ every released member of a shard, which would release the name of a recording th
 
 ## Left
 
-- `share remove` leaves the name in the user's own catalog until `catalog remove`. It says so only in general words, and the page has no such command. It is a [known issue](../../docs/known-issues.md#leaks).
+- `share remove` leaves the name in the user's own catalog until `catalog remove`. It says so only in general words, and the page has no such command. It was [fixed later](../catalog-review.md).
 - A maintainer that stopped 15 s after `catalog remove` left its mirrors with the old edition. Listeners saw the names, and a restore from those mirrors listed
   the files again. The command now says to leave the node running; nothing shows when mirrors have the edition.
 - A withdrawn episode also withdraws the programme's editions that name it. They withhold the catalog until `catalog remove` names them too, as `deposit status` says.

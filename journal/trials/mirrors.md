@@ -116,5 +116,5 @@ Left:
 Rejected by reasoning: keeping the members in a tombstone, which every edition would add to the manifest for good; and using the edition's routes only while no
 shard is stored, which would slow a whole mirror after each restart. A mirror whose state is lost while its shards are kept forgets that it was partial.
 
-Two are [known issues](../../docs/known-issues.md#leaks). A catalog keeps the directory names under which it listed the files, and so a replaced title.
+Two were [fixed later](../catalog-review.md). A catalog keeps the directory names under which it listed the files, and so a replaced title.
 `share remove` leaves a name in the user's own catalog. Removing it automatically would have every mirror delete a recording that the user only stopped serving.

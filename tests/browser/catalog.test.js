@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { after, before, test } from "node:test";
-import { checkLayout, clickButton, openView, useBrowser } from "./support/browser.js";
+import { checkLayout, clickButton, findRow, openView, useBrowser } from "./support/browser.js";
 import { createLine } from "./support/network.js";
 
 const openPage = useBrowser();
@@ -60,4 +60,44 @@ test("an import names a quota that is too small for the catalog", async () => {
   await openView(narrowPage, "settings");
   await narrowPage.getByText("помещаются в место для зеркала: 2.").scrollIntoViewIfNeeded();
   await checkLayout(narrowPage, "mirror-import-quota-ru");
+});
+
+test("stopping to share a listed file asks what becomes of its entry", async (context) => {
+  const [holder] = await createLine(1);
+  context.after(() => holder.destroy());
+  const share = await holder.writeFiles({ "<i>a.mp3": "a", "b.mp3": "b" });
+  await holder.runCommand("share", "add", share);
+  await holder.runCommand("catalog", "create", "Архив", "--planned-gb", "0.1");
+  const { files } = await holder.sendRequest("GET", "library");
+  await holder.sendRequest("POST", "catalogs/add", { links: files.map(({ hash }) => hash) });
+  const countListedFiles = async () =>
+    (await holder.sendRequest("GET", "catalogs")).catalogs[0].file_count;
+
+  const page = await openPage(holder);
+  const dialog = page.getByRole("dialog");
+  await openView(page, "library");
+  await clickButton(findRow(page, "<i>a.mp3"), "Stop offering");
+  await clickButton(dialog, "Stop sharing");
+  await dialog.getByText("In “Архив”, unlist <i>a.mp3").waitFor();
+  await checkLayout(page, "catalog-review");
+  assert.equal(await countListedFiles(), 2);
+  await dialog.getByLabel("Your decision").selectOption("apply");
+  await clickButton(dialog, "Confirm");
+  await dialog.getByText("The catalog is changed.").waitFor();
+  assert.equal(await countListedFiles(), 1);
+
+  await holder.sendRequest("POST", "shares/remove", { path: share });
+  const narrowPage = await openPage(holder, {
+    locale: "ru",
+    viewport: { width: 360, height: 900 },
+  });
+  const alert = narrowPage.getByText("В вашем каталоге остались файлы");
+  await alert.waitFor();
+  await checkLayout(narrowPage, "catalog-alert-ru");
+  await clickButton(narrowPage, "Решить");
+  await narrowPage.getByLabel("Ваше решение").selectOption("keep");
+  await checkLayout(narrowPage, "catalog-review-ru");
+  await clickButton(narrowPage, "Подтвердить");
+  await alert.waitFor({ state: "hidden" });
+  assert.equal(await countListedFiles(), 1);
 });

@@ -134,8 +134,8 @@ pub(crate) struct Entry {
     pub(crate) directory_names: DirectoryNames,
     /// A keyed hash of a recording's visible directory, or 0. One ticket opens the files that share it.
     pub(crate) directory_tag: u64,
-    /// For a collection, zero unless a member has left the path that it lists, which holds back its
-    /// release. While the library does not know the collection, each rename toggles a digest in it.
+    /// For an edition, zero unless a file has left the path that it lists, which holds back its
+    /// release. While the library does not know a collection, each rename toggles a digest in it.
     pub(crate) rename_digest: u64,
 }
 

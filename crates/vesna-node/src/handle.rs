@@ -1,6 +1,7 @@
 //! The commands that a running node accepts. Each component's are in a module of its name.
 
 mod browse;
+mod catalog_review;
 mod catalogs;
 mod collections;
 mod deposits;
@@ -19,6 +20,7 @@ mod publications;
 mod searches;
 
 pub use self::browse::{CatalogDirectory, DirectoryRequest};
+pub use self::catalog_review::Decision;
 pub use self::editions::FetchedCollection;
 pub use self::exports::{CopyUpdate, ImportSummary};
 pub use self::playback::ContentStream;

@@ -54,8 +54,8 @@ pub use event::{CircuitBreak, Event};
 pub use friend_status::{ConnectionProblem, EntryList, Friend, FriendSummary, ProxyDescription};
 pub use friends::{DiscoveryState, FriendName, Invite, ProxyRequest, find_named_friend};
 pub use handle::{
-    CatalogDirectory, ContentStream, CopyUpdate, DirectoryRequest, FetchedCollection, Handle,
-    ImportSummary, PublishReport, PublishResult,
+    CatalogDirectory, ContentStream, CopyUpdate, Decision, DirectoryRequest, FetchedCollection,
+    Handle, ImportSummary, PublishReport, PublishResult,
 };
 pub use library::ShareProgress;
 pub use local_network::LocalNetwork;
@@ -83,7 +83,8 @@ pub use vesna_proto::terms::Rank;
 pub use vesna_proto::{BreakReason, ContentHash, DownloadError, FileInfo, Role, StallReason, Tags};
 pub use vesna_store::{
     Announcement, CatalogChange, CatalogHealth, CatalogUpdate, CopyProgress, CopyStage,
-    EditionStatus, ExportSummary, FileAtRisk, OwnCatalog, Resolution, SavedCatalog, StableLink,
+    EditionStatus, ExportSummary, FileAtRisk, OutdatedEntry, OwnCatalog, Resolution, SavedCatalog,
+    StableLink,
 };
 pub use vesna_store::{
     CollectionCause, CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind,

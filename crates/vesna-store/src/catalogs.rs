@@ -6,7 +6,9 @@
 
 mod health;
 mod index;
+mod origins;
 mod retention;
+mod review;
 mod saved;
 mod session;
 
@@ -22,6 +24,9 @@ use vesna_proto::mirror::{Catalog, CatalogTotals, CopyState, Shard, ShardSource}
 use vesna_proto::{ContentHash, FileInfo};
 
 pub use self::health::{CatalogHealth, CatalogSample, FileAtRisk};
+use self::origins::Origins;
+use self::review::CachedReview;
+pub use self::review::OutdatedEntry;
 pub use self::saved::SavedCatalog;
 use self::session::EditingSession;
 pub use self::session::{CatalogChange, CatalogUpdate};
@@ -61,6 +66,9 @@ pub struct Catalogs {
     deposited_shards: Mutex<HashSet<ContentHash>>,
     /// Held for each change. It caches the catalog that was last changed.
     session: Mutex<Option<EditingSession>>,
+    /// Changed only while `session` is held.
+    origins: Mutex<Origins>,
+    review: Mutex<CachedReview>,
     is_stopping: AtomicBool,
     /// The title of the catalog that was last changed, and the time of that.
     last_change: Mutex<Option<(String, Instant)>>,
@@ -89,6 +97,8 @@ impl Catalogs {
     pub(crate) fn open(directory: DataDirectory, library: Arc<Library>) -> Result<Self, Error> {
         Ok(Self {
             document: SharedDocument::load(&directory, "catalogs".into())?,
+            origins: Mutex::new(Origins::load(&directory)?),
+            review: Mutex::default(),
             directory,
             library,
             shards: OnceLock::new(),
@@ -136,7 +146,18 @@ impl Catalogs {
         let postponed_count = postponed
             .filter(|it| session.editor.is_listed(it) && !change.removed.contains(it))
             .count();
+        let title = &edition.announcement.title;
+        let renamed = self.rename_files(title, &mut session, &change)?;
+        let mut own_files = Vec::from_iter(
+            (change.added.iter().chain(&change.named))
+                .filter(|file| !session.editor.is_listed(&file.hash))
+                .filter(|file| self.library.find_entry(&file.hash).is_some())
+                .cloned(),
+        );
         let (added_count, removed) = session.apply_change(shards, change)?;
+        own_files.retain(|file| session.editor.is_listed(&file.hash));
+        // The first description of a file is listed, and the last row of it is kept.
+        let rows = self.find_origins(title, &session, own_files.iter().rev());
         self.finish_session(shards, &mut session, &catalog)?;
         self.document.update(|document| {
             document.removed.retain(|file| !session.editor.is_listed(&file.hash));
@@ -144,10 +165,13 @@ impl Catalogs {
             document.removed.drain(..document.removed.len().saturating_sub(MAX_REMOVED_COUNT));
             Ok(())
         })?;
+        // The next review erases the rows of an edition that is not published after all.
+        self.origins.lock().commit_rows(&self.directory, rows)?;
         let catalog = match *session.editor.catalog() == catalog {
             true => self.describe_catalog(&edition)?,
-            false => self.publish_session(&edition.announcement.title, &session)?,
+            false => self.publish_session(title, &session)?,
         };
+        self.replace_origins(title, &session, &renamed)?;
         *cached_session = Some(session);
         self.record_change(&catalog.title);
         Ok(CatalogUpdate { catalog, added_count, removed_count: removed.len(), postponed_count })
@@ -165,10 +189,9 @@ impl Catalogs {
     pub fn find_own_description(&self, hash: &ContentHash) -> Option<FileInfo> {
         let document = self.document.get_snapshot();
         let removed = document.removed.iter().rfind(|file| file.hash == *hash).cloned();
-        removed
-            .into_iter()
-            .chain(self.library.find_by_locator(&hash.to_locator()))
-            .find(Shard::can_list)
+        // The file may have been removed for its name.
+        let own = self.library.find_by_locator(&hash.to_locator());
+        own.into_iter().chain(removed).find(Shard::can_list)
     }
 
     /// Returns the link of `title` under the user's key, unless this node has just changed that

@@ -41,8 +41,8 @@ mod volatile_state;
 
 pub use atomic_file::{REPLACEMENT_SUFFIX, create_file, replace_file};
 pub use catalogs::{
-    CatalogChange, CatalogHealth, CatalogSample, CatalogUpdate, Catalogs, FileAtRisk, OwnCatalog,
-    SavedCatalog,
+    CatalogChange, CatalogHealth, CatalogSample, CatalogUpdate, Catalogs, FileAtRisk,
+    OutdatedEntry, OwnCatalog, SavedCatalog,
 };
 pub use collection::{
     Announcement, COLLECTION_MAGIC, COLLECTION_SUFFIX, Collection, CollectionClaim,

@@ -273,7 +273,8 @@ fn check_ending(
         member.record.is_tombstone() || !member.record.was_released
     });
     let withheld_edition = replica.iter_editions().find(|(slot, entry)| {
-        let is_blocked = entry.kind == FileKind::Catalog && !hashes.is_empty();
+        let is_blocked =
+            entry.kind == FileKind::Catalog && (!hashes.is_empty() || entry.rename_digest != 0);
         slot.presence == Presence::Offered
             && (is_blocked || entry.visibility == Visibility::Excluded)
     });

@@ -299,6 +299,8 @@ impl Replica {
                 entry.rename_digest = is_held.into();
             }
             entry.visibility = self.restrict_collection(&entry, is_unknown || has_moved_member);
+        } else if entry.kind == FileKind::Catalog && presence != Presence::Absent {
+            entry.rename_digest = (!was_released && storage.has_moved_member(hash)).into();
         }
         if entry.visibility == Visibility::Excluded {
             entry.set_pinned(false);

@@ -80,7 +80,7 @@ pub trait DepositorStorage {
     /// Returns whether the recording `file` is in a subdirectory of a share that hides directory names.
     fn has_hidden_directory(&self, file: &LibraryFile) -> bool;
 
-    /// Returns whether the collection `hash` names a file under a path that the file has left.
+    /// Returns whether the edition `hash` names a file under a path that the file has left.
     fn has_moved_member(&self, hash: &ContentHash) -> bool;
 
     /// Returns whether the collection `hash` names a file in a subdirectory.

@@ -44,7 +44,7 @@ pub(crate) enum DepositError {
     #[error(
         "your node would serve {name:?}, which names a file that you took back; run \
          `vesna collection create` for its directory, or `vesna collection remove`; if it is a \
-         catalog, run `vesna catalog remove` for that file{}",
+         catalog, run `vesna catalog review`, or `vesna catalog remove` for that file{}",
         String::from_iter(.hashes.iter().map(|hash| format!(", {hash}")))
     )]
     DepositHasWithheldEdition { name: String, hashes: Vec<ContentHash> },

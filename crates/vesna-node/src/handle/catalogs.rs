@@ -70,8 +70,9 @@ impl Handle {
             if !change.removed.is_empty() || !change.announcements.is_empty() {
                 change.embargoed = handle.list_embargoed_hashes().wait()?;
             }
+            let has_renames = !change.renamed.is_empty();
             let update = catalogs.update_catalog(Some(&title), change)?;
-            if update.removed_count > 0 {
+            if update.removed_count > 0 || has_renames {
                 handle.remove_waiting_catalogs(title).wait()?;
             }
             Ok(update)

@@ -28,6 +28,8 @@ pub struct CatalogChange {
     pub has_priority: bool,
     /// The files to withdraw. Each must be listed, unless the catalog has a dropped slot.
     pub removed: Vec<ContentHash>,
+    /// The outdated recordings that get the paths which the library gives them now.
+    pub renamed: Vec<ContentHash>,
     /// The user's files that wait for a time. They displace no edition. A change that has `removed`
     /// leaves them out, but does not withdraw them, so `added` lists them again.
     pub embargoed: Vec<ContentHash>,
@@ -104,7 +106,7 @@ impl EditingSession {
     fn edit_shards(
         &mut self,
         shards: &CopyStore,
-        CatalogChange { mut added, named, announcements, has_priority, removed, embargoed }: CatalogChange,
+        CatalogChange { mut added, named, announcements, has_priority, removed, embargoed, .. }: CatalogChange,
     ) -> io::Result<(usize, Vec<FileInfo>)> {
         let has_announcements = !announcements.is_empty();
         let mut new_hashes = self.add_announcements(shards, announcements)?;

@@ -13,10 +13,11 @@ use vesna_proto::mirror::{IndexNode, Shard};
 use vesna_proto::tree::Tree;
 use vesna_proto::{ContentHash, FileInfo};
 
+use super::sources::Sources;
 use super::tables::{RETAINED_LISTS, RetainedList};
 use super::{DepositStore, Location};
 use crate::library::{DepositList, EntryState, ListState};
-use crate::{Announcement, Changeset, Collection, DataDirectory, EditionKind, Error, Library};
+use crate::{Announcement, Changeset, Collection, DataDirectory, EditionKind, Error};
 
 #[derive(Default)]
 pub(super) struct Lists {
@@ -82,9 +83,13 @@ impl Lists {
         listed.is_some_and(|listed| listed.members.iter().any(|member| member.path.contains('/')))
     }
 
-    /// Returns whether the current list `hash` names a file that the library offers elsewhere.
-    pub(super) fn has_moved_member(&self, library: &Library, hash: &ContentHash) -> bool {
-        self.current.get(hash).is_some_and(|list| library.has_moved_member(list))
+    /// Returns whether the current list `hash` names a file by a path that the library has replaced.
+    pub(super) fn has_moved_member(&self, sources: &Sources, hash: &ContentHash) -> bool {
+        self.current.get(hash).is_some_and(|list| match is_catalog(&list.file) {
+            true => Announcement::from_file(&list.file)
+                .is_some_and(|edition| sources.catalogs.has_outdated_name(&edition.title)),
+            false => sources.library.has_moved_member(list),
+        })
     }
 
     /// Returns the encoded chunk `index` of the current or retained list `hash`.

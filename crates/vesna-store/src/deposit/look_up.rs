@@ -131,7 +131,7 @@ impl DepositorStorage for DepositStore {
     }
 
     fn has_moved_member(&self, hash: &ContentHash) -> bool {
-        self.lists.has_moved_member(&self.sources.library, hash)
+        self.lists.has_moved_member(&self.sources, hash)
     }
 
     fn has_directory_names(&self, hash: &ContentHash) -> bool {

@@ -20,6 +20,7 @@ mod revision;
 mod signing;
 mod state;
 mod storage;
+mod titles;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

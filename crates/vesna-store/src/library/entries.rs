@@ -8,7 +8,9 @@ use vesna_proto::{ContentHash, FileInfo};
 use super::Library;
 use super::cache::describe_path;
 use super::file_table::Slot;
+use super::state::Exclusion;
 use super::status::{EntryState, Offer};
+use crate::Error;
 
 /// An accepted file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,6 +53,11 @@ impl Library {
         LibraryEntry::from_slot(slots.min_by_key(|slot| (slot.status.entry_state, &slot.path))?)
     }
 
+    /// Returns the entries with `hash`.
+    pub(crate) fn list_entries(&self, hash: &ContentHash) -> Vec<LibraryEntry> {
+        self.table.read().find_entries(hash).filter_map(LibraryEntry::from_slot).collect()
+    }
+
     /// Returns the paths of the entries with `hash`.
     pub fn list_own_paths(&self, hash: &ContentHash) -> Vec<PathBuf> {
         self.table.read().find_entries(hash).map(|slot| slot.path().to_owned()).collect()
@@ -78,6 +85,27 @@ impl Library {
     /// Returns whether `hash` is excluded, with or without an entry.
     pub fn is_content_withdrawn(&self, hash: &ContentHash) -> bool {
         self.table.read().find_exclusion(hash).is_some()
+    }
+
+    /// Returns whether `hash` is excluded, and the user has not chosen to keep it in own catalogs.
+    pub(crate) fn needs_unlisting(&self, hash: &ContentHash) -> bool {
+        self.table.read().find_exclusion(hash).is_some_and(|exclusion| !exclusion.is_kept_listed)
+    }
+
+    /// Records that own catalogs go on listing those of `hashes` that are excluded.
+    pub(crate) fn keep_contents_listed(
+        &self,
+        hashes: impl Iterator<Item = ContentHash>,
+    ) -> Result<(), Error> {
+        let mut transaction = self.begin_transaction();
+        for hash in hashes {
+            if let Some(old) = transaction.find_exclusion(&hash) {
+                transaction
+                    .exclusions
+                    .insert(hash, Some(Exclusion { is_kept_listed: true, ..old }));
+            }
+        }
+        transaction.commit()
     }
 
     /// Returns the current revision, and the hashes whose entries, descriptions or exclusions have

@@ -125,6 +125,9 @@ pub struct Exclusion {
     pub paths: Vec<Fingerprint>,
     /// The content's size, by which a preview selects the files that it hashes.
     pub size: Option<Fingerprint>,
+    /// Whether the user has chosen, after the last withdrawal, that own catalogs go on listing it.
+    #[serde(default)]
+    pub is_kept_listed: bool,
     /// The number of the transaction that last added to it, or 0 if that was in an earlier run.
     #[serde(skip)]
     pub serial: u64,

@@ -518,6 +518,7 @@ impl Transaction<'_> {
         exclusion.paths.shrink_to_fit();
         exclusion.size = size.map(|size| self.rules.key.hash_size(size)).or(exclusion.size);
         exclusion.serial = self.serial();
+        exclusion.is_kept_listed = false;
         if self.exclusions.insert(hash, Some(exclusion)).is_none() {
             self.effect.withdrawn.push(hash);
         }

@@ -1,12 +1,15 @@
 //! The routes of the catalogs that the user maintains.
 #![expect(missing_docs, reason = "docs/internals/api.md describes the fields")]
 
+use std::collections::BTreeSet;
+
 use axum::extract::DefaultBodyLimit;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use vesna_node::{
-    CatalogChange, CatalogHealth, CatalogUpdate, ContentHash, FileInfo, Link, OwnCatalog, gigabytes,
+    CatalogChange, CatalogHealth, CatalogUpdate, ContentHash, Decision, FileInfo, Link,
+    OutdatedEntry, OwnCatalog, gigabytes,
 };
 
 use super::error::ApiError;
@@ -50,6 +53,24 @@ pub struct CatalogRemoval {
 }
 
 #[derive(Serialize, Deserialize)]
+pub struct CatalogReview {
+    pub entries: Vec<OutdatedEntry>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CatalogDecision {
+    pub decision: Decision,
+    pub hashes: BTreeSet<ContentHash>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct DecisionResponse {
+    pub decided_count: usize,
+    pub postponed_count: usize,
+}
+
+#[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CatalogRestoration {
     pub link: String,
@@ -75,6 +96,7 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/catalogs/create", post(create_catalog))
         .route("/api/catalogs/add", post(add_files).layer(DefaultBodyLimit::max(MAX_ADDITION_LEN)))
         .route("/api/catalogs/remove", post(remove_files).layer(LIST_BODY_LIMIT))
+        .route("/api/catalogs/review", get(get_review).post(decide_entries).layer(LIST_BODY_LIMIT))
         .route("/api/catalogs/health", get(get_health).post(start_check).delete(stop_check))
         .route("/api/catalogs/restore", post(restore_catalog))
 }
@@ -105,6 +127,19 @@ async fn remove_files(
 ) -> JsonResult<CatalogUpdate> {
     let change = CatalogChange { removed: request.hashes, ..CatalogChange::default() };
     Ok(Json(app.node.update_catalog(request.catalog, Vec::new(), change).await?))
+}
+
+async fn get_review(app: App) -> JsonResult<CatalogReview> {
+    Ok(Json(CatalogReview { entries: app.node.list_outdated_entries().await? }))
+}
+
+async fn decide_entries(
+    app: App,
+    Input(CatalogDecision { decision, hashes }): Input<CatalogDecision>,
+) -> JsonResult<DecisionResponse> {
+    let decided_count = hashes.len();
+    let postponed_count = app.node.decide_entries(decision, hashes).await?;
+    Ok(Json(DecisionResponse { decided_count, postponed_count }))
 }
 
 async fn get_health(app: App) -> JsonResult<HealthResponse> {

@@ -1,6 +1,7 @@
 //! The `catalog` commands.
 
 mod health;
+mod review;
 
 use std::collections::{HashSet, VecDeque};
 use std::fs::File;
@@ -12,6 +13,7 @@ use clap::{Args, Subcommand};
 use vesna_node::{CatalogUpdate, ContentLink, FileInfo, OwnCatalog};
 use vesna_store::COLLECTION_SUFFIX;
 
+pub(super) use self::review::{check_catalogs, classify_command, find_warning};
 use super::make_absolute;
 use super::mirror::parse_quota;
 use super::output::{Format, format_count, format_size, print_notice};
@@ -52,6 +54,8 @@ pub(super) enum CatalogCommand {
         #[arg(long, value_name = "TITLE")]
         catalog: Option<String>,
     },
+    /// List the entries that you have withdrawn, replaced or renamed in your library, or decide on them
+    Review(review::ReviewArguments),
     /// List your catalogs, with their links
     List,
     /// Estimate the online copies of each shard from a sample of its files, and list those at risk
@@ -113,18 +117,7 @@ pub(super) fn run_command(client: &Client, command: CatalogCommand, format: Form
                 &update,
                 format_args!("Withdrew {files}. {}.", describe_catalog(&update.catalog)),
             )?;
-            print_notice(
-                "Listeners see the names until mirrors have copied this edition, so leave the node \
-                 running. Each mirror hides at most 5% of its copies, or one file, in 30 days.",
-            );
-            if update.postponed_count > 0 {
-                print_notice(format_args!(
-                    "This edition leaves out {} with a time in `vesna publish --list`, so that the \
-                     withdrawal does not wait. After its release, repeat `vesna catalog add`.",
-                    format_count(update.postponed_count as u64, "file")
-                ));
-            }
-            super::deposit::print_custodian_notice(client, REMOVAL_NOTICE)
+            print_removal_notices(client, update.postponed_count)
         }
         CatalogCommand::List => {
             let CatalogList { catalogs } = client.get("catalogs")?;
@@ -135,6 +128,7 @@ pub(super) fn run_command(client: &Client, command: CatalogCommand, format: Form
                 )
             })
         }
+        CatalogCommand::Review(arguments) => review::run_review(client, arguments, format),
         CatalogCommand::Health(arguments) => health::run_check(client, arguments, format),
         CatalogCommand::Restore { link, drop_missing } => {
             let catalog: OwnCatalog =
@@ -144,6 +138,21 @@ pub(super) fn run_command(client: &Client, command: CatalogCommand, format: Form
             Ok(())
         }
     }
+}
+
+fn print_removal_notices(client: &Client, postponed_count: usize) -> Result<()> {
+    print_notice(
+        "Listeners see the names until mirrors have copied this edition, so leave the node \
+         running. Each mirror hides at most 5% of its copies, or one file, in 30 days.",
+    );
+    if postponed_count > 0 {
+        print_notice(format_args!(
+            "This edition leaves out {} with a time in `vesna publish --list`, so that the \
+             withdrawal does not wait. After its release, repeat `vesna catalog add`.",
+            format_count(postponed_count as u64, "file")
+        ));
+    }
+    super::deposit::print_custodian_notice(client, REMOVAL_NOTICE)
 }
 
 /// Sends the files in as many requests as they need, and the links with the first.

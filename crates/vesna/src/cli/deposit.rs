@@ -200,11 +200,14 @@ pub(super) fn run_command(
             client.call(Method::DELETE, &format!("deposits/stored/{id}"), &())?
         }
     };
-    match format {
-        Format::Json => print_json(&status),
-        Format::Text => (describe_status(&status).iter())
-            .try_for_each(|(label, value)| print_line(format_args!("{label:12} {value}"))),
+    if format == Format::Json {
+        return print_json(&status);
     }
+    let mut rows = describe_status(&status);
+    if status.own.is_some_and(|own| own.progress.withheld.file_count > 0) {
+        rows.extend(super::catalog::find_warning(client).map(|text| ("Catalog", text)));
+    }
+    rows.iter().try_for_each(|(label, value)| print_line(format_args!("{label:12} {value}")))
 }
 
 /// Says who will serve a new share.

@@ -90,6 +90,7 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
     let connect_to_network =
         || connect().and_then(|client| entry::report_missing_entry(&client).map(|()| client));
 
+    let undecided = catalog::classify_command(&command);
     match command {
         Command::Start(arguments) => start::start_application(find_directory()?, arguments),
         Command::Init(arguments) => lifecycle::init_node(&find_directory()?, arguments),
@@ -150,7 +151,10 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
             clap_complete::generate(shell, &mut Arguments::command(), "vesna", &mut script);
             write_stdout(&script)
         }
-    }
+    }?;
+    undecided.map_or(Ok(()), |undecided| {
+        catalog::check_catalogs(&connect()?.without_timeout(), undecided, format)
+    })
 }
 
 fn find_data_directory(argument: Option<&Path>) -> Result<PathBuf> {

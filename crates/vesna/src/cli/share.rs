@@ -21,8 +21,7 @@ use super::output::{
 };
 use crate::api::Client;
 use crate::api::types::{
-    CatalogList, CollectionList, CollectionResponse, MAX_PAGE_LEN, PathRequest, ShareList,
-    ShareRequest,
+    CollectionList, CollectionResponse, MAX_PAGE_LEN, PathRequest, ShareList, ShareRequest,
 };
 
 const AUTO_NOTICE: &str = "With --auto, each new recording in this directory is offered without a \
@@ -33,8 +32,8 @@ const WITHDRAWAL_NOTICE: &str = "Your custodian serves its copies until you are 
     still has.";
 const MISSING_SHARE_WARNING: &str = "your custodian goes on serving and releasing the files of an \
     empty or absent share; `vesna share remove PATH` ends that";
-const CATALOG_NOTICE: &str = "If a catalog lists a withdrawn file, mirrors keep serving it until the \
-    catalog's maintainer runs `vesna catalog remove` with its link.";
+const CATALOG_NOTICE: &str = "If somebody else's catalog lists a withdrawn file, mirrors keep \
+    serving it until its maintainer runs `vesna catalog remove` with its link.";
 const UNSAVED_ERROR: &str = "the withdrawal could not be stored in the data directory, so a restart \
     would undo it; make room on that disk, and the running node stores it by itself";
 
@@ -117,6 +116,11 @@ pub(super) struct ShareArguments {
 }
 
 impl ShareArguments {
+    /// Returns whether an option withdraws files or names.
+    pub(super) fn offers_less(&self) -> bool {
+        !self.exclude.is_empty() || self.recordings_only || self.no_directory_names
+    }
+
     fn build_request(&self) -> Result<ShareRequest> {
         let merge_flags = |is_on: bool, is_off: bool| (is_on || is_off).then_some(is_on);
         let options = ShareOptions {
@@ -384,8 +388,7 @@ fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
             print_notice(describe_revision(&link, &collection));
         }
     }
-    let catalogs = client.get::<CatalogList>("catalogs");
-    if is_listed || catalogs.is_ok_and(|list| !list.catalogs.is_empty()) {
+    if is_listed {
         print_notice(CATALOG_NOTICE);
     }
     ensure!(removal.is_saved, UNSAVED_ERROR);

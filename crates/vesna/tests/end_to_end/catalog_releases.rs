@@ -1,6 +1,7 @@
 //! A custodian releases a catalog that lists its maintainer's own programme.
 
 use crate::browse::list_names;
+use crate::catalog_review::expect_undecided;
 use crate::catalogs::{create_catalog, get_text};
 use crate::deposit_withdrawals::wait_until_complete;
 use crate::deposits::{get_status, start_deposit, wait_for_deposit};
@@ -15,7 +16,7 @@ fn sign_programme(publisher: &TestNode) -> String {
 
 /// Releases a catalog of `News/1.mp3` and `witness.mp3`. Returns the links of the catalog and of the
 /// programme, and the hash of `witness.mp3`.
-fn release_catalog(publisher: &TestNode, custodian: &TestNode) -> [String; 3] {
+pub(crate) fn release_catalog(publisher: &TestNode, custodian: &TestNode) -> [String; 3] {
     publisher.share_file("News/1.mp3", b"first");
     let hash = publisher.share_file("witness.mp3", b"witness");
     let (programme_link, catalog_link) = (sign_programme(publisher), create_catalog(publisher));
@@ -27,7 +28,7 @@ fn release_catalog(publisher: &TestNode, custodian: &TestNode) -> [String; 3] {
 }
 
 /// Runs `deposit release`, and waits until `waiting_count` files are left.
-fn release_files(publisher: &TestNode, waiting_count: u64) {
+pub(crate) fn release_files(publisher: &TestNode, waiting_count: u64) {
     wait_until_complete(publisher);
     publisher.expect_success(&["deposit", "release"]);
     wait_until(|| {
@@ -118,7 +119,7 @@ fn withdrawal_reaches_the_superseded_editions_that_a_catalog_lists() {
         publisher.expect_success(&["deposit", "release"]);
         wait_for_deposit(publisher, "complete", [0, 0, released_count, 0]);
     }
-    publisher.expect_success(&["collection", "remove", "radio/News"]);
+    expect_undecided(publisher, &["collection", "remove", "radio/News"]);
     publisher.expect_success(&["catalog", "remove", &witness_hash]);
     expect_withheld_catalog(publisher, &hash);
 }
@@ -165,15 +166,13 @@ fn retitled_collection_is_not_released_in_the_batch_of_its_successor() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: Browse shows the replaced title")]
-fn known_issue_catalog_keeps_a_replaced_title_as_a_directory_name() {
+fn removal_of_a_retitled_collection_moves_its_files_to_the_new_title() {
     let [publisher, custodian, listener] = &start_line();
     let [catalog_link, hash] = retitle_listed_collection(publisher, custodian);
     publisher.expect_success(&["catalog", "remove", &hash]);
     release_files(publisher, 0);
     let names = list_names(listener, &[&catalog_link]);
-    let has_old_title = names.iter().any(|name| name.contains("Ivanov"));
-    assert!(!has_old_title, "known issue: Browse shows the replaced title: {names:?}");
+    assert_eq!(names, ["A witness testifies", "News", "witness.mp3"]);
 }
 
 #[test]
@@ -196,22 +195,7 @@ fn withdrawal_of_a_dropped_episode_reaches_the_earlier_editions_that_a_catalog_l
     release_files(publisher, 0);
     wait_for_deposit(publisher, "complete", [0, 0, 6, 0]);
 
-    publisher.expect_success(&["share", "remove", "radio/2.mp3"]);
+    expect_undecided(publisher, &["share", "remove", "radio/2.mp3"]);
     publisher.expect_success(&["catalog", "remove", &episode_hash]);
     expect_withheld_catalog(publisher, &hash);
-}
-
-#[test]
-#[should_panic(expected = "known issue: the user's catalog still lists")]
-fn known_issue_share_remove_does_not_report_that_the_own_catalog_lists_the_file() {
-    let [publisher] = &start_line();
-    let hash = publisher.share_file("witness.mp3", b"witness");
-    create_catalog(publisher);
-    publisher.expect_success(&["catalog", "add", &hash]);
-    let output = publisher.expect_success(&["share", "remove", "radio/witness.mp3"]);
-    let is_listed = publisher.query_json(&["catalog", "list"])[0]["file_count"] != 0;
-    assert!(
-        !is_listed || output.contains(&format!("catalog remove {hash}")),
-        "known issue: the user's catalog still lists the file, and no command is named: {output}"
-    );
 }

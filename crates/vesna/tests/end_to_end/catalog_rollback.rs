@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use crate::catalog_review::expect_undecided;
 use crate::catalogs::{create_catalog, start_mirror, wait_for_mirror};
 use crate::deposits::search_names;
 use crate::harness::{TestNode, start_line};
@@ -45,7 +46,7 @@ impl Rollback {
         start_mirror(&mirror, &link);
         wait_for_mirror(&mirror, "copy_count", 2);
         mirror.stop_process();
-        maintainer.expect_success(&["share", "remove", "radio"]);
+        expect_undecided(&maintainer, &["share", "remove", "radio"]);
         Self { colleague, maintainer, mirror, link, colleague_link, edition_hash, added_hash }
     }
 

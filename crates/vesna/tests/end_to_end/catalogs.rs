@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use crate::catalog_review::expect_undecided;
 use crate::harness::{TestNode, generate_content, start_line, wait_until};
 use crate::mirror::get_mirror_status;
 
@@ -197,7 +198,7 @@ fn member_that_serves_a_recording_under_a_forged_name_does_not_rename_it() {
     let link = create_catalog(&maintainer);
     maintainer.expect_success(&["catalog", "add", &hash]);
     let path = get_text(&maintainer.query_json(&["share", "files"])[0], "path");
-    maintainer.expect_success(&["share", "remove", &path]);
+    expect_undecided(&maintainer, &["share", "remove", &path]);
     start_mirror(&mirror, &link);
     wait_for_mirror(&mirror, "copy_count", 1);
     remove_node(&mut forger, &mirror);

@@ -6,6 +6,7 @@ use vesna_proto::mirror::IndexNode;
 
 use crate::api::send_as_owner;
 use crate::backup::{export_to_new_home, import_and_run};
+use crate::catalog_review::expect_undecided;
 use crate::deposit_withdrawals::{count_stored_files, restore_backup, wait_until_complete};
 use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
 use crate::harness::{TestNode, start_line, wait_until};
@@ -278,7 +279,7 @@ fn catalog_that_names_a_file_withdrawn_before_its_release_is_withheld() {
     wait_for_deposit(publisher, "complete", [0, 0, 4, 0]);
 
     let hash = add_file("witness");
-    publisher.expect_success(&["share", "remove", "radio/witness.mp3"]);
+    expect_undecided(publisher, &["share", "remove", "radio/witness.mp3"]);
     release_files();
     assert_eq!(count_parts_with_name(publisher, stranger, "witness"), 0, "the name is released");
     add_file("later");
@@ -318,7 +319,7 @@ fn withdrawal_of_a_missing_file_withholds_its_catalog_at_once() {
             let body = serde_json::json!({"confirmed_hashes": [hash]}).to_string();
             send_as_owner(publisher, "DELETE /api/deposits/own/missing", &[], &body);
         } else {
-            publisher.expect_success(&["deposit", "withdraw", &hash]);
+            expect_undecided(publisher, &["deposit", "withdraw", &hash]);
         }
         wait_until_complete(publisher);
         let withheld_count = get_status(publisher)["own"]["withheld"]["file_count"].take();
@@ -332,7 +333,7 @@ fn removal_of_a_deleted_file_withholds_its_catalog() {
     deposit_waiting_catalog(publisher, custodian);
     fs::remove_file(publisher.resolve_path("radio/witness.mp3")).unwrap();
     wait_for_deposit(publisher, "complete", [0, 0, 4, 1]);
-    publisher.expect_success(&["share", "remove", "radio/witness.mp3"]);
+    expect_undecided(publisher, &["share", "remove", "radio/witness.mp3"]);
     wait_until_complete(publisher);
     publisher.expect_success(&["deposit", "release"]);
     wait_until(|| get_status(publisher)["own"]["waiting"]["file_count"] == 0);
@@ -343,7 +344,7 @@ fn removal_of_a_deleted_file_withholds_its_catalog() {
 fn stop_is_refused_while_a_catalog_is_withheld() {
     let [publisher, custodian] = &start_line();
     let hash = deposit_waiting_catalog(publisher, custodian);
-    publisher.expect_success(&["share", "remove", "radio/witness.mp3"]);
+    expect_undecided(publisher, &["share", "remove", "radio/witness.mp3"]);
     let output = publisher.build_command(&["deposit", "stop"]).output().unwrap();
     let stderr = String::from_utf8(output.stderr).unwrap();
     assert!(!output.status.success() && stderr.contains("vesna catalog remove"), "{stderr}");

@@ -1,5 +1,6 @@
 //! The deposit commands report the files that are not released.
 
+use crate::catalog_review::expect_undecided;
 use crate::deposit_withdrawals::wait_until_complete;
 use crate::deposits::{start_deposit, wait_for_deposit};
 use crate::harness::{TestNode, start_line, wait_until};
@@ -26,7 +27,7 @@ fn status_and_release_name_the_hashes_that_withhold_a_catalog() {
     assert!(get_removal_hashes(publisher, "status").is_empty());
 
     for path in ["radio/first.mp3", "radio/second.mp3"] {
-        publisher.expect_success(&["share", "add", "radio", "--exclude", path]);
+        expect_undecided(publisher, &["share", "add", "radio", "--exclude", path]);
     }
     publisher.wait_for_indexing();
     wait_until_complete(publisher);

@@ -8,6 +8,7 @@ use std::process::{Command, Stdio};
 use serde_json::{Value, json};
 
 use crate::backup::{export_to_new_home, import_and_run};
+use crate::catalog_review::expect_undecided;
 use crate::catalogs::{create_catalog, remove_node, start_mirror, wait_for_mirror};
 use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
 use crate::editions::{export_key, import_key};
@@ -215,7 +216,7 @@ fn copy_that_is_fetched_again_still_counts_toward_the_limit_of_its_generation() 
     }
 
     maintainer.wait_for_friends();
-    maintainer.expect_success(&["share", "remove", "radio"]);
+    expect_undecided(&maintainer, &["share", "remove", "radio"]);
     maintainer.expect_success(&["catalog", "remove", &hashes[0], &hashes[1]]);
     let lines = hashes.map(|hash| {
         json!({ "hash": hash, "name": "Эфир renamed.mp3", "size": names[0].len() }).to_string()
@@ -257,7 +258,7 @@ fn own_mirror_does_not_offer_a_withdrawn_file_of_the_library() {
     let [node, listener] = start_line();
     follow_own_file(&node);
     assert_eq!(search_names(&listener), ["Эфир 1.mp3"]);
-    node.expect_success(&["share", "remove", "radio/Эфир 1.mp3"]);
+    expect_undecided(&node, &["share", "remove", "radio/Эфир 1.mp3"]);
     assert_eq!(search_names(&listener), [""; 0]);
 }
 
@@ -266,7 +267,7 @@ fn share_removal_reports_the_copy_in_the_own_mirror() {
     let [maintainer, mirror] = start_line();
     let name = "Эфир 1.mp3";
     mirror_files(&maintainer, &mirror, &[name]);
-    maintainer.expect_success(&["share", "remove", "radio"]);
+    expect_undecided(&maintainer, &["share", "remove", "radio"]);
     mirror.share_file(name, name.as_bytes());
     let output = mirror.build_command(&["share", "remove", "radio/Эфир 1.mp3"]).output().unwrap();
     assert!(output.status.success());
@@ -420,7 +421,9 @@ fn restore_without_the_shard_of_an_offline_mirror_hides_only_withdrawn_files() {
     fs::remove_dir_all(maintainer.resolve_path("data/catalogs")).unwrap();
     maintainer.run(&[]);
     maintainer.wait_for_friends();
-    maintainer.expect_success(&["share", "remove", "radio"]);
+    let output = maintainer.build_command(&["share", "remove", "radio"]).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(stderr.starts_with("Stopped offering 2 files.\nerror: cannot compare"), "{stderr}");
     let restored = maintainer.query_json(&["catalog", "restore", &link, "--drop-missing"]);
     assert_eq!(restored[0]["file_count"], 0);
 
@@ -483,7 +486,7 @@ fn mirror_that_cannot_write_offers_nothing_until_it_has_stored_a_withdrawal() {
     let link = mirror_files(&maintainer, &mirror, &names);
     wait_for_settled_mirror(&mirror);
     mirror.set_writes_failing(true);
-    maintainer.expect_success(&["share", "remove", "radio"]);
+    expect_undecided(&maintainer, &["share", "remove", "radio"]);
     maintainer.expect_success(&["catalog", "remove", &blake3::hash(names[0].as_bytes()).to_hex()]);
     // This command starts a lookup, and may fail to store its result.
     mirror.build_command(&["mirror", "follow", &link]).output().unwrap();

@@ -5,6 +5,7 @@ import { translate } from "../lib/i18n.js";
 import { status } from "../lib/resources.js";
 import { toastRegion } from "../lib/widgets.js";
 import { BrowseView } from "./browse.js";
+import { createCatalogAlert } from "./catalog-review.js";
 import { createDepositAlerts } from "./deposits/alerts.js";
 import { DownloadsView } from "./downloads.js";
 import { createAlerts } from "./entries.js";
@@ -68,6 +69,6 @@ export function showApplication(link) {
     downloadCount.hidden = active_download_count === 0;
   });
 
-  startNavigation(routes, main, search, alerts, depositAlerts);
+  startNavigation(routes, main, search, alerts, depositAlerts, createCatalogAlert());
   if (link) void search.submitText(link);
 }

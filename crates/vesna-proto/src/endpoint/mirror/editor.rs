@@ -176,6 +176,27 @@ impl CatalogEditor {
         Ok(true)
     }
 
+    /// Gives the listed file `hash` the description that `describe` returns, if any, and returns that.
+    /// The file stays in its shards, and so at its mirrors.
+    pub fn replace_file(
+        &mut self,
+        source: &dyn ShardSource,
+        hash: &ContentHash,
+        describe: impl Fn(&FileInfo) -> Option<FileInfo>,
+    ) -> io::Result<Option<FileInfo>> {
+        let fingerprint = Fingerprint::from(hash);
+        let Some(&(index, true)) = self.locations.get(&fingerprint) else { return Ok(None) };
+        let mut replacement = None;
+        for index in self.priority_locations.get(&fingerprint).copied().into_iter().chain([index]) {
+            for file in &mut self.edit_shard(source, index)?.files {
+                if let Some(new) = Some(&*file).filter(|it| it.hash == *hash).and_then(&describe) {
+                    *file = replacement.insert(new).clone();
+                }
+            }
+        }
+        Ok(replacement)
+    }
+
     /// Removes the file `hash`, and returns its description if it was listed. Mirrors stop offering
     /// a file that `is_withdrawn` before any other that they no longer need.
     pub fn remove_file(

@@ -154,7 +154,7 @@ impl Library {
         is_offered
     }
 
-    fn has_hidden_title(&self, offering: &Offering, root: &Path, title: &str) -> bool {
+    pub(super) fn has_hidden_title(&self, offering: &Offering, root: &Path, title: &str) -> bool {
         let is_approved = offering.record.origin == Origin::Own { is_title_approved: true }
             && offering.record.title == title;
         !is_approved && self.has_hidden_names(root, title)

@@ -76,6 +76,27 @@ export const MIRROR = {
   "error.mirror_import_running": "An import is already running.",
   "error.mirror_import_unreadable": "The folder {path} cannot be read.",
 
+  "review.alert":
+    "Your catalog still lists files that you have withdrawn, replaced or renamed: {count}.",
+  "review.open": "Decide",
+  "review.title": "Change your catalog too?",
+  "review.text":
+    "Listeners still see these names, and mirrors still send these files. Your catalog would change so:",
+  "review.unlist": "In “{title}”, unlist {path}",
+  "review.rename": "In “{title}”, rename {path} to {newPath}",
+  "review.consequences":
+    "Mirrors delete an unlisted recording, which may be its last copy. They keep a renamed one.",
+  "review.custodian":
+    "Your custodian may withhold new editions of the catalog until you decide. A change then waits for the next release.",
+  "review.decision": "Your decision",
+  "review.apply": "Change the catalog",
+  "review.keep": "Keep it as it is",
+  "review.submit": "Confirm",
+  "review.applied":
+    "The catalog is changed. Listeners see the old names until mirrors have copied it, so leave Vesna running. Each mirror hides at most 5% of its copies, or one file, in 30 days.",
+  "review.postponed":
+    "Files that wait for their time and were left out: {count}. After the release, add their programme to the catalog again.",
+  "error.catalog_entry_not_outdated": "The list has changed. Open it again.",
   "health.title": "Health of your catalog",
   "health.purpose":
     "A check searches for up to 600 random files of your catalog, and counts the holders that answer. It takes about 5 minutes in a quiet network, and changes nothing. Your entry friend can see these searches.",

@@ -47,7 +47,7 @@ export const SHARES = {
   "shares.remove": "Stop sharing",
   "shares.removeTitle": "Stop sharing?",
   "shares.removeText":
-    "The files stay on your disk. Others will no longer find them here, but the copies that they have made remain. If a catalog lists a file, mirrors keep sending it until you ask the catalog’s maintainer to remove it.",
+    "The files stay on your disk. Others will no longer find them here, but the copies that they have made remain. If somebody else’s catalog lists a file, mirrors keep sending it until you ask the catalog’s maintainer to remove it.",
   "shares.removeCollection":
     "The collection “{title}” will not be offered until you share its files and update it.",
   "shares.reviseSigned":

@@ -15,6 +15,7 @@ import {
   createNotice,
   createRowElement,
 } from "../../lib/widgets.js";
+import { openCatalogReview } from "../catalog-review.js";
 import { openCollectionDialog } from "./collections.js";
 import { openOmissionsDialog } from "./omissions.js";
 import { openPreviewDialog } from "./preview.js";
@@ -131,6 +132,8 @@ export function confirmWithdrawal(paths) {
       path: select.value,
     });
     refreshLibrary();
+    if (dialog.signal.aborted) void openCatalogReview();
+    else dialog.signal.onabort = openCatalogReview;
     const notices = [
       !is_saved && translate("shares.unsaved"),
       unread_count > 0 && translate("shares.unread", { count: unread_count }),

@@ -46,7 +46,17 @@ import { Resource, downloads, status } from "../../lib/resources.js";
  * @property {number} unlisted_count
  */
 
+/** @typedef {{ catalog: string, hash: string, path: string, new_path: string | null }} OutdatedEntry */
+
 const POLL_INTERVAL_MS = 2000;
+const REVIEW_INTERVAL_MS = 15_000;
+
+/** What the user's catalogs still list although the library has taken it back. */
+export const outdatedEntries = new Resource(
+  /** @returns {Promise<OutdatedEntry[]>} */
+  async () => (await sendRequest("GET", "/api/catalogs/review")).entries,
+  () => REVIEW_INTERVAL_MS,
+);
 
 /** `revision` changes whenever the list of files does. */
 export const library = new Resource(
@@ -60,6 +70,7 @@ export const library = new Resource(
 
 export function refreshLibrary() {
   library.refresh();
+  outdatedEntries.refresh();
   downloads.refresh();
   status.refresh();
 }

@@ -1,0 +1,204 @@
+//! A catalog follows its maintainer's library only by the maintainer's decision.
+
+use std::fs;
+
+use crate::browse::list_names;
+use crate::catalog_releases::{release_catalog, release_files};
+use crate::catalogs::{create_catalog, get_text, start_mirror, wait_for_mirror};
+use crate::deposits::get_status;
+use crate::harness::{TestNode, start_line, wait_until};
+use crate::mirror::get_mirror_status;
+
+/// Runs a withdrawal, which must take effect, and fail because a catalog still lists its files.
+pub(crate) fn expect_undecided(node: &TestNode, arguments: &[&str]) {
+    let output = node.build_command(arguments).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(1), "{arguments:?} asks for no decision: {stderr}");
+    assert!(stderr.ends_with("run `vesna catalog review --apply` or `--keep`\n"), "{stderr}");
+}
+
+/// Returns the listed path of each outdated entry, followed by ` > ` and any new one.
+fn list_outdated_paths(node: &TestNode) -> Vec<String> {
+    let entries = node.query_json(&["catalog", "review"]).into_iter();
+    let paths = entries.map(|entry| match entry["new_path"].as_str() {
+        Some(new_path) => format!("{} > {new_path}", get_text(&entry, "path")),
+        None => get_text(&entry, "path"),
+    });
+    paths.collect()
+}
+
+fn count_listed_files(node: &TestNode) -> u64 {
+    node.query_json(&["catalog", "list"])[0]["file_count"].as_u64().unwrap()
+}
+
+fn rename_file(node: &TestNode, old_path: &str, new_path: &str) {
+    fs::rename(node.resolve_path(old_path), node.resolve_path(new_path)).unwrap();
+    node.expect_success(&["share", "add", "radio"]);
+}
+
+/// Returns a maintainer without friends, whose catalog lists `News/1.mp3` and `News/2.mp3` by their links.
+fn list_own_files() -> (TestNode, [String; 2]) {
+    let node = TestNode::start();
+    let hashes = ["1", "2"].map(|it| node.share_file(&format!("News/{it}.mp3"), it.as_bytes()));
+    create_catalog(&node);
+    node.expect_success(&["catalog", "add", &hashes[0], &hashes[1]]);
+    assert!(list_outdated_paths(&node).is_empty());
+    (node, hashes)
+}
+
+#[test]
+fn share_remove_fails_until_the_user_unlists_the_file_and_mirrors_keep_it_meanwhile() {
+    let [publisher, mirror] = &start_line();
+    let hashes = ["witness", "other"].map(|it| publisher.share_file(it, it.as_bytes()));
+    let link = create_catalog(publisher);
+    publisher.expect_success(&["catalog", "add", &hashes[0], &hashes[1]]);
+    start_mirror(mirror, &link);
+    wait_for_mirror(mirror, "copy_count", 2);
+
+    expect_undecided(publisher, &["share", "remove", "radio/witness"]);
+    assert_eq!(publisher.query_json(&["status"])[0]["shared_file_count"], 1);
+    assert!(publisher.expect_success(&["status"]).contains("vesna catalog review"));
+    assert_eq!(count_listed_files(publisher), 2);
+    assert_eq!(get_mirror_status(mirror)["hidden_count"], 0);
+    publisher.expect_failure(&["catalog", "review", "--apply", &hashes[1]], "not an outdated");
+
+    publisher.expect_success(&["catalog", "review", "--apply"]);
+    assert!(!publisher.expect_success(&["status"]).contains("vesna catalog review"));
+    mirror.expect_success(&["mirror", "follow", &link]);
+    wait_for_mirror(mirror, "hidden_count", 1);
+    assert_eq!(list_names(mirror, &[&link]), ["other"]);
+}
+
+#[test]
+fn decision_to_keep_lasts_until_the_file_is_withdrawn_again() {
+    let (mut node, [hash, _]) = list_own_files();
+    expect_undecided(&node, &["share", "remove", "radio"]);
+    node.expect_success(&["catalog", "review", "--keep", &hash]);
+    node.kill();
+    node.run(&[]);
+    assert_eq!(list_outdated_paths(&node), ["News/2.mp3"]);
+    node.expect_success(&["share", "add", "radio"]);
+    assert!(list_outdated_paths(&node).is_empty());
+    expect_undecided(&node, &["share", "add", "radio", "--exclude", "radio/News/1.mp3"]);
+    assert_eq!(list_outdated_paths(&node), ["News/1.mp3"]);
+    assert_eq!(count_listed_files(&node), 2);
+}
+
+#[test]
+fn edit_rename_and_hidden_directory_are_outdated_and_a_deleted_file_is_not() {
+    let (node, _) = list_own_files();
+    rename_file(&node, "radio/News/1.mp3", "radio/News/one.mp3");
+    fs::remove_file(node.resolve_path("radio/News/2.mp3")).unwrap();
+    node.expect_success(&["share", "add", "radio"]);
+    assert_eq!(list_outdated_paths(&node), ["News/1.mp3 > News/one.mp3"]);
+    node.expect_success(&["catalog", "review", "--apply"]);
+    assert!(list_outdated_paths(&node).is_empty());
+
+    node.share_file("News/2.mp3", b"redacted");
+    expect_undecided(&node, &["share", "add", "radio", "--no-directory-names"]);
+    assert_eq!(list_outdated_paths(&node), ["News/2.mp3", "News/one.mp3 > one.mp3"]);
+    node.expect_success(&["catalog", "review", "--keep"]);
+    assert!(list_outdated_paths(&node).is_empty());
+    assert_eq!(count_listed_files(&node), 2);
+}
+
+#[test]
+fn file_that_is_removed_renamed_and_added_again_has_its_new_name() {
+    let [publisher, listener] = &start_line();
+    let hash = publisher.share_file("Ivanov.mp3", b"testimony");
+    let link = create_catalog(publisher);
+    publisher.expect_success(&["catalog", "add", &hash]);
+    publisher.expect_success(&["catalog", "remove", &hash]);
+    rename_file(publisher, "radio/Ivanov.mp3", "radio/Anonymous.mp3");
+    publisher.expect_success(&["catalog", "add", &hash]);
+    assert_eq!(list_names(listener, &[&link]), ["Anonymous.mp3"]);
+}
+
+#[test]
+fn name_that_the_maintainer_has_chosen_is_outdated_only_by_a_withdrawal() {
+    let node = TestNode::start();
+    let hash = node.share_file("1.mp3", b"1");
+    create_catalog(&node);
+    let line = serde_json::json!({ "hash": hash, "name": "A.mp3", "directory": "B", "size": 1 });
+    node.write_file("files.jsonl", line.to_string().as_bytes());
+    node.expect_success(&["catalog", "add", "--files", "files.jsonl"]);
+    rename_file(&node, "radio/1.mp3", "radio/2.mp3");
+    assert!(list_outdated_paths(&node).is_empty());
+    expect_undecided(&node, &["share", "remove", "radio/2.mp3"]);
+    assert_eq!(list_outdated_paths(&node), ["B/A.mp3"]);
+}
+
+#[test]
+fn withdrawal_outdates_the_earlier_editions_that_name_the_file() {
+    let node = TestNode::start();
+    create_catalog(&node);
+    let arguments = ["collection", "create", "radio/News", "--sign", "--title", "Evening"];
+    for name in ["1", "2", "3"] {
+        node.share_file(&format!("News/{name}.mp3"), name.as_bytes());
+        let link = get_text(&node.query_json(&arguments)[0], "link");
+        node.expect_success(&["catalog", "add", &link]);
+    }
+    node.share_file("News/4.mp3", b"4");
+    node.expect_success(&arguments);
+    assert!(list_outdated_paths(&node).is_empty());
+
+    expect_undecided(&node, &["share", "remove", "radio/News/3.mp3"]);
+    assert_eq!(list_outdated_paths(&node), ["Evening.vesna-collection", "Evening/3.mp3"]);
+    node.expect_success(&["catalog", "review", "--apply"]);
+    expect_undecided(&node, &["collection", "remove", "radio/News"]);
+    let expected =
+        ["Evening.vesna-collection", "Evening/1.mp3 > News/1.mp3", "Evening/2.mp3 > News/2.mp3"];
+    assert_eq!(list_outdated_paths(&node), expected);
+    node.expect_success(&["catalog", "review", "--apply"]);
+    assert!(list_outdated_paths(&node).is_empty());
+    assert_eq!(count_listed_files(&node), 2);
+}
+
+#[test]
+fn custodian_releases_no_name_that_was_replaced_before_its_release() {
+    let [publisher, custodian, listener] = &start_line();
+    let [link, ..] = release_catalog(publisher, custodian);
+    let hash = publisher.share_file("Trial/Ivanov.mp3", b"testimony");
+    publisher.expect_success(&["catalog", "add", &hash, "--priority"]);
+    rename_file(publisher, "radio/Trial/Ivanov.mp3", "radio/Trial/Anonymous.mp3");
+    release_files(publisher, 0);
+    assert_eq!(list_names(listener, &[&link]), ["News", "witness.mp3"]);
+    let output = publisher.build_command(&["deposit", "stop"]).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && stderr.contains("vesna catalog review"), "{stderr}");
+
+    publisher.expect_success(&["catalog", "review", "--apply"]);
+    release_files(publisher, 0);
+    assert_eq!(list_names(listener, &[&link, "Trial"]), ["Anonymous.mp3"]);
+    assert_eq!(get_status(publisher)["own"]["withheld"]["file_count"], 0);
+}
+
+#[test]
+fn decision_to_keep_a_name_ends_the_hold_at_the_custodian() {
+    let [publisher, custodian, listener] = &start_line();
+    let [link, ..] = release_catalog(publisher, custodian);
+    let hash = publisher.share_file("Trial/1.mp3", b"testimony");
+    publisher.expect_success(&["catalog", "add", &hash]);
+    rename_file(publisher, "radio/Trial/1.mp3", "radio/Trial/2.mp3");
+    let count_withheld_files = || get_status(publisher)["own"]["withheld"]["file_count"].clone();
+    wait_until(|| count_withheld_files() == 1);
+    publisher.expect_success(&["catalog", "review", "--keep"]);
+    wait_until(|| count_withheld_files() == 0);
+    release_files(publisher, 0);
+    assert_eq!(list_names(listener, &[&link, "Trial"]), ["1.mp3"]);
+}
+
+#[test]
+fn restored_edition_with_a_withdrawn_file_and_a_replaced_name_needs_a_decision() {
+    let [publisher, mirror] = &start_line();
+    let hashes = ["witness.mp3", "Ivanov.mp3"].map(|it| publisher.share_file(it, it.as_bytes()));
+    let link = create_catalog(publisher);
+    let update = publisher.query_json(&["catalog", "add", &hashes[0], &hashes[1]]).remove(0);
+    start_mirror(mirror, &link);
+    wait_for_mirror(mirror, "copy_count", 2);
+    rename_file(publisher, "radio/Ivanov.mp3", "radio/Anonymous.mp3");
+    expect_undecided(publisher, &["share", "remove", "radio/witness.mp3"]);
+    publisher.expect_success(&["catalog", "review", "--apply"]);
+    publisher.expect_success(&["catalog", "restore", &get_text(&update, "hash")]);
+    assert_eq!(list_outdated_paths(publisher), ["Ivanov.mp3 > Anonymous.mp3", "witness.mp3"]);
+}
