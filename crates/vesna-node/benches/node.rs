@@ -39,11 +39,18 @@ struct Star {
 }
 
 impl Star {
-    fn provision(friend_count: u32) -> Self {
+    /// Node 0 shares `file_count` files. They precede its data directory, which accepts them.
+    fn provision(friend_count: u32, file_count: u32) -> Self {
         let sockets: Vec<_> =
             (0..=friend_count).map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()).collect();
         let addresses = sockets.iter().map(|socket| socket.local_addr().unwrap()).collect();
         let star = Self { root: TempDir::new().unwrap(), addresses };
+        for index in 0..file_count {
+            let directory = star.resolve_path(0, "share").join((index / 1000).to_string());
+            fs::create_dir_all(&directory).unwrap();
+            let name = format!("radio {} {}.bin", format_word(index), format_word(index % 300));
+            fs::write(directory.join(&name), &name).unwrap();
+        }
         for index in 0..=friend_count {
             let friend_indexes = if index == 0 { 1..=friend_count } else { 0..=0 };
             let friends =
@@ -170,7 +177,7 @@ fn measure_provisioning() {
 }
 
 fn measure_friends(friend_count: u32) {
-    let star = Star::provision(friend_count);
+    let star = Star::provision(friend_count, 0);
     let friends = star.start_friends();
     let center = star.start_center("start");
     thread::sleep(Duration::from_secs(10));
@@ -183,13 +190,7 @@ fn measure_friends(friend_count: u32) {
 
 fn measure_library() {
     const FILE_COUNT: u32 = 100_000;
-    let star = Star::provision(9);
-    for index in 0..FILE_COUNT {
-        let directory = star.resolve_path(0, "share").join((index / 1000).to_string());
-        fs::create_dir_all(&directory).unwrap();
-        let name = format!("radio {} {}.bin", format_word(index), format_word(index % 300));
-        fs::write(directory.join(&name), &name).unwrap();
-    }
+    let star = Star::provision(9, FILE_COUNT);
     let friends = star.start_friends();
     let center = star.start_center("first start");
     wait_for_status(center.node.handle(), |status| {
