@@ -116,6 +116,8 @@ pub(super) struct Discovery {
     held_until: Time,
     /// Whether a locator was due for lack of a route at the last poll, and is still unsent.
     is_locator_pending: bool,
+    /// Whether a locator for more speed was due at the last poll.
+    is_extra_due: bool,
     /// Whether a new link has restarted the timeout since the last chunk. Only one may.
     has_waited_for_link: bool,
     /// When the newest chunk arrived, or the download started.
@@ -160,6 +162,7 @@ impl Discovery {
             sent_at: None,
             held_until: now,
             is_locator_pending: false,
+            is_extra_due: false,
             has_waited_for_link: false,
             delivered_at: now,
             priority: if is_resumed { Priority::Resume } else { Priority::Start },
@@ -214,7 +217,7 @@ impl Discovery {
         self.answer_deadline.is_some_and(|deadline| now >= deadline)
     }
 
-    /// Delays the locator that a break at `now` may cause by `delay`.
+    /// Delays the locator that a break or a slowdown at `now` may cause by `delay`.
     ///
     /// A pending locator has an earlier cause, and retries of many routes would delay it without
     /// bound. It waits only for a periodic poll, whose time does not depend on this break.
@@ -227,7 +230,13 @@ impl Discovery {
         };
     }
 
-    /// Returns `locator`, which is due, unless a break delays it.
+    /// Returns whether `locator` is one for more speed that was not yet due at the last poll.
+    pub(super) fn update_extra_locator(&mut self, locator: Option<&DueLocator>) -> bool {
+        let is_due = locator.is_some_and(|due| matches!(due.state, SourceState::Slow { .. }));
+        !std::mem::replace(&mut self.is_extra_due, is_due) && is_due
+    }
+
+    /// Returns `locator`, which is due, unless a hold delays it.
     pub(super) fn apply_hold(
         &mut self,
         now: Time,

@@ -248,6 +248,13 @@ impl Download {
                     .report_event(context, Event::DownloadUnavailable { hash: self.hash, error });
             }
             locator = self.discovery.find_due_locator(now, state, load, context.tuning);
+            // A relay can slow or withhold cells to time the locator that follows, as with a break.
+            let hops = self.circuits.iter().map(|circuit| circuit.source.path.hops);
+            if self.discovery.update_extra_locator(locator.as_ref())
+                && let Some(hops) = hops.max_by_key(|hops| hops.round_trip)
+            {
+                self.discovery.hold_locators(now, hops.draw_hit_delay(context.rng));
+            }
             locator = self.discovery.apply_hold(now, locator);
             // The mirror decides for itself when a copy that found no source is tried again.
             if self.owner != Owner::Mirror
@@ -383,9 +390,6 @@ impl Download {
                 && !was_silent
                 && circuit.is_proven
             {
-                // A relay can withhold cells to time the locator that follows, as with a break.
-                let delay = circuit.source.path.hops.draw_hit_delay(context.rng);
-                self.discovery.hold_locators(now, delay);
                 self.record_route_loss(context, index);
             }
         }

@@ -601,6 +601,35 @@ fn locator_follows_an_error_after_the_virtual_hops() {
     assert!(waited_s >= 1.0, "{waited_s} s");
 }
 
+/// Returns the seconds from the loss of all cells of a fast circuit to the next locator.
+fn measure_locator_delay_s(marked_delay: Duration) -> f64 {
+    let mut testbed = Testbed::new(11);
+    testbed.downloader.locator_rate = 1000.0;
+    let file = testbed.share_file(1, 4000 * CHUNK_LEN);
+    let (token, mut path) = testbed.issue_hit(&file.hash);
+    path.hops.round_trip = Duration::from_secs(1);
+    let mut marks = Marks::new(1.0);
+    marks.record_hop(1e6, Duration::ZERO);
+    testbed.downloads.add_source(Source::new(testbed.now(), file.clone(), token, path, marks));
+    testbed.start_download(file.hash);
+    testbed.run_for(6.0);
+    testbed.marked_delay = marked_delay;
+    testbed.run_for(0.5);
+    assert_eq!(testbed.locators, []);
+    testbed.is_delivered = |_| false;
+    testbed.wait_until(10.0, |testbed| !testbed.locators.is_empty())
+}
+
+/// Otherwise a relay could withhold cells, and time the true round trip to the downloader.
+#[test]
+fn locator_follows_a_stall_after_the_virtual_hops_whatever_queue_is_marked() {
+    for delay_ms in [400, 600] {
+        // The requests time out after 2.25 s, and the virtual hops take 1 s.
+        let delay_s = measure_locator_delay_s(Duration::from_millis(delay_ms));
+        assert!(delay_s >= 3.25, "{delay_s} s with a mark of {delay_ms} ms");
+    }
+}
+
 #[test]
 fn download_whose_hits_came_through_a_lost_entry_is_searching_and_not_queued() {
     let mut testbed = Testbed::new(15);

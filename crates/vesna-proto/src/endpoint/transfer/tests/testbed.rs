@@ -65,6 +65,8 @@ pub(super) struct Testbed {
     pub(super) is_delivered: fn(&Cell) -> bool,
     /// The error with which a relay answers each cell of the downloader.
     pub(super) refusal: Option<crate::BreakReason>,
+    /// The queueing delay with which a relay marks each cell of the holder.
+    pub(super) marked_delay: Duration,
     /// Whether the cells of the holder are kept in `replies`.
     pub(super) is_recording: bool,
     pub(super) replies: Vec<Cell>,
@@ -82,6 +84,7 @@ impl Testbed {
             uploads: Uploads::new(),
             is_delivered: |_| true,
             refusal: None,
+            marked_delay: Duration::ZERO,
             is_recording: false,
             replies: Vec::new(),
             drop_reasons: Vec::new(),
@@ -177,6 +180,7 @@ impl Testbed {
         self.uploads.retry_reads(now);
         while self.uploads.apply_next_input(&mut self.holder.borrow_context()) {}
         while let Some(mut cell) = self.holder.poll_cell() {
+            cell.marks.record_hop(f64::MAX, self.marked_delay);
             self.replies.extend(self.is_recording.then(|| cell.clone()));
             if (self.is_delivered)(&cell)
                 && let NextHop::Local(origin) = self.downloader.pop_route(&mut cell)
