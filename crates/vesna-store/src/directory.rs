@@ -317,11 +317,20 @@ pub(crate) fn parse_file_stem(path: &Path) -> Option<ContentHash> {
     path.file_stem()?.to_str()?.parse().ok()
 }
 
+/// Removes `directory` if it is empty. Either way, no power loss brings back a file that was deleted
+/// from it.
+pub fn remove_empty_directory(directory: &Path) {
+    let _ = match fs::remove_dir(directory) {
+        Ok(()) => platform::sync_parent(directory),
+        Err(_) => platform::sync_directory(directory),
+    };
+}
+
 /// Also deletes `subdirectory`, unless it has other files.
 fn delete_content_files(subdirectory: &Path) -> Result<(), Error> {
     for path in list_content_files(subdirectory) {
         fs::remove_file(&path).add_context("delete", &path)?;
     }
-    let _ = fs::remove_dir(subdirectory);
+    remove_empty_directory(subdirectory);
     Ok(())
 }

@@ -59,8 +59,8 @@ pub(crate) fn delete_directory(data_directory: &Path) -> Result<Vec<RemainingFil
 
 /// Removes `data_directory`, unless it has downloads or other files of the user's.
 pub(crate) fn remove_empty_directories(data_directory: &Path) {
-    let _ = fs::remove_dir(data_directory.join(config::DEFAULT_DOWNLOAD_DIRECTORY));
-    let _ = fs::remove_dir(data_directory);
+    vesna_store::remove_empty_directory(&data_directory.join(config::DEFAULT_DOWNLOAD_DIRECTORY));
+    vesna_store::remove_empty_directory(data_directory);
 }
 
 fn delete_file(path: &Path) -> Result<()> {

@@ -325,3 +325,44 @@ test_start_refuses_a_set_up_below_a_listed_mount_point() {
     run_quietly "listed disk" stop
     umount --lazy "listed disk" /etc/fstab
 }
+
+test_deleted_download_leaves_no_name_after_a_power_loss() {
+    mount_image seized 128M
+    create_downloader seized
+    # A library of this size delays the background rewrite of the cache for a minute.
+    mkdir recordings && seq 10000 | split --lines 1 --additional-suffix .ogg - recordings/
+    run_quietly seized share add recordings
+    run_quietly seized get "$hash"
+    sync --file-system seized
+    run_quietly seized download delete 1
+    kill_node seized
+    discard_unflushed_writes seized
+    ! grep --recursive --files-with-matches recording.ogg seized || fail "the name remains"
+    [[ -z $(find seized -name "$hash*") ]] || fail "a file has the hash as its name"
+}
+
+test_deleted_partial_download_stays_deleted_after_a_power_loss() {
+    create_downloader split
+    kill_node split
+    sed --in-place '/^download_limit_kbit/d; 1i download_limit_kbit = 400' split/data/config.toml
+    # On the database's disk, its commit would flush the deletion too.
+    mount_image partial 128M
+    mkdir -p split/data/partial && mount --bind partial split/data/partial
+    start_node split
+    request_download split "$root/split/a.ogg"
+    wait_until has_verified split 1
+    run_quietly split download delete 1
+    kill_node split
+    umount split/data/partial
+    discard_unflushed_writes partial
+    [[ -z $(find partial -type f) ]] || fail "the partial download has returned"
+}
+
+test_wiped_files_stay_deleted_after_a_power_loss() {
+    mount_image wiped 32M
+    run_quietly wiped init --listen 127.0.0.1:0
+    sync --file-system wiped
+    run_quietly wiped wipe --yes
+    discard_unflushed_writes wiped
+    [[ ! -e wiped/data ]] || fail "the wipe has left: $(ls -A wiped/data)"
+}

@@ -445,7 +445,11 @@ impl DownloadDriver {
         let finished = self.removals.extract_if(.., |removal| removal.ids.is_empty());
         for removal in Vec::from_iter(finished) {
             let PendingRemoval { result, responder, .. } = removal;
-            self.reply_after_commit(context, responder, result);
+            let erase_and_reply = self.jobs.create_callback(|downloads, context, committed| {
+                let reply = move || responder.send(result.and(committed));
+                downloads.fetched_collections.erase_deleted_files(context, reply);
+            });
+            self.storage.run_after_commit(context.now, erase_and_reply);
         }
     }
 }

@@ -61,6 +61,20 @@ impl FetchedCollections {
         });
     }
 
+    /// Calls `notify` when the library has erased the collections and the names of the deleted
+    /// downloads. After a failure, the library goes on trying.
+    pub(crate) fn erase_deleted_files(
+        &self,
+        context: &Context,
+        notify: impl FnOnce() + Send + 'static,
+    ) {
+        self.submit_job(context, move |library| {
+            let result = library.erase_deleted_files();
+            notify();
+            result
+        });
+    }
+
     fn submit_job(
         &self,
         context: &Context,

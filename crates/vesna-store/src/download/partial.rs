@@ -51,9 +51,10 @@ impl PartialPaths {
         platform::sync_parent(&self.content)
     }
 
+    /// Deletes the files so that no power loss brings them back.
     pub(super) fn delete_files(&self) {
-        for path in [&self.content, &self.tree] {
-            let _ = fs::remove_file(path);
+        if [&self.content, &self.tree].map(fs::remove_file).iter().any(Result::is_ok) {
+            let _ = platform::sync_parent(&self.content);
         }
     }
 }

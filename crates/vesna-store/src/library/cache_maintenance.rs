@@ -5,12 +5,16 @@ use std::ffi::OsString;
 use std::path::Path;
 use std::{fs, io};
 
+use vesna_proto::ContentHash;
+
 use super::Library;
 use super::cache::Record;
 use super::file_table::FileTable;
 use super::log::MAX_BATCH_LEN;
 use crate::directory::{TREE_DIRECTORY, list_content_files};
+use crate::error::IoResultExt;
 use crate::tree_file::TreeFile;
+use crate::{Error, platform};
 
 impl Library {
     /// Appends the file table's changes to the log. While that is being rewritten, they wait.
@@ -42,11 +46,25 @@ impl Library {
     pub(super) fn delete_unused_trees(&self) {
         let Some(_guard) = self.cache.tree_lock.try_write() else { return };
         let hashes = self.table.write().take_dropped_hashes();
-        for hash in hashes {
-            if !self.table.read().has_scanned_content(&hash) {
-                let _ = fs::remove_file(self.cache.get_tree_path(&hash));
-            }
+        hashes.iter().for_each(|hash| self.delete_tree_if_unused(hash));
+    }
+
+    /// Deletes the tree of `hash` unless a scanned file has it. A file with that content which is
+    /// being hashed just now is hashed again.
+    pub(crate) fn delete_tree_if_unused(&self, hash: &ContentHash) {
+        if !self.table.read().has_scanned_content(hash) {
+            let _ = fs::remove_file(self.cache.get_tree_path(hash));
         }
+    }
+
+    /// Returns when no power loss would leave the name or the tree of a deleted download in the
+    /// cache. Its time grows with the library.
+    pub fn erase_deleted_files(&self) -> Result<(), Error> {
+        let path = self.directory.path();
+        self.compact_cache(true)
+            .and_then(|()| platform::sync_directory(&path.join(TREE_DIRECTORY)).allow_missing())
+            .map(drop)
+            .add_context("write in", path)
     }
 
     /// Deletes the trees that a crash left without a file, and forgets the files that it left

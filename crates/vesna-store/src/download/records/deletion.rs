@@ -96,6 +96,7 @@ impl DownloadRecords {
         record.remove_empty_directories(path)?;
         self.commit_edits(&writer, self.list_erasures(path, &canonical_path, &entry))?;
         self.update_held_file(Some((path, &entry)), None);
+        self.library.delete_tree_if_unused(hash);
         drop(writer);
         if record.origin == DownloadOrigin::Found {
             return Ok(());
