@@ -5,11 +5,9 @@ use std::ops::Range;
 use std::task::Poll;
 
 use crate::mirror::MirrorStorage;
+use crate::term::Term;
+use crate::write_status::{WriteError, WriteStatus};
 use crate::{ContentHash, FileInfo, GroupClaim, GroupId, Locator};
-
-/// The hash of one normalized search word. Never zero.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Term(pub std::num::NonZeroU32);
 
 /// The result of [`Storage::find_in_group`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -121,17 +119,6 @@ pub trait Storage {
     }
 }
 
-/// The result of [`Storage::poll_writes`].
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct WriteStatus {
-    /// The chunks that are still queued.
-    pub pending_count: u32,
-    /// Whether the disk is so far behind that no further chunk should be requested.
-    pub is_congested: bool,
-    /// The index and the error of each chunk that has failed since the last call.
-    pub failures: Vec<(u32, WriteError)>,
-}
-
 /// The result of [`Storage::find_by_terms`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Matches {
@@ -153,18 +140,4 @@ pub enum ReadError {
     /// The chunk is being read. The caller tries again.
     #[error("the chunk has not been read yet")]
     Pending,
-}
-
-/// Why a chunk was not stored. The download pauses and tries again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum WriteError {
-    /// The disk or the user's quota is full.
-    #[error("the disk is full")]
-    DiskFull,
-    /// The queue of unwritten chunks is full. The chunk is requested again, without a pause.
-    #[error("the disk is too slow")]
-    Busy,
-    /// Any other failure.
-    #[error("the partial download cannot be written")]
-    Failed,
 }

@@ -32,9 +32,10 @@ pub use self::date::YEARS;
 pub use self::fields::cut_text;
 pub(crate) use self::fields::{cut_name, is_cut, list_fields};
 use self::file_text::FileText;
-pub use self::query::{Mismatch, Query, Rank};
+pub use self::query::{Mismatch, Query};
 pub(crate) use self::recording_date::find_recording_date;
 pub use self::title::{Ordinal, Title};
+pub use self::word::Rank;
 use crate::{FileInfo, Term};
 
 /// Returns the distinct terms of a query, the most selective first.

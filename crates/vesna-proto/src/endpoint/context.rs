@@ -8,8 +8,9 @@ use rand::rngs::StdRng;
 
 use super::entries::{Entries, NetworkLoad};
 use crate::delay_queue::DelayQueue;
-use crate::route::{ForwardRoute, Router, VirtualHops};
+use crate::route::{Router, VirtualHops};
 use crate::scheduler::Scheduler;
+use crate::wire::route::ForwardRoute;
 use crate::wire::{Body, Cell, Kind, Label, Marks, Query, QueryBody, QueryId};
 use crate::work::WorkBudget;
 use crate::{Event, FileInfo, GroupClaim, GroupId, LinkId, Role, Storage, Time, Tuning};

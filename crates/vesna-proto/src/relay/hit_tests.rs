@@ -8,7 +8,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::Relay;
-use crate::route::{Domain, QueryRoute, Route, Router};
+use crate::route::{Domain, Router};
+use crate::wire::route::{QueryRoute, Route};
 use crate::wire::{
     Answer, Batch, Body, Cell, CellHeader, Channel, Kind, MAX_ID, Marks, Query, QueryBody, Scope,
     SearchMessage, Target,

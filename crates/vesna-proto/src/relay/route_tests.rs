@@ -6,7 +6,8 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::Relay;
-use crate::route::{Domain, Route, Router};
+use crate::route::{Domain, Router};
+use crate::wire::route::Route;
 use crate::wire::{Body, Cell, Channel, Kind, Label, Marks, Routed};
 use crate::{BreakReason, KeyRing, Lane, LinkId, Time, Tuning};
 

@@ -10,35 +10,14 @@ use aes::Block;
 use rand::{Rng, RngExt};
 use zeroize::Zeroizing;
 
-use super::layer::{HEAD_LEN, LayerCipher, SLOT_COUNT};
+use super::layer::LayerCipher;
 use super::{KeyRing, LOCAL};
 use crate::LinkId;
+use crate::wire::route::{Carry, HEAD_LEN, QueryRoute};
 
 /// The slot numbers that take one byte. The other values of that byte start a number of two bytes.
 const SHORT_NUMBER_COUNT: usize = 248;
 const NUMBER_COUNT: usize = SHORT_NUMBER_COUNT + ((256 - SHORT_NUMBER_COUNT) << 8);
-
-/// The first bytes of the inner route, which share the head of a layer with its slot number.
-pub(crate) type Carry = [u8; HEAD_LEN - 2];
-
-/// The path back to a searcher, in slots of one byte.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct QueryRoute(pub [u8; Self::LEN]);
-
-impl QueryRoute {
-    /// The length of a query's route, in bytes.
-    pub const LEN: usize = SLOT_COUNT + HEAD_LEN - 1;
-
-    /// Returns the bytes by which a relay recognizes this route inside its own layer.
-    pub(crate) fn get_carry(&self) -> Carry {
-        std::array::from_fn(|index| self.0[index])
-    }
-
-    /// Replaces the last `slot_count` slots, as that many pushes followed by pops would.
-    pub(crate) fn erase_slots(&mut self, slot_count: u8, rng: &mut impl Rng) {
-        rng.fill_bytes(&mut self.0[Self::LEN.saturating_sub(slot_count.into())..]);
-    }
-}
 
 /// The first cipher block of a layer: the only part that holds a slot number.
 #[derive(Clone, Copy)]

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::{MAX_QUEUED_HIT_BYTES, PAYLOAD_SHARE, Scheduler};
-use crate::route::{QueryRoute, Route};
 use crate::wire::hit::{FILE_TAG_COUNT, HitClass};
+use crate::wire::route::{QueryRoute, Route};
 use crate::wire::{Body, Cell, CellHeader, Kind, Label};
 use crate::{Lane, LinkId, Time};
 

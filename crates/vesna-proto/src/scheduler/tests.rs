@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Scheduler;
-use crate::route::Route;
+use crate::wire::route::Route;
 use crate::wire::{Body, Cell, Kind, Label, Marks, Routed};
 use crate::{CHUNK_LEN, Lane, LinkId, Time};
 

@@ -2,8 +2,6 @@
 
 use std::cmp::Reverse;
 
-use serde::{Deserialize, Serialize};
-
 use super::date::{Date, DateMatch, is_space, parse_month_name};
 use super::fields::{is_cut, list_fields, remove_cut_word};
 use super::file_text::{FileText, derive_number_key};
@@ -15,22 +13,8 @@ use super::tokens::{
     Token, TokenKind, cover_with_pairs, join_tokens, normalize_text, split_tokens,
 };
 use super::vocabulary::{find_label, is_stop_word, is_year_word};
-use super::word::Word;
+use super::word::{Rank, Word};
 use crate::{FileInfo, Term};
-
-/// How well a file matches a query. A better rank is a lesser one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Rank {
-    /// The file has every word as it was typed, but for letter case and diacritics.
-    Exact,
-    /// The file has some word in another form or spelling, or lacks an initial.
-    Similar,
-    /// The file's text was cut. The rest has only some of the words.
-    Partial,
-    /// The file's text was cut. The rest has none of the words, so anyone can forge this.
-    Unconfirmed,
-}
 
 /// Why a file does not match a query.
 #[derive(Clone, Debug, PartialEq, Eq)]

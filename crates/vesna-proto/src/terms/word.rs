@@ -2,11 +2,12 @@
 
 use std::iter;
 
+use serde::{Deserialize, Serialize};
+
 use super::inflection::{
     is_vowel, list_belarusian_alternations, list_forms, list_irregular_forms,
     list_ukrainian_alternations,
 };
-use super::query::Rank;
 use super::romanization::Romanization;
 use super::spelling::{
     RUSSIAN_ONLY_LETTERS, fold_cyrillic, fold_hard_e, fold_spelling, is_cyrillic,
@@ -274,4 +275,18 @@ fn are_latin_words_similar(left: &str, right: &str) -> bool {
     }
     let is_silent_e = longer.strip_suffix('e') == Some(shorter);
     longer.len() >= MIN_INFLECTED_LATIN_LETTER_COUNT + usize::from(is_silent_e)
+}
+
+/// How well a file matches a query. A better rank is a lesser one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rank {
+    /// The file has every word as it was typed, but for letter case and diacritics.
+    Exact,
+    /// The file has some word in another form or spelling, or lacks an initial.
+    Similar,
+    /// The file's text was cut. The rest has only some of the words.
+    Partial,
+    /// The file's text was cut. The rest has none of the words, so anyone can forge this.
+    Unconfirmed,
 }

@@ -10,7 +10,7 @@
 //! A relay rewrites the routes and marks in the received buffer, and never reads the body.
 
 use super::channel::strip_channel;
-use crate::route::{ForwardRoute, QueryRoute, Route};
+use super::route::{ForwardRoute, QueryRoute, Route};
 use crate::wire::{DecodeError, Marks, Reader};
 use crate::{BreakReason, Lane, MAX_MESSAGE_LEN};
 

@@ -14,7 +14,6 @@ use std::ops::Range;
 
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
-use crate::endpoint::transfer::AccessToken;
 use crate::tree::{MAX_PROOF_LEN, NODE_LEN};
 use crate::wire::{Body, DecodeError, Kind, Label, Reader};
 use crate::{BreakReason, CHUNK_LEN};
@@ -218,6 +217,34 @@ fn to_nonce(kind: Kind, counter: u32) -> Nonce {
     let mut nonce = [kind.to_code(); 12];
     nonce[8..].copy_from_slice(&counter.to_be_bytes());
     Nonce::assume_unique_for_key(nonce)
+}
+
+/// The right to open circuits for the files of one group at one source.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct AccessToken {
+    /// Shown to the source, and so to every relay: `tag (8) | masked group (12), expiry (4) and
+    /// random bytes (4)`, in the SIV construction over keyed BLAKE3. Its key rotates with the route
+    /// keys and has no identifier, which would name the source. The short tag only selects that
+    /// key: a forged ticket lacks its secret.
+    pub(crate) ticket: Ticket,
+    /// Keys the circuits. The source derives it again from the ticket.
+    pub(crate) secret: CircuitSecret,
+}
+
+impl AccessToken {
+    /// Returns the subject of the routes on which this access token opens circuits.
+    pub(crate) fn ticket(&self) -> &[u8] {
+        &self.ticket
+    }
+
+    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
+        output.extend(self.ticket);
+        output.extend(self.secret);
+    }
+
+    pub(crate) fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(Self { ticket: reader.read_array()?, secret: reader.read_array()? })
+    }
 }
 
 #[cfg(test)]

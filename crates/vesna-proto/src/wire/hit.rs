@@ -20,8 +20,7 @@ use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use crate::endpoint::transfer::AccessToken;
-use crate::wire::frame::{CircuitSecret, Ticket};
+use crate::wire::frame::{AccessToken, CircuitSecret, Ticket};
 use crate::wire::list::{List, ListId};
 use crate::wire::{Body, Cell, DecodeError, Kind, Marks, Reader, Route};
 use crate::{ContentHash, FileInfo};

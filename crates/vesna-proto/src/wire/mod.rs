@@ -16,6 +16,7 @@ mod marks;
 pub(crate) mod page;
 pub(crate) mod query;
 mod reader;
+pub(crate) mod route;
 mod search;
 #[cfg(test)]
 mod tests;
@@ -23,7 +24,7 @@ mod text;
 #[cfg(test)]
 mod vectors;
 
-pub use crate::route::{QueryRoute, Route};
+pub use self::route::{QueryRoute, Route};
 pub use announcement::{derive_edition_words, derive_statement_words};
 pub(crate) use cell::{Body, Cell, RouteError, Routed};
 pub use cell::{CellHeader, Kind, Label};

@@ -14,8 +14,8 @@
 
 use std::num::NonZeroU32;
 
+use super::route::QueryRoute;
 use super::{DecodeError, Reader};
-use crate::route::QueryRoute;
 use crate::{Beacon, Locator, Term};
 
 /// A hash of a [`QueryBody`]. The lower it is, the more work it proves.

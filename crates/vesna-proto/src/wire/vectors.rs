@@ -3,10 +3,10 @@
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use super::frame::AccessToken;
 use super::hit::{Description, Hit, HitFlags, compute_file_tag};
 use super::page::PageRequest;
 use super::*;
-use crate::endpoint::transfer::AccessToken;
 use crate::route::{Domain, Router};
 use crate::{BreakReason, ContentHash, FileInfo, KeyRing, LinkId, Role, Tags, Tuning};
 

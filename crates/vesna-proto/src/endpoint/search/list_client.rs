@@ -11,10 +11,10 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 use super::lists::{Delivery, DueList, Holder, ListStatus, Lists};
-use crate::endpoint::transfer::DropReason;
 use crate::endpoint::{Context, Payload};
 use crate::rate::TokenBucket;
 use crate::route::Origin;
+use crate::stats::DropReason;
 use crate::wire::frame::{CircuitId, CircuitNonce, FrameKey};
 use crate::wire::list::{List, ListId, ListRequest, get_text_len};
 use crate::wire::{Body, Cell, Kind, Label, Marks, Target};

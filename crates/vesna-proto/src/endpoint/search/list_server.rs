@@ -7,11 +7,11 @@ use std::task::Poll;
 use rand::RngExt;
 
 use super::replies::ReplyFinder;
-use crate::endpoint::transfer::{AccessToken, DropReason};
 use crate::endpoint::{Context, Path, Payload};
 use crate::rate::TokenBucket;
 use crate::route::Origin;
-use crate::wire::frame::{CircuitId, CircuitNonce, FrameKey, Ticket};
+use crate::stats::DropReason;
+use crate::wire::frame::{AccessToken, CircuitId, CircuitNonce, FrameKey, Ticket};
 use crate::wire::list::{List, ListRequest};
 use crate::wire::page::MAX_LISTED_COUNT;
 use crate::wire::{Body, Cell, Kind, Marks, Reader};

@@ -9,7 +9,7 @@ use rand::Rng;
 
 use super::budget::RESULT_BYTES;
 use crate::endpoint::Path;
-use crate::endpoint::transfer::AccessToken;
+use crate::wire::frame::AccessToken;
 use crate::wire::list::{ListId, get_text_len};
 use crate::wire::page::MAX_LISTED_COUNT;
 use crate::wire::{Marks, Target};
@@ -294,9 +294,10 @@ mod tests {
     use rand::rngs::StdRng;
 
     use super::*;
-    use crate::route::{Route, VirtualHops};
+    use crate::route::VirtualHops;
     use crate::wire::Reader;
     use crate::wire::list::{List, MAX_FILE_COUNT};
+    use crate::wire::route::Route;
     use crate::{LinkId, Tags};
 
     /// Names a list of `file_count` files, which differs for each `index`.

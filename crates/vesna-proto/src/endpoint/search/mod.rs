@@ -1,6 +1,7 @@
 //! The two ends of a search. Nothing here is stored on disk.
 
 mod budget;
+mod hit_delivery;
 mod holder_count;
 mod list_client;
 mod list_server;

@@ -13,8 +13,8 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use super::hit_delivery::{Delivery, send_hit};
 use super::replies::{Replies, Reply};
-use super::responder::{Delivery, send_hit};
 use crate::endpoint::Context;
 use crate::rate::TokenBucket;
 use crate::wire::Query;

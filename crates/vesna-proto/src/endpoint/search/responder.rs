@@ -7,17 +7,16 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
+use super::hit_delivery::{Delivery, send_hit};
 use super::pages::{PAGE_SPREAD, Pages, select_page_replies};
 use super::recent::RecentTargets;
-use super::replies::{MAX_SAMPLE_LEN, Replies, Reply, ReplyFinder};
-use crate::endpoint::context::Transit;
-use crate::endpoint::transfer::AccessToken;
-use crate::endpoint::{Context, Path, Payload};
+use super::replies::{MAX_SAMPLE_LEN, Replies, ReplyFinder};
+use crate::endpoint::Context;
 use crate::rate::TokenBucket;
 use crate::scheduler::Scheduler;
-use crate::wire::hit::{Hit, HitClass, HitFlags, compute_file_tag};
+use crate::wire::hit::{HitClass, HitFlags};
 use crate::wire::page::PageRequest;
-use crate::wire::{Kind, Query, Scope, Summary, Target};
+use crate::wire::{Query, Scope, Summary, Target};
 use crate::{LinkId, Locator, Matches, Time};
 
 /// The most hits that a node seals per second for targets with few matches. In breaking news, one
@@ -60,15 +59,6 @@ struct AnswerBudget {
     bucket: TokenBucket,
     rate: f64,
     max_reserve: f64,
-}
-
-/// How a hit is sent.
-pub(super) struct Delivery {
-    pub(super) class: HitClass,
-    /// Whether the hit precedes the others of its class in the endpoint's queue.
-    pub(super) is_prioritized: bool,
-    /// The time by which a hit is delayed beyond its virtual hops.
-    pub(super) delay: Duration,
 }
 
 impl Responder {
@@ -249,34 +239,6 @@ impl AnswerBudget {
 /// Returns whether `target` is a single term with at least [`COMMON_COUNT`] repeats.
 fn is_common_word(target: Target, repeat_count: u32) -> bool {
     repeat_count >= COMMON_COUNT && target.to_terms().len() == 1
-}
-
-/// Sends one hit back along the route of a query from the entry `link`, and returns its length there.
-pub(super) fn send_hit(
-    context: &mut Context<'_>,
-    (link, query): (LinkId, &Query),
-    Reply { description, group }: Reply,
-    flags: HitFlags,
-    delivery: &Delivery,
-) -> Option<usize> {
-    let public_key = &query.body.public_key;
-    let tag = compute_file_tag(public_key, &description.to_key());
-    let hit = Hit { description, token: AccessToken::issue(context, group), flags };
-    let payload = Payload {
-        kind: Kind::Hit,
-        label: query.body.compute_id(),
-        counter: tag,
-        marks: delivery.class.to_marks(),
-        body: hit.seal(public_key, context.rng)?,
-    };
-    let hops = context.derive_source_hops(group);
-    let path = Path::from_reverse(link, query.route.clone(), hops, context.rng);
-    let delay = hops.draw_hit_delay(context.rng) + delivery.delay;
-    let transit = context.create_transit(&path, hit.token.ticket(), payload);
-    let transit = Transit { is_prioritized: delivery.is_prioritized, ..transit };
-    let hit_len = Hit::get_packed_len(transit.cell.get_encoded_len());
-    context.outbox.push(context.now + delay, transit);
-    Some(hit_len)
 }
 
 /// Returns the number of matches, up to one more than [`MAX_SAMPLE_LEN`].

@@ -7,8 +7,8 @@ use rand::RngExt;
 
 use crate::endpoint::Context;
 use crate::route::ROUTE_LIFETIME;
-use crate::wire::frame::{CircuitSecret, Ticket};
-use crate::wire::{DecodeError, Reader};
+use crate::wire::Reader;
+use crate::wire::frame::{AccessToken, CircuitSecret, Ticket};
 use crate::{GroupId, Time};
 
 /// The time for which a ticket outlives [`ROUTE_LIFETIME`]. It is random, and ends before the
@@ -17,18 +17,6 @@ const EXTRA_LIFETIME: Range<Duration> = Duration::from_secs(30)..Duration::from_
 
 const TAG_LEN: usize = 8;
 const PLAINTEXT_LEN: usize = size_of::<Ticket>() - TAG_LEN;
-
-/// The right to open circuits for the files of one group at one source.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct AccessToken {
-    /// Shown to the source, and so to every relay: `tag (8) | masked group (12), expiry (4) and
-    /// random bytes (4)`, in the SIV construction over keyed BLAKE3. Its key rotates with the route
-    /// keys and has no identifier, which would name the source. The short tag only selects that
-    /// key: a forged ticket lacks its secret.
-    pub(crate) ticket: Ticket,
-    /// Keys the circuits. The source derives it again from the ticket.
-    pub(crate) secret: CircuitSecret,
-}
 
 /// What a source reads in its own ticket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,20 +58,6 @@ impl AccessToken {
             (!remaining.is_zero() || !context.tuning.limits_route_age)
                 .then_some((token, Grant { group, expires_at: context.now + remaining }))
         })
-    }
-
-    /// Returns the subject of the routes on which this access token opens circuits.
-    pub(crate) fn ticket(&self) -> &[u8] {
-        &self.ticket
-    }
-
-    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
-        output.extend(self.ticket);
-        output.extend(self.secret);
-    }
-
-    pub(crate) fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        Ok(Self { ticket: reader.read_array()?, secret: reader.read_array()? })
     }
 }
 

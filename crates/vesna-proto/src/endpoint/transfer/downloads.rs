@@ -2,16 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use super::DropReason;
 use super::download::{
-    CircuitTable, Download, DownloadKey, ListEntry, LocatorLoad, Owner, Resume, Source,
-    TURN_INTERVAL, defer_slow_downloads, rotate_circuits,
+    CircuitTable, Download, DownloadKey, LocatorLoad, Owner, Source, TURN_INTERVAL,
+    defer_slow_downloads, rotate_circuits,
 };
 use super::download_set::{DownloadSet, SHORTLIST_LEN};
 use super::hit_cache::HitCache;
 use super::locator_budget::{LocatorBudget, Priority};
+use crate::download_options::{ListEntry, Resume};
 use crate::endpoint::Context;
 use crate::route::Origin;
+use crate::stats::DropReason;
 use crate::wire::{Cell, Label, RouteError};
 use crate::{ContentHash, DownloadStatus, Event, FileInfo, FileKind, LinkId, Time};
 

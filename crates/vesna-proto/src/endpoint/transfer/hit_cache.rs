@@ -129,8 +129,9 @@ mod tests {
     use super::*;
     use crate::LinkId;
     use crate::endpoint::Path;
-    use crate::endpoint::transfer::AccessToken;
-    use crate::route::{Route, VirtualHops};
+    use crate::route::VirtualHops;
+    use crate::wire::frame::AccessToken;
+    use crate::wire::route::Route;
     use crate::wire::{Marks, Reader};
 
     fn create_source(file_index: usize, holder_index: usize, name_len: usize) -> Source {

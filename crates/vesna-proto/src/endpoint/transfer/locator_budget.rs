@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::download::HIT_TIMEOUT;
 use crate::Time;
 use crate::rate::TokenBucket;
 
@@ -22,6 +21,9 @@ const MAX_DISCOUNT_COUNT: u32 = 128;
 
 /// The time without a repeat after which due ones count as displaced by first locators.
 const REPEAT_STARVATION_TIME: Duration = Duration::from_secs(1);
+
+/// The wait for a locator's hits, and the shortest interval between locators that bring none.
+pub(crate) const HIT_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The order in which downloads get locators, from first to last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

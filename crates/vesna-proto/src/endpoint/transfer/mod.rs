@@ -11,7 +11,6 @@ mod access_token;
 mod download;
 mod download_set;
 mod downloads;
-mod drops;
 mod hit_cache;
 mod liveness;
 mod locator_budget;
@@ -19,12 +18,9 @@ mod locator_budget;
 mod tests;
 mod upload;
 
-pub(crate) use access_token::{AccessToken, Grant};
-pub use download::{ListEntry, Resume};
+pub(crate) use access_token::Grant;
 pub(crate) use download::{Owner, Source};
 pub(crate) use downloads::DownloadTable;
-pub use drops::DropCounts;
-pub(crate) use drops::DropReason;
 pub(crate) use upload::Uploads;
 
 /// The length of most data cells, in bytes.

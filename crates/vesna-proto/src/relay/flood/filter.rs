@@ -14,8 +14,8 @@ use std::time::Duration;
 use siphasher::sip::SipHasher13;
 
 use crate::Time;
-use crate::route::Carry;
 use crate::wire::QueryId;
+use crate::wire::route::Carry;
 
 /// The unit of an entry's time.
 const STEP: Duration = Duration::from_millis(250);

@@ -9,9 +9,9 @@ use rand::RngExt;
 
 use super::source::Source;
 use crate::endpoint::transfer::liveness::{KEEPALIVE_INTERVAL, Liveness};
-use crate::endpoint::transfer::{AccessToken, DropReason};
 use crate::endpoint::{Context, Path, Payload};
-use crate::wire::frame::{CircuitId, CircuitNonce, Frame, FrameKey};
+use crate::stats::DropReason;
+use crate::wire::frame::{AccessToken, CircuitId, CircuitNonce, Frame, FrameKey};
 use crate::wire::{Body, Cell, Kind, Label, Marks};
 use crate::{ContentHash, LinkId, Time};
 

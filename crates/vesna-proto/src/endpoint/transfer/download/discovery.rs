@@ -7,11 +7,8 @@ use rand::{Rng, RngExt};
 
 use super::POLL_INTERVAL;
 use crate::endpoint::transfer::liveness::BREAK_TIMEOUT;
-use crate::endpoint::transfer::locator_budget::{Answer, Priority};
+use crate::endpoint::transfer::locator_budget::{Answer, HIT_TIMEOUT, Priority};
 use crate::{DownloadError, Time, Tuning};
-
-/// The wait for a locator's hits, and the shortest interval between locators that bring none.
-pub(crate) const HIT_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// From this many failed locators on, a new link no longer postpones the report of an unavailable file.
 const MAX_POSTPONED_LOCATOR_COUNT: u8 = MAX_FAILED_LOCATOR_COUNT + 2;

@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use self::batch::{Borrowing, Membership};
+use self::batch::Membership;
+use self::batch_member::Borrowing;
 use self::circuit::{Circuit, Reply};
 use self::discovery::{Discovery, DueLocator, SourceState};
 use self::progress::ChunkProgress;
-use super::DropReason;
 use super::locator_budget::Answer;
+use crate::download_options::Resume;
 use crate::endpoint::Context;
 use crate::rate::MBIT;
+use crate::stats::DropReason;
 use crate::wire::frame::Frame;
 use crate::wire::{Cell, Label, RouteError};
 use crate::{
@@ -19,12 +21,14 @@ use crate::{
 };
 
 mod batch;
+mod batch_member;
 mod channel;
 mod chunks;
 mod circuit;
 mod controller;
 mod deferral;
 mod discovery;
+mod loan;
 mod progress;
 mod proofs;
 mod requests;
@@ -34,11 +38,9 @@ mod streaming;
 mod table;
 mod turns;
 
-pub(super) use batch::BatchId;
-pub use batch::ListEntry;
+pub(super) use self::loan::BatchId;
 pub(super) use deferral::defer_slow_downloads;
-pub(super) use discovery::{HIT_TIMEOUT, LocatorLoad};
-pub use progress::Resume;
+pub(super) use discovery::LocatorLoad;
 pub(crate) use source::Source;
 pub(super) use table::CircuitTable;
 pub(super) use turns::{TURN_INTERVAL, rotate_circuits};

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::proofs::SharedProofs;
+use crate::download_options::Resume;
 use crate::tree::{count_chunks, get_chunk_len};
 use crate::wire::frame::GROUP_LEN;
 use crate::{CHUNK_LEN, ChunkSet, WriteStatus};
@@ -12,15 +13,6 @@ const MAX_EARLY_CHUNK_COUNT: usize = 64;
 
 /// How far ahead the first chunk of a group is requested: 16 MB, and more than one round trip.
 const LOOKAHEAD_CHUNK_COUNT: u32 = 1024;
-
-/// The stored part of an interrupted download.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Resume {
-    /// The proved size, in bytes.
-    pub size: u64,
-    /// The chunks that are verified and stored.
-    pub verified: ChunkSet,
-}
 
 pub(super) struct ChunkProgress {
     pub(super) size: u64,

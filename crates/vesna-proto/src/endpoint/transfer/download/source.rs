@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 
-use super::batch::Loan;
 use super::controller::MIN_RATE;
+use super::loan::Loan;
 use crate::endpoint::Path;
-use crate::endpoint::transfer::{AccessToken, CELL_LEN};
+use crate::endpoint::transfer::CELL_LEN;
 use crate::route::ROUTE_LIFETIME;
 use crate::wire::Marks;
+use crate::wire::frame::AccessToken;
 use crate::{BreakReason, ContentHash, FileInfo, SearchId, Time};
 
 /// The failures that are retried at the shortest interval, about 70 s of them.

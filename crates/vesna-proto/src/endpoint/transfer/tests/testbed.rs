@@ -6,11 +6,14 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::endpoint::transfer::Owner;
-use crate::endpoint::transfer::{AccessToken, DownloadTable, DropReason, Source, Uploads};
+use crate::endpoint::transfer::{DownloadTable, Source, Uploads};
 use crate::endpoint::{Context, Path, Resources, Transit};
-use crate::route::{Domain, ForwardRoute, NextHop, Router, VirtualHops};
+use crate::route::{Domain, NextHop, Router, VirtualHops};
+use crate::stats::DropReason;
 use crate::testing::MemoryStorage;
 use crate::tree::Tree;
+use crate::wire::frame::AccessToken;
+use crate::wire::route::ForwardRoute;
 use crate::wire::{Cell, Marks};
 use crate::{ContentHash, Event, FileInfo, KeyRing, LinkId, Tags, Time, Tuning};
 

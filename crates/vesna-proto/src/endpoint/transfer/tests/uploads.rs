@@ -6,10 +6,10 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::testbed::Testbed;
-use crate::endpoint::transfer::{AccessToken, DropReason};
 use crate::endpoint::{Path, Payload};
 use crate::route::ROUTE_LIFETIME;
-use crate::wire::frame::{CircuitId, Frame, FrameKey, Request, Run};
+use crate::stats::DropReason;
+use crate::wire::frame::{AccessToken, CircuitId, Frame, FrameKey, Request, Run};
 use crate::wire::{Body, Kind, Label, Marks};
 use crate::{CHUNK_LEN, ContentHash, GroupId, Time};
 

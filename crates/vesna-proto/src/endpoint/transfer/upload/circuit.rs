@@ -8,14 +8,15 @@ use rand::RngExt;
 use super::access::Access;
 use super::admission::{CircuitLoad, Service};
 use crate::endpoint::transfer::liveness::{KEEPALIVE_INTERVAL, Liveness};
-use crate::endpoint::transfer::{AccessToken, CELL_LEN, DropReason, Grant};
+use crate::endpoint::transfer::{CELL_LEN, Grant};
 use crate::endpoint::{Context, Path, Payload};
 use crate::rate::{MBIT, RateMeter};
 use crate::route::Origin;
+use crate::stats::DropReason;
 use crate::tree::NODE_LEN;
 use crate::wire::frame::{
-    CircuitNonce, DATA_OVERHEAD, Frame, FrameKey, LONG_CHUNK_LEN, Request, Run, SHORT_CHUNK_LEN,
-    Ticket,
+    AccessToken, CircuitNonce, DATA_OVERHEAD, Frame, FrameKey, LONG_CHUNK_LEN, Request, Run,
+    SHORT_CHUNK_LEN, Ticket,
 };
 use crate::wire::{Body, Cell, Kind, Label, Marks, Reader};
 use crate::{

@@ -10,11 +10,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use self::admission::{CircuitLoad, decide_service};
 use self::circuit::{Input, Upload};
-use super::{AccessToken, DropReason};
 use crate::delay_queue::DelayQueue;
 use crate::endpoint::{Context, Path};
 use crate::route::Origin;
-use crate::wire::frame::{CircuitId, CircuitNonce, Ticket};
+use crate::stats::DropReason;
+use crate::wire::frame::{AccessToken, CircuitId, CircuitNonce, Ticket};
 use crate::wire::{Cell, Kind, Reader, RouteError};
 use crate::{BreakReason, LinkId, Time};
 

@@ -36,7 +36,7 @@ pub(super) enum Verdict {
 }
 
 #[derive(Default)]
-pub(super) struct Gate {
+pub(crate) struct Gate {
     round: Round,
     /// Whether a route has delivered since the round began.
     has_delivered: bool,
@@ -90,25 +90,25 @@ impl Gate {
     }
 
     /// A hit may open every member. Only the first of a round delays them, since anyone can send one.
-    pub(super) fn await_first_chunk(&mut self, now: Time) {
+    pub(crate) fn await_first_chunk(&mut self, now: Time) {
         if !std::mem::replace(&mut self.round.has_awaited_chunk, true) {
             self.round.next_at = self.round.next_at.max(now + CHUNK_WAIT);
         }
     }
 
-    pub(super) fn record_delivery(&mut self) {
+    pub(crate) fn record_delivery(&mut self) {
         self.has_delivered = true;
     }
 
     /// Starts a round at `search_at`, after the last route that has delivered has failed.
-    pub(super) fn handle_route_loss(&mut self, search_at: Time) {
+    pub(crate) fn handle_route_loss(&mut self, search_at: Time) {
         if self.has_delivered {
             self.start_round(search_at);
         }
     }
 
     /// Starts a round, since a holder that was away may have the list.
-    pub(super) fn handle_holder_return(&mut self, now: Time) {
+    pub(crate) fn handle_holder_return(&mut self, now: Time) {
         if now - self.round.started_at >= MIN_ROUND_INTERVAL {
             self.start_round(now);
         }
@@ -128,7 +128,7 @@ impl Gate {
         }
     }
 
-    pub(super) fn record_probe_gain(&mut self) {
+    pub(crate) fn record_probe_gain(&mut self) {
         self.probe_credit = MAX_PROBE_CREDIT.min(self.probe_credit + PROBES_PER_GAIN);
         self.probe_count = 0;
     }

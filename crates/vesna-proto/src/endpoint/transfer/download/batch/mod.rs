@@ -8,20 +8,18 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use self::gate::{Gate, Verdict};
-use self::route::{RouteId, SharedRoute};
+use self::route::SharedRoute;
 use super::discovery::{DueLocator, SourceState};
+use super::loan::{BatchId, RouteId};
 use super::{Owner, Source};
+use crate::download_options::ListEntry;
 use crate::{ContentHash, FileInfo, Time};
 
 mod gate;
-mod member;
-mod route;
-
-pub(super) use member::Borrowing;
-pub(super) use route::Loan;
+pub(super) mod route;
 
 /// The most routes of a batch.
-const MAX_ROUTE_COUNT: usize = 16;
+pub(super) const MAX_ROUTE_COUNT: usize = 16;
 
 /// The user's batches with fewer members search for each by itself, unless their list has a route.
 const MIN_GATED_COUNT: usize = 3;
@@ -35,80 +33,51 @@ const MAX_IDLE_COUNT: usize = 64;
 /// For this long after a chunk, members wait for their turn on a route instead of searching.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The position of a file in a collection or a shard.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ListEntry {
-    /// The hash of the collection or the shard.
-    pub list: ContentHash,
-    /// The listed size of the file, in bytes.
-    pub size: u64,
-    /// The listed directory, unless the file is known to be in no visible one.
-    pub directory: Option<String>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct BatchId([u8; 16]);
-
-impl BatchId {
-    fn for_list(list: &ContentHash) -> Self {
-        Self::derive("vesna list batch", &list.0, "")
-    }
-
-    /// `scope` is the list or the search in which the directory was named.
-    fn for_directory(scope: &[u8], directory: &str) -> Self {
-        Self::derive("vesna directory batch", scope, directory)
-    }
-
-    fn derive(purpose: &str, scope: &[u8], name: &str) -> Self {
-        let mut hasher = blake3::Hasher::new_derive_key(purpose);
-        hasher.update(&[scope.len() as u8]).update(scope).update(name.as_bytes());
-        let mut bytes = [0; 16];
-        hasher.finalize_xof().fill(&mut bytes);
-        Self(bytes)
-    }
-}
-
 /// What a download needs for using the routes of its batches.
 pub(super) struct Membership {
     /// The description that a borrowed source gets.
-    file: FileInfo,
-    list_batch: Option<BatchId>,
-    directory_batch: Option<BatchId>,
+    pub(super) file: FileInfo,
+    pub(super) list_batch: Option<BatchId>,
+    pub(super) directory_batch: Option<BatchId>,
     /// The last routes that have refused the file.
-    refused_routes: Vec<RouteId>,
+    pub(super) refused_routes: Vec<RouteId>,
     /// The rate at which the download last searched for a faster holder, in chunks per second.
-    probed_rate: Option<f32>,
+    pub(super) probed_rate: Option<f32>,
 }
 
 impl Membership {
-    fn new(file: FileInfo, list_batch: Option<BatchId>, directory_batch: Option<BatchId>) -> Self {
+    pub(super) fn new(
+        file: FileInfo,
+        list_batch: Option<BatchId>,
+        directory_batch: Option<BatchId>,
+    ) -> Self {
         Self { file, list_batch, directory_batch, refused_routes: Vec::new(), probed_rate: None }
     }
 
     /// Returns the widest batch first.
-    fn iter_batch_ids(&self) -> impl Iterator<Item = BatchId> + use<> {
+    pub(super) fn iter_batch_ids(&self) -> impl Iterator<Item = BatchId> + use<> {
         self.list_batch.into_iter().chain(self.directory_batch)
     }
 }
 
-struct Batch {
+pub(super) struct Batch {
     owner: Owner,
     /// The collection or the shard, whose locator finds the tickets for all members.
     list: Option<ContentHash>,
     member_count: usize,
     /// Whether it has had more than [`MAX_UNPACED_COUNT`] members.
     is_paced: bool,
-    routes: Vec<SharedRoute>,
-    gate: Gate,
+    pub(super) routes: Vec<SharedRoute>,
+    pub(super) gate: Gate,
 }
 
 impl Batch {
-    fn is_delivering(&self, now: Time) -> bool {
+    pub(super) fn is_delivering(&self, now: Time) -> bool {
         let is_recent = |at: Time| now - at < DELIVERY_TIMEOUT;
         self.routes.iter().any(|route| route.get_delivery_time().is_some_and(is_recent))
     }
 
-    fn has_working_route(&self, now: Time) -> bool {
+    pub(super) fn has_working_route(&self, now: Time) -> bool {
         self.routes.iter().any(|route| route.is_working(now))
     }
 
@@ -118,7 +87,7 @@ impl Batch {
             || (self.list.is_some() && !self.routes.is_empty())
     }
 
-    fn find_ticket(&self, source: &Source) -> Option<usize> {
+    pub(super) fn find_ticket(&self, source: &Source) -> Option<usize> {
         self.routes.iter().position(|route| route.source.token.ticket == source.token.ticket)
     }
 
@@ -136,7 +105,7 @@ impl Batch {
 /// The batches of a node's downloads.
 #[derive(Default)]
 pub(crate) struct Batches {
-    batches: BTreeMap<BatchId, Batch>,
+    pub(super) batches: BTreeMap<BatchId, Batch>,
     /// The mirror's batches that have no member, the oldest first.
     idle_ids: VecDeque<BatchId>,
     route_count: RouteId,
@@ -160,7 +129,7 @@ impl Batches {
         self.idle_ids.drain(..).for_each(|id| _ = self.batches.remove(&id));
     }
 
-    fn add_member(&mut self, id: BatchId, owner: Owner, list: Option<ContentHash>) {
+    pub(super) fn add_member(&mut self, id: BatchId, owner: Owner, list: Option<ContentHash>) {
         let create_batch = || Batch {
             owner,
             list,
@@ -177,7 +146,7 @@ impl Batches {
         batch.is_paced |= batch.member_count > MAX_UNPACED_COUNT;
     }
 
-    fn remove_member(&mut self, id: BatchId) {
+    pub(super) fn remove_member(&mut self, id: BatchId) {
         let Some(batch) = self.batches.get_mut(&id) else { return };
         batch.member_count -= 1;
         if batch.member_count > 0 {
@@ -196,7 +165,12 @@ impl Batches {
     }
 
     /// Adds a route along `source`, or returns the one with its ticket, unless the batch has no room.
-    fn add_route(&mut self, now: Time, id: BatchId, source: &Source) -> Option<&mut SharedRoute> {
+    pub(super) fn add_route(
+        &mut self,
+        now: Time,
+        id: BatchId,
+        source: &Source,
+    ) -> Option<&mut SharedRoute> {
         let batch = self.batches.get_mut(&id).filter(|_| !source.is_borrowed())?;
         if let Some(index) = batch.find_ticket(source) {
             return batch.routes.get_mut(index);
@@ -206,14 +180,14 @@ impl Batches {
         batch.insert_route(now, SharedRoute::new(self.route_count, source.clone()))
     }
 
-    fn iter_batches(&self, membership: &Membership) -> impl Iterator<Item = &Batch> {
+    pub(super) fn iter_batches(&self, membership: &Membership) -> impl Iterator<Item = &Batch> {
         membership.iter_batch_ids().filter_map(|id| self.batches.get(&id))
     }
 
     /// Decides what a member floods for its due `locator`: `hash`, its list, or nothing.
     ///
     /// `try_charge` takes one locator from the node's budget.
-    fn admit_locator(
+    pub(super) fn admit_locator(
         &mut self,
         now: Time,
         membership: &mut Membership,

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::BatchId;
 use crate::endpoint::transfer::download::Source;
+use crate::endpoint::transfer::download::loan::{BatchId, Loan, RouteId};
 use crate::endpoint::transfer::download::source::MIN_INITIAL_RATE;
 use crate::tree::count_chunks;
 use crate::{BreakReason, FileInfo, Time};
@@ -21,24 +21,11 @@ const CONGESTION_PAUSE: Duration = Duration::from_secs(5);
 /// The refusals after which a route is dropped, and that each delivered file adds to those.
 const REFUSAL_ALLOWANCE: u32 = 6;
 
-pub(super) type RouteId = u64;
-
-/// Ties a download's source to the route of a batch.
-#[derive(Clone, Copy, PartialEq)]
-pub(in super::super) struct Loan {
-    pub(super) batch: BatchId,
-    pub(super) route: RouteId,
-    /// What its circuit adds to the route's load, or 0 without a circuit.
-    pub(super) load: u32,
-    /// Whether the route has counted that circuit's first chunk.
-    pub(super) is_counted: bool,
-}
-
-pub(super) struct SharedRoute {
-    pub(super) id: RouteId,
+pub(crate) struct SharedRoute {
+    pub(crate) id: RouteId,
     /// Has the newest ticket.
-    pub(super) source: Source,
-    pub(super) load: u32,
+    pub(crate) source: Source,
+    pub(crate) load: u32,
     /// It doubles in each round trip until the first congestion, and then grows by one.
     capacity: f64,
     paused_until: Time,
@@ -63,7 +50,7 @@ impl SharedRoute {
         }
     }
 
-    pub(super) fn is_working(&self, now: Time) -> bool {
+    pub(crate) fn is_working(&self, now: Time) -> bool {
         self.broken_at.is_none()
             && self.refusal_allowance > 0
             && now < self.source.get_expiry_time()
@@ -77,16 +64,16 @@ impl SharedRoute {
         self.delivered_at.filter(|_| self.broken_at.is_none())
     }
 
-    pub(super) fn has_room(&self, now: Time, size: u64) -> bool {
+    pub(crate) fn has_room(&self, now: Time, size: u64) -> bool {
         now >= self.paused_until && f64::from(self.load + compute_load(size)) <= self.capacity
     }
 
     /// Returns the rate at which one more circuit starts, in chunks per second.
-    pub(super) fn get_share(&self) -> f64 {
+    pub(crate) fn get_share(&self) -> f64 {
         self.source.rate / f64::from(1 + self.load / MAX_CIRCUIT_LOAD)
     }
 
-    pub(super) fn lend(&self, now: Time, batch: BatchId, file: FileInfo) -> Source {
+    pub(crate) fn lend(&self, now: Time, batch: BatchId, file: FileInfo) -> Source {
         let mut source = self.source.clone();
         (source.file, source.rate) = (file, self.get_share().max(MIN_INITIAL_RATE));
         (source.retry_at, source.failure_count, source.is_congested) = (now, 0, false);
@@ -97,7 +84,7 @@ impl SharedRoute {
     /// Records the newest chunk and the newest ticket of a circuit with `source`.
     ///
     /// Beside a long file that `is_slow`, further ones would only be deferred, and waste their last chunks.
-    pub(super) fn record_chunk(&mut self, delivered_at: Time, source: &mut Source, is_slow: bool) {
+    pub(crate) fn record_chunk(&mut self, delivered_at: Time, source: &mut Source, is_slow: bool) {
         self.delivered_at = self.delivered_at.max(Some(delivered_at));
         self.broken_at.take_if(|broken_at| *broken_at < delivered_at);
         self.source.adopt_renewal(source);
@@ -112,7 +99,7 @@ impl SharedRoute {
     }
 
     /// Records why the circuit with `source` has broken.
-    pub(super) fn record_break(&mut self, now: Time, reason: BreakReason, source: &Source) {
+    pub(crate) fn record_break(&mut self, now: Time, reason: BreakReason, source: &Source) {
         match reason {
             _ if reason.concerns_file() => {
                 self.refusal_allowance = self.refusal_allowance.saturating_sub(1);
@@ -131,6 +118,6 @@ impl SharedRoute {
     }
 }
 
-pub(super) fn compute_load(size: u64) -> u32 {
+pub(crate) fn compute_load(size: u64) -> u32 {
     count_chunks(size).clamp(1, MAX_CIRCUIT_LOAD)
 }
