@@ -13,7 +13,7 @@ use clap::{Args, Subcommand};
 use vesna_node::{CatalogUpdate, ContentLink, FileInfo, OwnCatalog};
 use vesna_store::COLLECTION_SUFFIX;
 
-pub(super) use self::review::{check_catalogs, classify_command, find_warning};
+pub(super) use self::review::{Undecided, check_catalogs};
 use super::make_absolute;
 use super::mirror::parse_quota;
 use super::output::{Format, format_count, format_size, print_notice};

@@ -19,6 +19,7 @@ pub(super) use self::description::describe_state;
 use self::description::{describe_file, describe_status};
 use super::make_absolute;
 use super::mirror::parse_quota;
+use super::outdated_entries::find_warning;
 use super::output::{Format, confirm_action, is_interactive, print_json, print_line, print_notice};
 use crate::api::Client;
 use crate::api::types::{
@@ -205,7 +206,7 @@ pub(super) fn run_command(
     }
     let mut rows = describe_status(&status);
     if status.own.is_some_and(|own| own.progress.withheld.file_count > 0) {
-        rows.extend(super::catalog::find_warning(client).map(|text| ("Catalog", text)));
+        rows.extend(find_warning(client).map(|text| ("Catalog", text)));
     }
     rows.iter().try_for_each(|(label, value)| print_line(format_args!("{label:12} {value}")))
 }

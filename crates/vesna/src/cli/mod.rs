@@ -21,6 +21,7 @@ mod get;
 mod lifecycle;
 mod listen;
 mod mirror;
+mod outdated_entries;
 mod output;
 mod passphrase;
 mod proxy;
@@ -43,7 +44,12 @@ use clap::{CommandFactory, Parser};
 
 use self::args::{Arguments, Command};
 use self::backup::BackupCommand;
+use self::catalog::{CatalogCommand, Undecided};
+use self::collection::CollectionCommand;
+use self::deposit::DepositCommand;
+use self::download::DownloadCommand;
 use self::output::{Format, StdoutClosed, print_notice, write_stdout};
+use self::share::ShareCommand;
 use crate::api::{Client, Endpoint};
 use crate::paths::{expand_home, find_default_directory};
 use crate::process;
@@ -90,7 +96,7 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
     let connect_to_network =
         || connect().and_then(|client| entry::report_missing_entry(&client).map(|()| client));
 
-    let undecided = catalog::classify_command(&command);
+    let undecided = classify_command(&command);
     match command {
         Command::Start(arguments) => start::start_application(find_directory()?, arguments),
         Command::Init(arguments) => lifecycle::init_node(&find_directory()?, arguments),
@@ -185,4 +191,25 @@ fn report_usage_error(error: &clap::Error) -> ExitCode {
         .collect();
     print_notice(paragraphs.join("; "));
     ExitCode::from(USAGE_EXIT_CODE)
+}
+
+/// Returns how `command` ends with outdated entries, if it can cause them or has to wait for them.
+fn classify_command(command: &Command) -> Option<Undecided> {
+    match command {
+        Command::Share(ShareCommand::Add { share, .. }) if share.offers_less() => {
+            Some(Undecided::Fails)
+        }
+        Command::Share(ShareCommand::Remove { .. })
+        | Command::Collection(CollectionCommand::Remove { .. })
+        | Command::Deposit(DepositCommand::Withdraw { .. })
+        | Command::Download(DownloadCommand::Delete { .. }) => Some(Undecided::Fails),
+        Command::Share(ShareCommand::Add { .. } | ShareCommand::Accept { .. })
+        | Command::Collection(CollectionCommand::Create { .. })
+        | Command::Publish(_)
+        | Command::Deposit(DepositCommand::Release(_))
+        | Command::Catalog(
+            CatalogCommand::Add(_) | CatalogCommand::Remove { .. } | CatalogCommand::Restore { .. },
+        ) => Some(Undecided::Warns),
+        _ => None,
+    }
 }

@@ -7,6 +7,7 @@ use indicatif::HumanDuration;
 use vesna_node::{CircuitBreak, ConnectionProblem, ListenState, PortMapping, QuotaState, Role};
 
 use super::entry::{PARTITION_WARNING, describe_entries};
+use super::outdated_entries::find_warning;
 use super::output::{
     Format, format_age, format_count, format_rate, format_size, print_json, print_line,
 };
@@ -83,7 +84,7 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
     }
     rows.extend(share::list_warnings(client)?.into_iter().map(|text| ("Warning", text)));
     rows.extend(collection::list_warnings(client)?.into_iter().map(|text| ("Warning", text)));
-    rows.extend(super::catalog::find_warning(client).map(|text| ("Warning", text)));
+    rows.extend(find_warning(client).map(|text| ("Warning", text)));
     let breaks = status.recent_breaks.iter().rev().take(MAX_BREAK_COUNT);
     rows.extend(breaks.map(|circuit_break| ("Circuit broken", describe_break(circuit_break))));
     rows.iter().try_for_each(|(label, value)| print_line(format_args!("{label:15} {value}")))

@@ -2,19 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use clap::Args;
 use vesna_node::{ContentHash, ContentLink, Decision, OutdatedEntry};
 
-use super::CatalogCommand;
 use crate::api::Client;
-use crate::api::types::{CatalogDecision, CatalogReview, DecisionResponse};
-use crate::cli::args::Command;
-use crate::cli::collection::CollectionCommand;
-use crate::cli::deposit::DepositCommand;
-use crate::cli::download::DownloadCommand;
+use crate::api::types::{CatalogDecision, DecisionResponse};
+use crate::cli::outdated_entries::{describe_count, list_entries};
 use crate::cli::output::{Format, format_count, is_interactive, print_notice, prompt_answer};
-use crate::cli::share::ShareCommand;
 
 /// The entries that are shown after another command.
 const MAX_SHOWN_COUNT: usize = 20;
@@ -44,27 +39,6 @@ pub(in crate::cli) enum Undecided {
     /// It is a withdrawal, and has not reached the mirrors.
     Fails,
     Warns,
-}
-
-/// Returns how `command` ends with outdated entries, if it can cause them or has to wait for them.
-pub(in crate::cli) fn classify_command(command: &Command) -> Option<Undecided> {
-    match command {
-        Command::Share(ShareCommand::Add { share, .. }) if share.offers_less() => {
-            Some(Undecided::Fails)
-        }
-        Command::Share(ShareCommand::Remove { .. })
-        | Command::Collection(CollectionCommand::Remove { .. })
-        | Command::Deposit(DepositCommand::Withdraw { .. })
-        | Command::Download(DownloadCommand::Delete { .. }) => Some(Undecided::Fails),
-        Command::Share(ShareCommand::Add { .. } | ShareCommand::Accept { .. })
-        | Command::Collection(CollectionCommand::Create { .. })
-        | Command::Publish(_)
-        | Command::Deposit(DepositCommand::Release(_))
-        | Command::Catalog(
-            CatalogCommand::Add(_) | CatalogCommand::Remove { .. } | CatalogCommand::Restore { .. },
-        ) => Some(Undecided::Warns),
-        _ => None,
-    }
 }
 
 pub(super) fn run_review(
@@ -98,15 +72,6 @@ pub(in crate::cli) fn check_catalogs(
         (_, result) => result?,
     }
     Ok(())
-}
-
-/// Returns a line for `status`, if the user has to decide or the catalogs cannot be read.
-pub(in crate::cli) fn find_warning(client: &Client) -> Option<String> {
-    match list_entries(client) {
-        Ok(entries) if entries.is_empty() => None,
-        Ok(entries) => Some(format!("{}; see `vesna catalog review`", describe_count(&entries))),
-        Err(error) => Some(format!("{error:#}")),
-    }
 }
 
 fn request_decision(client: &Client, format: Format) -> Result<()> {
@@ -152,16 +117,6 @@ fn send_decision(
         }
     }
     Ok(())
-}
-
-fn list_entries(client: &Client) -> Result<Vec<OutdatedEntry>> {
-    let review = client.get::<CatalogReview>("catalogs/review");
-    Ok(review.context("cannot compare your catalog with your library")?.entries)
-}
-
-fn describe_count(entries: &[OutdatedEntry]) -> String {
-    let files = format_count(entries.len() as u64, "file");
-    format!("your catalog still lists {files} that you have withdrawn, replaced or renamed")
 }
 
 fn describe_entry(OutdatedEntry { catalog, hash, path, new_path }: &OutdatedEntry) -> String {
