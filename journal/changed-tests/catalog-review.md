@@ -7,3 +7,8 @@
 | Those that call `expect_undecided` outside `catalog_review.rs` | A withdrawal of a listed file must exit with status 1 and name `catalog review`. It had to succeed. | That is [the new rule](../catalog-review.md). |
 | `restore_without_the_shard_of_an_offline_mirror_hides_only_withdrawn_files` | Its `share remove` must stop the offer, and then say that the catalog cannot be compared. | The test has deleted the shards. |
 | The read-only mirror in `tests/disk/cases/mirror.sh` | Its `share remove` must fail, and `catalog review --keep` follows. | The new rule |
+
+## A link from another program
+
+The tests of `editions.test.js` and `replaced-edition.test.js` that open the page with a stable link now press Search. The page used to look it up by itself, so
+whoever made the browser open a `vesna:` link chose the time of a query that marks the user.

@@ -57,8 +57,15 @@ test("the exact title is shown before it is published, and a blank one publishes
 
 test("a stable link lists the episodes, and one of them is fetched and followed", async () => {
   await listener.runCommand("publisher", "add", "Архив", link);
-  const page = await openPage(listener, { link });
+  const paths = [];
+  const prepare = (page) => page.on("request", (request) => paths.push(request.url()));
+  const page = await openPage(listener, { link, prepare });
+  await page.getByText("Press Search to open this link.").waitFor();
+  const hasLookup = () => paths.some((path) => path.includes("/api/collections/show"));
+  assert.ok(!hasLookup());
+  await clickButton(page, "Search");
   await page.getByRole("heading", { name: TITLE }).waitFor();
+  assert.ok(hasLookup());
   await page.getByText("Verified publisher: Архив").waitFor();
   assert.deepEqual(await listEpisodes(page), ["Гость В.wav", "Гость Б.wav"]);
   assert.equal(await listener.runCommand("download", "list"), "");

@@ -23,8 +23,15 @@ async function publishEpisode(number) {
   return (await publisher.sendRequest("POST", "collections/create", body)).stable_link;
 }
 
+async function openLink(link) {
+  const page = await openPage(listener, { link });
+  await page.getByText("Press Search to open this link.").waitFor();
+  await clickButton(page, "Search");
+  return page;
+}
+
 test("an episode of a list that was replaced while it was shown is fetched", async () => {
-  const page = await openPage(listener, { link: await publishEpisode(1) });
+  const page = await openLink(await publishEpisode(1));
   await findRow(page, "1.wav").waitFor();
   await publishEpisode(2);
   await clickButton(findRow(page, "1.wav"), "Download");
@@ -53,7 +60,7 @@ test("Delete counts the files that were taken off the list, and names each once"
 });
 
 test("the clicked episode is fetched although the next edition reuses its name", async () => {
-  const page = await openPage(listener, { link: await publishEpisode(4) });
+  const page = await openLink(await publishEpisode(4));
   await findRow(page, "4.wav").waitFor();
   const path = await publisher.writeFiles({});
   await rename(join(path, "4.wav"), join(path, "5.wav"));
@@ -68,14 +75,14 @@ test("the clicked episode is fetched although the next edition reuses its name",
 
 test("two episodes of a replaced list are fetched after the tab is closed", async () => {
   await publishEpisode(7);
-  const page = await openPage(listener, { link: await publishEpisode(8) });
+  const page = await openLink(await publishEpisode(8));
   await findRow(page, "8.wav").waitFor();
   const link = await publishEpisode(9);
   for (const name of ["7.wav", "8.wav"]) await clickButton(findRow(page, name), "Download");
   // The successor is known only after 11 s.
   await page.waitForTimeout(6000);
   await page.close();
-  const otherPage = await openPage(listener, { link });
+  const otherPage = await openLink(link);
   for (const name of ["7.wav", "8.wav"]) {
     await findRow(otherPage, name).getByText("downloaded").waitFor();
   }

@@ -130,6 +130,18 @@ export class SearchView {
     else this.#restart("idle");
   }
 
+  /**
+   * Shows a link that another program has passed. Looking up a programme's link would mark this
+   * user's query at a time that its author has chosen, so that waits for the user.
+   * @param {string} text
+   */
+  async showLink(text) {
+    const found = await findLinks(text).catch(() => undefined);
+    if (!found?.stable_links?.length) return this.submitText(text);
+    this.#input.value = text;
+    setChildren(this.#alert, translate("search.linkWaits"));
+  }
+
   /** @param {boolean} isContinuation */
   async #runSearch(isContinuation) {
     const signal = this.#restart(isContinuation ? "paging" : "searching");

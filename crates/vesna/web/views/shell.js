@@ -70,5 +70,5 @@ export function showApplication(link) {
   });
 
   startNavigation(routes, main, search, alerts, depositAlerts, createCatalogAlert());
-  if (link) void search.submitText(link);
+  if (link) void search.showLink(link);
 }

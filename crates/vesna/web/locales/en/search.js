@@ -54,6 +54,8 @@ export const SEARCH = {
   "search.state.cancelled": "download cancelled",
   "search.state.failed": "the download failed",
 
+  "search.linkWaits":
+    "Press Search to open this link. If it was made for you alone, its author can tell that the request is yours.",
   "search.severalStableLinks":
     "This text has links to several programmes. Only the first is opened: paste the others one at a time.",
   "error.too_many_event_streams":

@@ -66,6 +66,8 @@ export const SEARCH = {
   "search.state.cancelled": "загрузка отменена",
   "search.state.failed": "не удалось скачать",
 
+  "search.linkWaits":
+    "Нажмите «Найти», чтобы открыть эту ссылку. Если её сделали только для вас, её автор сможет понять, что запрос ваш.",
   "search.severalStableLinks":
     "В этом тексте ссылки на несколько передач. Открыта только первая: вставьте остальные по одной.",
   "error.too_many_event_streams":
