@@ -107,6 +107,11 @@ impl Handle {
         self.query_library(|library| Ok(library.sign_revocation()?))
     }
 
+    /// Returns the first of the user's former keys that redirect to the present one. The links have it.
+    pub fn find_root_key(&self) -> Reply<Option<PublisherKey>> {
+        self.query_library(|library| Ok(library.publishers().find_root_key()))
+    }
+
     /// Offers `revocation`. If it is of the user's key, that key and its editions are erased.
     pub fn publish_revocation(&self, revocation: Announcement) -> Reply<()> {
         self.query_library(|library| Ok(library.publish_revocation(revocation)?))

@@ -50,6 +50,7 @@ pub struct PublisherRequest {
 pub struct PublisherList {
     pub publishers: Vec<KnownPublisher>,
     pub own_key: Option<PublisherKey>,
+    pub root_key: Option<PublisherKey>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -144,7 +145,7 @@ async fn remove_collection(app: App, Input(request): Input<PathRequest>) -> Json
 
 async fn list_publishers(app: App) -> JsonResult<PublisherList> {
     let (publishers, own_key) = app.node.list_publishers().await?;
-    Ok(Json(PublisherList { publishers, own_key }))
+    Ok(Json(PublisherList { publishers, own_key, root_key: app.node.find_root_key().await? }))
 }
 
 async fn add_publisher(

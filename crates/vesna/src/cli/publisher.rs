@@ -153,11 +153,17 @@ pub(super) fn run_command(
 
 fn save_revocation(client: &Client, path: &Path) -> Result<()> {
     let revocation: Announcement = client.get("publishers/revocation")?;
+    let PublisherList { root_key, .. } = client.get("publishers")?;
     NewFile::create(path)?.save(&serde_json::to_vec(&revocation)?)?;
+    let effect = match root_key.filter(|key| *key != revocation.key) {
+        Some(key) => format!("your working key. Your root key {key} can then take your links over"),
+        None => "the key in your links. That ends those links for good".to_owned(),
+    };
     print_notice(format_args!(
-        "Saved {}. The key is still valid. Whoever has this file can end its links for good, with \
-         `vesna publisher revoke --from FILE`.",
-        path.display()
+        "Saved {}. The key is still valid. With `vesna publisher revoke --from FILE`, whoever has \
+         this file can revoke {}, which is {effect}.",
+        path.display(),
+        revocation.key
     ));
     Ok(())
 }

@@ -245,3 +245,22 @@ fn search_names_the_signer_and_only_opening_the_edition_verifies_it() {
     let notices = String::from_utf8(listing.stderr).unwrap();
     assert!(notices.contains("revoked") && !notices.contains("Verified"), "{notices}");
 }
+
+#[test]
+fn saved_revocation_says_whether_it_ends_the_links() {
+    let node = crate::harness::TestNode::start();
+    node.share_file("News/1.mp3", b"first");
+    let collection = node.query_json(&["collection", "create", "radio/News", "--sign"]).remove(0);
+    let root_key = collection["publisher_key"].as_str().unwrap();
+    let save_revocation = |path| {
+        let output = node.build_command(&["publisher", "revoke", "--output", path]).output();
+        String::from_utf8(output.unwrap().stderr).unwrap()
+    };
+    let notice = save_revocation("root");
+    assert!(notice.contains(&format!("{root_key}, which is the key in your links")), "{notice}");
+    node.write_file("passphrase", b"a long passphrase of a key");
+    node.expect_success(&["publisher", "export", "key", "--key-passphrase-file", "passphrase"]);
+    node.expect_success(&["publisher", "redirect"]);
+    let notice = save_revocation("working");
+    assert!(notice.contains(&format!("your working key. Your root key {root_key}")), "{notice}");
+}

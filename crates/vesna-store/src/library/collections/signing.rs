@@ -49,9 +49,9 @@ impl Library {
     /// the first key that this one has replaced.
     pub fn find_root_link(&self, mut link: StableLink) -> StableLink {
         if self.publishers().get_own_key() == Some(link.key)
-            && let Some(redirect) = self.publishers().list_redirects().first()
+            && let Some(key) = self.publishers().find_root_key()
         {
-            link.key = redirect.key;
+            link.key = key;
         }
         link
     }
