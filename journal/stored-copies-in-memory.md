@@ -25,6 +25,7 @@ The changes were measured only together.
 
     COPY_COUNT=400000 COPY_DIRECTORY=/dev/shm/copies cargo test -p vesna-store --lib measure_copy_store -- --ignored --nocapture
 
+That test is now `cargo bench -p vesna-store --bench copy_store`, which has only the public methods, and so always uses files.
 Run it twice, since the first run writes the store. Without the directory, it fills only the index. A second thread sends a query every 2.5 ms.
 These are single runs of a development build at a load average of 60 to 400 on 32 cores, so a wait includes the time for which the lock's holder had no core.
 

@@ -7,8 +7,6 @@
 //! others only take a lock that no disk operation holds, and suit the event loop. Any number of
 //! threads may read while one writes.
 
-#[cfg(test)]
-mod benchmark;
 mod copy_file;
 mod groups;
 mod index;

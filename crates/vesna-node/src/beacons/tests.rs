@@ -71,8 +71,6 @@ struct Network {
 struct Outcome {
     /// The beacons of each second.
     beacon_counts: Vec<u32>,
-    /// The seconds from a node's start to each of its beacons, sorted.
-    delays_s: Vec<usize>,
 }
 
 impl Network {
@@ -95,7 +93,7 @@ impl Network {
             })
             .collect();
 
-        let mut outcome = Outcome { beacon_counts: vec![0; self.duration_s], delays_s: Vec::new() };
+        let mut outcome = Outcome { beacon_counts: vec![0; self.duration_s] };
         let mut locator_total = 0;
         for second in 0..self.duration_s {
             let flood_start_s = second.checked_sub(Self::FLOOD_DELAY_S);
@@ -113,12 +111,10 @@ impl Network {
                 let schedule = &mut nodes[index];
                 if schedule.poll_beacon(now, totals, &mut rng).is_some() {
                     outcome.beacon_counts[second] += 1;
-                    outcome.delays_s.push(second - get_start_s(index));
                 }
                 timers.extend(schedule.poll_timeout().map(|time| Reverse((time, index))));
             }
         }
-        outcome.delays_s.sort_unstable();
         outcome
     }
 }
@@ -139,30 +135,5 @@ fn mass_start_adds_few_floods() {
         let network = Network { start_period_s, download_locators_per_s, duration_s: 160 };
         let peak_rate = network.simulate().get_peak_rate();
         assert!(expected.contains(&peak_rate), "{peak_rate} is not in {expected:?}");
-    }
-}
-
-#[test]
-#[ignore = "prints the table of journal/beacon-schedule.md"]
-fn print_network_figures() {
-    for (start_period_s, download_locators_per_s, duration_s) in [
-        (86_400, 0, 20_000),
-        (86_400, 160, 20_000),
-        (86_400, 320, 20_000),
-        (1, 0, 3600),
-        (1, 160, 3600),
-        (600, 0, 3600),
-        (600, 160, 3600),
-    ] {
-        let outcome = Network { start_period_s, download_locators_per_s, duration_s }.simulate();
-        let delays_s = &outcome.delays_s;
-        println!(
-            "start over {start_period_s} s, {download_locators_per_s} locators/s: {} beacons in {duration_s} s, \
-             peak {}/s, delay median {} s, p95 {} s",
-            delays_s.len(),
-            outcome.get_peak_rate(),
-            delays_s[delays_s.len() / 2],
-            delays_s[delays_s.len() * 95 / 100],
-        );
     }
 }

@@ -1,6 +1,8 @@
 //! Measures the memory of a store's copies, and the time for which a query waits. Linux only.
 //!
-//! `COPY_COUNT` is their number. With `COPY_DIRECTORY`, they are files, which the first run writes.
+//!     COPY_COUNT=400000 COPY_DIRECTORY=/dev/shm/copies cargo bench -p vesna-store --bench copy_store
+//!
+//! The first run writes the copies. The second measures them, and deletes the directory.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -11,9 +13,7 @@ use rand::{RngExt, SeedableRng};
 use vesna_proto::mirror::CopyState;
 use vesna_proto::terms::extract_terms;
 use vesna_proto::{ContentHash, FileInfo, Tags};
-
-use super::copy_file::CopyId;
-use super::{CopyDescription, CopyStore};
+use vesna_store::{CopyDescription, CopyStore};
 
 /// Returns `word_count` words of 4 to 9 letters, of 200,000 whose frequencies follow Zipf's law.
 fn generate_words(rng: &mut StdRng, word_count: usize) -> String {
@@ -82,14 +82,15 @@ fn measure_step(store: &CopyStore, name: &str, step: impl FnOnce()) {
     });
 }
 
-#[test]
-#[ignore = "a benchmark"]
-fn measure_copy_store() {
+fn main() {
     let copy_count: u64 = env::var("COPY_COUNT").map_or(100_000, |count| count.parse().unwrap());
-    let directory = env::var_os("COPY_DIRECTORY");
-    let store = CopyStore::new(directory.clone().unwrap_or_default().into(), &[0; 32]);
-    if directory.is_some() && !store.path().exists() {
-        store.load(&AtomicBool::new(false)).unwrap();
+    let Some(directory) = env::var_os("COPY_DIRECTORY") else {
+        return println!("copy_store: skipped, since COPY_DIRECTORY is not set");
+    };
+    let store = CopyStore::new(directory.into(), &[0; 32]);
+    let load_store = || store.load(&AtomicBool::new(false)).unwrap();
+    if !store.path().exists() {
+        load_store();
         return measure_step(&store, "write", || {
             for number in 0..copy_count {
                 store.write_content(&number.to_le_bytes()).unwrap();
@@ -98,18 +99,13 @@ fn measure_copy_store() {
         });
     }
     measure_step(&store, "start", || ());
-    measure_step(&store, "load", || match directory {
-        Some(_) => store.load(&AtomicBool::new(false)).unwrap(),
-        None => measure_updates(copy_count, |number| {
-            store.insert_complete(CopyId::generate().unwrap(), generate_copy(number));
-        }),
-    });
+    measure_step(&store, "load", load_store);
     measure_step(&store, "idle", || thread::sleep(Duration::from_secs(3)));
-    measure_step(&store, "list", || assert_eq!(store.iter_copies().count() as u64, copy_count));
-    measure_step(&store, "remove 60% from memory", || {
-        measure_updates(copy_count * 6 / 10, |number| {
-            let hash = ContentHash(blake3::hash(&number.to_le_bytes()).into());
-            store.index.write().remove(&hash).unwrap();
+    measure_step(&store, "list", || assert_eq!(store.list_copies().len() as u64, copy_count));
+    measure_step(&store, "delete", || {
+        measure_updates(copy_count, |number| {
+            store.delete_copy(&ContentHash::from_content(&number.to_le_bytes())).unwrap();
         });
     });
+    fs::remove_dir(store.path()).unwrap();
 }
