@@ -23,7 +23,7 @@ Bugs of the features of 0.3.0 are in the [trials and reviews](../README.md#trial
 | [A node with a wrong clock finds nothing through an entry that has no other friend](wrong-clock-finds-nothing-through-leaf-entry.md) | `wrong_clock_finds_nothing_through_a_leaf_entry` |
 | [Thousands of downloads exceeded the bound on memory](waiting-downloads-exceed-memory-limit.md) | `pausing_a_long_list_exceeds_the_memory_bound` |
 | [Withdrawing 40,000 files exceeds the memory bound](large-withdrawal-exceeds-memory-bound.md) | `large_withdrawal_exceeds_the_memory_bound` |
-| [Many open searches exceed the memory bound](open-searches-exceed-memory-bound.md) | None |
+| [Many open searches exceed the memory bound](open-searches-exceed-memory-bound.md) | `continued_searches_exceed_the_memory_bound_of_a_busy_relay` |
 | [A word that is searched every 4 s gets incomplete lists](page-queries-make-a-word-common.md) | None |
 | [The full peak and some platforms were never run](untested-load-and-platforms.md) | None |
 

@@ -12,3 +12,8 @@
 
 The tests of `editions.test.js` and `replaced-edition.test.js` that open the page with a stable link now press Search. The page used to look it up by itself, so
 whoever made the browser open a `vesna:` link chose the time of a query that marks the user.
+
+## Ignored tests
+
+`measure_copy_store` is the bench target `copy_store`, and `print_network_figures`, which asserted nothing, is deleted. The body of
+`concurrent_long_searches_do_not_truncate_each_other` moved unchanged into a function, which a known issue's test shares.
