@@ -38,3 +38,14 @@ exits with status 1, `status` and the page warn, and a custodian releases no edi
 - A collection that was listed and replaced before its row existed is not known to be the user's.
 - Applying unlists the editions that name a withdrawn file, and does not list their successor, which may have files that the user has not named.
 - The review reads every shard after each change of the catalog or of the exclusions.
+- With a custodian, a kept file that was withdrawn withholds each later version of its shard, as it did before.
+
+## Trial
+
+A model ran these on real nodes on loopback, with the three fixes that nobody had tried.
+
+| Tried | Result |
+| --- | --- |
+| Two new titles and a renamed directory before the release; a dropped episode that is then withdrawn; Delete of a listed download | Neither a search nor Browse showed an old name. The removed collection's title stayed in `catalogs.vesna`, which is fixed. |
+| `publish --at` with clocks that are 5 minutes, 11 minutes and a day behind, or a day ahead; without a friend; with a friend that is ahead | As documented. If one of two friends is as far behind as the publisher, the time is accepted. |
+| A partial mirror of 200 shards whose quota grows, and which is killed meanwhile | It sent 190 locators for the 176 missing shards. A mirror that was whole from its start sent 18 in all. |

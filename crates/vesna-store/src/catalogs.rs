@@ -36,8 +36,8 @@ use crate::directory::{CATALOG_DIRECTORY, SharedDocument};
 use crate::error::{CatalogError, IoResultExt};
 use crate::list_members::list_catalog_members;
 use crate::{
-    Announcement, CopyDescription, CopyStore, DataDirectory, Edition, EditionKind, EditionTotals,
-    Error, Library, StableLink,
+    Announcement, COLLECTION_SUFFIX, CopyDescription, CopyStore, DataDirectory, Edition,
+    EditionKind, EditionTotals, Error, Library, StableLink,
 };
 
 /// A catalog that the user maintains.
@@ -161,7 +161,9 @@ impl Catalogs {
         self.finish_session(shards, &mut session, &catalog)?;
         self.document.update(|document| {
             document.removed.retain(|file| !session.editor.is_listed(&file.hash));
-            document.removed.extend(removed.iter().cloned());
+            // A collection is added from its content, and its title may never have been released.
+            let is_recording = |file: &&FileInfo| !file.name.ends_with(COLLECTION_SUFFIX);
+            document.removed.extend(removed.iter().filter(is_recording).cloned());
             document.removed.drain(..document.removed.len().saturating_sub(MAX_REMOVED_COUNT));
             Ok(())
         })?;

@@ -173,6 +173,8 @@ fn removal_of_a_retitled_collection_moves_its_files_to_the_new_title() {
     release_files(publisher, 0);
     let names = list_names(listener, &[&catalog_link]);
     assert_eq!(names, ["A witness testifies", "News", "witness.mp3"]);
+    let document = publisher.read_file("data/catalogs.vesna");
+    assert!(!String::from_utf8_lossy(&document).contains("Ivanov"));
 }
 
 #[test]

@@ -16,8 +16,9 @@ const MAX_SHOWN_COUNT: usize = 20;
 
 const APPLICATION_NOTICE: &str = "Mirrors delete an unlisted recording, which may be its last copy. \
     They keep a renamed one.";
-const HOLD_NOTICE: &str =
-    "Your custodian may withhold new editions of the catalog until you decide.";
+const HOLD_NOTICE: &str = "Your custodian may withhold the catalog until you decide. Keeping an entry \
+    publishes its old name, if that still waits. A kept file that you have withdrawn can withhold \
+    later editions.";
 const ADVICE: &str = "run `vesna catalog review --apply` or `--keep`";
 
 #[derive(Args)]

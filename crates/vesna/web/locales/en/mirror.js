@@ -87,7 +87,7 @@ export const MIRROR = {
   "review.consequences":
     "Mirrors delete an unlisted recording, which may be its last copy. They keep a renamed one.",
   "review.custodian":
-    "Your custodian may withhold new editions of the catalog until you decide. A change then waits for the next release.",
+    "Your custodian may withhold the catalog until you decide, and a change waits for the next release. Keeping an entry publishes its old name, if that still waits. A kept file that you have withdrawn can withhold later editions.",
   "review.decision": "Your decision",
   "review.apply": "Change the catalog",
   "review.keep": "Keep it as it is",
