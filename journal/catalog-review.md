@@ -49,3 +49,6 @@ A model ran these on real nodes on loopback, with the three fixes that nobody ha
 | Two new titles and a renamed directory before the release; a dropped episode that is then withdrawn; Delete of a listed download | Neither a search nor Browse showed an old name. The removed collection's title stayed in `catalogs.vesna`, which is fixed. |
 | `publish --at` with clocks that are 5 minutes, 11 minutes and a day behind, or a day ahead; without a friend; with a friend that is ahead | As documented. If one of two friends is as far behind as the publisher, the time is accepted. |
 | A partial mirror of 200 shards whose quota grows, and which is killed meanwhile | It sent 190 locators for the 176 missing shards. A mirror that was whole from its start sent 18 in all. |
+
+With 520,000 entries, of which 20,000 are own files, `share remove` of one took 2.1 s with its review, and `status` then 0.1 s. After a rename of all 20,000, `status` took
+0.5 s and `--apply` 2.0 s. That is one run of a debug build without friends, with its data in memory, on a loaded machine.

@@ -3,6 +3,7 @@
 //!     COPY_COUNT=400000 COPY_DIRECTORY=/dev/shm/copies cargo bench -p vesna-store --bench copy_store
 //!
 //! The first run writes the copies. The second measures them, and deletes the directory.
+#![expect(clippy::unwrap_used, reason = "a benchmark ends at its first error")]
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
