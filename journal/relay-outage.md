@@ -12,3 +12,13 @@ return? Does the bound on memory hold now?**
 
 The first run used 35% of 1,024 cores with its clocks slowed six times, so the same machines should carry a dilation of 4. A rehearsal on 7 machines
 checks that, and the memory of a run that is twice as long.
+
+## The rehearsal
+
+2,040 nodes of ed61707 ran on 7 machines at a dilation of 4, with `--fetch-load 1.3`, for 200 s. Each machine used at most 12.6 of its 32 GB.
+
+**Its first 80 s are invalid.** The run began 70 s after the launch, when a third of the nodes were still hashing their shares, about 500 GB of sparse files on each machine. Six of the
+seven machines were at 100% CPU. In that time recall was as low as 79%, 42 fetches found nothing, and 51 breaks had no fault, so the checker reported `Recall`, `NoFailure` and `ValidRoutes`.
+We first took that for too low a dilation, but the CPU fell when the hashing ended. After the kill of 62 relays at 100 s, none of the 602 downloads that kept both ends failed, and the longest gap was 13 s.
+
+So the full run starts 330 s after the launch, has a dilation of 5, and lasts 170 s.
