@@ -4,7 +4,7 @@ use vesna_proto::{ContentHash, FileInfo, FileKind};
 
 use crate::depositor::{DepositHeader, Standing, build_entry};
 use crate::key::ManifestKeys;
-use crate::manifest::{Body, Cause, Entry, Phase, Timing, Visibility};
+use crate::manifest::{Body, Cause, ManifestEntry, Phase, Timing, Visibility};
 use crate::{
     Account, CustodianLink, DepositId, DepositorHeader, FileState, HeldRow, LibraryFile,
     ManifestSecret, Record, Schedule,
@@ -29,7 +29,7 @@ pub fn import_account(
     let mut last_waiting_key = None;
     for (order, ImportedCopy { file, state }) in (1..).zip(copies) {
         let kind = FileKind::from_name(&file.name);
-        let mut entry = Entry::new(file, kind, order);
+        let mut entry = ManifestEntry::new(file, kind, order);
         if !matches!(state, FileState::Released | FileState::Waiting) {
             entry.visibility = Visibility::Missing;
         }

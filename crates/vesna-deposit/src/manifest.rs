@@ -87,7 +87,7 @@ pub(crate) struct Epoch {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Body {
-    Entry(Box<Entry>),
+    Entry(Box<ManifestEntry>),
     /// The custodian deletes the copy. Nothing else makes it do so.
     Tombstone(Cause),
 }
@@ -107,7 +107,7 @@ pub(crate) enum Cause {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Entry {
+pub(crate) struct ManifestEntry {
     #[serde(with = "description")]
     pub(crate) file: FileInfo,
     pub(crate) kind: FileKind,
@@ -194,14 +194,14 @@ impl Digest {
 }
 
 impl Row {
-    pub(crate) fn entry(&self) -> Option<&Entry> {
+    pub(crate) fn entry(&self) -> Option<&ManifestEntry> {
         match &self.body {
             Body::Entry(entry) => Some(entry),
             Body::Tombstone(_) => None,
         }
     }
 
-    pub(crate) fn entry_mut(&mut self) -> Option<&mut Entry> {
+    pub(crate) fn entry_mut(&mut self) -> Option<&mut ManifestEntry> {
         match &mut self.body {
             Body::Entry(entry) => Some(entry),
             Body::Tombstone(_) => None,
@@ -218,7 +218,7 @@ impl Row {
     }
 
     pub(crate) fn is_visible(&self) -> bool {
-        self.entry().is_some_and(Entry::is_visible)
+        self.entry().is_some_and(ManifestEntry::is_visible)
     }
 
     /// Returns whether a list of `list_kind` that names this file need not wait for it. A catalog
@@ -236,7 +236,7 @@ impl Row {
     }
 }
 
-impl Entry {
+impl ManifestEntry {
     /// Returns a visible, scheduled entry without members or a location.
     pub(crate) fn new(mut file: FileInfo, kind: FileKind, order: u64) -> Self {
         truncate_texts(&mut file);

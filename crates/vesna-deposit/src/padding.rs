@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use vesna_proto::{MBIT, Time, TokenBucket, draw_exponential};
+use vesna_proto::{MBIT, Time, TokenBucket, sample_exponential};
 
 /// The share of the spare uplink that a transfer takes. A full line would show in every friend's
 /// round trips, and a share of the whole line in the rate of the downloads that the node relays.
@@ -95,7 +95,7 @@ impl Pacer {
     /// Counts the time since the last message of padding, and returns whether any remains.
     pub(crate) fn advance_countdown(&mut self, now: Time) -> bool {
         let countdown = self.countdown.get_or_insert_with(|| Countdown {
-            remaining: draw_exponential(MEAN_DURATION, MAX_DURATION, &mut self.rng),
+            remaining: sample_exponential(MEAN_DURATION, MAX_DURATION, &mut self.rng),
             updated_at: now,
         });
         let interval = (now - countdown.updated_at).min(MAX_COUNTED_INTERVAL);

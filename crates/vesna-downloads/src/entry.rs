@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The larger fields that a waiting entry lacks are boxed, since 20,000 may wait.
-pub(crate) struct Entry {
+pub(crate) struct DownloadEntry {
     pub(crate) id: u64,
     pub(crate) hash: ContentHash,
     /// `label.name` is empty until somebody has given one.
@@ -71,7 +71,7 @@ impl Activity {
     };
 }
 
-impl Entry {
+impl DownloadEntry {
     /// Returns a paused entry.
     pub(crate) fn new(id: u64, hash: ContentHash, label: Label, role: Role) -> Self {
         Self {

@@ -6,13 +6,13 @@ use std::path::{Path, PathBuf};
 use vesna_proto::ContentHash;
 
 use crate::DownloadState;
-use crate::entry::{Entry, Role};
+use crate::entry::{DownloadEntry, Role};
 use crate::members::Members;
 use crate::playbacks::Playbacks;
 
 #[derive(Default)]
 pub(crate) struct EntryList {
-    entries: BTreeMap<u64, Box<Entry>>,
+    entries: BTreeMap<u64, Box<DownloadEntry>>,
     by_hash: BTreeSet<(ContentHash, u64)>,
     by_saved_path: BTreeSet<(PathBuf, u64)>,
     /// The unfinished requests whose output path names a file.
@@ -36,7 +36,7 @@ pub(crate) struct EntryList {
 }
 
 impl EntryList {
-    pub(crate) fn insert(&mut self, entry: impl Into<Box<Entry>>) {
+    pub(crate) fn insert(&mut self, entry: impl Into<Box<DownloadEntry>>) {
         let entry = entry.into();
         let id = entry.id;
         self.by_hash.insert((entry.hash, id));
@@ -64,7 +64,7 @@ impl EntryList {
         self.entries.insert(id, entry);
     }
 
-    pub(crate) fn remove(&mut self, id: u64) -> Option<Box<Entry>> {
+    pub(crate) fn remove(&mut self, id: u64) -> Option<Box<DownloadEntry>> {
         let entry = self.entries.remove(&id)?;
         self.by_hash.remove(&(entry.hash, id));
         self.playbacks.mark_stale(entry.hash);
@@ -97,14 +97,18 @@ impl EntryList {
 
     /// Applies `change` to the entry `id`, if there is one. This is the only way to change an
     /// entry, so the indexes are always up to date.
-    pub(crate) fn update<T>(&mut self, id: u64, change: impl FnOnce(&mut Entry) -> T) -> Option<T> {
+    pub(crate) fn update<T>(
+        &mut self,
+        id: u64,
+        change: impl FnOnce(&mut DownloadEntry) -> T,
+    ) -> Option<T> {
         let mut entry = self.remove(id)?;
         let result = change(&mut entry);
         self.insert(entry);
         Some(result)
     }
 
-    pub(crate) fn get(&self, id: u64) -> Option<&Entry> {
+    pub(crate) fn get(&self, id: u64) -> Option<&DownloadEntry> {
         self.entries.get(&id).map(Box::as_ref)
     }
 
@@ -114,17 +118,17 @@ impl EntryList {
     }
 
     /// Returns the entries in the order of their IDs.
-    pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = &Entry> {
+    pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = &DownloadEntry> {
         self.entries.values().map(Box::as_ref)
     }
 
     /// Returns the entries for `hash`, oldest first.
-    pub(crate) fn iter_by_hash(&self, hash: ContentHash) -> impl Iterator<Item = &Entry> {
+    pub(crate) fn iter_by_hash(&self, hash: ContentHash) -> impl Iterator<Item = &DownloadEntry> {
         self.by_hash.range((hash, 0)..=(hash, u64::MAX)).map(|(_, id)| &*self.entries[id])
     }
 
     /// Returns the entries whose file is at `path` or below it.
-    pub(crate) fn iter_below(&self, path: &Path) -> impl Iterator<Item = &Entry> + use<'_> {
+    pub(crate) fn iter_below(&self, path: &Path) -> impl Iterator<Item = &DownloadEntry> + use<'_> {
         let path = path.to_owned();
         (self.by_saved_path.range((path.clone(), 0)..))
             .take_while(move |(other, _)| other.starts_with(&path))
@@ -132,7 +136,10 @@ impl EntryList {
     }
 
     /// Returns the entries whose file is at `path`.
-    pub(crate) fn iter_by_path(&self, path: &Path) -> impl Iterator<Item = &Entry> + use<'_> {
+    pub(crate) fn iter_by_path(
+        &self,
+        path: &Path,
+    ) -> impl Iterator<Item = &DownloadEntry> + use<'_> {
         let range = (path.to_owned(), 0)..=(path.to_owned(), u64::MAX);
         self.by_saved_path.range(range).map(|(_, id)| &*self.entries[id])
     }
@@ -141,13 +148,13 @@ impl EntryList {
     pub(crate) fn iter_by_output_file(
         &self,
         path: &Path,
-    ) -> impl Iterator<Item = &Entry> + use<'_> {
+    ) -> impl Iterator<Item = &DownloadEntry> + use<'_> {
         let range = (path.to_owned(), 0)..=(path.to_owned(), u64::MAX);
         self.by_output_file.range(range).map(|(_, id)| &*self.entries[id])
     }
 
     /// Returns the members of the collection `id`, by stage and then in the collection's order.
-    pub(crate) fn iter_members(&self, id: u64) -> impl Iterator<Item = &Entry> {
+    pub(crate) fn iter_members(&self, id: u64) -> impl Iterator<Item = &DownloadEntry> {
         self.get_members(id).into_iter().flat_map(Members::iter_ids).map(|id| &*self.entries[&id])
     }
 
@@ -159,23 +166,23 @@ impl EntryList {
     pub(crate) fn list_ids(
         &self,
         hash: ContentHash,
-        predicate: impl Fn(&Entry) -> bool,
+        predicate: impl Fn(&DownloadEntry) -> bool,
     ) -> Vec<u64> {
         self.iter_by_hash(hash).filter(|entry| predicate(entry)).map(|entry| entry.id).collect()
     }
 }
 
-fn is_unfinished(entry: &Entry) -> bool {
+fn is_unfinished(entry: &DownloadEntry) -> bool {
     !entry.state.is_finished() && entry.state != DownloadState::Cancelled
 }
 
-fn find_output_file(entry: &Entry) -> Option<&Path> {
+fn find_output_file(entry: &DownloadEntry) -> Option<&Path> {
     let request = entry.get_request().filter(|_| entry.needs_content())?;
     request.output_path.as_deref().filter(|_| !request.has_output_directory())
 }
 
 /// Returns the number of files of `entry`, if that is a finished request in the list.
-fn count_finished_files(entry: &Entry) -> Option<usize> {
+fn count_finished_files(entry: &DownloadEntry) -> Option<usize> {
     match &entry.role {
         _ if !entry.state.is_finished() || entry.removal.is_some() => None,
         Role::Request(_) => Some(1),

@@ -28,7 +28,7 @@ pub use self::removal::DeletedFile;
 use self::renames::RunningRenames;
 pub use self::stored::{RequestChanges, RequestRow, RowContent, StoredRequests};
 use self::transfer::Transfer;
-use crate::entry::{Entry, Role};
+use crate::entry::{DownloadEntry, Role};
 use crate::entry_list::EntryList;
 use crate::{
     Action, Change, DownloadFailure, DownloadState, EditionRank, NewRequest, Request, Selection,
@@ -177,7 +177,7 @@ impl Downloads {
         };
         let label = new.label.clone().or_else(|| new.default_label.clone()).unwrap_or_default();
         self.last_id += 1;
-        self.entries.insert(Entry::new(
+        self.entries.insert(DownloadEntry::new(
             self.last_id,
             new.hash,
             label,
@@ -219,7 +219,7 @@ impl Downloads {
     }
 
     /// Returns the request that `new` repeats: one with its output path, and its hash or stable link.
-    fn find_same_request(&self, new: &NewRequest) -> Option<&Entry> {
+    fn find_same_request(&self, new: &NewRequest) -> Option<&DownloadEntry> {
         let link_requests =
             self.entries.link_request_ids.iter().filter_map(|&id| self.entries.get(id));
         let link_requests = link_requests.take_while(|_| new.stable_link.is_some());
@@ -360,7 +360,7 @@ impl Downloads {
         let first_member_id = collection.first_member_id;
         let declined = collection.declined.clone();
         let is_missing = |&index: &usize| {
-            !self.entries.get(collection.get_member_id(index)).is_some_and(Entry::is_saved)
+            !self.entries.get(collection.get_member_id(index)).is_some_and(DownloadEntry::is_saved)
         };
         let missing_indexes = (0..collection.listing.files.len()).filter(is_missing).collect();
         self.update_collection(id, |collection| collection.declined.clear());
@@ -408,7 +408,7 @@ impl Downloads {
     fn list_file_ids(
         &self,
         ids: &[u64],
-        predicate: impl Fn(&Entry) -> bool,
+        predicate: impl Fn(&DownloadEntry) -> bool,
     ) -> Result<BTreeSet<u64>, RequestError> {
         let mut file_ids = BTreeSet::new();
         for &id in ids.iter().collect::<BTreeSet<_>>() {
@@ -460,7 +460,7 @@ impl Downloads {
 }
 
 /// Adds to the request `entry` what the command `new` asks. A saved file keeps its name.
-fn update_request(entry: &mut Entry, new: NewRequest) {
+fn update_request(entry: &mut DownloadEntry, new: NewRequest) {
     new.tags.iter().for_each(|tags| entry.set_default_tags(tags));
     let Role::Request(request) = &mut entry.role else { return };
     let request = Arc::make_mut(request);

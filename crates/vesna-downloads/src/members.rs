@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vesna_proto::StallReason;
 
-use crate::entry::{Activity, Entry, Role};
+use crate::entry::{Activity, DownloadEntry, Role};
 use crate::{DownloadState, Presence};
 
 /// What a member is doing. A collection has the state of its first member in this order.
@@ -32,7 +32,7 @@ pub(crate) enum MemberStage {
 }
 
 impl MemberStage {
-    pub(crate) fn from_member(member: &Entry) -> Self {
+    pub(crate) fn from_member(member: &DownloadEntry) -> Self {
         let has_all_bytes = member.count_remaining_bytes() == Some(0);
         let Activity { stall, is_blocked, is_deferred, is_saving, .. } = member.activity;
         match member.state {
@@ -70,7 +70,7 @@ pub(crate) struct Members {
 }
 
 impl Members {
-    pub(crate) fn insert(&mut self, member: &Entry, index: usize) {
+    pub(crate) fn insert(&mut self, member: &DownloadEntry, index: usize) {
         let stage = MemberStage::from_member(member);
         self.by_stage.entry(stage).or_default().insert((index, member.id));
         self.renamed_count += usize::from(is_renamed(member));
@@ -81,7 +81,7 @@ impl Members {
         }
     }
 
-    pub(crate) fn remove(&mut self, member: &Entry, index: usize) {
+    pub(crate) fn remove(&mut self, member: &DownloadEntry, index: usize) {
         let stage = MemberStage::from_member(member);
         self.by_stage.entry(stage).or_default().remove(&(index, member.id));
         self.renamed_count -= usize::from(is_renamed(member));
@@ -115,6 +115,6 @@ impl Members {
     }
 }
 
-fn is_renamed(member: &Entry) -> bool {
+fn is_renamed(member: &DownloadEntry) -> bool {
     matches!(member.role, Role::Member { is_renamed: true, .. }) && member.is_saved()
 }

@@ -11,10 +11,10 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use vesna_downloads::{SavedFile, SeriesId};
 use vesna_proto::ContentHash;
-use vesna_store::library_state::{Fingerprint, FingerprintKey};
+use vesna_store::library_state::{HashKey, KeyedHash};
 use vesna_store::{
     Changeset, DOWNLOAD_OFFERS, DataDirectory, DayCount, DownloadInventory, DownloadOrigin,
-    DownloadRecord, Error, FileStat, InventoryFile, StoredPath, Tombstone, TombstoneLocation,
+    DownloadRecord, DownloadStat, Error, InventoryFile, StoredPath, Tombstone, TombstoneLocation,
     find_mount_point,
 };
 
@@ -213,7 +213,7 @@ impl<'a> Sources<'a> {
         TombstoneLocation {
             output_directory: output_directory.to_owned(),
             directory_count: old.directory_count,
-            path: FingerprintKey(self.restrictions.key.0).hash_path(&path),
+            path: HashKey(self.restrictions.key.0).hash_path(&path),
             created_directory: None,
             is_output_created: false,
             created_ns,
@@ -236,7 +236,7 @@ impl<'a> Sources<'a> {
             let location = TombstoneLocation {
                 output_directory: old.output_directory.clone().into(),
                 directory_count: old.directory_count,
-                path: Fingerprint(key.to_digest()),
+                path: KeyedHash(key.to_digest()),
                 created_directory: None,
                 is_output_created: false,
                 created_ns: 0,
@@ -265,18 +265,17 @@ impl<'a> Sources<'a> {
         size: u64,
         location: Option<TombstoneLocation>,
     ) -> (Tombstone, DayCount) {
-        let (key, content) =
-            (FingerprintKey(self.restrictions.key.0), Fingerprint(content.to_digest()));
+        let (key, content) = (HashKey(self.restrictions.key.0), KeyedHash(content.to_digest()));
         (Tombstone { key, content, size, location }, DayCount::new(0))
     }
 
     /// Returns the metadata of `entry`, if `origin` says that the hash was verified with that.
-    fn find_verified_stat(&self, entry: &IndexEntry, origin: Origin) -> Option<FileStat> {
+    fn find_verified_stat(&self, entry: &IndexEntry, origin: Origin) -> Option<DownloadStat> {
         let Origin::Verified(_, state, _) = origin else { return None };
         let stamp = entry.stamp;
         let fields = [stamp.size, stamp.modified_ns, stamp.file_id, stamp.changed_ns];
         let bytes = fields.map(u64::to_le_bytes);
-        let stat = FileStat {
+        let stat = DownloadStat {
             size: stamp.size,
             modified_ns: stamp.modified_ns,
             changed_ns: stamp.changed_ns,

@@ -50,13 +50,13 @@ impl SealedInventory {
     ) -> Result<(DownloadInventory, Option<String>), Error> {
         let mut damage = None;
         let current = match &self.snapshot {
-            Ok(sealed) => tolerate_damage(self.open_snapshot(sealed, passphrase), &mut damage)?,
+            Ok(sealed) => record_damage(self.open_snapshot(sealed, passphrase), &mut damage)?,
             Err(error) => return Ok((DownloadInventory::default(), Some(error.to_string()))),
         };
         let (mut inventory, is_imported) = current.unwrap_or_default();
         let old = match &self.old_files {
             Ok(sealed) if !is_imported && !sealed.is_empty() => {
-                tolerate_damage(open_old_files(sealed, passphrase), &mut damage)?
+                record_damage(open_old_files(sealed, passphrase), &mut damage)?
             }
             Ok(_) => None,
             Err(error) => return Ok((inventory, Some(error.to_string()))),
@@ -90,9 +90,9 @@ fn open_old_files(
     passphrase: Option<&str>,
 ) -> Result<(DownloadInventory, Option<String>), Error> {
     let (files, mut damage) = (sealed.open(passphrase)?, None);
-    let restrictions = tolerate_damage(Restrictions::read(&files), &mut damage)?.flatten();
-    let requests = tolerate_damage(document::read(&files), &mut damage)?.unwrap_or_default();
-    let shares = tolerate_damage(files.load::<Value>(OLD_SHARES), &mut damage)?.flatten();
+    let restrictions = record_damage(Restrictions::read(&files), &mut damage)?.flatten();
+    let requests = record_damage(document::read(&files), &mut damage)?.unwrap_or_default();
+    let shares = record_damage(files.load::<Value>(OLD_SHARES), &mut damage)?.flatten();
     let share_rules = shares.as_ref().map(|shares| &shares["shares"]).and_then(Value::as_array);
     if restrictions.is_none()
         && share_rules.is_some()
@@ -110,7 +110,7 @@ fn open_old_files(
 }
 
 /// Stores the message of the first error in `damage`, unless the error is about the passphrase.
-fn tolerate_damage<T>(
+fn record_damage<T>(
     result: Result<T, Error>,
     damage: &mut Option<String>,
 ) -> Result<Option<T>, Error> {

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use vesna_proto::ContentHash;
 use vesna_store::library_state::{
-    ENTRIES, EXCLUSIONS, Entry, EntryPath, Exclusion, Fingerprint, FingerprintKey, KEY, SHARES,
+    AcceptedFile, ENTRIES, EXCLUSIONS, EntryPath, Exclusion, HashKey, KEY, KeyedHash, SHARES,
     ShareRule, UNNAMED_DIRECTORIES, WITHDRAWN_PATHS,
 };
 use vesna_store::{Changeset, DataDirectory, DocumentFormat, Error, write_scan_cache};
@@ -66,10 +66,10 @@ fn migrate_list_of_paths(paths: Value) -> Option<Value> {
 
 /// What the old marks exclude, under their own key.
 struct Exclusions {
-    key: FingerprintKey,
-    withdrawn_paths: BTreeSet<Fingerprint>,
-    unnamed_directories: BTreeSet<Fingerprint>,
-    contents: BTreeMap<Fingerprint, Exclusion>,
+    key: HashKey,
+    withdrawn_paths: BTreeSet<KeyedHash>,
+    unnamed_directories: BTreeSet<KeyedHash>,
+    contents: BTreeMap<KeyedHash, Exclusion>,
 }
 
 pub(crate) fn import(directory: &DataDirectory, changes: &mut Changeset) -> Result<(), Error> {
@@ -92,7 +92,7 @@ pub(crate) fn import(directory: &DataDirectory, changes: &mut Changeset) -> Resu
                 rules.shares.clear();
             }
             let path = directory.path().to_owned();
-            let key = FingerprintKey::generate().map_err(|cause| Error::Io {
+            let key = HashKey::generate().map_err(|cause| Error::Io {
                 action: "create a key in",
                 path,
                 cause,
@@ -163,15 +163,15 @@ impl Exclusions {
     /// the next command on its directory, which the old release did not do.
     fn from_marks(restrictions: &Restrictions) -> Self {
         let mut exclusions = Self {
-            key: FingerprintKey(restrictions.key.0),
+            key: HashKey(restrictions.key.0),
             withdrawn_paths: BTreeSet::new(),
             unnamed_directories: BTreeSet::new(),
             contents: BTreeMap::new(),
         };
         let marks = restrictions.marks.iter().filter_map(|&(mark, id)| {
-            Some((mark.0[0], Fingerprint(mark.to_digest()), id, *restrictions.decisions.get(&id)?))
+            Some((mark.0[0], KeyedHash(mark.to_digest()), id, *restrictions.decisions.get(&id)?))
         });
-        let mut paths_by_decision: HashMap<DecisionId, Vec<Fingerprint>> = HashMap::new();
+        let mut paths_by_decision: HashMap<DecisionId, Vec<KeyedHash>> = HashMap::new();
         let mut accepted_contents = HashSet::new();
         for (tag, fingerprint, id, verdict) in marks.clone() {
             match (tag, verdict) {
@@ -260,7 +260,7 @@ impl OldLibrary {
                 let counts = &device_counts[&share.id];
                 counts.values().any(|&count| count > counts[&entry.stamp.device])
             });
-            let accepted = Entry {
+            let accepted = AcceptedFile {
                 hash: entry.hash,
                 size: entry.stamp.size,
                 modified_ns: entry.stamp.modified_ns,

@@ -4,7 +4,7 @@
 //! the [`Context`] for each call.
 //!
 //! The link layer decides when an iteration is due, and its wait is the loop's only sleep. Periodic
-//! housekeeping has no timer of its own: it runs in iterations that happen anyway.
+//! maintenance has no timer of its own: it runs in iterations that happen anyway.
 
 mod commands;
 mod events;
@@ -38,7 +38,7 @@ use crate::traffic::TrafficHistory;
 use crate::{Config, Error, TrafficSample};
 
 /// The least time between two checks of the interfaces' addresses and of expiry times.
-const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(10);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The commands of one iteration, so that a busy client cannot starve the links.
 const MAX_COMMAND_COUNT: usize = 64;
@@ -71,7 +71,7 @@ pub(crate) struct EventLoop {
     clock: ProtocolClock,
     /// The wall clock at the end of the previous run.
     previous_unix_s: u64,
-    housekeeping_time: Instant,
+    maintenance_time: Instant,
     /// The stored uplink rate, and when it was stored.
     saved_uplink: (u64, Instant),
     iteration_count: u64,
@@ -106,8 +106,8 @@ impl EventLoop {
     fn run_iteration(&mut self, socket: &mut impl Socket) -> io::Result<()> {
         self.advance_clock(Instant::now());
         let Context { now, time, .. } = self.context;
-        if self.housekeeping_time <= now {
-            self.run_housekeeping();
+        if self.maintenance_time <= now {
+            self.run_maintenance();
         }
         self.resume_saved_links();
         self.context.links.receive(now, socket)?;
@@ -151,7 +151,7 @@ impl EventLoop {
             // These expire on the monotonic clock, which has stood still.
             self.searches.remove_ended(&mut self.context);
             self.recent_breaks = RecentBreaks::default();
-            self.housekeeping_time = now;
+            self.maintenance_time = now;
         }
         self.iteration_count += 1;
         self.traffic.advance(uptime.as_secs(), || {
@@ -160,8 +160,8 @@ impl EventLoop {
         });
     }
 
-    fn run_housekeeping(&mut self) {
-        self.housekeeping_time = self.context.now + HOUSEKEEPING_INTERVAL;
+    fn run_maintenance(&mut self) {
+        self.maintenance_time = self.context.now + MAINTENANCE_INTERVAL;
         self.context.protocol.set_wall_clock(self.context.time, get_unix_time());
         let network_unix_s = self.context.protocol.get_network_time(self.context.time);
         self.context.protocol.storage().library().set_network_time(network_unix_s);
@@ -209,7 +209,7 @@ impl EventLoop {
             self.context.protocol.poll_timeout().map(to_instant),
             self.context.resolver.poll_timeout().map(to_instant),
             // With no link, nothing else ends the wait when a new month begins or a save may work.
-            self.friends.has_suspended_link().then_some(self.housekeeping_time),
+            self.friends.has_suspended_link().then_some(self.maintenance_time),
             self.stop_time,
             self.context.documents.poll_timeout(),
             self.reachability.poll_timeout(),

@@ -88,8 +88,8 @@ pub use vesna_store::{
 };
 pub use vesna_store::{
     CollectionCause, CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind,
-    KnownPublisher, LocalFile as LibraryFile, Offer, Omission, OmissionPage, OmissionReason,
+    KnownPublisher, LocalFile as LibraryFile, Omission, OmissionPage, OmissionReason,
     OwnCollection, Page as LibraryPage, Preview, PreviewFile, PreviewItem, PublicationStage,
     PublicationStatus, PublishOptions, PublisherKey, Share, ShareOptions, ShareRemoval,
-    StreamBlock,
+    StreamBlock, Visibility,
 };

@@ -258,9 +258,9 @@ impl Searches {
             is_connected &= subscriber.sender.send(SearchUpdate::Result(Box::new(result)));
         }
         if let Some(order) = order {
-            let is_fruitless = search.results.is_empty() && (is_final || !is_waiting);
+            let has_no_results = search.results.is_empty() && (is_final || !is_waiting);
             let recent_files = self.claims.iter_newest_first();
-            let suggestions = match is_fruitless && !search.is_network_only {
+            let suggestions = match has_no_results && !search.is_network_only {
                 true => suggestions::list_suggestions(context, search, recent_files),
                 false => Vec::new(),
             };

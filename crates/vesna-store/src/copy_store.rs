@@ -381,7 +381,7 @@ impl CopyStore {
             // A cached handle would still accept writes to a file that has been unlinked.
             match self.open_whole_file(id, file.size) {
                 Err(error) if is_damage(&error) => {
-                    self.salvage_copy(&file.hash, id);
+                    self.recover_copy(&file.hash, id);
                     result = Err(error);
                 }
                 copy => {
@@ -554,14 +554,14 @@ impl CopyStore {
             if !is_damage(&error) {
                 return ReadError::Unavailable;
             }
-            self.salvage_copy(hash, id);
+            self.recover_copy(hash, id);
             ReadError::Corrupt
         })
     }
 
     /// Turns the copy of `hash` in the file `id`, a read of which has failed, into a partial copy
     /// with its intact chunks, or removes it from the index if the file is gone. It unlinks nothing.
-    fn salvage_copy(&self, hash: &ContentHash, id: CopyId) {
+    fn recover_copy(&self, hash: &ContentHash, id: CopyId) {
         let Some(description) = self.get_description(hash) else { return };
         let size = description.file.size;
         let file = match CopyFile::open(&self.directory, id, size) {

@@ -32,7 +32,7 @@ use self::partial::{OpenPartials, PartialPaths};
 pub(crate) use self::records::REQUEST_COMPLETIONS;
 pub use self::records::{
     CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadInventory,
-    DownloadOrigin, DownloadRecord, DownloadRecords, FileStat, InventoryFile, SeriesContent,
+    DownloadOrigin, DownloadRecord, DownloadRecords, DownloadStat, InventoryFile, SeriesContent,
     StoredPath, Tombstone, TombstoneLocation,
 };
 pub use self::stream::StreamBlock;

@@ -66,9 +66,9 @@ pub use directory::{
 };
 pub use download::{
     CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadInventory,
-    DownloadOrigin, DownloadRecord, DownloadRecords, FileStat, InventoryFile, Output, OutputKind,
-    SeriesContent, StoredPath, StreamBlock, Tombstone, TombstoneLocation, check_download_directory,
-    expects_collection, find_mount_point,
+    DownloadOrigin, DownloadRecord, DownloadRecords, DownloadStat, InventoryFile, Output,
+    OutputKind, SeriesContent, StoredPath, StreamBlock, Tombstone, TombstoneLocation,
+    check_download_directory, expects_collection, find_mount_point,
 };
 pub use encrypt::add_passphrase;
 pub use error::{CatalogError, CollectionError, Error, ErrorKind, ExportError, PublicationError};
@@ -82,15 +82,15 @@ pub use jobs::JobQueue;
 pub use library::{
     Acceptance, CollectionCause, CollectionState, CommandClient, CommandEffect, CommandListener,
     ContentReader, Disclosure, DisclosureKind, DownloadLookup, EntryState, Follow, ImportPlan,
-    Library, LibraryBackup, LibraryEntry, LocalFile, Offer, Omission, OmissionPage, OmissionReason,
+    Library, LibraryBackup, LibraryEntry, LocalFile, Omission, OmissionPage, OmissionReason,
     OwnCollection, Page, Prefetch, Preview, PreviewFile, PreviewItem, PublicationStage,
     PublicationStatus, PublishOptions, PublishOutcome, RECORDING_EXTENSIONS, Share, ShareOptions,
-    ShareRemoval, ShareRule, Suspension, Totals, is_hidden, is_recording, provision_shares,
-    state as library_state, write_scan_cache,
+    ShareRemoval, ShareRule, Suspension, Totals, Visibility, is_hidden, is_recording,
+    provision_shares, state as library_state, write_scan_cache,
 };
 pub use link_text::{decode_link_text, encode_link_text};
 pub use mirror::{
-    Examination, MIRROR_PENDING_HIDES, MIRROR_PURGES, MirrorImporter, SourceFile, StagedFile,
+    FileCheck, MIRROR_PENDING_HIDES, MIRROR_PURGES, MirrorImporter, SourceFile, StagedFile,
     has_mirror, read_mirror_purges,
 };
 pub use panic::install_panic_hook;

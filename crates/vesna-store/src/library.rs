@@ -8,7 +8,7 @@
 //! | The function of both that says what is offered | [`status`], kept for each path in [`file_table`] |
 //! | Its readers | [`serving`], [`listing`], [`shares`], [`entries`] |
 //!
-//! A file's stamp is checked before it is offered, and every chunk is verified before it is served,
+//! A file's stat is checked before it is offered, and every chunk is verified before it is served,
 //! so a change that no scan has seen yet gives no wrong answer.
 //!
 //! The event loop takes only the locks of the file table, the schedule and the open files. The file
@@ -22,13 +22,14 @@ mod cache_maintenance;
 mod collections;
 mod content;
 mod entries;
+pub(crate) mod file_stat;
 mod file_table;
-mod fingerprint;
 mod groups;
 mod hasher;
 mod hashing;
 mod held_files;
 mod hidden_names;
+mod keyed_hash;
 mod listing;
 mod log;
 mod names;
@@ -49,8 +50,7 @@ mod schedule;
 mod search_index;
 mod serving;
 mod shares;
-pub(crate) mod stamp;
-mod stamp_checker;
+mod stat_checker;
 pub mod state;
 mod status;
 mod suspension;
@@ -105,9 +105,9 @@ use self::rules::Rules;
 use self::scan::ScanHistory;
 use self::schedule::Schedule;
 pub use self::shares::Share;
-use self::stamp_checker::StampChecker;
+use self::stat_checker::StatChecker;
 pub use self::state::ShareRule;
-pub use self::status::{EntryState, Offer};
+pub use self::status::{EntryState, Visibility};
 pub use self::suspension::Suspension;
 pub use self::tags::{Disclosure, DisclosureKind};
 use self::transaction::Journal;
@@ -141,7 +141,7 @@ pub struct Library {
     threads: Mutex<Vec<JoinHandle<()>>>,
     /// The files that are being served, and the file table's revision when they were opened.
     open_files: Mutex<(Lru<OpenFile>, u64)>,
-    stamp_checker: StampChecker,
+    stat_checker: StatChecker,
     collections: Collections,
     /// The file table's revision for which the collections are in order.
     pruned_revision: AtomicU64,
@@ -201,7 +201,7 @@ impl Library {
             vanished_contents: Mutex::default(),
             threads: Mutex::default(),
             open_files: Mutex::new((Lru::new(), 0)),
-            stamp_checker: StampChecker::new(),
+            stat_checker: StatChecker::new(),
             previewed_files: Mutex::default(),
             publication_retry_time: Mutex::default(),
             custodian_lock: Mutex::default(),
@@ -271,11 +271,11 @@ impl Library {
     }
 
     /// Returns what remains of `offer` at this time and with the current settings.
-    fn resolve_offer(&self, offer: Offer) -> Offer {
+    fn resolve_offer(&self, offer: Visibility) -> Visibility {
         match offer {
-            Offer::ByHash { .. } if !self.shares_downloads() => Offer::None,
-            Offer::ByHash { .. } => offer.expire(self.get_unix_time()),
-            Offer::None | Offer::ByName => offer,
+            Visibility::ByHash { .. } if !self.shares_downloads() => Visibility::None,
+            Visibility::ByHash { .. } => offer.expire(self.get_unix_time()),
+            Visibility::None | Visibility::ByName => offer,
         }
     }
 

@@ -21,7 +21,7 @@ use vesna_proto::mirror::{
 use vesna_proto::{ContentHash, FileInfo, Resume, WriteError, WriteStatus};
 use zeroize::Zeroizing;
 
-pub use self::import::{Examination, MirrorImporter, SourceFile, StagedFile};
+pub use self::import::{FileCheck, MirrorImporter, SourceFile, StagedFile};
 use self::tasks::BlockingMirror;
 use crate::chunk_io::{ChunkSink, ChunkWriter};
 use crate::cipher::generate_bytes;

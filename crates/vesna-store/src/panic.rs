@@ -24,7 +24,7 @@ pub fn install_panic_hook() {
 }
 
 /// Returns the result of `parse`, or `None` if it panics.
-pub(crate) fn confine_panic<T>(parse: impl FnOnce() -> T + UnwindSafe) -> Option<T> {
+pub(crate) fn catch_panic<T>(parse: impl FnOnce() -> T + UnwindSafe) -> Option<T> {
     IS_CONFINED.set(true);
     let result = panic::catch_unwind(parse);
     IS_CONFINED.set(false);

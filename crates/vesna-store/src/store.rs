@@ -205,12 +205,12 @@ impl Store {
 
     /// Offers `staged` after the mirror's earlier changes, and calls `notify` on another thread with
     /// whether that has added a copy.
-    pub fn adopt_mirror_copy(
+    pub fn commit_mirror_copy(
         &mut self,
         staged: StagedFile,
         notify: impl FnOnce(Result<bool, Error>) + Send + 'static,
     ) {
-        self.mirror.adopt_copy(staged, notify);
+        self.mirror.commit_staged_copy(staged, notify);
     }
 
     /// Returns why the mirror's copies cannot be loaded.

@@ -80,7 +80,7 @@ pub(crate) struct Connection {
     generation: u32,
     has_heard: bool,
     is_up: bool,
-    heard_at: Duration,
+    last_received_at: Duration,
     heartbeat_at: Duration,
     /// The time in which messages keep the link from being dormant.
     active_span: Range<Duration>,
@@ -101,7 +101,7 @@ impl Default for Connection {
             generation: 0,
             has_heard: true,
             is_up: true,
-            heard_at: Duration::ZERO,
+            last_received_at: Duration::ZERO,
             heartbeat_at: HEARTBEAT_INTERVAL,
             active_span: Duration::ZERO..ACTIVE_PERIOD,
         }
@@ -138,7 +138,7 @@ impl Connection {
         }
         self.has_heard = true;
         self.is_up |= went_up;
-        self.heard_at = self.heard_at.max(arrived_at);
+        self.last_received_at = self.last_received_at.max(arrived_at);
         Transition { went_down, went_up, is_current: true }
     }
 
@@ -163,10 +163,13 @@ impl Connection {
     /// Returns the latest time at which a real link is down if it hears nothing more. The timeout
     /// of a dormant link starts with its next ping or message.
     fn get_expiry_time(&self) -> Duration {
-        let ping_at = self.heard_at + DORMANT_PING_INTERVALS[1];
-        let is_dormant = self.heard_at >= self.active_span.end;
-        let start =
-            if is_dormant { ping_at } else { self.active_span.start.clamp(self.heard_at, ping_at) };
+        let ping_at = self.last_received_at + DORMANT_PING_INTERVALS[1];
+        let is_dormant = self.last_received_at >= self.active_span.end;
+        let start = if is_dormant {
+            ping_at
+        } else {
+            self.active_span.start.clamp(self.last_received_at, ping_at)
+        };
         start + LINK_TIMEOUT
     }
 

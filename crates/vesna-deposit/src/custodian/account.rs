@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Schedule;
-use crate::manifest::{Body, Entry, Epoch, Phase, Row, RowKey, Tag, TaggedHead};
+use crate::manifest::{Body, Epoch, ManifestEntry, Phase, Row, RowKey, Tag, TaggedHead};
 use crate::schedule::ReleaseClock;
 
 /// What a custodian stores about a deposit, beside its rows and copies.
@@ -70,7 +70,7 @@ impl HeldRow {
     }
 
     /// Returns the custodian's own row for the copy that `entry` describes.
-    pub(crate) fn from_unlisted_entry(entry: Entry, is_released: bool) -> Self {
+    pub(crate) fn from_unlisted_entry(entry: ManifestEntry, is_released: bool) -> Self {
         let key = RowKey::from_unlisted_hash(&entry.file.hash);
         let body = Body::Entry(entry.into());
         Self {

@@ -9,7 +9,7 @@ use vesna_proto::{ChunkSet, ContentHash, FileInfo, FileKind};
 use super::DepositSummary;
 use super::account::{Account, HeldRow};
 use crate::encoding::encode_value;
-use crate::manifest::{CopyStatus, Digest, Entry, Row, RowKey, Timing, Visibility};
+use crate::manifest::{CopyStatus, Digest, ManifestEntry, Row, RowKey, Timing, Visibility};
 use crate::message::Version;
 use crate::{CustodianStorage, DepositId};
 
@@ -30,7 +30,7 @@ impl Slot {
     }
 
     /// Returns the entry, if it is visible and stored.
-    pub(super) fn get_available_entry(&self) -> Option<&Entry> {
+    pub(super) fn get_available_entry(&self) -> Option<&ManifestEntry> {
         let entry = self.held.row.entry()?;
         (entry.is_visible() && self.is_stored && !self.is_suspended).then_some(entry)
     }
@@ -205,7 +205,10 @@ impl Inventory {
             let hash = file.hash;
             if !self.keys_by_hash.contains_key(&hash) {
                 let kind = FileKind::from_name(&file.name);
-                let entry = Entry { visibility: Visibility::Missing, ..Entry::new(file, kind, 0) };
+                let entry = ManifestEntry {
+                    visibility: Visibility::Missing,
+                    ..ManifestEntry::new(file, kind, 0)
+                };
                 self.load_row(HeldRow::from_unlisted_entry(entry, false));
             }
             stored_keys.insert(self.keys_by_hash[&hash]);

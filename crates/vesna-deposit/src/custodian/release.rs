@@ -7,7 +7,7 @@ use vesna_proto::FileKind;
 use super::account::Account;
 use super::inventory::Inventory;
 use crate::CustodianStorage;
-use crate::manifest::{Entry, RowKey, Timing};
+use crate::manifest::{ManifestEntry, RowKey, Timing};
 
 /// The most keys of [`Account::recent_releases`].
 const MAX_RECENT_RELEASE_COUNT: usize = 256;
@@ -126,13 +126,13 @@ impl Inventory {
     }
 
     /// Returns whether `list` replaces editions of which none was released, and so takes their turn.
-    fn replaces_waiting_edition(&self, list: &Entry) -> bool {
+    fn replaces_waiting_edition(&self, list: &ManifestEntry) -> bool {
         let is_released = |key| self.slots.get(key).is_some_and(|slot| slot.held.is_released);
         !list.replaced_keys.is_empty() && !list.replaced_keys.iter().any(is_released)
     }
 
     /// Returns whether each member of `list` is served once `batch` is released.
-    fn are_members_released(&self, list: &Entry, batch: &BTreeSet<RowKey>) -> bool {
+    fn are_members_released(&self, list: &ManifestEntry, batch: &BTreeSet<RowKey>) -> bool {
         let may_name_missing_files =
             list.timing == Timing::Replacement && !self.replaces_waiting_edition(list);
         list.members.iter().all(|key| match self.slots.get(key) {

@@ -7,7 +7,7 @@
 use vesna_proto::{ContentHash, FileKind};
 
 use super::replica::{Claim, Replica};
-use crate::manifest::{Cause, Entry, RowKey, Visibility};
+use crate::manifest::{Cause, ManifestEntry, RowKey, Visibility};
 
 impl Replica {
     pub(super) fn find_claim(&self, hash: &ContentHash) -> Option<&Claim> {
@@ -37,18 +37,18 @@ impl Replica {
     }
 
     /// Gives the claimed recording `key` a missing entry, unless it has one or is withdrawn.
-    pub(super) fn adopt_claimed_recording(&mut self, key: RowKey) {
+    pub(super) fn import_claimed_recording(&mut self, key: RowKey) {
         if let Some(claim) = self.claims.get(&key).cloned()
             && claim.kind == FileKind::Recording
             && !self.has_entry(&key)
             && !self.is_withdrawn(&key)
         {
             self.claims.remove(&key);
-            let entry = Entry::new(claim.file, claim.kind, 0);
-            let entry = Entry { visibility: Visibility::Missing, ..entry };
+            let entry = ManifestEntry::new(claim.file, claim.kind, 0);
+            let entry = ManifestEntry { visibility: Visibility::Missing, ..entry };
             let order = self.take_order();
-            self.put_entry(key, Entry { order, ..entry.clone() });
-            self.adopt_unlisted_copy(entry, claim.is_released);
+            self.put_entry(key, ManifestEntry { order, ..entry.clone() });
+            self.import_unlisted_copy(entry, claim.is_released);
         }
     }
 

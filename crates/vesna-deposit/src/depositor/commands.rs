@@ -194,7 +194,7 @@ impl Depositor {
         let Some(Deposit { replica, .. }) = self.deposits.first_mut() else { return false };
         let key = replica.keys.compute_row_key(hash);
         if is_pinned && !replica.is_closed() {
-            replica.adopt_claimed_recording(key);
+            replica.import_claimed_recording(key);
         }
         if replica.is_closed() || !replica.has_entry(&key) {
             return false;

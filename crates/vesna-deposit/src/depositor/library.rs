@@ -6,14 +6,16 @@ use vesna_proto::{ContentHash, FileKind};
 
 use super::replica::{Presence, Replica, Slot, Standing};
 use crate::key::ManifestKeys;
-use crate::manifest::{Body, Cause, DirectoryNames, Entry, Phase, RowKey, Timing, Visibility};
+use crate::manifest::{
+    Body, Cause, DirectoryNames, ManifestEntry, Phase, RowKey, Timing, Visibility,
+};
 use crate::{DepositorStorage, LibraryFile, LibraryState};
 
 /// Returns the entry of `file`.
-pub(crate) fn build_entry(keys: &ManifestKeys, file: LibraryFile, order: u64) -> Entry {
+pub(crate) fn build_entry(keys: &ManifestKeys, file: LibraryFile, order: u64) -> ManifestEntry {
     let members = BTreeSet::from_iter(file.members.iter().map(|hash| keys.compute_row_key(hash)));
     let has_directory = !file.file.directory.is_empty();
-    Entry {
+    ManifestEntry {
         directory_names: if has_directory {
             DirectoryNames::Published
         } else {
@@ -23,7 +25,7 @@ pub(crate) fn build_entry(keys: &ManifestKeys, file: LibraryFile, order: u64) ->
         replaced_keys: file.replaces.iter().map(|hash| keys.compute_row_key(hash)).collect(),
         members: members.into_iter().collect(),
         sealed_location: keys.seal_location(&file.location),
-        ..Entry::new(file.file, file.kind, order)
+        ..ManifestEntry::new(file.file, file.kind, order)
     }
 }
 
@@ -77,7 +79,7 @@ impl Replica {
         hashes: &[ContentHash],
     ) {
         let keys = BTreeSet::from_iter(hashes.iter().map(|hash| self.keys.compute_row_key(hash)));
-        keys.iter().for_each(|&key| self.modify_entry(key, Entry::mark_withdrawn));
+        keys.iter().for_each(|&key| self.modify_entry(key, ManifestEntry::mark_withdrawn));
         self.update_files(storage, hashes);
         self.update_collections_naming(storage, &keys, |_| true);
     }
@@ -167,7 +169,7 @@ impl Replica {
             let row = &slot.record.row;
             if row.entry().is_some_and(|entry| entry.is_withdrawn) && self.has_entry(&key) {
                 // A returning custodian may have the only intact copy.
-                self.modify_entry(key, Entry::mark_withdrawn);
+                self.modify_entry(key, ManifestEntry::mark_withdrawn);
             } else if row.has_withdrawal() && !self.is_withdrawn(&key) {
                 self.put_tombstone(key, Cause::Withdrawn);
             }
@@ -192,7 +194,7 @@ impl Replica {
                 let location = old.keys.open_location(&old_entry.sealed_location);
                 let sealed_location = self.keys.seal_location(&location);
                 let order = self.take_order();
-                self.put_entry(key, Entry { order, sealed_location, ..old_entry.clone() });
+                self.put_entry(key, ManifestEntry { order, sealed_location, ..old_entry.clone() });
             }
             let timing = if slot.record.was_released { Timing::Released } else { old_entry.timing };
             self.modify_record(key, |record| {
@@ -268,10 +270,10 @@ impl Replica {
             }
             (_, None) => return,
             (LibraryState::Missing, Some(old)) => {
-                (Presence::Absent, Entry { visibility: Visibility::Missing, ..old })
+                (Presence::Absent, ManifestEntry { visibility: Visibility::Missing, ..old })
             }
             (LibraryState::Excluded, Some(old)) => {
-                (Presence::Absent, Entry { visibility: Visibility::Excluded, ..old })
+                (Presence::Absent, ManifestEntry { visibility: Visibility::Excluded, ..old })
             }
             (_, Some(old)) => (Presence::Absent, old),
         };
@@ -310,7 +312,7 @@ impl Replica {
             entry.timing = Timing::Scheduled;
         }
         if has_new_embargo {
-            self.put_entry(key, Entry { timing: Timing::Scheduled, ..entry });
+            self.put_entry(key, ManifestEntry { timing: Timing::Scheduled, ..entry });
         } else if is_new {
             self.put_entry(key, entry);
         } else {
@@ -324,8 +326,8 @@ impl Replica {
         &mut self,
         storage: &impl DepositorStorage,
         file: LibraryFile,
-        old: Option<Entry>,
-    ) -> Entry {
+        old: Option<ManifestEntry>,
+    ) -> ManifestEntry {
         let has_hidden_directory =
             file.kind == FileKind::Recording && storage.has_hidden_directory(&file);
         let directory = storage.find_directory(&file).filter(|_| !file.file.directory.is_empty());
@@ -339,7 +341,7 @@ impl Replica {
         }
         let was_released = |key| self.slots.get(key).is_some_and(|slot| slot.record.was_released);
         let is_unconditional =
-            |old: &Entry| old.timing == Timing::Replacement && old.replaced_keys.is_empty();
+            |old: &ManifestEntry| old.timing == Timing::Replacement && old.replaced_keys.is_empty();
         if entry.replaced_keys.iter().any(was_released)
             || old.as_ref().is_some_and(is_unconditional)
         {
@@ -363,7 +365,7 @@ impl Replica {
         } else {
             self.record_rename(&old.file, &entry.file);
         }
-        Entry {
+        ManifestEntry {
             order: old.order,
             timing: old.timing.max(entry.timing),
             release_unix_s: entry.release_unix_s.max(old.release_unix_s),
@@ -380,7 +382,7 @@ impl Replica {
 
     /// Makes the new `entry` a correction if it replaces a released recording at its location, and
     /// gives it the order of a waiting one. A recording that has only moved is not replaced.
-    fn inherit_release_position(&self, storage: &impl DepositorStorage, entry: &mut Entry) {
+    fn inherit_release_position(&self, storage: &impl DepositorStorage, entry: &mut ManifestEntry) {
         let location = self.keys.open_location(&entry.sealed_location);
         for (slot, old) in self.iter_recordings_at(&entry.sealed_location.clone()) {
             if matches!(storage.look_up_file(&old.file.hash, &location), LibraryState::Offered(_)) {

@@ -8,7 +8,7 @@ use vesna_proto::{FileInfo, FileKind};
 use super::replica::{Presence, Replica, Slot};
 use crate::DepositorStorage;
 use crate::encoding::{encode_value, truncate_digest};
-use crate::manifest::{Cause, DirectoryNames, Entry, RowKey, Timing, Visibility};
+use crate::manifest::{Cause, DirectoryNames, ManifestEntry, RowKey, Timing, Visibility};
 
 /// The state of a member that hides the collections which name it.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -84,9 +84,9 @@ impl Replica {
     pub(super) fn find_successor(
         &self,
         storage: &impl DepositorStorage,
-        old: &Entry,
+        old: &ManifestEntry,
         is_eligible: impl Fn(&Slot) -> bool,
-    ) -> Option<(&Slot, &Entry)> {
+    ) -> Option<(&Slot, &ManifestEntry)> {
         let old_location = self.keys.open_location(&old.sealed_location);
         self.iter_editions().find(|(slot, new)| {
             new.order > old.order && is_eligible(slot) && {
@@ -99,7 +99,7 @@ impl Replica {
     pub(super) fn iter_collections_naming(
         &self,
         keys: &BTreeSet<RowKey>,
-    ) -> impl Iterator<Item = (&Slot, &Entry)> {
+    ) -> impl Iterator<Item = (&Slot, &ManifestEntry)> {
         self.iter_editions().filter(|(_, entry)| {
             entry.kind == FileKind::Collection
                 && if keys.len() < entry.members.len() {
@@ -119,7 +119,7 @@ impl Replica {
         })
     }
 
-    pub(super) fn names_withdrawn_file(&self, entry: &Entry) -> bool {
+    pub(super) fn names_withdrawn_file(&self, entry: &ManifestEntry) -> bool {
         entry.kind == FileKind::Collection && entry.members.iter().any(|key| self.is_withdrawn(key))
     }
 
@@ -138,7 +138,11 @@ impl Replica {
     ///
     /// If it `is_detached` from their paths, as after a restore or a move, they also decide whether it
     /// shows directory names that are hidden by now.
-    pub(super) fn restrict_collection(&self, collection: &Entry, is_detached: bool) -> Visibility {
+    pub(super) fn restrict_collection(
+        &self,
+        collection: &ManifestEntry,
+        is_detached: bool,
+    ) -> Visibility {
         let restrictions =
             Vec::from_iter(collection.members.iter().map(|key| self.get_restrictions(key)));
         if restrictions.iter().any(|member| member.is_excluded) {
@@ -161,7 +165,7 @@ impl Replica {
     pub(super) fn find_directory_names(
         &self,
         storage: &impl DepositorStorage,
-        collection: &Entry,
+        collection: &ManifestEntry,
     ) -> DirectoryNames {
         let mut members = collection.members.iter().filter_map(|key| self.slots.get(key));
         if members.any(publishes_directory) || storage.has_directory_names(&collection.file.hash) {
@@ -172,7 +176,7 @@ impl Replica {
     }
 
     /// Returns whether `collection` replaces a released edition, and so shows no new name.
-    pub(super) fn replaces_released_edition(&self, collection: &Entry) -> bool {
+    pub(super) fn replaces_released_edition(&self, collection: &ManifestEntry) -> bool {
         let was_released = |key| {
             self.slots.get(key).is_some_and(|slot| {
                 slot.record.was_released || slot.record.get_status().is_released
@@ -205,7 +209,7 @@ impl Replica {
 
 /// Returns whether `new` has the name and every member of `old`, so that a withdrawal which concerns
 /// `old` also reaches `new`. An adopted edition has no known members, and may name any file.
-fn is_covered_by(old: &Entry, new: &Entry) -> bool {
+fn is_covered_by(old: &ManifestEntry, new: &ManifestEntry) -> bool {
     old.file.name == new.file.name
         && !old.members.is_empty()
         && old.members.iter().all(|key| new.members.binary_search(key).is_ok())

@@ -9,7 +9,7 @@ use vesna_proto::FileKind;
 
 use super::replica::{Claim, Presence, Record, RemoteRow, Replica, Slot, Standing};
 use crate::manifest::{
-    Body, Cause, CopyStatus, Entry, Epoch, Row, RowKey, Tag, Timing, Visibility,
+    Body, Cause, CopyStatus, Epoch, ManifestEntry, Row, RowKey, Tag, Timing, Visibility,
 };
 use crate::message::ListedRow;
 
@@ -69,10 +69,10 @@ impl Replica {
             let key = self.keys.compute_row_key(&entry.file.hash);
             let was_disclosed = self.slots.get(&key).is_some_and(|slot| slot.record.was_disclosed);
             if was_disclosed || is_first_list || (is_current_entry && self.has_entry(&key)) {
-                self.adopt_unlisted_copy(*entry, status.is_released);
+                self.import_unlisted_copy(*entry, status.is_released);
             } else {
                 let (is_visible, is_released) = (entry.is_visible(), status.is_released);
-                let Entry { file, kind, .. } = *entry;
+                let ManifestEntry { file, kind, .. } = *entry;
                 self.claims.insert(key, Claim { file, kind, is_visible, is_released });
             }
         }
@@ -170,7 +170,7 @@ impl Replica {
     ///
     /// One that has a command's tombstone gets deleted. Any other is kept, and no more visible than
     /// the custodian could make it by itself.
-    pub(super) fn adopt_unlisted_copy(&mut self, entry: Entry, is_released: bool) {
+    pub(super) fn import_unlisted_copy(&mut self, entry: ManifestEntry, is_released: bool) {
         let key = self.keys.compute_row_key(&entry.file.hash);
         self.unlisted.insert(key, entry.file.hash);
         if self.slots.get(&key).is_none_or(|slot| slot.record.row.has_cause(Cause::Ended)) {
@@ -180,7 +180,10 @@ impl Replica {
                 FileKind::Collection | FileKind::Catalog | FileKind::Shard => Visibility::Excluded,
             };
             let order = self.take_order();
-            self.put_entry(key, Entry { visibility, ..Entry::new(entry.file, entry.kind, order) });
+            self.put_entry(
+                key,
+                ManifestEntry { visibility, ..ManifestEntry::new(entry.file, entry.kind, order) },
+            );
         }
         self.modify_record(key, |record| {
             record.was_disclosed = true;

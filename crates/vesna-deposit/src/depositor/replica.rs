@@ -7,7 +7,8 @@ use vesna_proto::{ContentHash, FileInfo, FileKind};
 
 use crate::key::ManifestKeys;
 use crate::manifest::{
-    Body, Cause, CopyStatus, Digest, Entry, Epoch, Phase, Row, RowKey, Settings, Tag, Timing,
+    Body, Cause, CopyStatus, Digest, Epoch, ManifestEntry, Phase, Row, RowKey, Settings, Tag,
+    Timing,
 };
 use crate::{CustodianLink, DepositId, ManifestSecret};
 
@@ -116,7 +117,7 @@ pub(super) struct Slot {
 }
 
 impl Slot {
-    pub(super) fn entry(&self) -> Option<&Entry> {
+    pub(super) fn entry(&self) -> Option<&ManifestEntry> {
         self.record.row.entry()
     }
 
@@ -242,11 +243,11 @@ impl Replica {
         self.slots.get(&self.keys.compute_row_key(hash))
     }
 
-    pub(super) fn iter_entries(&self) -> impl Iterator<Item = (&Slot, &Entry)> {
+    pub(super) fn iter_entries(&self) -> impl Iterator<Item = (&Slot, &ManifestEntry)> {
         self.slots.values().filter_map(|slot| Some((slot, slot.entry()?)))
     }
 
-    pub(super) fn iter_editions(&self) -> impl Iterator<Item = (&Slot, &Entry)> {
+    pub(super) fn iter_editions(&self) -> impl Iterator<Item = (&Slot, &ManifestEntry)> {
         let slots = self.editions.iter().map(|(_, key)| &self.slots[key]);
         slots.filter_map(|slot| Some((slot, slot.entry()?)))
     }
@@ -266,7 +267,7 @@ impl Replica {
     pub(super) fn iter_recordings_at(
         &self,
         sealed_location: &[u8],
-    ) -> impl Iterator<Item = (&Slot, &Entry)> {
+    ) -> impl Iterator<Item = (&Slot, &ManifestEntry)> {
         let locations = sealed_location.first_chunk().into_iter().flat_map(|&nonce| {
             self.recording_locations.range((nonce, RowKey([0; 16]))..=(nonce, RowKey([0xff; 16])))
         });
@@ -300,7 +301,7 @@ impl Replica {
         self.put_record(record);
     }
 
-    pub(super) fn modify_entry(&mut self, key: RowKey, modify: impl FnOnce(&mut Entry)) {
+    pub(super) fn modify_entry(&mut self, key: RowKey, modify: impl FnOnce(&mut ManifestEntry)) {
         self.modify_record(key, |record| {
             if let Some(entry) = record.row.entry_mut() {
                 modify(entry);
@@ -324,7 +325,7 @@ impl Replica {
     }
 
     /// Replaces the tombstone `key`, or its absence, by `entry`.
-    pub(super) fn put_entry(&mut self, key: RowKey, entry: Entry) {
+    pub(super) fn put_entry(&mut self, key: RowKey, entry: ManifestEntry) {
         let mut record = Record::new(key, Body::Entry(entry.into()));
         record.row.revision = self.get_next_revision();
         if let Some(old) = self.slots.get(&key) {
@@ -400,7 +401,7 @@ impl Replica {
 
 /// Returns whether `entry` overtakes the others. A shard does not, since the custodian would take a
 /// member that it has no row for as another publisher's.
-fn is_urgent(entry: &Entry) -> bool {
+fn is_urgent(entry: &ManifestEntry) -> bool {
     matches!(entry.timing, Timing::Immediate | Timing::Replacement)
         && entry.is_list()
         && entry.kind != FileKind::Shard

@@ -487,7 +487,7 @@ impl Session {
         if let Some(TaggedHead { head, .. }) = version.head
             && head.generation > replica.header.generation
         {
-            adopt_head(replica, context.schedule, head);
+            merge_head(replica, context.schedule, head);
         }
         replica.header.confirmed_settings = version.head.map(|tagged| tagged.head.settings);
         // The statuses may belong to rows that the replica does not have, unless they explain the digest.
@@ -581,7 +581,7 @@ impl Session {
 }
 
 /// Takes over what a later state of the depositor has set, unless this one has an unconfirmed change.
-fn adopt_head(replica: &mut Replica, schedule: &mut Schedule, head: Head) {
+fn merge_head(replica: &mut Replica, schedule: &mut Schedule, head: Head) {
     let header = &mut replica.header;
     let confirmed_schedule = header.confirmed_settings.map_or(Schedule::WEEKLY, |it| it.schedule);
     if header.phase != Phase::Closed && *schedule == confirmed_schedule {

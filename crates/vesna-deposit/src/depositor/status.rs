@@ -7,7 +7,7 @@ use vesna_proto::{ContentHash, FileInfo, FileKind, LinkId};
 
 use super::replica::{Claim, Presence, Priority, Replica, Slot, Standing};
 use super::{Deposit, Depositor};
-use crate::manifest::{Cause, Entry, Phase, Timing};
+use crate::manifest::{Cause, ManifestEntry, Phase, Timing};
 use crate::{DepositorStorage, LibraryState, Refusal};
 
 /// What a depositor and its custodian are doing.
@@ -142,7 +142,7 @@ impl Depositor {
         self.iter_embargoed_entries(unix_s).map(|entry| entry.file.hash).collect()
     }
 
-    fn iter_embargoed_entries(&self, unix_s: u64) -> impl Iterator<Item = &Entry> {
+    fn iter_embargoed_entries(&self, unix_s: u64) -> impl Iterator<Item = &ManifestEntry> {
         let entries = self.find_current().into_iter().flat_map(|it| it.replica.iter_entries());
         let entries = entries.filter(|(slot, _)| !slot.record.was_released).map(|(_, it)| it);
         entries.filter(move |entry| entry.is_visible() && entry.release_unix_s > Some(unix_s))
@@ -282,14 +282,6 @@ impl Depositor {
     pub fn get_location(&self, hash: &ContentHash) -> Option<Vec<u8>> {
         self.iter_replicas().find_map(|replica| {
             Some(replica.keys.open_location(&replica.find_slot(hash)?.entry()?.sealed_location))
-        })
-    }
-
-    /// Returns the hash and the location of each entry of each deposit.
-    pub fn iter_locations(&self) -> impl Iterator<Item = (ContentHash, Vec<u8>)> {
-        self.iter_replicas().flat_map(|replica| {
-            let entries = replica.iter_entries();
-            entries.map(|(_, it)| (it.file.hash, replica.keys.open_location(&it.sealed_location)))
         })
     }
 
@@ -490,7 +482,7 @@ impl Replica {
                 .any(|key| self.slots.get(key).map_or(list.kind != FileKind::Shard, is_blocking))
     }
 
-    fn build_view<'a>(&self, slot: &Slot, entry: &'a Entry) -> FileView<'a> {
+    fn build_view<'a>(&self, slot: &Slot, entry: &'a ManifestEntry) -> FileView<'a> {
         // Before its first manifest, a custodian from before an upgrade has what it had.
         let is_imported = self.header.generation == 0 && slot.record.was_stored;
         let state = if !entry.is_visible() || self.is_closed() || self.is_blocked(slot) {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use vesna_proto::{ContentHash, Time};
 
 use crate::collection::{Collection, CollectionOrigin};
-use crate::entry::{Entry, Role};
+use crate::entry::{DownloadEntry, Role};
 use crate::plan::EarlierEdition;
 use crate::{
     Action, Change, Choices, DownloadFailure, DownloadState, Downloads, FailureCause, FileRecord,
@@ -63,7 +63,7 @@ impl Downloads {
     ) -> Option<PathBuf> {
         let hash = self.publishing_hashes.remove(&id)?;
         let mut directory = None;
-        if self.entries.get(id).is_some_and(Entry::is_active) {
+        if self.entries.get(id).is_some_and(DownloadEntry::is_active) {
             match self.open_edition(now, id, &edition) {
                 Ok(opened) => directory = opened,
                 Err(failure) => self.fail_entry(id, failure),
@@ -136,7 +136,7 @@ impl Downloads {
         let request = Request { tags: None, selections: Vec::new(), ..request };
         let (collection, selected) = Collection::from_saved(request, saved, listing.clone());
         let label = Label { name: listing.title.clone(), ..Label::default() };
-        let mut entry = Entry::new(id, hash, label, Role::Collection(collection.into()));
+        let mut entry = DownloadEntry::new(id, hash, label, Role::Collection(collection.into()));
         entry.set_state(DownloadState::Running);
         self.entries.remove(id);
         self.waiting_prefetches.remove(&id);
@@ -189,13 +189,13 @@ impl Downloads {
     /// its stable link. Those are opened later, and must not find their files declined.
     fn collect_selections(
         &self,
-        entry: &Entry,
+        entry: &DownloadEntry,
         edition: &NewEdition,
     ) -> Result<Vec<Selection>, DownloadFailure> {
         let listing = &edition.listing;
         let get_output_path =
-            |entry: &Entry| entry.get_request().map(|own| own.output_path.clone());
-        let list_selections = |entry: &Entry| match entry.get_waiting_request() {
+            |entry: &DownloadEntry| entry.get_request().map(|own| own.output_path.clone());
+        let list_selections = |entry: &DownloadEntry| match entry.get_waiting_request() {
             _ if self.waiting_prefetches.contains_key(&entry.id) => Vec::new(),
             Some(request) if !request.selections.is_empty() => request.selections.clone(),
             _ => vec![Selection::Added],
@@ -274,8 +274,9 @@ impl Downloads {
     pub(super) fn create_members(&mut self, id: u64, mut selected: BTreeMap<usize, Pending>) {
         let Some(collection) = self.get_collection(id) else { return };
         let (listing, directory) = (collection.listing.clone(), collection.directory.clone());
-        let is_free =
-            |entry: &&Entry| matches!(entry.role, Role::Unrequested) && entry.removal.is_none();
+        let is_free = |entry: &&DownloadEntry| {
+            matches!(entry.role, Role::Unrequested) && entry.removal.is_none()
+        };
         let mut free_ids = Vec::from_iter(
             self.entries.iter_below(&directory).filter(is_free).map(|entry| entry.id),
         );
@@ -403,7 +404,7 @@ impl Downloads {
         &self,
         id: u64,
         edition: &NewEdition,
-    ) -> Vec<(&Entry, &Collection)> {
+    ) -> Vec<(&DownloadEntry, &Collection)> {
         let (hash, listing) = (self.entries.get(id).map(|entry| entry.hash), &edition.listing);
         let hashes: HashSet<ContentHash> = listing.files.iter().map(|file| file.hash).collect();
         let predecessors = self.iter_collections().filter(|(entry, earlier)| {
@@ -506,7 +507,7 @@ impl Downloads {
         self.entries.get(id)?.get_collection()
     }
 
-    pub(super) fn iter_collections(&self) -> impl Iterator<Item = (&Entry, &Collection)> {
+    pub(super) fn iter_collections(&self) -> impl Iterator<Item = (&DownloadEntry, &Collection)> {
         let entries =
             self.entries.collections_by_directory.values().filter_map(|&id| self.entries.get(id));
         entries.filter_map(|entry| Some((entry, entry.get_collection()?)))
@@ -532,13 +533,19 @@ fn check_copy_counts(listing: &Listing) -> Result<(), DownloadFailure> {
 
 impl Collection {
     /// Returns a paused entry for the file `index` of this collection, whose ID is `id`.
-    pub(super) fn create_member(&self, id: u64, index: usize, record: Option<FileRecord>) -> Entry {
+    pub(super) fn create_member(
+        &self,
+        id: u64,
+        index: usize,
+        record: Option<FileRecord>,
+    ) -> DownloadEntry {
         let file = &self.listing.files[index];
         let is_renamed = record
             .as_ref()
             .is_some_and(|record| !file.is_saved_as(&self.directory, &record.file.path));
         let role = Role::Member { membership: Membership { id, index }, is_renamed };
-        let mut member = Entry::new(self.get_member_id(index), file.hash, file.to_label(), role);
+        let mut member =
+            DownloadEntry::new(self.get_member_id(index), file.hash, file.to_label(), role);
         if let Some(record) = record {
             member.set_record(record);
         }

@@ -2,7 +2,7 @@
 
 use vesna_proto::Time;
 
-use crate::entry::{Activity, Entry};
+use crate::entry::{Activity, DownloadEntry};
 use crate::members::{MemberStage, Members};
 use crate::{Change, CollectionSummary, DownloadFailure, DownloadState, Downloads, Presence};
 
@@ -38,7 +38,7 @@ impl Downloads {
     }
 
     fn start_next_members(&mut self, now: Time, id: u64) {
-        let get_remaining = |member: &Entry| member.count_remaining_bytes().unwrap_or(0);
+        let get_remaining = |member: &DownloadEntry| member.count_remaining_bytes().unwrap_or(0);
         let mut file_count = self.iter_window(id).count();
         let mut byte_count: u64 = self.iter_window(id).map(get_remaining).sum();
         let Some(members) = self.entries.get_members(id) else { return };
@@ -127,10 +127,10 @@ impl Downloads {
         let Some(collection) = self.get_collection(id) else { return false };
         self.find_first_member(id).map(MemberStage::from_member) == Some(MemberStage::Retracted)
             && collection.declined.len() < collection.listing.files.len()
-            && !self.entries.iter_below(&collection.directory).any(Entry::has_file)
+            && !self.entries.iter_below(&collection.directory).any(DownloadEntry::has_file)
     }
 
-    pub(super) fn summarize_collection(&self, entry: &Entry) -> Option<CollectionSummary> {
+    pub(super) fn summarize_collection(&self, entry: &DownloadEntry) -> Option<CollectionSummary> {
         let collection = entry.get_collection()?;
         let no_members = Members::default();
         let members = self.entries.get_members(entry.id).unwrap_or(&no_members);
@@ -150,16 +150,16 @@ impl Downloads {
         })
     }
 
-    fn find_first_member(&self, id: u64) -> Option<&Entry> {
+    fn find_first_member(&self, id: u64) -> Option<&DownloadEntry> {
         self.entries.iter_members(id).next()
     }
 
     /// Returns the members that use the line, or are about to.
-    fn iter_window(&self, id: u64) -> impl Iterator<Item = &Entry> {
+    fn iter_window(&self, id: u64) -> impl Iterator<Item = &DownloadEntry> {
         self.iter_stage(id, MemberStage::Receiving).chain(self.iter_stage(id, MemberStage::Stalled))
     }
 
-    fn iter_stage(&self, id: u64, stage: MemberStage) -> impl Iterator<Item = &Entry> {
+    fn iter_stage(&self, id: u64, stage: MemberStage) -> impl Iterator<Item = &DownloadEntry> {
         let members = self.entries.get_members(id).into_iter();
         members
             .flat_map(move |members| members.iter_stage(stage))

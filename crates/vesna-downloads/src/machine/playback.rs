@@ -7,7 +7,7 @@ use std::time::Duration;
 use vesna_proto::{ContentHash, Time};
 
 use crate::download::Playback;
-use crate::entry::{Activity, Entry};
+use crate::entry::{Activity, DownloadEntry};
 use crate::{Action, Download, DownloadState, Downloads, RequestError};
 
 impl Downloads {
@@ -25,8 +25,8 @@ impl Downloads {
     }
 
     /// Starts a member with `hash` that waits for earlier members, since a stream reads it.
-    pub fn expedite_member(&mut self, now: Time, hash: ContentHash) {
-        let is_ready = |entry: &Entry| {
+    pub fn prioritize_member(&mut self, now: Time, hash: ContentHash) {
+        let is_ready = |entry: &DownloadEntry| {
             entry.activity.is_deferred
                 && entry.needs_content()
                 && entry.get_membership().is_some_and(|own| self.can_start_members(own.id))
@@ -87,7 +87,7 @@ impl Downloads {
         self.actions.push_back(Action::StoreRequests { extra_delay: Duration::ZERO });
     }
 
-    fn find_playable_entry(&self, hash: ContentHash) -> Option<&Entry> {
+    fn find_playable_entry(&self, hash: ContentHash) -> Option<&DownloadEntry> {
         let entries = self.entries.iter_by_hash(hash);
         entries
             .filter(|entry| entry.has_file() || entry.needs_content())

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use vesna_proto::{ContentHash, Time};
 
-use crate::entry::{Entry, Role};
+use crate::entry::{DownloadEntry, Role};
 use crate::{
     Change, Download, Downloads, Label, NewRequest, Presence, Removal, RequestError, SeriesId,
 };
@@ -32,7 +32,8 @@ impl Downloads {
     /// The request is not stored until the edition has arrived, and no command repeats it.
     pub fn start_prefetch(&mut self, now: Time, new: NewPrefetch) -> Result<u64, RequestError> {
         self.check_capacity(1 + new.file_hashes.len())?;
-        let is_open = |entry: &Entry| entry.get_collection().is_some() && entry.removal.is_none();
+        let is_open =
+            |entry: &DownloadEntry| entry.get_collection().is_some() && entry.removal.is_none();
         let id = if let Some(id) = self.entries.list_ids(new.hash, is_open).pop() {
             self.select_prefetched(now, id, &new.file_hashes);
             id
@@ -152,12 +153,12 @@ impl Downloads {
         entries.all(|own| self.is_prefetched(own) || self.waiting_prefetches.contains_key(&own.id))
     }
 
-    pub(super) fn is_prefetched(&self, entry: &Entry) -> bool {
+    pub(super) fn is_prefetched(&self, entry: &DownloadEntry) -> bool {
         let collection = entry.get_membership().and_then(|own| self.get_collection(own.id));
         collection.is_some_and(|collection| collection.prefetched.contains(&entry.hash))
     }
 
-    fn iter_prefetched(&self) -> impl Iterator<Item = &Entry> {
+    fn iter_prefetched(&self) -> impl Iterator<Item = &DownloadEntry> {
         self.iter_collections().flat_map(move |(parent, collection)| {
             let entries =
                 collection.prefetched.iter().flat_map(|&own| self.entries.iter_by_hash(own));

@@ -6,7 +6,7 @@ use vesna_proto::{ContentHash, DownloadStatus, StallReason, Time};
 
 use super::rate_meter::{BLOCK_TIMEOUT, REPORT_INTERVAL};
 use super::transfer::{Stage, Transfer};
-use crate::entry::{Activity, Entry};
+use crate::entry::{Activity, DownloadEntry};
 use crate::{Change, Downloads};
 
 /// Periodic checks of idle transfers are that many times rarer as there are multiples of this count,
@@ -87,7 +87,7 @@ impl Downloads {
             }
             _ => Activity::default(),
         };
-        let update_entry = |entry: &mut Entry| {
+        let update_entry = |entry: &mut DownloadEntry| {
             let old_bytes = std::mem::replace(&mut entry.verified_bytes, verified_bytes);
             if entry.get_membership().is_none() {
                 entry.label.size = status.size.or(entry.label.size);
@@ -99,7 +99,7 @@ impl Downloads {
             entry.activity = activity;
             has_changed
         };
-        let is_outdated = |entry: &Entry| {
+        let is_outdated = |entry: &DownloadEntry| {
             entry.needs_content()
                 && ((entry.verified_bytes, entry.activity) != (verified_bytes, activity)
                     || status.size.is_some_and(|size| entry.label.size != Some(size)))

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use vesna_proto::{ContentHash, FileInfo};
 
 use crate::collection::Collection;
-use crate::entry::{Activity, Entry, Role};
+use crate::entry::{Activity, DownloadEntry, Role};
 use crate::{Download, Downloads, Label, Listing, NewRequest, RequestError, Target, TargetKind};
 
 impl Downloads {
@@ -45,35 +45,37 @@ impl Downloads {
     pub fn iter_saved_paths(&self, id: u64) -> impl Iterator<Item = &Path> {
         let id = self.resolve_id(id);
         let entries = self.entries.get(id).into_iter().chain(self.entries.iter_members(id));
-        entries.filter_map(Entry::get_saved_path)
+        entries.filter_map(DownloadEntry::get_saved_path)
     }
 
     /// Returns the ID of each entry, cleared or not, and the text by which a search would find it.
     /// One that is saved under another name has a second item, right after its first, with that name.
     pub fn list_descriptions(&self) -> Vec<(u64, FileInfo)> {
-        let get_saved_name = |entry: &Entry| {
+        let get_saved_name = |entry: &DownloadEntry| {
             let name = self.get_listed_path(entry)?;
             // The number that a taken name gets would match an episode's.
             Some(remove_name_number(&name.file_name()?.to_string_lossy()))
         };
-        let describe_file = |entry: &Entry, get_name: &dyn Fn(&Entry) -> Option<String>| {
-            let Label { name, mut directory, size } = entry.label.clone();
-            let name = get_name(entry).unwrap_or(name);
-            if let Some(collection) =
-                entry.get_membership().and_then(|own| self.entries.get(own.id))
-            {
-                let title = get_name(collection).unwrap_or_else(|| collection.label.name.clone());
-                directory = format!("{title}/{directory}");
-            }
-            let tags = entry.get_request().and_then(|request| request.tags.as_deref()).cloned();
-            FileInfo {
-                hash: entry.hash,
-                name,
-                directory,
-                size: size.unwrap_or(0),
-                tags: tags.unwrap_or_default(),
-            }
-        };
+        let describe_file =
+            |entry: &DownloadEntry, get_name: &dyn Fn(&DownloadEntry) -> Option<String>| {
+                let Label { name, mut directory, size } = entry.label.clone();
+                let name = get_name(entry).unwrap_or(name);
+                if let Some(collection) =
+                    entry.get_membership().and_then(|own| self.entries.get(own.id))
+                {
+                    let title =
+                        get_name(collection).unwrap_or_else(|| collection.label.name.clone());
+                    directory = format!("{title}/{directory}");
+                }
+                let tags = entry.get_request().and_then(|request| request.tags.as_deref()).cloned();
+                FileInfo {
+                    hash: entry.hash,
+                    name,
+                    directory,
+                    size: size.unwrap_or(0),
+                    tags: tags.unwrap_or_default(),
+                }
+            };
         let mut descriptions = Vec::with_capacity(self.entries.iter().len());
         for entry in self.entries.iter().filter(|entry| entry.has_file() || !self.is_cleared(entry))
         {
@@ -162,24 +164,24 @@ impl Downloads {
     pub fn needs_lookup(&self, hash: ContentHash) -> bool {
         self.entries
             .iter_by_hash(hash)
-            .filter_map(Entry::get_collection)
+            .filter_map(DownloadEntry::get_collection)
             .any(|own| own.needs_lookup)
     }
 
     /// Returns the entry that a command may name as `id`. A cleared collection is only its files.
-    pub(super) fn get_entry(&self, id: u64) -> Result<&Entry, RequestError> {
+    pub(super) fn get_entry(&self, id: u64) -> Result<&DownloadEntry, RequestError> {
         let entry =
             self.entries.get(id).filter(|entry| entry.file.is_some() || !self.is_cleared(entry));
         entry.ok_or(RequestError::UnknownDownload { id })
     }
 
     /// Returns the collection that `entry` is or belongs to.
-    pub(super) fn find_collection(&self, entry: &Entry) -> Option<&Collection> {
+    pub(super) fn find_collection(&self, entry: &DownloadEntry) -> Option<&Collection> {
         self.get_collection(entry.get_membership().map_or(entry.id, |membership| membership.id))
     }
 
     /// Returns whether `entry` is not in the list.
-    pub(super) fn is_cleared(&self, entry: &Entry) -> bool {
+    pub(super) fn is_cleared(&self, entry: &DownloadEntry) -> bool {
         match (&entry.role, self.find_collection(entry)) {
             (Role::Unrequested, _) => true,
             (Role::Member { membership, .. }, Some(collection)) => {
@@ -189,7 +191,7 @@ impl Downloads {
         }
     }
 
-    pub(super) fn build_target(&self, entry: &Entry) -> Target {
+    pub(super) fn build_target(&self, entry: &DownloadEntry) -> Target {
         let mut target = Target {
             id: entry.id,
             hash: entry.hash,
@@ -206,8 +208,9 @@ impl Downloads {
         };
         let iter_same_entries =
             || self.entries.iter_by_hash(entry.hash).filter(|other| other.id != entry.id);
-        let mut saved_paths =
-            iter_same_entries().filter(|other| other.is_saved()).filter_map(Entry::get_saved_path);
+        let mut saved_paths = iter_same_entries()
+            .filter(|other| other.is_saved())
+            .filter_map(DownloadEntry::get_saved_path);
         if let Some(request) = entry.get_request() {
             target.output_path = request.output_path.clone();
             target.mount_point = request.mount_point.clone();
@@ -233,7 +236,7 @@ impl Downloads {
         target
     }
 
-    pub(super) fn describe_entry(&self, entry: &Entry) -> Download {
+    pub(super) fn describe_entry(&self, entry: &DownloadEntry) -> Download {
         let Activity { bytes_per_s, circuit_count, stall, .. } = entry.activity;
         let is_cleared = self.is_cleared(entry);
         Download {
@@ -266,7 +269,7 @@ impl Downloads {
         }
     }
 
-    fn get_listed_path(&self, entry: &Entry) -> Option<PathBuf> {
+    fn get_listed_path(&self, entry: &DownloadEntry) -> Option<PathBuf> {
         match (&entry.role, entry.get_saved_path()) {
             (Role::Collection(collection), _) => Some(collection.directory.clone()),
             (_, Some(path)) if entry.state.is_finished() => Some(path.into()),

@@ -6,7 +6,7 @@ use vesna_proto::Time;
 
 use crate::collection::Collection;
 use crate::download::Presence;
-use crate::entry::{Entry, Role};
+use crate::entry::{DownloadEntry, Role};
 use crate::record::FileRecord;
 use crate::{Change, Downloads, Label, Membership, SavedFile};
 
@@ -34,7 +34,7 @@ impl Downloads {
             }
             // A member keeps its file only while that is in a directory of its collection.
             let collection_id = self.find_owning_collection(&record.file.path).map(|(id, _)| id);
-            let keeps_file = |entry: &Entry| match entry.role {
+            let keeps_file = |entry: &DownloadEntry| match entry.role {
                 Role::Member { membership, .. } => Some(membership.id) == collection_id,
                 // A removal that waits for the rename must find the file.
                 _ => !entry.is_record_only() || entry.removal.is_some(),
@@ -132,7 +132,7 @@ impl Downloads {
 
     /// Finishes the entry `id` with `record`. An earlier file of that gets its own entry.
     fn finish_entry(&mut self, id: u64, record: FileRecord) {
-        let earlier = self.entries.get(id).and_then(Entry::to_record);
+        let earlier = self.entries.get(id).and_then(DownloadEntry::to_record);
         self.set_file(id, record.file.clone());
         self.entries.update(id, |entry| entry.set_record(record));
         if let Some(earlier) = earlier
@@ -159,7 +159,7 @@ impl Downloads {
     }
 
     /// Takes the file at `path` from the entries that satisfy `predicate`. A finished one ends.
-    fn release_path(&mut self, now: Time, path: &Path, predicate: impl Fn(&Entry) -> bool) {
+    fn release_path(&mut self, now: Time, path: &Path, predicate: impl Fn(&DownloadEntry) -> bool) {
         let entries = self.entries.iter_by_path(path).filter(|entry| predicate(entry));
         for id in Vec::from_iter(entries.map(|entry| entry.id)) {
             let has_ended = self.entries.update(id, |entry| {
@@ -194,7 +194,7 @@ impl Downloads {
         directories.reverse();
         let label = Label { name, directory: directories.join("/"), size: Some(record.file.size) };
         let id = self.derive_record_id(path);
-        let mut entry = Entry::new(id, record.hash, label, role);
+        let mut entry = DownloadEntry::new(id, record.hash, label, role);
         entry.set_record(record);
         self.entries.insert(entry);
         self.report_change(id, Change::State);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use vesna_proto::{ContentHash, Time};
 
-use crate::entry::{Entry, Removal, RemovalStage, Role};
+use crate::entry::{DownloadEntry, Removal, RemovalStage, Role};
 use crate::{Action, Change, Deletion, DownloadState, Downloads, Presence, RequestError};
 
 /// The completed files that stay listed. The oldest is removed first; its file stays.
@@ -58,8 +58,11 @@ impl Downloads {
         self.start_removals(now, &file_ids, removal);
         for id in collection_ids {
             let mut member_ids = self.entries.list_member_ids(id);
-            let has_file = self.entries.iter_members(id).any(Entry::has_file);
-            if keeps_files && has_file && self.entries.iter_members(id).any(Entry::needs_content) {
+            let has_file = self.entries.iter_members(id).any(DownloadEntry::has_file);
+            if keeps_files
+                && has_file
+                && self.entries.iter_members(id).any(DownloadEntry::needs_content)
+            {
                 member_ids.into_iter().for_each(|id| self.cancel_member(now, id));
                 continue;
             }
@@ -149,7 +152,7 @@ impl Downloads {
     fn decline_member(&mut self, id: u64) {
         let Some(entry) = self.entries.get(id) else { return };
         let (Some(membership), hash) = (entry.get_membership(), entry.hash) else { return };
-        if self.entries.get(membership.id).is_some_and(Entry::is_being_cleared) {
+        if self.entries.get(membership.id).is_some_and(DownloadEntry::is_being_cleared) {
             return;
         }
         let is_discarded = self.is_prefetched(entry)
@@ -219,7 +222,7 @@ impl Downloads {
 
     /// Starts to remove the entries `ids`, which are no collections.
     fn start_removals(&mut self, now: Time, ids: &[u64], removal: Removal) {
-        let mark_entry = |entry: &mut Entry| {
+        let mark_entry = |entry: &mut DownloadEntry| {
             let mut removal = removal;
             if !entry.state.is_finished() && entry.removal.is_none() {
                 entry.has_new_file = false;
@@ -241,7 +244,8 @@ impl Downloads {
         if self.is_being_renamed(hash) {
             return;
         }
-        let is_pending = |entry: &Entry| entry.removal.is_some_and(|stage| !stage.is_started);
+        let is_pending =
+            |entry: &DownloadEntry| entry.removal.is_some_and(|stage| !stage.is_started);
         for id in self.entries.list_ids(hash, is_pending) {
             let Some(entry) = self.entries.get(id) else { continue };
             let deletion = entry.find_deletion();
@@ -271,7 +275,7 @@ impl Downloads {
     }
 }
 
-impl Entry {
+impl DownloadEntry {
     fn is_being_cleared(&self) -> bool {
         self.removal
             .is_some_and(|stage| matches!(stage.removal, Removal::KeepFile | Removal::DeleteIfNew))

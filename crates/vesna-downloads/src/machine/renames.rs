@@ -15,7 +15,7 @@ use vesna_proto::{ContentHash, Time};
 use super::queries::remove_name_number;
 use crate::action::SignedDirectory;
 use crate::collection::{Collection, RETRACTED_SUFFIX, get_retracted_directory};
-use crate::entry::{Entry, Role};
+use crate::entry::{DownloadEntry, Role};
 use crate::{Action, Change, Downloads, Listing, Target};
 
 /// An [`Action::RenameFiles`] that is not answered.
@@ -26,7 +26,7 @@ pub(super) struct RunningRenames {
 }
 
 /// Returns the path of the file of `entry` in `directory`, with and without its number.
-fn get_relative_paths(directory: &Path, entry: &Entry) -> Option<[String; 2]> {
+fn get_relative_paths(directory: &Path, entry: &DownloadEntry) -> Option<[String; 2]> {
     let path = entry.get_saved_path()?.strip_prefix(directory).ok()?;
     let mut names: Vec<&str> = path.iter().map(|name| name.to_str()).collect::<Option<_>>()?;
     let numbered_path = names.join("/");

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, Time};
 
 use crate::collection::{Collection, SavedCollection};
-use crate::entry::{Entry, Role};
+use crate::entry::{DownloadEntry, Role};
 use crate::playbacks::Playbacks;
 use crate::{Action, Downloads, FileRecord, Label, Listing, Pending, Playback, Presence, Request};
 
@@ -131,7 +131,7 @@ impl Downloads {
                         (pending, record_path) = (None, path.clone());
                         downloads.mark_unstored(id, Duration::ZERO);
                     }
-                    let entry = Entry::new(
+                    let entry = DownloadEntry::new(
                         id,
                         hash,
                         label,
@@ -149,7 +149,8 @@ impl Downloads {
                     if selected.len() < selected_count {
                         downloads.mark_unstored(id, Duration::ZERO);
                     }
-                    let entry = Entry::new(id, hash, label, Role::Collection(collection.into()));
+                    let entry =
+                        DownloadEntry::new(id, hash, label, Role::Collection(collection.into()));
                     collections.push((entry, selected));
                 }
                 (RowContent::Collection(_), None) => downloads.mark_unstored(id, Duration::ZERO),
@@ -170,13 +171,14 @@ impl Downloads {
     fn restore_file_request(
         &mut self,
         now: Time,
-        entry: Entry,
+        entry: DownloadEntry,
         pending: Option<Pending>,
         record_path: Option<PathBuf>,
     ) {
         let (id, hash) = (entry.id, entry.hash);
         let recorded = record_path.and_then(|path| self.entries.iter_by_path(&path).next());
-        let record = recorded.and_then(Entry::to_record).filter(|record| record.hash == hash);
+        let record =
+            recorded.and_then(DownloadEntry::to_record).filter(|record| record.hash == hash);
         if record.is_none() && pending.is_none() {
             return self.mark_unstored(id, Duration::ZERO);
         }
@@ -218,7 +220,7 @@ impl Downloads {
     /// Makes the next [`Self::take_changes`] return the progress of the running transfers.
     pub fn mark_progress_unstored(&mut self) {
         for hash in Vec::from_iter(self.transfers.keys().copied()) {
-            for id in self.entries.list_ids(hash, Entry::is_active) {
+            for id in self.entries.list_ids(hash, DownloadEntry::is_active) {
                 self.mark_unstored(id, Duration::ZERO);
             }
         }
@@ -238,7 +240,7 @@ impl Downloads {
         }
     }
 
-    fn build_row(&self, entry: &Entry) -> Option<RequestRow> {
+    fn build_row(&self, entry: &DownloadEntry) -> Option<RequestRow> {
         let content = match entry.get_collection() {
             Some(collection) => {
                 RowContent::Collection(collection.to_saved(self.get_choices(entry.id)).into())

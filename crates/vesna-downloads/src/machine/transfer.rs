@@ -15,7 +15,7 @@ use std::time::Duration;
 use vesna_proto::{ContentHash, DownloadStatus, FileInfo, StallReason, Time};
 
 use super::rate_meter::RateMeter;
-use crate::entry::{Activity, Entry, Role};
+use crate::entry::{Activity, DownloadEntry, Role};
 use crate::{
     Action, Change, DownloadFailure, DownloadState, Downloads, FileRecord, Presence, Recovery,
     SaveError, SavedFile, Target,
@@ -93,7 +93,7 @@ impl Downloads {
         status.into_iter().for_each(|status| self.handle_status(now, file.hash, status));
         self.set_default_label(file.hash, &file.name, &file.directory);
         self.set_proved_size(file.hash, file.size);
-        for id in self.entries.list_ids(file.hash, Entry::is_active) {
+        for id in self.entries.list_ids(file.hash, DownloadEntry::is_active) {
             self.entries.update(id, |entry| entry.set_default_tags(&file.tags));
             self.report_change(id, Change::Started);
         }
@@ -214,7 +214,7 @@ impl Downloads {
         // The last chunks of a transfer are not flushed before the storage answers.
         let stage = self.transfers.get(&hash).map(|transfer| &transfer.stage);
         let is_flushed = !matches!(stage, Some(Stage::Receiving { .. }));
-        for id in self.entries.list_ids(hash, Entry::is_active) {
+        for id in self.entries.list_ids(hash, DownloadEntry::is_active) {
             self.entries.update(id, |entry| {
                 entry.activity = Activity { is_saving: true, ..Activity::default() };
                 if is_flushed {
@@ -258,7 +258,7 @@ impl Downloads {
     fn end_transfer(&mut self, hash: ContentHash) {
         self.stop_receiving(hash);
         self.transfers.remove(&hash);
-        if !self.entries.iter_by_hash(hash).any(Entry::needs_content) {
+        if !self.entries.iter_by_hash(hash).any(DownloadEntry::needs_content) {
             self.actions.push_back(Action::DiscardPartial(hash));
         }
         self.issue_removals(hash);
@@ -267,7 +267,7 @@ impl Downloads {
     fn set_stage(&mut self, now: Time, hash: ContentHash, stage: Stage) {
         if let Stage::AwaitingSpace { size, .. } = stage {
             let activity = Activity { stall: Some(StallReason::DiskFull), ..Activity::default() };
-            for id in self.entries.list_ids(hash, Entry::is_active) {
+            for id in self.entries.list_ids(hash, DownloadEntry::is_active) {
                 self.entries.update(id, |entry| {
                     entry.activity = activity;
                     entry.verified_bytes = size.unwrap_or(entry.verified_bytes);
@@ -286,7 +286,7 @@ impl Downloads {
 
     /// Names the requests for `hash` that have no name yet.
     fn set_default_label(&mut self, hash: ContentHash, name: &str, directory: &str) {
-        let is_unnamed = |entry: &Entry| entry.label.name.is_empty();
+        let is_unnamed = |entry: &DownloadEntry| entry.label.name.is_empty();
         for id in self.entries.list_ids(hash, is_unnamed) {
             self.entries.update(id, |entry| {
                 entry.label.name = name.into();
@@ -299,7 +299,7 @@ impl Downloads {
 
     /// Replaces the claimed sizes of `hash`, and fails the members whose collection has lied.
     fn set_proved_size(&mut self, hash: ContentHash, size: u64) {
-        for id in self.entries.list_ids(hash, Entry::is_active) {
+        for id in self.entries.list_ids(hash, DownloadEntry::is_active) {
             let Some(entry) = self.entries.get(id) else { continue };
             match entry.label.size.filter(|_| entry.get_membership().is_some()) {
                 Some(listed_size) if listed_size != size => {
@@ -312,13 +312,13 @@ impl Downloads {
     }
 
     /// Returns the oldest active request for `hash` whose destination is not known to be full.
-    fn find_next_to_publish(&self, hash: ContentHash) -> Option<&Entry> {
+    fn find_next_to_publish(&self, hash: ContentHash) -> Option<&DownloadEntry> {
         let full_ids = self.transfers.get(&hash).map(|transfer| &transfer.full_ids);
         (self.entries.iter_by_hash(hash))
             .find(|entry| entry.is_active() && full_ids.is_none_or(|ids| !ids.contains(&entry.id)))
     }
 
-    fn find_active_entry(&self, hash: ContentHash) -> Option<&Entry> {
+    fn find_active_entry(&self, hash: ContentHash) -> Option<&DownloadEntry> {
         self.entries.iter_by_hash(hash).find(|entry| entry.is_active())
     }
 }

@@ -76,7 +76,7 @@ fn played_member_is_resumed_and_starts_before_earlier_ones() {
     let mut harness = Harness::new();
     open_collection(&mut harness, 100, create_listing(0..20, None));
     assert!(!harness.transfers.contains_key(&hash));
-    harness.downloads.expedite_member(harness.now, hash);
+    harness.downloads.prioritize_member(harness.now, hash);
     harness.run_actions();
     assert!(harness.transfers.contains_key(&hash));
 }

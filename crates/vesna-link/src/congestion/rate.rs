@@ -219,7 +219,7 @@ impl RateController {
         let utilization = usage.sent / (self.get_rate() * duration);
         let overflow = self.losses.record_epoch(usage, duration);
         self.is_overflowing = overflow.is_some();
-        self.learn_noise(sample, usage, utilization);
+        self.estimate_noise(sample, usage, utilization);
 
         let is_full = utilization > FULL_UTILIZATION;
         let (uplink_delay, is_own_loss, min_packet_count) = match scope {
@@ -277,7 +277,7 @@ impl RateController {
     }
 
     /// Updates the jitter and the random loss, in epochs where we cannot be their cause.
-    fn learn_noise(&mut self, sample: Sample, usage: EpochBytes, utilization: f64) {
+    fn estimate_noise(&mut self, sample: Sample, usage: EpochBytes, utilization: f64) {
         (self.quiet_epoch_count, self.busy_epoch_count) = if utilization < QUIET_UTILIZATION {
             (self.quiet_epoch_count.saturating_add(1), 0)
         } else {

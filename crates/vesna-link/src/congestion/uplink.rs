@@ -148,7 +148,7 @@ impl Uplink {
     }
 
     /// Charges the pacer with the handshakes' share of the time up to `now`.
-    pub(crate) fn pay_handshakes(&mut self, now: Instant) {
+    pub(crate) fn charge_handshake_share(&mut self, now: Instant) {
         self.pacer.charge(self.handshakes.advance(now).round() as usize);
     }
 

@@ -95,7 +95,8 @@ pub(crate) fn seal_pairing_beacon(
 ) -> (Beacon, Secret) {
     let private_key = InviteKey::generate(rng);
     let sender_key = private_key.compute_public_key();
-    let secret = derive_pairing_secret(&private_key.agree(public_key), public_key, &sender_key);
+    let secret =
+        derive_pairing_secret(&private_key.derive_shared_key(public_key), public_key, &sender_key);
     let mut body = encode_addresses(addresses, PAIRING_ADDRESSES_LEN);
     body.extend(compute_pairing_mac(&secret, &body));
     apply_pairing_keystream(&secret, &mut body);
@@ -110,7 +111,8 @@ pub(crate) fn open_pairing_beacon(
 ) -> Option<(Secret, Vec<SocketAddr>)> {
     let (&sender_key, body) = beacon.split_first_chunk()?;
     let sender_key = InviteKey(sender_key);
-    let secret = derive_pairing_secret(&private_key.agree(&sender_key), public_key, &sender_key);
+    let secret =
+        derive_pairing_secret(&private_key.derive_shared_key(&sender_key), public_key, &sender_key);
     let mut body = body.to_vec();
     apply_pairing_keystream(&secret, &mut body);
     let (addresses, mac) = body.split_last_chunk()?;

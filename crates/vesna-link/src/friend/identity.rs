@@ -21,7 +21,7 @@ pub struct Identity(#[serde(with = "hex")] [u8; 32]);
 impl Identity {
     /// Draws a new identity.
     pub fn generate(rng: &mut impl Rng) -> Self {
-        Self(draw_bytes(rng))
+        Self(generate_bytes(rng))
     }
 
     pub(crate) fn from_seed(seed: [u8; 32]) -> Self {
@@ -118,7 +118,7 @@ impl InviteKey {
 
     /// Draws a private key.
     pub(crate) fn generate(rng: &mut impl Rng) -> Self {
-        Self(draw_bytes(rng))
+        Self(generate_bytes(rng))
     }
 
     pub(crate) fn compute_public_key(&self) -> Self {
@@ -126,7 +126,7 @@ impl InviteKey {
     }
 
     /// Returns the key that this private key shares with the holder of `public_key`.
-    pub(crate) fn agree(&self, public_key: &Self) -> Self {
+    pub(crate) fn derive_shared_key(&self, public_key: &Self) -> Self {
         Self(x25519(self.0, public_key.0))
     }
 }
@@ -137,7 +137,7 @@ impl fmt::Debug for InviteKey {
     }
 }
 
-pub(crate) fn draw_bytes<const N: usize>(rng: &mut impl Rng) -> [u8; N] {
+pub(crate) fn generate_bytes<const N: usize>(rng: &mut impl Rng) -> [u8; N] {
     let mut bytes = [0; N];
     rng.fill_bytes(&mut bytes);
     bytes

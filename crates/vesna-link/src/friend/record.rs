@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::LinkId;
 
 use super::address::Address;
-use super::identity::{Fingerprint, Identity, InviteKey, Secret, draw_bytes};
+use super::identity::{Fingerprint, Identity, InviteKey, Secret, generate_bytes};
 use super::invite::{Invite, InviteError};
 use super::serials::{SerialHistory, resume_serial, skip_used_epochs};
 
@@ -76,7 +76,7 @@ impl Friend {
             addresses,
         );
         let friend = Self {
-            secret: Some(Secret(draw_bytes(rng))),
+            secret: Some(Secret(generate_bytes(rng))),
             invite_secret: Some(invite.derive_secret()),
             invite_key: Some(key),
             invite_expiry_time: Some(expiry_time),
@@ -115,7 +115,7 @@ impl Friend {
         second: (Fingerprint, Vec<Address>),
         rng: &mut impl Rng,
     ) -> (Self, Self) {
-        let secret = Some(Secret(draw_bytes(rng)));
+        let secret = Some(Secret(generate_bytes(rng)));
         let mut create_record = |is_inviter, (fingerprint, addresses)| Self {
             addresses,
             fingerprint: Some(fingerprint),

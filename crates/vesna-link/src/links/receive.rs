@@ -27,7 +27,7 @@ impl Links {
     /// Reads the socket and runs the timers. Follow it with [`Links::poll_event`].
     pub fn receive(&mut self, now: Instant, socket: &mut impl Socket) -> io::Result<()> {
         self.context.packet_pool.rewind();
-        self.context.uplink.pay_handshakes(now);
+        self.context.uplink.charge_handshake_share(now);
         let (mut batch_count, mut len) = (0, 0);
         for _ in 0..MAX_ITERATION_READ_COUNT {
             self.context.is_iteration_due = socket.receive(&mut |batch| {

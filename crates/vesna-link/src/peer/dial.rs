@@ -265,12 +265,12 @@ impl Peer {
     /// Leaves out the routes on which an earlier dial is waiting. A proxy may wait for a minute, and is
     /// asked again meanwhile if there are descriptors to spare.
     fn list_due_routes(&self, now: Instant, context: &Context) -> Vec<Route> {
-        let is_crowded = context.handshake_stream_count >= MAX_DIAL_STREAM_COUNT / 2;
+        let is_near_limit = context.handshake_stream_count >= MAX_DIAL_STREAM_COUNT / 2;
         let mut routes = self.list_routes(context);
         routes.retain(|route| {
             (self.handshakes.iter())
                 .filter_map(|handshake| handshake.get_wait_duration(now, route))
-                .all(|duration| duration >= STALL_TIMEOUT && !is_crowded)
+                .all(|duration| duration >= STALL_TIMEOUT && !is_near_limit)
         });
         routes
     }

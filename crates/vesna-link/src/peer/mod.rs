@@ -247,12 +247,12 @@ impl Peer {
             connection.session.push_signal(&Signal::UdpThrottled(false));
         }
         if advertised.is_some() {
-            self.learn_addresses(advertised, context);
+            self.update_addresses(advertised, context);
         }
         Ok(())
     }
 
-    fn learn_addresses(&mut self, advertised: Option<Vec<SocketAddr>>, context: &mut Context) {
+    fn update_addresses(&mut self, advertised: Option<Vec<SocketAddr>>, context: &mut Context) {
         context.is_topology_changed = true;
         if self.store_addresses(advertised) {
             self.report_change(false, context);

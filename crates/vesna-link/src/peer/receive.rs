@@ -113,7 +113,7 @@ impl Peer {
             connection.handle_trailer(time, trailer, context);
             context.is_topology_changed |= connection.record_arrival_ip(time, local_ip);
             if connection.follow_source(time, (source, answer_ip), trailer.send_stamp) {
-                self.learn_addresses(None, context);
+                self.update_addresses(None, context);
             }
         }
     }

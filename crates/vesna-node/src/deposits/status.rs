@@ -79,7 +79,7 @@ impl DepositWorker {
             let listed = friends.iter().filter(|friend| is_listed(friend.link));
             Vec::from_iter(listed.map(|friend| friend.name.clone()))
         };
-        let list_formers =
+        let list_former_custodians =
             |state| list_names(&|link| depositor.get_former_state(link) == Some(state));
         let summaries = custodian.list_deposits();
         let is_requesting = |link| custodian.iter_requesting_links().any(|other| other == link);
@@ -103,8 +103,10 @@ impl DepositWorker {
                 .filter(|friend| friend.can_be_custodian && depositor.has_mirror(friend.link))
                 .map(|friend| friend.name.clone())
                 .collect(),
-            former_custodians: list_formers(FormerState::Pending),
-            former_custodians_with_unknown_files: list_formers(FormerState::HasUnknownFiles),
+            former_custodians: list_former_custodians(FormerState::Pending),
+            former_custodians_with_unknown_files: list_former_custodians(
+                FormerState::HasUnknownFiles,
+            ),
             removed_former_custodian_count: depositor
                 .iter_former_links()
                 .filter(|&link| friends.iter().all(|friend| friend.link != link))

@@ -169,7 +169,7 @@ impl DirectorySearch {
         content: &SeriesContent,
     ) -> Result<SearchResult, vesna_store::Error> {
         let old_directory = moved.map(|earlier| earlier.directory.as_path());
-        let mut adopted = self.records.adopt_files(old_directory, &directory.path, content)?;
+        let mut adopted = self.records.import_files(old_directory, &directory.path, content)?;
         // The records that a restore has found have canonical paths.
         if !adopted.iter().any(|saved| saved.file.path.starts_with(&directory.path)) {
             directory.path = directory.path.canonicalize().unwrap_or(directory.path);
@@ -179,7 +179,7 @@ impl DirectorySearch {
             && path.symlink_metadata().is_ok_and(|metadata| metadata.is_dir())
         {
             let old_path = old_directory.map(get_retracted_directory);
-            adopted.extend(self.records.adopt_files(old_path.as_deref(), &path, content)?);
+            adopted.extend(self.records.import_files(old_path.as_deref(), &path, content)?);
         }
         let adopted_hashes: HashSet<ContentHash> = adopted.iter().map(|own| own.hash).collect();
         let mut changes =

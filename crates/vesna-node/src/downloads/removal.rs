@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use vesna_downloads::{DeletedFile, Presence, Removal};
 use vesna_proto::ContentHash;
-use vesna_store::{CheckScope, Offer, SavedDownload};
+use vesna_store::{CheckScope, SavedDownload, Visibility};
 
 use super::DownloadDriver;
 use super::jobs::JobKind;
@@ -369,7 +369,7 @@ impl DownloadDriver {
             let scanned = library.list_copies(&hash).into_iter();
             let mut own_files: BTreeMap<_, _> =
                 library.list_own_paths(&hash).into_iter().map(|path| (path, false)).collect();
-            own_files.extend(scanned.map(|file| (file.path, file.offer != Offer::None)));
+            own_files.extend(scanned.map(|file| (file.path, file.offer != Visibility::None)));
             let is_former_path = |path: &PathBuf| former_paths.contains(&(hash, path.clone()));
             let is_deposited = store.has_missing_deposited_file(&hash)
                 || (store.has_custodian() && own_files.keys().any(is_former_path));

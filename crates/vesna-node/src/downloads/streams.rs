@@ -109,7 +109,7 @@ impl DownloadDriver {
             }
         }
         for hash in streamed_hashes {
-            self.machine.expedite_member(context.time, hash);
+            self.machine.prioritize_member(context.time, hash);
             self.run_actions(context);
         }
         // A download that has restarted has lost its offsets, so they are set in every iteration.
@@ -146,7 +146,7 @@ impl DownloadDriver {
                 if waiting.deadline <= context.now {
                     downloads.streams.record_timeout(context.now, hash, offset);
                 }
-                waiting.read.responder.send(Err(downloads.explain_failed_read(context, hash)));
+                waiting.read.responder.send(Err(downloads.classify_failed_read(context, hash)));
             }
         });
         let store = context.protocol.storage_mut();
@@ -171,7 +171,7 @@ impl DownloadDriver {
         downloads.iter().any(|download| download.state == DownloadState::Running)
     }
 
-    fn explain_failed_read(&self, context: &Context, hash: ContentHash) -> Error {
+    fn classify_failed_read(&self, context: &Context, hash: ContentHash) -> Error {
         let download = self.machine.find_playable_download(hash);
         let error = match download.map(|download| self.annotate_download(context, download)) {
             Some(Download { state: DownloadState::Running, stall, .. }) => {

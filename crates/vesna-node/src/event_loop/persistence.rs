@@ -109,7 +109,7 @@ impl EventLoop {
             route_keys: RouteKeys::default(),
             started_at: now,
             clock: ProtocolClock::new(time),
-            housekeeping_time: now,
+            maintenance_time: now,
             saved_uplink: (0, now),
             iteration_count: 0,
             stop_time: None,

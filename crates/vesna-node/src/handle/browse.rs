@@ -110,7 +110,7 @@ impl Handle {
         self.run_procedure(move |handle| {
             let browser = Browser { handle, catalogs: handle.get_catalogs()?, link };
             browser.catalogs.save_catalog(&browser.link, true)?;
-            browser.recall_resolution().map(drop)
+            browser.get_cached_resolution().map(drop)
         })
     }
 
@@ -130,7 +130,7 @@ struct Browser<'a> {
 impl Browser<'_> {
     /// Returns the newest edition, and whether no search was sent for it.
     fn find_edition(&self, needs_lookup: bool) -> Result<(Announcement, bool), Error> {
-        let (resolution, is_recent) = self.recall_resolution()?;
+        let (resolution, is_recent) = self.get_cached_resolution()?;
         let is_cached = is_recent && !needs_lookup && resolution.edition.is_some();
         let mut resolved = Resolved { resolution, is_offered: false, is_online: is_cached };
         if !is_cached {
@@ -141,7 +141,7 @@ impl Browser<'_> {
             })?;
             let resolution = resolved.resolution.clone();
             self.handle.query_library(move |it| Ok(it.record_resolution(&resolution))).wait()?;
-            resolved.resolution = self.recall_resolution()?.0;
+            resolved.resolution = self.get_cached_resolution()?.0;
         }
         match resolved.require_edition()? {
             edition if edition.kind != EditionKind::Catalog => {
@@ -156,7 +156,7 @@ impl Browser<'_> {
     }
 
     /// Returns all that this node knows of the link, and whether a recent lookup has succeeded.
-    fn recall_resolution(&self) -> Result<(Resolution, bool), Error> {
+    fn get_cached_resolution(&self) -> Result<(Resolution, bool), Error> {
         let link = self.link.clone();
         let cached =
             self.use_cache(move |cache, context| cache.find_resolution(context.time, &link))?;

@@ -125,7 +125,7 @@ impl Handle {
                 })
             };
             let sample =
-                handle.get_catalogs()?.draw_sample(title.as_deref(), file_count, is_released)?;
+                handle.get_catalogs()?.sample_files(title.as_deref(), file_count, is_released)?;
             let hashes = sample.list_hashes();
             let replaced = handle.call(Command::Mirror, |mirror, context| {
                 context.protocol.start_survey(hashes);

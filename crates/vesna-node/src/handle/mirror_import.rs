@@ -13,9 +13,9 @@ use std::thread;
 use std::time::Duration;
 
 use vesna_proto::ContentHash;
-use vesna_proto::mirror::{ImportVerdict, Policy};
+use vesna_proto::mirror::{ImportDecision, Policy};
 use vesna_store::{
-    EntryState, Examination, Library, MirrorImporter, SourceFile, StagedFile, is_hidden,
+    EntryState, FileCheck, Library, MirrorImporter, SourceFile, StagedFile, is_hidden,
 };
 use walkdir::WalkDir;
 
@@ -140,7 +140,7 @@ fn check_catalog(mirror: &Mirror, context: &Context) -> Result<(), Error> {
     has_catalog.then_some(()).ok_or(CatalogCommandError::MirrorHasNoCatalog.into())
 }
 
-fn poll_verdict(context: &Context, hash: &ContentHash, size: u64) -> Poll<ImportVerdict> {
+fn poll_decision(context: &Context, hash: &ContentHash, size: u64) -> Poll<ImportDecision> {
     let storage = context.protocol.storage().mirror_storage();
     (context.protocol.mirror_policy())
         .map_or(Poll::Pending, |it| it.poll_import(storage, hash, size))
@@ -214,12 +214,12 @@ impl ImportRun<'_> {
 
     /// Imports the file at `path` only if it still has the `hash` that the user has accepted.
     fn import_entry(&self, path: &Path, hash: ContentHash, size: u64) -> Result<(), Error> {
-        let outcome = match self.wait_for_verdict(hash, size)? {
-            ImportVerdict::Unlisted => Outcome::Unlisted,
-            ImportVerdict::NotMissing => Outcome::Skipped,
-            ImportVerdict::NoSpace => Outcome::NoSpace,
-            ImportVerdict::Accepted(shard) => match self.importer.examine_file(path, path) {
-                Ok(Examination { source: Some(source), .. }) if source.hash == hash => {
+        let outcome = match self.wait_for_decision(hash, size)? {
+            ImportDecision::Unlisted => Outcome::Unlisted,
+            ImportDecision::NotMissing => Outcome::Skipped,
+            ImportDecision::NoSpace => Outcome::NoSpace,
+            ImportDecision::Accepted(shard) => match self.importer.check_file(path, path) {
+                Ok(FileCheck { source: Some(source), .. }) if source.hash == hash => {
                     self.store_source(path, source, &shard)?
                 }
                 Ok(_) => Outcome::Damaged,
@@ -231,18 +231,18 @@ impl ImportRun<'_> {
     }
 
     fn import_file(&self, root: &Path, path: &Path) -> Result<(), Error> {
-        let outcome = match self.importer.examine_file(root, path) {
+        let outcome = match self.importer.check_file(root, path) {
             Err(error) => Outcome::Unreadable(error),
-            Ok(Examination { has_listed_name: true, source: None, .. }) => Outcome::Damaged,
-            Ok(Examination { has_stored_name: true, source: None, .. }) => Outcome::Skipped,
-            Ok(Examination { source: None, .. }) => Outcome::Unlisted,
-            Ok(Examination { has_listed_name, source: Some(source), .. }) => {
-                match self.wait_for_verdict(source.hash, source.size)? {
-                    ImportVerdict::Accepted(shard) => self.store_source(path, source, &shard)?,
-                    ImportVerdict::NoSpace => Outcome::NoSpace,
-                    ImportVerdict::Unlisted if has_listed_name => Outcome::Damaged,
-                    ImportVerdict::Unlisted => Outcome::Unlisted,
-                    ImportVerdict::NotMissing => Outcome::Skipped,
+            Ok(FileCheck { has_listed_name: true, source: None, .. }) => Outcome::Damaged,
+            Ok(FileCheck { has_stored_name: true, source: None, .. }) => Outcome::Skipped,
+            Ok(FileCheck { source: None, .. }) => Outcome::Unlisted,
+            Ok(FileCheck { has_listed_name, source: Some(source), .. }) => {
+                match self.wait_for_decision(source.hash, source.size)? {
+                    ImportDecision::Accepted(shard) => self.store_source(path, source, &shard)?,
+                    ImportDecision::NoSpace => Outcome::NoSpace,
+                    ImportDecision::Unlisted if has_listed_name => Outcome::Damaged,
+                    ImportDecision::Unlisted => Outcome::Unlisted,
+                    ImportDecision::NotMissing => Outcome::Skipped,
                 }
             }
         };
@@ -250,15 +250,15 @@ impl ImportRun<'_> {
         Ok(())
     }
 
-    fn wait_for_verdict(&self, hash: ContentHash, size: u64) -> Result<ImportVerdict, Error> {
+    fn wait_for_decision(&self, hash: ContentHash, size: u64) -> Result<ImportDecision, Error> {
         while !self.importer.is_stopped() {
-            let poll = move |_: &mut _, context: &mut _| Ok(poll_verdict(context, &hash, size));
+            let poll = move |_: &mut _, context: &mut _| Ok(poll_decision(context, &hash, size));
             match self.handle.call(Command::Mirror, poll).wait()? {
                 Poll::Ready(verdict) => return Ok(verdict),
                 Poll::Pending => thread::sleep(POLL_INTERVAL),
             }
         }
-        Ok(ImportVerdict::NotMissing)
+        Ok(ImportDecision::NotMissing)
     }
 
     fn store_source(
@@ -277,7 +277,7 @@ impl ImportRun<'_> {
             Err(error) => return Ok(Outcome::Unreadable(error)),
         };
         while !self.importer.is_stopped() {
-            match self.adopt_copy(staged, hash, size).wait()? {
+            match self.commit_staged_copy(staged, hash, size).wait()? {
                 Adoption::Ended(outcome) => return Ok(outcome),
                 Adoption::Refused(staged, outcome) => {
                     drop(staged);
@@ -291,15 +291,20 @@ impl ImportRun<'_> {
     }
 
     /// A purge, a withdrawal or an edition may have come while the copy was being written.
-    fn adopt_copy(&self, staged: StagedFile, hash: ContentHash, size: u64) -> Reply<Adoption> {
+    fn commit_staged_copy(
+        &self,
+        staged: StagedFile,
+        hash: ContentHash,
+        size: u64,
+    ) -> Reply<Adoption> {
         self.handle.request(|responder| {
             Command::Mirror(Box::new(move |_, context| {
                 let is_withdrawn = context.protocol.storage().library().is_content_withdrawn(&hash);
-                let outcome = match poll_verdict(context, &hash, size) {
+                let outcome = match poll_decision(context, &hash, size) {
                     Poll::Pending => return responder.send(Ok(Adoption::Postponed(staged.into()))),
-                    Poll::Ready(ImportVerdict::Accepted(_)) if is_withdrawn => Outcome::Withheld,
-                    Poll::Ready(ImportVerdict::Accepted(_)) => {
-                        return context.protocol.storage_mut().adopt_mirror_copy(
+                    Poll::Ready(ImportDecision::Accepted(_)) if is_withdrawn => Outcome::Withheld,
+                    Poll::Ready(ImportDecision::Accepted(_)) => {
+                        return context.protocol.storage_mut().commit_mirror_copy(
                             staged,
                             move |result| {
                                 responder.send(result.map_err(Error::from).map(|is_added| {
@@ -311,7 +316,7 @@ impl ImportRun<'_> {
                             },
                         );
                     }
-                    Poll::Ready(ImportVerdict::NoSpace) => Outcome::NoSpace,
+                    Poll::Ready(ImportDecision::NoSpace) => Outcome::NoSpace,
                     Poll::Ready(_) => Outcome::Skipped,
                 };
                 responder.send(Ok(Adoption::Refused(staged.into(), outcome)));

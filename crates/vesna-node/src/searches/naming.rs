@@ -55,7 +55,7 @@ pub(super) fn select_names(files: &[Vec<&EpisodePath>]) -> Vec<usize> {
 /// Not every holder is asked for every episode. So a file that has the same numbers in two groups
 /// brings all files of the second into the group of its current path, unless their numbers mostly
 /// collide: two seasons may begin with the same jingle.
-pub(super) fn unite_groups<'a>(files: &[Vec<&'a EpisodePath>]) -> Vec<Cow<'a, EpisodePath>> {
+pub(super) fn merge_groups<'a>(files: &[Vec<&'a EpisodePath>]) -> Vec<Cow<'a, EpisodePath>> {
     let mut targets: BTreeMap<GroupKey<'_>, &EpisodePath> = BTreeMap::new();
     let mut numbers: BTreeMap<GroupKey<'_>, BTreeSet<&[Ordinal]>> = BTreeMap::new();
     for (current, others) in files.iter().filter_map(|paths| paths.split_first()) {

@@ -11,7 +11,7 @@ use vesna_proto::{ContentHash, FileInfo, Tags};
 use vesna_store::CollectionClaim;
 
 use super::editions::{NewestEditions, mark_superseded};
-use super::naming::{select_names, unite_groups};
+use super::naming::{merge_groups, select_names};
 use super::order::{Listing, Placement, order_results};
 use super::{SearchResult, SearchRow};
 use crate::series::EpisodePath;
@@ -163,7 +163,7 @@ impl Results {
             }
         }
         let all_paths = self.list_paths();
-        let paths = unite_groups(&all_paths);
+        let paths = merge_groups(&all_paths);
         let results = (self.results.values().zip(&paths)).map(|(listed, path)| Listing {
             result: &listed.result,
             file: &listed.result.file,
@@ -318,7 +318,7 @@ impl ListedFile {
         let Alternative { file, path, .. } = &mut self.alternatives[index];
         std::mem::swap(file, &mut self.result.file);
         std::mem::swap(path, &mut self.path);
-        absorb_description(&mut self.result, file);
+        merge_description(&mut self.result, file);
     }
 
     fn mark_pending(&mut self, changes: &mut VecDeque<ContentHash>) {
@@ -335,12 +335,12 @@ fn merge_result(known: &mut SearchResult, mut other: SearchResult) -> SearchResu
         known.other_names = std::mem::take(&mut other.other_names);
     }
     known.source_count = known.source_count.max(other.source_count);
-    absorb_description(known, &other.file);
+    merge_description(known, &other.file);
     other
 }
 
 /// Adds the path of `other` to `result`, and its tags if `result` has none.
-fn absorb_description(result: &mut SearchResult, other: &FileInfo) {
+fn merge_description(result: &mut SearchResult, other: &FileInfo) {
     add_other_name(result, other);
     if is_plain(result) && result.file.tags == Tags::default() && other.tags != Tags::default() {
         Arc::make_mut(&mut result.file).tags.clone_from(&other.tags);

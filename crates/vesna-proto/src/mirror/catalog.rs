@@ -49,9 +49,9 @@ pub(super) type ShardIndex = u32;
 
 /// Identifies a file to those who know its hash. It is too short to search for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Fingerprint([u8; 12]);
+pub(super) struct ShortHash([u8; 12]);
 
-impl From<&ContentHash> for Fingerprint {
+impl From<&ContentHash> for ShortHash {
     fn from(hash: &ContentHash) -> Self {
         let digest = blake3::derive_key("vesna 3 catalog fingerprint", &hash.0);
         Self(std::array::from_fn(|index| digest[index]))
@@ -206,7 +206,7 @@ pub struct Shard {
     pub(super) files: Vec<FileInfo>,
     /// The files that the maintainer has removed. One that is added again returns to this shard,
     /// whose mirrors may still have it.
-    pub(super) withdrawals: BTreeSet<Fingerprint>,
+    pub(super) withdrawals: BTreeSet<ShortHash>,
 }
 
 impl Shard {
@@ -218,7 +218,7 @@ impl Shard {
         let withdrawal_count = reader.read_u16()?.into();
         check_limit(withdrawal_count, MAX_ENTRY_COUNT - file_count, "withdrawal count")?;
         let withdrawals = (0..withdrawal_count)
-            .map(|_| reader.read_array().map(Fingerprint))
+            .map(|_| reader.read_array().map(ShortHash))
             .collect::<Result<_, _>>()?;
         reader.finish().map(|()| Self { files, withdrawals })
     }

@@ -7,8 +7,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 
 use crate::mirror::catalog::{
-    Fingerprint, MAX_ENTRY_COUNT, MAX_SHARD_COUNT, ShardEntry, ShardIndex, ShardSource,
-    get_link_tag,
+    MAX_ENTRY_COUNT, MAX_SHARD_COUNT, ShardEntry, ShardIndex, ShardSource, ShortHash, get_link_tag,
 };
 use crate::mirror::index_list::Index;
 use crate::mirror::placement::PRIORITY_DIVISOR;
@@ -43,8 +42,8 @@ pub struct CatalogEditor {
     catalog: Catalog,
     totals: CatalogTotals,
     /// The ordinary shard of each file, and whether the file is listed there or withdrawn.
-    locations: BTreeMap<Fingerprint, (ShardIndex, bool)>,
-    priority_locations: BTreeMap<Fingerprint, ShardIndex>,
+    locations: BTreeMap<ShortHash, (ShardIndex, bool)>,
+    priority_locations: BTreeMap<ShortHash, ShardIndex>,
     /// The ordinary shard with the editions of each stable link, by its title tag.
     link_locations: BTreeMap<String, ShardIndex>,
     /// The newest ordinary shard and the newest priority shard.
@@ -134,7 +133,7 @@ impl CatalogEditor {
             BTreeSet::from_iter(lists.map(|(index, _)| index).chain(self.withdrawal_index));
         let mut added = Vec::new();
         for file in files {
-            let fingerprint = Fingerprint::from(&file.hash);
+            let fingerprint = ShortHash::from(&file.hash);
             let index = match self.locations.get(&fingerprint) {
                 Some((_, true)) => continue,
                 Some(&(index, false)) => index,
@@ -159,7 +158,7 @@ impl CatalogEditor {
         source: &dyn ShardSource,
         hash: &ContentHash,
     ) -> io::Result<bool> {
-        let fingerprint = Fingerprint::from(hash);
+        let fingerprint = ShortHash::from(hash);
         let Some(&(index, true)) = self.locations.get(&fingerprint) else { return Ok(false) };
         if !self.priority_locations.contains_key(&fingerprint) {
             let files = &self.edit_shard(source, index)?.files;
@@ -179,7 +178,7 @@ impl CatalogEditor {
         hash: &ContentHash,
         describe: impl Fn(&FileInfo) -> Option<FileInfo>,
     ) -> io::Result<Option<FileInfo>> {
-        let fingerprint = Fingerprint::from(hash);
+        let fingerprint = ShortHash::from(hash);
         let Some(&(index, true)) = self.locations.get(&fingerprint) else { return Ok(None) };
         let mut replacement = None;
         for index in self.priority_locations.get(&fingerprint).copied().into_iter().chain([index]) {
@@ -200,7 +199,7 @@ impl CatalogEditor {
         hash: &ContentHash,
         is_withdrawn: bool,
     ) -> io::Result<Option<FileInfo>> {
-        let fingerprint = Fingerprint::from(hash);
+        let fingerprint = ShortHash::from(hash);
         let Some(&(index, true)) = self.locations.get(&fingerprint) else { return Ok(None) };
         match is_withdrawn {
             true => self.locations.insert(fingerprint, (index, false)),
@@ -240,12 +239,12 @@ impl CatalogEditor {
         removes_files: bool,
     ) -> io::Result<()> {
         // The value is whether an ordinary shard has the withdrawal, as after `remove_file`.
-        let mut withdrawals = BTreeMap::<Fingerprint, bool>::new();
+        let mut withdrawals = BTreeMap::<ShortHash, bool>::new();
         let mut omitted_files = Vec::new();
-        let is_unknown = |fingerprint: &Fingerprint| !self.locations.contains_key(fingerprint);
+        let is_unknown = |fingerprint: &ShortHash| !self.locations.contains_key(fingerprint);
         for (_, entry) in replaced.iter_entries() {
             let Ok(shard) = source.read_shard(&entry.hash) else { continue };
-            let files = shard.files.iter().map(|file| Fingerprint::from(&file.hash));
+            let files = shard.files.iter().map(|file| ShortHash::from(&file.hash));
             omitted_files.extend(files.filter(is_unknown));
             for fingerprint in shard.withdrawals.into_iter().filter(is_unknown) {
                 *withdrawals.entry(fingerprint).or_default() |= !entry.is_priority;
@@ -284,7 +283,7 @@ impl CatalogEditor {
     fn insert_withdrawal(
         &mut self,
         source: &dyn ShardSource,
-        fingerprint: Fingerprint,
+        fingerprint: ShortHash,
     ) -> io::Result<()> {
         if !self.locations.contains_key(&fingerprint) {
             let index = self.find_open_shard(source, false)?;

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
-use crate::mirror::catalog::{Fingerprint, ShardEntry, get_link_tag};
+use crate::mirror::catalog::{ShardEntry, ShortHash, get_link_tag};
 use crate::mirror::omission::{has_same_signer, is_recording};
 use crate::mirror::placement::Placement;
 use crate::mirror::queue::{CopyClass, WINDOW_LEN};
@@ -86,12 +86,12 @@ pub(super) struct Listing {
     ranks: RankTable,
     /// By rank.
     summaries: BTreeMap<usize, ShardSummary>,
-    pub(super) withdrawals: BTreeSet<Fingerprint>,
+    pub(super) withdrawals: BTreeSet<ShortHash>,
     /// The files of the last shards of dropped slots, and whether one of those shards is unreadable.
     dropped_files: BTreeSet<ContentHash>,
     has_unreadable_dropped_shard: bool,
     /// The files that an outdated maintainer may have omitted.
-    omitted_files: BTreeSet<Fingerprint>,
+    omitted_files: BTreeSet<ShortHash>,
     /// Whether a file that is not in `ranks` is known to be unlisted. It is not without a catalog,
     /// nor while a shard that was read before is lost.
     pub(super) is_complete: bool,

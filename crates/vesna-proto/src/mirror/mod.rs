@@ -42,6 +42,6 @@ pub use index::{
 pub use index_list::NodeReference;
 pub use memory::{MemoryCatalog, MemoryMirror};
 pub use pace::Load;
-pub use policy::{ImportVerdict, MirrorProgress, Policy, ShardSelection};
+pub use policy::{ImportDecision, MirrorProgress, Policy, ShardSelection};
 pub use state::MirrorState;
 pub use storage::{CopyTable, MirrorStorage, Task, TaskStorage};

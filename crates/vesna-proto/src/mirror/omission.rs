@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::FileKind;
-use crate::mirror::catalog::{Fingerprint, ShardEntry, ShardIndex};
+use crate::mirror::catalog::{ShardEntry, ShardIndex, ShortHash};
 use crate::mirror::{Catalog, Shard};
 use crate::{ContentHash, FileInfo};
 
@@ -21,7 +21,7 @@ const MAX_REPLACED_COUNT: usize = 512;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Omissions {
     /// The stored files that only a withdrawal removes.
-    pub(super) files: BTreeSet<Fingerprint>,
+    pub(super) files: BTreeSet<ShortHash>,
     /// The replaced ordinary shards that have yet to be compared, as while their disk is absent.
     pub(super) replaced_shards: Vec<(ShardIndex, ShardEntry)>,
     /// The shards in force that only an earlier key or title has listed.
@@ -47,7 +47,7 @@ impl Omissions {
     /// Adds `files`, apart from collections, whose old editions leave without a withdrawal.
     pub(super) fn add_files<'a>(&mut self, files: impl Iterator<Item = &'a FileInfo>) {
         let files = files.filter(|file| is_recording(file));
-        self.files.extend(files.map(|file| Fingerprint::from(&file.hash)));
+        self.files.extend(files.map(|file| ShortHash::from(&file.hash)));
     }
 
     /// Adds the files that `has_copy` accepts, that the shards `previous` list, and their successors in
@@ -58,7 +58,7 @@ impl Omissions {
         previous: BTreeMap<ShardIndex, ShardEntry>,
         current: &BTreeMap<ShardIndex, ShardEntry>,
         has_copy: impl Fn(&ContentHash) -> bool,
-        withdrawals: &BTreeSet<Fingerprint>,
+        withdrawals: &BTreeSet<ShortHash>,
         mut get_shard: impl FnMut(&ShardEntry) -> Option<Arc<Shard>>,
     ) {
         let mut replaced = std::mem::take(&mut self.replaced_shards);

@@ -83,7 +83,7 @@ pub struct ShardSelection {
 
 /// Whether a mirror takes a file that its user supplies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ImportVerdict {
+pub enum ImportDecision {
     /// It does, under the description in the shard with this hash.
     Accepted(ContentHash),
     /// The catalog does not list the file for this mirror.
@@ -272,7 +272,7 @@ impl Policy {
         storage: &dyn MirrorStorage,
         hash: &ContentHash,
         size: u64,
-    ) -> Poll<ImportVerdict> {
+    ) -> Poll<ImportDecision> {
         let Some(space) = storage.get_space().filter(|_| self.is_reviewed()) else {
             return Poll::Pending;
         };
@@ -280,10 +280,10 @@ impl Policy {
         if self.state.is_purged(hash)
             || copy.as_ref().is_some_and(|it| it.state != CopyState::Partial)
         {
-            return Poll::Ready(ImportVerdict::NotMissing);
+            return Poll::Ready(ImportDecision::NotMissing);
         }
         let Some(shard) = self.listing.find_entry(hash) else {
-            return Poll::Ready(ImportVerdict::Unlisted);
+            return Poll::Ready(ImportDecision::Unlisted);
         };
         let used_bytes = space.used_bytes + CopyState::Offered.compute_footprint(size)
             - copy.map_or(0, |copy| copy.compute_footprint().min(space.used_bytes));
@@ -291,9 +291,9 @@ impl Policy {
         let has_space = used_bytes <= compute_file_limit(space)
             && (!shard.is_priority || used_bytes + reserved_bytes <= space.quota_bytes);
         Poll::Ready(if has_space {
-            ImportVerdict::Accepted(shard.hash)
+            ImportDecision::Accepted(shard.hash)
         } else {
-            ImportVerdict::NoSpace
+            ImportDecision::NoSpace
         })
     }
 

@@ -157,9 +157,9 @@ impl CopyQueue {
         self.has_seen_update |=
             has_edition && missing.clone().any(|(_, kind)| kind == CopyClass::Catalog);
         for (hash, kind) in missing.filter(|_| self.has_seen_update) {
-            let is_news = matches!(kind, CopyClass::Catalog | CopyClass::PriorityFile)
+            let is_high_priority = matches!(kind, CopyClass::Catalog | CopyClass::PriorityFile)
                 || Some(hash) == priority_shard;
-            if is_news && self.jobs.get(&hash).is_none_or(|job| job.kind > kind) {
+            if is_high_priority && self.jobs.get(&hash).is_none_or(|job| job.kind > kind) {
                 self.urgent.push(hash);
             }
         }

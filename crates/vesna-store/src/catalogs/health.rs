@@ -72,7 +72,7 @@ pub struct FileAtRisk {
 impl Catalogs {
     /// Draws up to `max_count` random files from those shards of the catalog `title`, or of the only
     /// one, that `is_released` accepts.
-    pub fn draw_sample(
+    pub fn sample_files(
         &self,
         title: Option<&str>,
         max_count: usize,

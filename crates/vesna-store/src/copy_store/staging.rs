@@ -35,7 +35,7 @@ impl StagedCopy {
 
     /// Completes the copy durably, in place of any partial one. Call it on the thread that writes.
     /// Returns `false` if `store` has a complete copy, or is not the one in which this was staged.
-    pub(crate) fn adopt_copy(
+    pub(crate) fn commit_staged_copy(
         mut self,
         store: &CopyStore,
         description: CopyDescription,

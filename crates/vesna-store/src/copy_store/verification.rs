@@ -95,7 +95,7 @@ impl CopyStore {
             indexes.clone().try_for_each(|index| file.read_chunk(index, &mut Vec::new()))
         });
         if result.as_ref().is_err_and(is_damage) {
-            self.salvage_copy(hash, id);
+            self.recover_copy(hash, id);
         }
         result.map_or(0, |()| indexes.len() as u32)
     }

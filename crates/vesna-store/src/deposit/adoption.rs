@@ -27,7 +27,7 @@ pub(super) struct Adoption {
 
 impl DepositStore {
     /// Continues the adoption. Returns whether that has changed the library.
-    pub(super) fn adopt_editions(&mut self, depositor: &mut Depositor) -> bool {
+    pub(super) fn import_editions(&mut self, depositor: &mut Depositor) -> bool {
         loop {
             if std::mem::take(&mut self.adoption.needs_selection) {
                 self.delete_removed_editions(depositor);
@@ -37,7 +37,7 @@ impl DepositStore {
             let Some(result) = depositor.poll_edition(file) else { return false };
             let Some(edition) = self.adoption.current.take() else { return false };
             self.adoption.needs_selection = true;
-            if self.adopt_edition(depositor, &edition, result).is_some() {
+            if self.import_edition(depositor, &edition, result).is_some() {
                 return true;
             }
             self.adoption.failed_hashes.insert(edition.file.hash);
@@ -121,7 +121,7 @@ impl DepositStore {
         None
     }
 
-    fn adopt_edition(
+    fn import_edition(
         &mut self,
         depositor: &mut Depositor,
         edition: &AbsentCollection,
@@ -129,7 +129,7 @@ impl DepositStore {
     ) -> Option<()> {
         let directory = Location::decode(&edition.location)?.path;
         let library = &self.sources.library;
-        library.adopt_signed_edition(&directory, edition.file.clone(), &content.ok()?).ok()?;
+        library.import_signed_edition(&directory, edition.file.clone(), &content.ok()?).ok()?;
         let hash = edition.file.hash;
         if library.list_deposit_lists().iter().all(|list| list.file.hash != hash) {
             // The library has signed it again. A failed save is repeated.

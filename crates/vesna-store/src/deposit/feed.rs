@@ -74,7 +74,7 @@ impl DepositStore {
             return;
         }
         self.apply_library_changes(depositor);
-        while self.adopt_editions(depositor) {
+        while self.import_editions(depositor) {
             self.apply_library_changes(depositor);
         }
         let is_current =

@@ -255,7 +255,7 @@ impl DepositStore {
                 && depositor.get_file(hash).is_some()
             {
                 // The next start tries again.
-                let _ = self.sources.library.adopt_earlier_edition(
+                let _ = self.sources.library.import_earlier_edition(
                     &path,
                     list.file.clone(),
                     &list.content,

@@ -157,14 +157,6 @@ pub(crate) fn check_disk_presence(records: &DownloadRecords, path: &Path) -> Res
     }
 }
 
-impl Output {
-    /// Returns whether `directory` is absent, although the disk at `mount_point` is not.
-    pub fn is_directory_absent(directory: &Path, mount_point: Option<&Path>) -> bool {
-        directory.try_exists().is_ok_and(|exists| !exists)
-            && check_mount_point(mount_point, directory).is_ok()
-    }
-}
-
 /// Refuses a `directory` in which no file can or should be saved. It need not exist yet.
 pub fn check_download_directory(
     data_directory: &DataDirectory,

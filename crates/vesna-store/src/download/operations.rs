@@ -157,7 +157,7 @@ impl Operations {
         let destination = Destination::resolve(&self.directories, target);
         let attempt = self.create_attempt(target, Some(size), &destination);
         let partial = PartialPaths::new(&self.directory, &target.hash);
-        let adopted_path = attempt.adopt_saved_copy()?;
+        let adopted_path = attempt.sync_saved_copy()?;
         let is_new = adopted_path.is_none();
         let (path, tree_path) = match adopted_path {
             // A crash after the rename leaves the tree without its content.

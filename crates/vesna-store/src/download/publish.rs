@@ -56,7 +56,7 @@ impl SaveAttempt<'_> {
     }
 
     /// Makes a file that [`Self::find_saved_copy`] finds durable. That needs no free space.
-    pub(super) fn adopt_saved_copy(&self) -> Result<Option<PathBuf>, Error> {
+    pub(super) fn sync_saved_copy(&self) -> Result<Option<PathBuf>, Error> {
         self.find_saved_copy().map(|(path, _)| flush_published(path)).transpose()
     }
 

@@ -8,7 +8,7 @@
 
 mod check;
 mod deletion;
-mod file_stat;
+mod download_stat;
 mod inventory;
 mod record;
 mod renaming;
@@ -29,13 +29,13 @@ use vesna_downloads::Presence;
 use vesna_proto::ContentHash;
 
 pub use self::check::CheckScope;
-pub use self::file_stat::FileStat;
-use self::file_stat::FileState;
+pub use self::download_stat::DownloadStat;
+use self::download_stat::ObservedFile;
 pub use self::inventory::{DownloadInventory, InventoryFile};
 pub use self::record::{DayCount, DownloadOrigin, DownloadRecord};
 pub(super) use self::saving::NewFile;
 pub use self::series::SeriesContent;
-use self::state::{Edit, Entry, State};
+use self::state::{Edit, State, TrackedRecord};
 pub use self::tombstone::{Tombstone, TombstoneLocation};
 use crate::event::{DownloadChange, EventQueue};
 use crate::library::{CommandEffect, CommandListener, DownloadLookup, Library};
@@ -79,7 +79,7 @@ pub struct DownloadRecords {
     /// Held during a check, so that two never report one change.
     checker: Mutex<()>,
     /// The hashes of files under signed names that no record describes.
-    cached_hashes: Mutex<HashMap<PathBuf, (FileState, ContentHash)>>,
+    cached_hashes: Mutex<HashMap<PathBuf, (ObservedFile, ContentHash)>>,
     is_stopping: AtomicBool,
 }
 
@@ -95,7 +95,8 @@ impl DownloadRecords {
         let offers: HashMap<_, _> = offers.map(|(path, end_unix_s)| (path.0, end_unix_s)).collect();
         directory.visit_rows(DOWNLOADS, |StoredPath(path), mut record| {
             record.mount_point = record.mount_point.map(|path| directory.to_actual_path(&path));
-            let entry = Entry { offer_end_unix_s: offers.get(&path).copied(), ..record.into() };
+            let entry =
+                TrackedRecord { offer_end_unix_s: offers.get(&path).copied(), ..record.into() };
             state.apply_edit(Edit::Put(directory.to_actual_path(&path), entry));
         })?;
         directory.visit_rows(DOWNLOAD_TOMBSTONES, |tombstone, age| {
@@ -182,12 +183,12 @@ impl DownloadRecords {
         self.library.get_entry(canonical_path).is_some_and(|entry| entry.file.hash == *hash)
     }
 
-    fn get_entry(&self, path: &Path) -> Option<Entry> {
+    fn get_entry(&self, path: &Path) -> Option<TrackedRecord> {
         self.state.read().get_entry(path).cloned()
     }
 
-    fn describe_download(&self, path: &Path, entry: &Entry) -> SavedDownload {
-        let Entry { record, presence, offer_end_unix_s, .. } = entry;
+    fn describe_download(&self, path: &Path, entry: &TrackedRecord) -> SavedDownload {
+        let TrackedRecord { record, presence, offer_end_unix_s, .. } = entry;
         let is_offered = |end_unix_s: &u64| {
             *presence == Presence::Present && self.library.is_offer_running(*end_unix_s)
         };
@@ -249,7 +250,7 @@ impl DownloadLookup for DownloadRecords {
     }
 
     fn is_download_directory(&self, directory: &Path) -> bool {
-        self.state.read().iter_entries().any(|(path, Entry { record, .. })| {
+        self.state.read().iter_entries().any(|(path, TrackedRecord { record, .. })| {
             let count = match record.origin {
                 DownloadOrigin::Unproven => record.directory_count,
                 _ => record.created_directory_count,

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
 
 use super::cache::ScannedFile;
+use super::file_stat::FileStat;
 use super::hashing::Progress;
 use super::hidden_names::HiddenNameGuard;
 use super::plan::PreviewedFiles;
@@ -21,9 +22,8 @@ use super::request::{Candidate, Request, RequestKind};
 use super::rules::Rules;
 use super::scan::{Absence, classify_absence};
 use super::schedule::CommandScope;
-use super::stamp::Stamp;
-use super::state::{Entry, Exclusion, ShareRule};
-use super::status::{Observation, Offer};
+use super::state::{AcceptedFile, Exclusion, ShareRule};
+use super::status::{Observation, Visibility};
 use super::transaction::Transaction;
 use super::{Library, OmissionReason, ShareOptions, Totals};
 use crate::{Error, Event, IndexProgress};
@@ -68,7 +68,7 @@ impl<F: Fn(IndexProgress) + Sync> CommandClient for F {
 pub(super) struct HashedFile {
     pub(super) path: Arc<OsStr>,
     pub(super) hash: ContentHash,
-    pub(super) stamp: Stamp,
+    pub(super) stat: FileStat,
     pub(super) is_flagged: bool,
 }
 
@@ -77,7 +77,7 @@ impl From<&ScannedFile> for HashedFile {
         Self {
             path: file.path.clone(),
             hash: file.hash(),
-            stamp: file.stamp,
+            stat: file.stat,
             is_flagged: file.needs_review,
         }
     }
@@ -193,12 +193,14 @@ impl Library {
             let is_current = slot.facts.observation == Observation::Current;
             let file = slot.facts.scanned.as_ref().filter(|_| is_current)?;
             let is_unchanged =
-                slot.facts.entry.is_some_and(|entry| entry.modified_ns == file.stamp.modified_ns);
-            (slot.status.offer != Offer::ByName || !is_unchanged || request.is_named(slot.path()))
-                .then(|| HashedFile::from(file))
+                slot.facts.entry.is_some_and(|entry| entry.modified_ns == file.stat.modified_ns);
+            (slot.status.offer != Visibility::ByName
+                || !is_unchanged
+                || request.is_named(slot.path()))
+            .then(|| HashedFile::from(file))
         });
         let is_shown = |file: &HashedFile| {
-            shown_files.is_none_or(|shown| shown.contains(Path::new(&file.path), file.stamp))
+            shown_files.is_none_or(|shown| shown.contains(Path::new(&file.path), file.stat))
         };
         let (mut accepted, mut devices) = (Totals::default(), ShareDevices::default());
         // `--directory-names` asks for the names of its own path, whatever has moved there.
@@ -219,7 +221,7 @@ impl Library {
             {
                 return Err(Error::UnnamedShareMissing { path });
             }
-            accepted.add_file(file.stamp.size);
+            accepted.add_file(file.stat.size);
         }
         if request.options.auto == Some(true)
             && let Some(share) = transaction.rules.get_share(root).filter(|share| !share.is_file)
@@ -283,7 +285,7 @@ impl Library {
         let (mut offered, mut skipped) = (Totals::default(), BTreeMap::new());
         let slots = self.iter_slots(Some(&path), |slot| Some((slot.status, slot.facts.entry)));
         for (status, entry) in slots {
-            if let Some(entry) = entry.filter(|_| status.offer == Offer::ByName) {
+            if let Some(entry) = entry.filter(|_| status.offer == Visibility::ByName) {
                 offered.add_file(entry.size);
             } else if let Some(reason) = status.reason {
                 *skipped.entry(reason).or_default() += 1;
@@ -293,30 +295,6 @@ impl Library {
         progress.skipped_file_count = skipped.values().sum();
         progress.total_file_count = offered.file_count + progress.skipped_file_count;
         Acceptance { path, share_path, accepted, offered, skipped, progress }
-    }
-
-    /// Accepts the one file at the canonical `path` if it has `hash`, a share takes it, and neither
-    /// is excluded. Returns whether it has an entry then.
-    pub fn accept_verified_file(&self, path: &Path, hash: ContentHash) -> Result<bool, Error> {
-        self.index_path(path, &Progress::new(&|_| {}))?;
-        let mut transaction = self.begin_transaction();
-        let table = self.table.read();
-        let content =
-            table.find_by_path(path.as_os_str()).and_then(|slot| slot.facts.get_content());
-        let file = content.filter(|file| file.hash() == hash).map(HashedFile::from);
-        drop(table);
-        let is_taken =
-            transaction.rules.find_share(path).is_some_and(|share| share.takes_path(path))
-                && !transaction.rules.is_scheduled(path, Some(hash));
-        let Some(file) = file.filter(|_| is_taken && transaction.find_exclusion(&hash).is_none())
-        else {
-            return Ok(false);
-        };
-        transaction.insert_entry(&file, &mut ShareDevices::default());
-        transaction.effect.is_auto = true;
-        transaction.commit()?;
-        self.describe_accepted_files(path);
-        Ok(true)
     }
 }
 
@@ -333,12 +311,12 @@ impl Transaction<'_> {
         let table = self.library.table.read();
         let slot = table.find_by_path(&file.path);
         let entry = slot.and_then(|slot| slot.facts.entry);
-        let was_offered = slot.is_some_and(|slot| slot.status.offer == Offer::ByName);
+        let was_offered = slot.is_some_and(|slot| slot.status.offer == Visibility::ByName);
         let accepted_content = table.find_known_path(path).and_then(|known| known.accepted_content);
         drop(table);
         let candidate = Candidate {
             path,
-            stamp: file.stamp,
+            stat: file.stat,
             hash: Some(file.hash),
             entry,
             exclusion: self.find_exclusion(&file.hash),
@@ -375,16 +353,16 @@ impl Transaction<'_> {
     pub(super) fn insert_entry(&mut self, file: &HashedFile, devices: &mut ShareDevices) {
         let path = Path::new(&file.path);
         let share_device = self.rules.find_share(path).and_then(|share| devices.get_device(share));
-        let entry = Entry {
+        let entry = AcceptedFile {
             hash: file.hash,
-            size: file.stamp.size,
-            modified_ns: file.stamp.modified_ns,
+            size: file.stat.size,
+            modified_ns: file.stat.modified_ns,
             directory_depth: self.rules.get_directory_depth(path),
-            is_on_inner_disk: share_device.is_some_and(|device| device != file.stamp.device),
+            is_on_inner_disk: share_device.is_some_and(|device| device != file.stat.device),
         };
         let table = self.library.table.read();
         let slot = table.find_by_path(&file.path);
-        if slot.is_none_or(|slot| slot.status.offer != Offer::ByName) {
+        if slot.is_none_or(|slot| slot.status.offer != Visibility::ByName) {
             self.effect.accepted.push(file.hash);
         }
         let old_hash = slot.and_then(|slot| Some(slot.facts.entry?.hash));
@@ -432,7 +410,7 @@ impl Transaction<'_> {
             if was_taken && !share.takes_path(path) {
                 dropped_entries.push((key, entry));
             } else if directory_depth != entry.directory_depth {
-                self.entries.push((key, Some(Entry { directory_depth, ..entry })));
+                self.entries.push((key, Some(AcceptedFile { directory_depth, ..entry })));
             }
         }
         self.remove_entries(dropped_entries);

@@ -13,9 +13,9 @@ use std::time::{Duration, Instant};
 use vesna_proto::ContentHash;
 
 use super::acceptance::{HashedFile, ShareDevices};
+use super::file_stat::FileStat;
 use super::file_table::FileTable;
 use super::hidden_names::HiddenNameGuard;
-use super::stamp::Stamp;
 use super::state::{KnownPath, ShareRule};
 use super::status::Observation;
 use super::{Library, names};
@@ -36,7 +36,7 @@ impl FileTable {
         if facts.entry.is_some() || facts.observation != Observation::Current {
             return None;
         }
-        let file = facts.scanned.as_ref().filter(|file| file.stamp.size > 0)?;
+        let file = facts.scanned.as_ref().filter(|file| file.stat.size > 0)?;
         Some((file.into(), self.find_auto_share(Path::new(path))?.clone()))
     }
 }
@@ -99,8 +99,8 @@ impl Library {
             if self.schedule.has_command(|root| path.starts_with(root)) {
                 continue;
             }
-            let Some(stamp) = Stamp::read(path) else { continue };
-            if stamp.state() != file.stamp.state() {
+            let Some(stat) = FileStat::read(path) else { continue };
+            if stat.state() != file.stat.state() {
                 continue;
             }
             let rules = &transaction.rules;
@@ -110,7 +110,7 @@ impl Library {
             });
             let is_accepted = !file.is_flagged
                 && !rules.is_scheduled(path, Some(file.hash))
-                && devices.get_device(&share) == Some(stamp.device)
+                && devices.get_device(&share) == Some(stat.device)
                 && self.is_own_directory(&share)
                 && self.is_new_content(&file.hash)
                 && guard.find_moved_share(rules, path).is_none()

@@ -11,9 +11,9 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, Tags, terms};
 
+use super::file_stat::FileStat;
 use super::log::{Extent, Log, read_batches};
-use super::stamp::Stamp;
-use super::state::Entry;
+use super::state::AcceptedFile;
 use crate::DataDirectory;
 use crate::directory::TREE_DIRECTORY;
 use crate::file_format::{Format, HEADER_LEN};
@@ -32,7 +32,7 @@ pub(super) struct ScannedFile {
     /// The absolute path. An `OsStr` compares faster than a `Path`, and serializes when not UTF-8.
     pub(super) path: Arc<OsStr>,
     pub(super) hash: [u8; 32],
-    pub(super) stamp: Stamp,
+    pub(super) stat: FileStat,
     /// The tags in the verified content. A source's claims are never kept.
     pub(super) tags: Option<Box<Tags>>,
     /// The [`DESCRIPTION_VERSION`] of the tags and the terms, or 0 if they were not derived.
@@ -53,11 +53,11 @@ pub(super) enum Record {
 
 impl ScannedFile {
     /// Returns a file whose tags have not been read.
-    pub(super) fn new(path: Arc<OsStr>, hash: ContentHash, stamp: Stamp) -> Self {
+    pub(super) fn new(path: Arc<OsStr>, hash: ContentHash, stat: FileStat) -> Self {
         Self {
             path,
             hash: hash.0,
-            stamp,
+            stat,
             tags: None,
             description_version: 0,
             directory_depth: 0,
@@ -78,13 +78,13 @@ impl ScannedFile {
     }
 
     /// Returns whether this is the content of `entry`, and its tags were read.
-    pub(super) fn describes(&self, entry: &Entry) -> bool {
+    pub(super) fn describes(&self, entry: &AcceptedFile) -> bool {
         self.hash() == entry.hash && self.has_current_tags()
     }
 
     /// Returns the description under which the file is offered by name.
     pub(super) fn to_file_info(&self) -> FileInfo {
-        let file = describe_path(self.path(), self.directory_depth, self.hash(), self.stamp.size);
+        let file = describe_path(self.path(), self.directory_depth, self.hash(), self.stat.size);
         FileInfo { tags: self.tags.as_deref().cloned().unwrap_or_default(), ..file }
     }
 
@@ -94,8 +94,8 @@ impl ScannedFile {
 
     /// Returns whether nothing suggests that the file was touched since it was hashed.
     pub(super) fn is_unchanged_on_disk(&self) -> bool {
-        Stamp::read(self.path()).is_some_and(|stamp| {
-            stamp.version() == self.stamp.version() && !self.stamp.was_touched(&stamp)
+        FileStat::read(self.path()).is_some_and(|stat| {
+            stat.version() == self.stat.version() && !self.stat.was_touched(&stat)
         })
     }
 }
@@ -121,7 +121,7 @@ pub fn write_scan_cache(
     files: impl Iterator<Item = (OsString, ContentHash, u64, u64)>,
 ) -> io::Result<()> {
     let records = files.map(|(path, hash, size, modified_ns)| {
-        let file = ScannedFile::new(path.into(), hash, Stamp::from_version(size, modified_ns));
+        let file = ScannedFile::new(path.into(), hash, FileStat::from_version(size, modified_ns));
         Record::Insert(file, Vec::new())
     });
     Log::new(directory.clone(), INDEX, Format::INDEX.build_header().into(), None).rewrite(records)

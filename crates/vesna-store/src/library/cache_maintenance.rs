@@ -76,8 +76,8 @@ impl Library {
             .filter_map(|path| Some((path.file_name()?.to_owned(), false)))
             .collect();
         let files = self.iter_slots(None, |slot| {
-            let file = slot.facts.scanned.as_ref().filter(|file| file.stamp.has_stored_tree())?;
-            Some((file.path.clone(), file.hash(), file.stamp.size))
+            let file = slot.facts.scanned.as_ref().filter(|file| file.stat.has_stored_tree())?;
+            Some((file.path.clone(), file.hash(), file.stat.size))
         });
         for (path, hash, size) in files {
             let tree_path = self.cache.get_tree_path(&hash);

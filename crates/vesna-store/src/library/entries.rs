@@ -9,7 +9,7 @@ use super::Library;
 use super::cache::describe_path;
 use super::file_table::Slot;
 use super::state::Exclusion;
-use super::status::{EntryState, Offer};
+use super::status::{EntryState, Visibility};
 use crate::Error;
 
 /// An accepted file.
@@ -71,7 +71,9 @@ impl Library {
         mut visit: impl FnMut(&Path, u16),
     ) {
         for slot in self.table.read().find_entries(hash) {
-            if let Some(entry) = slot.facts.entry.filter(|_| slot.status.offer == Offer::ByName) {
+            if let Some(entry) =
+                slot.facts.entry.filter(|_| slot.status.offer == Visibility::ByName)
+            {
                 visit(slot.path(), entry.directory_depth);
             }
         }

@@ -17,13 +17,13 @@ use vesna_proto::{ContentHash, Locator, Term};
 
 use super::OmissionReason;
 use super::cache::{Record, ScannedFile};
-use super::fingerprint::Fingerprint;
+use super::keyed_hash::KeyedHash;
 use super::path_key::PathKey;
 use super::prepared_terms::PreparedTerms;
 use super::rules::{Coverage, Rules};
 use super::search_index::{SearchIndex, SlotId};
-use super::state::{Entry, Exclusion, KnownPath};
-use super::status::{Observation, Offer, PathFacts, Status, compute_status};
+use super::state::{AcceptedFile, Exclusion, KnownPath};
+use super::status::{Observation, PathFacts, Status, Visibility, compute_status};
 use super::term_index::{FileId, FileTerms, SHARD_COUNT};
 
 /// The most changes that [`FileTable::list_changes`] can return.
@@ -84,7 +84,7 @@ impl Counts {
         let add = |sum: &mut u64, value: u64| *sum = sum.wrapping_add_signed(sign * value as i64);
         if let Some(entry) = &slot.facts.entry {
             add(&mut self.entry_count, 1);
-            if slot.status.offer == Offer::ByName {
+            if slot.status.offer == Visibility::ByName {
                 add(&mut self.offered.file_count, 1);
                 add(&mut self.offered.size, entry.size);
             }
@@ -108,10 +108,10 @@ pub(super) struct FileTable {
     pub(super) prepared_terms: PreparedTerms,
     omissions: BTreeSet<(OmissionReason, PathKey)>,
     rules: Arc<Rules>,
-    exclusions: BTreeMap<Fingerprint, Exclusion>,
+    exclusions: BTreeMap<KeyedHash, Exclusion>,
     /// The [`Exclusion::size`] and the key of each exclusion.
-    excluded_sizes: BTreeSet<(Fingerprint, Fingerprint)>,
-    pub(super) known_paths: BTreeMap<Fingerprint, KnownPath>,
+    excluded_sizes: BTreeSet<(KeyedHash, KeyedHash)>,
+    pub(super) known_paths: BTreeMap<KeyedHash, KnownPath>,
     pub(super) suspended_paths: Vec<Arc<SuspendedPath>>,
     counts: Counts,
     counts_by_share: HashMap<u32, Counts>,
@@ -170,7 +170,7 @@ impl FileTable {
         self.count_slot(&slot, -1);
         let (old_entry, old_status, old_hashes) =
             (slot.facts.entry, slot.status, slot.list_hashes());
-        let old_content = slot.facts.scanned.as_ref().map(|file| (file.hash(), file.stamp));
+        let old_content = slot.facts.scanned.as_ref().map(|file| (file.hash(), file.stat));
 
         let mut is_file_new = new_file.is_some();
         let mut terms = Vec::new();
@@ -199,12 +199,12 @@ impl FileTable {
         }
         self.count_slot(&slot, 1);
 
-        let is_offered = slot.status.offer == Offer::ByName;
+        let is_offered = slot.status.offer == Visibility::ByName;
         if !is_offered {
             self.search_index.remove(id);
         }
         match &slot.facts.scanned {
-            Some(file) if is_file_new || (is_offered && old_status.offer != Offer::ByName) => {
+            Some(file) if is_file_new || (is_offered && old_status.offer != Visibility::ByName) => {
                 if is_offered {
                     if terms.is_empty() {
                         terms = self.prepared_terms.take_terms(file);
@@ -218,8 +218,8 @@ impl FileTable {
             }
             _ => {}
         }
-        if let Some((hash, stamp)) = old_content
-            && stamp.has_stored_tree()
+        if let Some((hash, stat)) = old_content
+            && stat.has_stored_tree()
             && slot.facts.scanned.as_ref().map(ScannedFile::hash) != Some(hash)
         {
             self.dropped_hashes.push(hash);
@@ -281,7 +281,7 @@ impl FileTable {
         if let Some(reason) = slot.status.reason {
             self.omissions.insert((reason, PathKey(slot.path.clone())));
         }
-        if let Offer::ByHash { until_unix_s } = slot.status.offer {
+        if let Visibility::ByHash { until_unix_s } = slot.status.offer {
             self.last_offer_end_unix_s = self.last_offer_end_unix_s.max(until_unix_s);
         }
         let new_hash = slot.facts.entry.map(|entry| entry.hash);
@@ -320,7 +320,7 @@ impl FileTable {
     }
 
     /// Sets a stored exclusion, before there is any slot.
-    pub(super) fn load_exclusion(&mut self, content: Fingerprint, exclusion: Exclusion) {
+    pub(super) fn load_exclusion(&mut self, content: KeyedHash, exclusion: Exclusion) {
         self.excluded_sizes.extend(exclusion.size.map(|size| (size, content)));
         self.exclusions.insert(content, exclusion);
     }
@@ -350,7 +350,7 @@ impl FileTable {
 
     pub(super) fn has_excluded_size(&self, size: u64) -> bool {
         let size = self.rules.key.hash_size(size);
-        let mut later = self.excluded_sizes.range((size, Fingerprint(Default::default()))..);
+        let mut later = self.excluded_sizes.range((size, KeyedHash(Default::default()))..);
         later.next().is_some_and(|found| found.0 == size)
     }
 
@@ -522,9 +522,9 @@ pub(super) struct SuspendedPath {
 
 impl Slot {
     /// Returns the file as `entry` would offer it, unless it is offered like that already.
-    pub(super) fn describe_new_offer(&self, entry: &Entry) -> Option<ScannedFile> {
+    pub(super) fn describe_new_offer(&self, entry: &AcceptedFile) -> Option<ScannedFile> {
         let file = self.facts.get_content().filter(|file| file.describes(entry))?;
-        (self.status.offer != Offer::ByName || file.directory_depth != entry.directory_depth)
+        (self.status.offer != Visibility::ByName || file.directory_depth != entry.directory_depth)
             .then(|| ScannedFile { directory_depth: entry.directory_depth, ..file.clone() })
     }
 }

@@ -13,7 +13,7 @@ use vesna_proto::{
 
 use super::cache::ScannedFile;
 use super::file_table::{FileTable, Slot};
-use super::{Library, Offer};
+use super::{Library, Visibility};
 
 /// The name of this store in its groups' IDs.
 pub(super) const STORE: &[u8] = b"library";
@@ -91,7 +91,9 @@ impl Library {
     }
 
     fn get_named_copy<'a>(&self, table: &FileTable, slot: &'a Slot) -> Option<&'a ScannedFile> {
-        slot.facts.get_content().filter(|_| self.resolve_served_offer(table, slot) == Offer::ByName)
+        slot.facts
+            .get_content()
+            .filter(|_| self.resolve_served_offer(table, slot) == Visibility::ByName)
     }
 }
 

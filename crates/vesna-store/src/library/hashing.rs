@@ -14,11 +14,11 @@ use vesna_proto::tree::TreeBuilder;
 use vesna_proto::{CHUNK_LEN, ContentHash};
 
 use super::cache::{DESCRIPTION_VERSION, ScannedFile};
+use super::file_stat::FileStat;
 use super::log::MAX_BATCH_LEN;
 use super::omission::is_transient;
 use super::reader::OpenFile;
-use super::stamp::Stamp;
-use super::state::Entry;
+use super::state::AcceptedFile;
 use super::status::Observation;
 use super::tags::{self, Disclosure};
 use super::writers::list_paths_open_for_writing;
@@ -77,8 +77,8 @@ impl<'a> Progress<'a> {
 /// An unread file, and what was known about its path when its turn came.
 struct Job {
     path: Arc<OsStr>,
-    stamp: Stamp,
-    entry: Option<Entry>,
+    stat: FileStat,
+    entry: Option<AcceptedFile>,
     is_shared: bool,
     /// The cached file, if the size and the times say that its content is the same.
     previous: Option<ScannedFile>,
@@ -95,8 +95,8 @@ impl Job {
     }
 
     /// Fails if `file` is not in the state in which the scan found it.
-    fn check_stamp(&self, file: &File) -> io::Result<()> {
-        if Stamp::new(&file.metadata()?).state() != self.stamp.state() {
+    fn check_stat(&self, file: &File) -> io::Result<()> {
+        if FileStat::new(&file.metadata()?).state() != self.stat.state() {
             return Err(io::ErrorKind::ResourceBusy.into());
         }
         Ok(())
@@ -121,7 +121,7 @@ impl Library {
     pub(super) fn read_files(&self, paths: Vec<Arc<OsStr>>, progress: &Progress<'_>) {
         let jobs = paths.iter().filter_map(|path| self.create_job(path));
         let total_bytes: u64 =
-            jobs.filter(|job| job.previous.is_none()).map(|job| job.stamp.size).sum();
+            jobs.filter(|job| job.previous.is_none()).map(|job| job.stat.size).sum();
         if paths.is_empty() {
             return;
         }
@@ -140,12 +140,12 @@ impl Library {
         let table = self.table.read();
         let slot = table.find_by_path(path)?;
         let Observation::Unread(unread) = &slot.facts.observation else { return None };
-        let (stamp, entry) = (unread.stamp, slot.facts.entry);
+        let (stat, entry) = (unread.stat, slot.facts.entry);
         let previous = (slot.facts.scanned.as_ref())
-            .filter(|old| old.stamp.version() == stamp.version() && !old.stamp.was_touched(&stamp));
+            .filter(|old| old.stat.version() == stat.version() && !old.stat.was_touched(&stat));
         Some(Job {
             path: slot.path.clone(),
-            stamp,
+            stat,
             entry,
             is_shared: table.rules().find_share(slot.path()).is_some(),
             previous: previous.cloned(),
@@ -201,7 +201,7 @@ impl Library {
         self.update_table(results, |table, (job, result)| {
             let observation = table.find_by_path(&job.path).map(|slot| &slot.facts.observation);
             let Some(Observation::Unread(unread)) = observation else { return };
-            if unread.stamp.state() != job.stamp.state() {
+            if unread.stat.state() != job.stat.state() {
                 return;
             }
             match result {
@@ -227,20 +227,20 @@ impl Library {
         progress: &Progress<'_>,
     ) -> io::Result<JobResult> {
         let content = open_regular_file(job.path())?;
-        job.check_stamp(&content)?;
+        job.check_stat(&content)?;
         let is_intact = |previous: &ScannedFile| {
-            (previous.stamp.state() == job.stamp.state() && previous.has_current_tags())
+            (previous.stat.state() == job.stat.state() && previous.has_current_tags())
                 || OpenFile::open(previous.clone(), &self.cache)
                     .is_ok_and(|mut open| open.verify_sample())
         };
         let mut file = match job.previous.clone().filter(is_intact) {
-            Some(previous) => ScannedFile { stamp: job.stamp, ..previous },
+            Some(previous) => ScannedFile { stat: job.stat, ..previous },
             None => {
                 if job.previous.is_some() {
-                    progress.update(|progress| progress.total_bytes += job.stamp.size);
+                    progress.update(|progress| progress.total_bytes += job.stat.size);
                 }
                 let hash = self.hash_and_store_tree(job, &content, buffer, progress)?;
-                ScannedFile::new(job.path.clone(), hash, job.stamp)
+                ScannedFile::new(job.path.clone(), hash, job.stat)
             }
         };
         let entry = job.entry.filter(|entry| entry.hash == file.hash());
@@ -253,7 +253,7 @@ impl Library {
             file.needs_review = disclosures.iter().any(Disclosure::needs_review);
             file.description_version = DESCRIPTION_VERSION;
         }
-        job.check_stamp(&content)?;
+        job.check_stat(&content)?;
         Ok(JobResult { file, is_download })
     }
 
@@ -266,13 +266,13 @@ impl Library {
     ) -> io::Result<ContentHash> {
         let mut temporary_path = None;
         let mut tree = None;
-        if job.stamp.has_stored_tree() {
+        if job.stat.has_stored_tree() {
             let path = self.cache.get_tree_path(&ContentHash(generate_bytes()?));
             let path = temporary_path.insert(tempfile::TempPath::try_from_path(path)?);
-            tree = Some(TreeFile::create(path, job.stamp.size, self.directory.cipher())?);
+            tree = Some(TreeFile::create(path, job.stat.size, self.directory.cipher())?);
         }
-        let hash = self.hash_content(content, job.stamp.size, tree, buffer, progress);
-        job.check_stamp(content)?;
+        let hash = self.hash_content(content, job.stat.size, tree, buffer, progress);
+        job.check_stat(content)?;
         let hash = hash?;
         if let Some(temporary_path) = temporary_path {
             self.cache.install_tree(&temporary_path, &hash)?;

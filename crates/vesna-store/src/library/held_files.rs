@@ -11,8 +11,8 @@ use vesna_proto::ContentHash;
 
 use super::Library;
 use super::cache::ScannedFile;
-use super::stamp::Stamp;
-use super::status::{HeldFile, Observation, Offer};
+use super::file_stat::FileStat;
+use super::status::{HeldFile, Observation, Visibility};
 
 /// Tells the library which files are downloads. It may read the library, but not run a command.
 pub trait DownloadLookup: Send + Sync {
@@ -34,22 +34,22 @@ impl Library {
         *self.download_lookup.write() = Some(lookup);
     }
 
-    fn ask_download_lookup(&self, ask: impl FnOnce(&dyn DownloadLookup) -> bool) -> bool {
+    fn query_download_lookup(&self, ask: impl FnOnce(&dyn DownloadLookup) -> bool) -> bool {
         let lookup = self.download_lookup.read().clone();
         // Once the owner is gone, the node is stopping, and no file is known to be the user's own.
         lookup.is_some_and(|lookup| lookup.upgrade().is_none_or(|lookup| ask(&*lookup)))
     }
 
     pub(super) fn is_download(&self, path: &Path, hash: Option<&ContentHash>) -> bool {
-        self.ask_download_lookup(|lookup| lookup.is_download(path, hash))
+        self.query_download_lookup(|lookup| lookup.is_download(path, hash))
     }
 
     pub(super) fn has_download_size(&self, size: u64) -> bool {
-        self.ask_download_lookup(|lookup| lookup.has_download_size(size))
+        self.query_download_lookup(|lookup| lookup.has_download_size(size))
     }
 
     pub(super) fn is_download_directory(&self, path: &Path) -> bool {
-        self.ask_download_lookup(|lookup| lookup.is_download_directory(path))
+        self.query_download_lookup(|lookup| lookup.is_download_directory(path))
     }
 
     /// Lets [`Self::find_file`] find the file at the canonical `path` while it has `hash`, and
@@ -76,9 +76,9 @@ impl Library {
         offered_until_unix_s: Option<u64>,
         tree_path: Option<&Path>,
     ) -> io::Result<()> {
-        let stamp = Stamp::read(path).ok_or(io::ErrorKind::NotFound)?;
+        let stat = FileStat::read(path).ok_or(io::ErrorKind::NotFound)?;
         let _trees = self.cache.retain_trees();
-        if stamp.has_stored_tree() {
+        if stat.has_stored_tree() {
             if let Some(tree_path) = tree_path {
                 self.cache.install_tree(tree_path, &hash)?;
             } else if !self.cache.get_tree_path(&hash).exists() {
@@ -91,8 +91,8 @@ impl Library {
         let cached =
             facts.and_then(|facts| facts.scanned.clone()).filter(|file| file.hash() == hash);
         let file = ScannedFile {
-            stamp,
-            ..cached.unwrap_or_else(|| ScannedFile::new(path.as_os_str().into(), hash, stamp))
+            stat,
+            ..cached.unwrap_or_else(|| ScannedFile::new(path.as_os_str().into(), hash, stat))
         };
         table.insert_scanned_file(file, |facts| {
             facts.held = Some(Box::new(HeldFile { hash, offered_until_unix_s }));
@@ -103,18 +103,6 @@ impl Library {
         self.append_cache_records();
         self.announce_changes();
         Ok(())
-    }
-
-    /// Holds the file that has moved from `old_path` to `new_path` under its new path.
-    pub fn move_held_file(&self, old_path: &Path, new_path: &Path) {
-        let table = self.table.read();
-        let held =
-            table.find_by_path(old_path.as_os_str()).and_then(|slot| slot.facts.held.clone());
-        drop(table);
-        if let Some(held) = held {
-            self.release_file(old_path);
-            self.hold_file(new_path, held.hash, held.offered_until_unix_s);
-        }
     }
 
     /// Ends [`Self::hold_file`]. Unless a share has `path`, it soon leaves the cache with its tree.
@@ -128,6 +116,6 @@ impl Library {
 
     /// Returns whether an offer by hash that ends at `until_unix_s` holds now.
     pub(crate) fn is_offer_running(&self, until_unix_s: u64) -> bool {
-        self.resolve_offer(Offer::ByHash { until_unix_s }) != Offer::None
+        self.resolve_offer(Visibility::ByHash { until_unix_s }) != Visibility::None
     }
 }

@@ -9,11 +9,11 @@ use std::path::{Path, PathBuf};
 use vesna_proto::ContentHash;
 
 use super::Library;
+use super::file_stat::FileStat;
 use super::file_table::Slot;
 use super::rules::Rules;
-use super::stamp::Stamp;
-use super::state::{Entry, ShareRule};
-use super::status::{Observation, Offer};
+use super::state::{AcceptedFile, ShareRule};
+use super::status::{Observation, Visibility};
 use super::transaction::Transaction;
 
 /// Checks the files of one transaction.
@@ -105,7 +105,8 @@ impl<'a> HiddenNameGuard<'a> {
         for (path, hash) in entries {
             has_entries = true;
             let is_offered = || {
-                let offered = library.list_paths(&hash, |slot| slot.status.offer == Offer::ByName);
+                let offered =
+                    library.list_paths(&hash, |slot| slot.status.offer == Visibility::ByName);
                 offered.iter().any(|path| path.exists())
             };
             if (is_missing && !is_offered())
@@ -177,17 +178,18 @@ impl Library {
 
     /// Returns whether the file at `path` has the size and the time of its entry, or is still offered.
     fn is_intact(&self, path: &OsStr) -> bool {
-        let Some(stamp) = Stamp::read(Path::new(path)) else { return false };
+        let Some(stat) = FileStat::read(Path::new(path)) else { return false };
         let table = self.table.read();
         table.find_by_path(path).is_some_and(|slot| {
-            let is_accepted =
-                |entry: Entry| (entry.size, entry.modified_ns) == (stamp.size, stamp.modified_ns);
-            let is_offered = slot.status.offer == Offer::ByName
+            let is_accepted = |entry: AcceptedFile| {
+                (entry.size, entry.modified_ns) == (stat.size, stat.modified_ns)
+            };
+            let is_offered = slot.status.offer == Visibility::ByName
                 && slot
                     .facts
                     .scanned
                     .as_ref()
-                    .is_some_and(|file| file.stamp.state() == stamp.state());
+                    .is_some_and(|file| file.stat.state() == stat.state());
             is_offered || slot.facts.entry.is_some_and(is_accepted)
         })
     }

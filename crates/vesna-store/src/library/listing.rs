@@ -11,23 +11,23 @@ use super::cache::ScannedFile;
 use super::file_table::Slot;
 use super::log::MAX_BATCH_LEN;
 use super::paths::serialize_path_lossily;
-use super::{Library, Offer, Omission, OmissionPage, Totals};
+use super::{Library, Omission, OmissionPage, Totals, Visibility};
 
 /// A complete file on this node's disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LocalFile {
-    /// Its description. Other nodes get all of it only if `offer` is [`Offer::ByName`].
+    /// Its description. Other nodes get all of it only if `offer` is [`Visibility::ByName`].
     #[serde(flatten)]
     pub file: FileInfo,
     /// Where it is. This need not be valid Unicode.
     #[serde(serialize_with = "serialize_path_lossily")]
     pub path: PathBuf,
     /// How other nodes can get it.
-    pub offer: Offer,
+    pub offer: Visibility,
 }
 
 impl LocalFile {
-    pub(super) fn new(file: &ScannedFile, offer: Offer) -> Self {
+    pub(super) fn new(file: &ScannedFile, offer: Visibility) -> Self {
         Self { file: file.to_file_info(), path: file.path().to_owned(), offer }
     }
 }
@@ -67,7 +67,7 @@ impl Library {
         let mut total_count = 0;
         let files = self.iter_table(None, |table, slot| {
             let offer = self.resolve_offer(slot.status.offer);
-            let file = slot.facts.scanned.as_ref().filter(|_| offer != Offer::None)?;
+            let file = slot.facts.scanned.as_ref().filter(|_| offer != Visibility::None)?;
             if !(fragments.is_empty()
                 || table.has_terms(&slot.path, &terms)
                 || contains_fragments(file))
@@ -86,8 +86,8 @@ impl Library {
     pub fn list_offered_files(&self, root: &Path) -> Vec<LocalFile> {
         let files = self.iter_slots(Some(root), |slot| {
             let file =
-                slot.facts.scanned.as_ref().filter(|_| slot.status.offer == Offer::ByName)?;
-            Some(LocalFile::new(file, Offer::ByName))
+                slot.facts.scanned.as_ref().filter(|_| slot.status.offer == Visibility::ByName)?;
+            Some(LocalFile::new(file, Visibility::ByName))
         });
         files.collect()
     }
@@ -127,7 +127,7 @@ impl Library {
         self.find_held_copy(hash).map(|(file, offer)| LocalFile::new(&file, offer))
     }
 
-    pub(super) fn find_held_copy(&self, hash: &ContentHash) -> Option<(ScannedFile, Offer)> {
+    pub(super) fn find_held_copy(&self, hash: &ContentHash) -> Option<(ScannedFile, Visibility)> {
         self.find_copy(hash.to_locator(), is_held, ScannedFile::is_unchanged_on_disk)
     }
 
@@ -155,9 +155,9 @@ impl Library {
     }
 }
 
-fn is_held(slot: &Slot, offer: Offer) -> bool {
+fn is_held(slot: &Slot, offer: Visibility) -> bool {
     let content = slot.facts.held.as_ref().zip(slot.facts.scanned.as_ref());
-    offer != Offer::None || content.is_some_and(|(held, file)| held.hash == file.hash())
+    offer != Visibility::None || content.is_some_and(|(held, file)| held.hash == file.hash())
 }
 
 /// Removes the differences of case, of Unicode composition and between `ё` and `е`.

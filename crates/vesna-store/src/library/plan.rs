@@ -11,14 +11,14 @@ use vesna_proto::{ContentHash, FileInfo};
 use walkdir::WalkDir;
 
 use super::cache::describe_path;
+use super::file_stat::{FileStat, StatKey};
 use super::paths::resolve_path;
 use super::request::{Candidate, Request, RequestKind};
 use super::rules::Rules;
-use super::stamp::{FileState, Stamp};
 use super::state::ShareRule;
 use super::walk::{Item, walk_tree};
 use super::{
-    Disclosure, Library, Offer, OmissionReason, ShareOptions, compute_file_hash, names, tags,
+    Disclosure, Library, OmissionReason, ShareOptions, Visibility, compute_file_hash, names, tags,
 };
 use crate::Error;
 use crate::cipher::generate_bytes;
@@ -30,12 +30,12 @@ use crate::regular_file::open_regular_file;
 pub(super) struct PreviewedFiles {
     pub(super) id: u64,
     root: PathBuf,
-    states: Mutex<HashMap<PathBuf, FileState>>,
+    states: Mutex<HashMap<PathBuf, StatKey>>,
 }
 
 impl PreviewedFiles {
-    pub(super) fn contains(&self, path: &Path, stamp: Stamp) -> bool {
-        self.states.lock().get(path) == Some(&stamp.state())
+    pub(super) fn contains(&self, path: &Path, stat: FileStat) -> bool {
+        self.states.lock().get(path) == Some(&stat.state())
     }
 
     /// Returns the files below `root` that were shown below one of `excluded_paths` and have left
@@ -55,7 +55,7 @@ impl PreviewedFiles {
             }
         }
         let find_excluded_path = |path: PathBuf| {
-            let excluded = *excluded_by_identity.get(&Stamp::read(&path)?.identity())?;
+            let excluded = *excluded_by_identity.get(&FileStat::read(&path)?.identity())?;
             (!path.starts_with(excluded)).then(|| (excluded.clone(), path))
         };
         let paths = WalkDir::new(root).into_iter().flatten().map(|entry| entry.into_path());
@@ -90,7 +90,7 @@ pub(super) struct PlannedContent {
     /// Its hash is zero unless the decision needed it.
     pub(super) info: FileInfo,
     pub(super) disclosures: Vec<Disclosure>,
-    pub(super) stamp: Stamp,
+    pub(super) stat: FileStat,
 }
 
 /// The contents that a plan's own options exclude or name, by size. `None` is not hashed yet.
@@ -141,7 +141,7 @@ impl Library {
             |path: &Path| plan.request.named_paths.contains(path) || self.is_requested_file(path);
         for item in walk_tree(&plan.rules, &plan.root, &is_requested) {
             let (path, reason, file) = match item {
-                Item::File(path, stamp) => match self.read_planned_content(plan, &path, stamp) {
+                Item::File(path, stat) => match self.read_planned_content(plan, &path, stat) {
                     Some(mut file) => {
                         let result = self.check_planned_file(
                             plan,
@@ -155,8 +155,8 @@ impl Library {
                     None => (path, Some(OmissionReason::Unreadable), None),
                 },
                 Item::Omitted(path, OmissionReason::Withdrawn) => {
-                    let file = Stamp::read(&path)
-                        .and_then(|stamp| self.read_planned_content(plan, &path, stamp));
+                    let file = FileStat::read(&path)
+                        .and_then(|stat| self.read_planned_content(plan, &path, stat));
                     (path, Some(OmissionReason::Withdrawn), file)
                 }
                 Item::Omitted(path, reason) => (path, Some(reason), None),
@@ -165,7 +165,7 @@ impl Library {
             let table = self.table.read();
             let is_offered = table
                 .find_by_path(path.as_os_str())
-                .is_some_and(|slot| slot.status.offer == Offer::ByName);
+                .is_some_and(|slot| slot.status.offer == Visibility::ByName);
             drop(table);
             visit(PlannedFile { path, reason, is_offered, file })?;
         }
@@ -176,8 +176,8 @@ impl Library {
         let mut contents = ContentsBySize::new();
         for root in roots {
             for path in self.list_unread_files(root, &mut BTreeSet::new()) {
-                if let Some(stamp) = Stamp::read(&path) {
-                    contents.entry(stamp.size).or_default().push((path, None));
+                if let Some(stat) = FileStat::read(&path) {
+                    contents.entry(stat.size).or_default().push((path, None));
                 }
             }
         }
@@ -188,14 +188,14 @@ impl Library {
         &self,
         plan: &SharePlan,
         path: &Path,
-        stamp: Stamp,
+        stat: FileStat,
     ) -> Option<PlannedContent> {
         let (tags, disclosures) = tags::read_metadata(&open_regular_file(path).ok()?, path, true);
         let depth = plan.rules.get_directory_depth(path);
-        let mut info = describe_path(path, depth, ContentHash([0; 32]), stamp.size);
+        let mut info = describe_path(path, depth, ContentHash([0; 32]), stat.size);
         info.tags = tags.map(|tags| *tags).unwrap_or_default();
-        plan.shown_files.states.lock().insert(path.to_owned(), stamp.state());
-        Some(PlannedContent { info, disclosures, stamp })
+        plan.shown_files.states.lock().insert(path.to_owned(), stat.state());
+        Some(PlannedContent { info, disclosures, stat })
     }
 
     /// Hashes only a file whose content may matter, since a new share may be a whole library.
@@ -207,13 +207,13 @@ impl Library {
         excluded_contents: &mut ContentsBySize,
         named_contents: &mut ContentsBySize,
     ) -> Result<(), OmissionReason> {
-        let size = file.stamp.size;
+        let size = file.stat.size;
         let table = self.table.read();
         let facts = table.find_by_path(path.as_os_str()).map(|slot| &slot.facts);
         let entry = facts.and_then(|facts| facts.entry);
         let scanned = facts.and_then(|facts| facts.scanned.as_ref());
         let mut hash =
-            scanned.filter(|old| old.stamp.state() == file.stamp.state()).map(|old| old.hash());
+            scanned.filter(|old| old.stat.state() == file.stat.state()).map(|old| old.hash());
         let accepted_content = table.find_known_path(path).and_then(|known| known.accepted_content);
         let may_be_known =
             entry.is_some() || accepted_content.is_some() || table.has_excluded_size(size);
@@ -236,7 +236,7 @@ impl Library {
         }
         plan.request.check_candidate(&Candidate {
             path,
-            stamp: file.stamp,
+            stat: file.stat,
             hash,
             entry,
             exclusion,
@@ -267,7 +267,7 @@ impl Library {
     pub fn open_previewed_file(&self, path: &Path) -> Option<File> {
         let path = resolve_path(path);
         let file = open_regular_file(&path).ok().filter(|_| names::is_recording(&path))?;
-        let stamp = Stamp::new(&file.metadata().ok()?);
-        self.previewed_files.lock().contains(&path, stamp).then_some(file)
+        let stat = FileStat::new(&file.metadata().ok()?);
+        self.previewed_files.lock().contains(&path, stat).then_some(file)
     }
 }

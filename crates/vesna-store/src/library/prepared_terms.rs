@@ -52,12 +52,12 @@ mod tests {
     use vesna_proto::{ContentHash, Tags};
 
     use super::*;
-    use crate::library::stamp::Stamp;
+    use crate::library::file_stat::FileStat;
 
     #[test]
     fn terms_of_an_outdated_description_are_not_used() {
         let path = OsStr::new("/share/private/tape.mp3").into();
-        let file = ScannedFile::new(path, ContentHash([1; 32]), Stamp::from_version(1, 1));
+        let file = ScannedFile::new(path, ContentHash([1; 32]), FileStat::from_version(1, 1));
         let tags = Some(Box::new(Tags { artist: "Galich".into(), ..Tags::default() }));
         let outdated_files = [
             ScannedFile { directory_depth: 1, ..file.clone() },

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use super::compute_file_hash;
 use super::rules::Rules;
-use super::state::{ENTRIES, Entry, EntryPath, KEY, ShareRule};
+use super::state::{AcceptedFile, ENTRIES, EntryPath, KEY, ShareRule};
 use super::walk::{Item, walk_tree};
 use crate::error::IoResultExt;
 use crate::{Changeset, DataDirectory, Error};
@@ -29,11 +29,11 @@ pub fn provision_shares(directory: &DataDirectory, paths: Vec<PathBuf>) -> Resul
         });
     }
     for item in paths.iter().flat_map(|root| walk_tree(&rules, root, &|_| false)) {
-        let Item::File(path, stamp) = item else { continue };
-        let entry = Entry {
+        let Item::File(path, stat) = item else { continue };
+        let entry = AcceptedFile {
             hash: compute_file_hash(&path, || false).add_context("read", &path)?,
-            size: stamp.size,
-            modified_ns: stamp.modified_ns,
+            size: stat.size,
+            modified_ns: stat.modified_ns,
             directory_depth: rules.get_directory_depth(&path),
             is_on_inner_disk: false,
         };

@@ -28,12 +28,12 @@ enum Content {
 impl OpenFile {
     pub(super) fn open(scanned: ScannedFile, cache: &ScanCache) -> Result<Self, ReadError> {
         let file = open_regular_file(scanned.path()).map_err(|_| ReadError::Unavailable)?;
-        let content = if scanned.stamp.has_stored_tree() {
+        let content = if scanned.stat.has_stored_tree() {
             let tree = cache.open_tree(&scanned.hash());
             Content::OnDisk(file, Box::new(tree.map_err(|_| ReadError::Corrupt)?))
         } else {
-            let mut bytes = Vec::with_capacity(scanned.stamp.size as usize);
-            file.take(scanned.stamp.size)
+            let mut bytes = Vec::with_capacity(scanned.stat.size as usize);
+            file.take(scanned.stat.size)
                 .read_to_end(&mut bytes)
                 .map_err(|_| ReadError::Unavailable)?;
             let tree = Tree::build(&bytes);
@@ -46,7 +46,7 @@ impl OpenFile {
     }
 
     pub(super) fn has_chunk(&self, index: u32) -> bool {
-        index < tree::count_chunks(self.scanned.stamp.size)
+        index < tree::count_chunks(self.scanned.stat.size)
     }
 
     /// Appends the encoded chunk `index`, which must exist, to `output` if it verifies.
@@ -64,7 +64,7 @@ impl OpenFile {
 
     /// Returns whether the first, the middle and the last chunk verify.
     pub(super) fn verify_sample(&mut self) -> bool {
-        let last_index = tree::count_chunks(self.scanned.stamp.size) - 1;
+        let last_index = tree::count_chunks(self.scanned.stat.size) - 1;
         let indexes = [0, last_index / 2, last_index];
         indexes.into_iter().all(|index| self.read_chunk(index, &mut Vec::new()).is_ok())
     }

@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
 
-use super::fingerprint::Fingerprint;
+use super::file_stat::FileStat;
+use super::keyed_hash::KeyedHash;
 use super::paths::{resolve_path, respell_below, restore_case};
 use super::rules::{Coverage, Rules};
-use super::stamp::Stamp;
-use super::state::{Entry, Exclusion, ShareRule};
+use super::state::{AcceptedFile, Exclusion, ShareRule};
 use super::walk::find_walk_root;
 use super::{Library, OmissionReason, names};
 use crate::Error;
@@ -59,7 +59,7 @@ pub(super) struct Request {
     /// The files that are named, and the directories that stand for their files.
     pub(super) named_paths: HashSet<PathBuf>,
     /// The withdrawals that end for the files below `root`.
-    lifted_paths: HashSet<Fingerprint>,
+    readmitted_paths: HashSet<KeyedHash>,
     /// It does not end an exclusion from this transaction or a later one.
     pub(super) first_serial: u64,
 }
@@ -67,10 +67,10 @@ pub(super) struct Request {
 /// A file below the root of a [`Request`].
 pub(super) struct Candidate<'a> {
     pub(super) path: &'a Path,
-    pub(super) stamp: Stamp,
+    pub(super) stat: FileStat,
     /// `None` if a preview has not hashed the file.
     pub(super) hash: Option<ContentHash>,
-    pub(super) entry: Option<Entry>,
+    pub(super) entry: Option<AcceptedFile>,
     pub(super) exclusion: Option<Exclusion>,
     /// Whether the path had an entry with this content until a withdrawal.
     pub(super) was_accepted: bool,
@@ -112,22 +112,22 @@ impl Library {
         if root.is_file() {
             named_paths.insert(root.clone());
         }
-        let mut lifted_paths: HashSet<Fingerprint> =
+        let mut readmitted_paths: HashSet<KeyedHash> =
             options.include.iter().map(|path| rules.key.hash_path(path)).collect();
         if kind == RequestKind::Share {
-            lifted_paths.insert(rules.key.hash_path(&root));
+            readmitted_paths.insert(rules.key.hash_path(&root));
             // A withdrawal above the root may have ended while these files were still withdrawn.
             let is_below_withdrawn = rules.classify_path(&root).0 == Coverage::BelowWithdrawn;
             let ancestors =
                 root.ancestors().filter(|path| is_below_withdrawn || !rules.is_withdrawn(path));
-            lifted_paths.extend(ancestors.map(|path| rules.key.hash_path(path)));
+            readmitted_paths.extend(ancestors.map(|path| rules.key.hash_path(path)));
             // Only a new share stands for them, so that a repeated command accepts no later download.
             options.downloads |=
                 rules.get_share(&root).is_none() && self.is_download_directory(&root);
         } else if rules.find_share(&root).is_none() || find_walk_root(&rules, &root) != root {
             return Err(Error::NotShared { path: path.to_owned() });
         }
-        Ok(Request { kind, root, options, named_paths, lifted_paths, first_serial: u64::MAX })
+        Ok(Request { kind, root, options, named_paths, readmitted_paths, first_serial: u64::MAX })
     }
 }
 
@@ -189,7 +189,7 @@ impl Request {
             return Some(exclusion.clone());
         }
         let mut exclusion = exclusion.clone();
-        exclusion.paths.retain(|path| !self.lifted_paths.contains(path));
+        exclusion.paths.retain(|path| !self.readmitted_paths.contains(path));
         (!exclusion.paths.is_empty() && !self.is_named(path)).then_some(exclusion)
     }
 
@@ -220,7 +220,7 @@ impl Request {
         if file
             .entry
             .zip(file.hash)
-            .is_some_and(|(entry, hash)| entry.is_damaged_by(hash, file.stamp))
+            .is_some_and(|(entry, hash)| entry.is_damaged_by(hash, file.stat))
         {
             return Err(OmissionReason::Changed);
         }

@@ -6,9 +6,9 @@ use std::fs;
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
 
-use super::fingerprint::{Fingerprint, FingerprintKey};
+use super::file_stat::FileStat;
+use super::keyed_hash::{HashKey, KeyedHash};
 use super::names;
-use super::stamp::Stamp;
 use super::state::{
     KEY, PUBLICATIONS, Publication, REPLACED_CONTENTS, SHARES, ShareRule, UNNAMED_DIRECTORIES,
     WITHDRAWN_PATHS,
@@ -19,13 +19,13 @@ use crate::{Changeset, DataDirectory, Error};
 /// Its size grows with the number of commands and of [`REPLACED_CONTENTS`], and not with the library.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(super) struct Rules {
-    pub(super) key: FingerprintKey,
+    pub(super) key: HashKey,
     shares: HashMap<OsString, ShareRule>,
     /// The keys of `shares`, in which a directory is followed by all that is below it.
     share_paths: BTreeSet<PathBuf>,
-    withdrawn_paths: BTreeSet<Fingerprint>,
-    unnamed_directories: BTreeSet<Fingerprint>,
-    pub(super) replaced_contents: BTreeMap<Fingerprint, u32>,
+    withdrawn_paths: BTreeSet<KeyedHash>,
+    unnamed_directories: BTreeSet<KeyedHash>,
+    pub(super) replaced_contents: BTreeMap<KeyedHash, u32>,
     pub(super) publications: Vec<Publication>,
 }
 
@@ -45,7 +45,7 @@ impl Rules {
     pub(super) fn load(directory: &DataDirectory) -> Result<Self, Error> {
         let key = match directory.get_row(KEY, &())? {
             Some(key) => key,
-            None => FingerprintKey::generate().add_context("create a key in", directory.path())?,
+            None => HashKey::generate().add_context("create a key in", directory.path())?,
         };
         let mut rules = Self { key, ..Self::default() };
         directory.visit_rows(SHARES, |_, share| {
@@ -119,7 +119,7 @@ impl Rules {
         self.is_in_set(&self.withdrawn_paths, path)
     }
 
-    fn is_in_set(&self, set: &BTreeSet<Fingerprint>, path: &Path) -> bool {
+    fn is_in_set(&self, set: &BTreeSet<KeyedHash>, path: &Path) -> bool {
         !set.is_empty() && set.contains(&self.key.hash_path(path))
     }
 
@@ -230,7 +230,7 @@ impl ShareRule {
 
     /// Returns whether the file at `path` is on another disk than the share, if both are present.
     pub fn is_on_inner_disk(&self, path: &Path) -> Option<bool> {
-        Some(Stamp::read(path)?.device != Stamp::new(&self.path.metadata().ok()?).device)
+        Some(FileStat::read(path)?.device != FileStat::new(&self.path.metadata().ok()?).device)
     }
 
     /// Returns whether the path still leads to what was shared.
@@ -240,7 +240,7 @@ impl ShareRule {
 
     /// Returns the value for [`Self::directory_id`] of a share at `path`.
     pub(super) fn read_directory_id(path: &Path) -> Option<u64> {
-        Stamp::new(&path.symlink_metadata().ok().filter(fs::Metadata::is_dir)?).get_exact_id()
+        FileStat::new(&path.symlink_metadata().ok().filter(fs::Metadata::is_dir)?).get_exact_id()
     }
 
     /// Returns the device of the share's disk, unless that may be absent. The mount point of an

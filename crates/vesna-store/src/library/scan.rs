@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use super::cache::ScannedFile;
+use super::file_stat::{FileStat, StatKey};
 use super::file_table::FileTable;
 use super::log::MAX_BATCH_LEN;
 use super::rules::Rules;
-use super::stamp::{FileState, Stamp};
-use super::state::{Entry, ShareRule};
+use super::state::{AcceptedFile, ShareRule};
 use super::status::{Observation, PathFacts, UnreadFile};
 use super::walk::{Item, find_walk_root, walk_tree};
 use super::{Library, OmissionReason, names};
@@ -44,7 +44,7 @@ pub(super) enum Absence<'a> {
 /// Classifies the absence of the file at `path`, whose share's disk has `share_device`.
 pub(super) fn classify_absence<'a>(
     path: &'a Path,
-    entry: Option<&Entry>,
+    entry: Option<&AcceptedFile>,
     share_device: Option<u64>,
 ) -> Absence<'a> {
     let Some(share_device) = share_device else { return Absence::ShareAbsent };
@@ -53,7 +53,7 @@ pub(super) fn classify_absence<'a>(
         ancestors.find_map(|ancestor| Some((ancestor, fs::symlink_metadata(ancestor).ok()?)));
     match entry.zip(nearest) {
         Some((entry, (directory, metadata)))
-            if entry.is_on_inner_disk != (Stamp::new(&metadata).device != share_device) =>
+            if entry.is_on_inner_disk != (FileStat::new(&metadata).device != share_device) =>
         {
             Absence::DiskAbsent(directory)
         }
@@ -63,7 +63,7 @@ pub(super) fn classify_absence<'a>(
 
 /// What a walk has found at a path.
 enum Finding {
-    File { stamp: Stamp, is_download: bool },
+    File { stat: FileStat, is_download: bool },
     Other(Observation),
 }
 
@@ -78,7 +78,7 @@ struct Scan<'a> {
     /// The paths for the hashing thread, and when each is ready.
     jobs: Vec<(Instant, Arc<OsStr>)>,
     /// The large files that have left their paths, and may have moved with their directories.
-    vanished_files: HashMap<FileState, ScannedFile>,
+    vanished_files: HashMap<StatKey, ScannedFile>,
 }
 
 impl Library {
@@ -144,8 +144,8 @@ impl Scan<'_> {
             }
         }
         match roots {
-            Some(_) => walk_roots.iter().for_each(|root| self.visit_unfound_slots(Some(root))),
-            None => self.visit_unfound_slots(None),
+            Some(_) => walk_roots.iter().for_each(|root| self.visit_missing_slots(Some(root))),
+            None => self.visit_missing_slots(None),
         }
         !library.schedule.is_stopping()
     }
@@ -174,8 +174,8 @@ impl Scan<'_> {
 
     fn convert_item(&mut self, item: Item) -> (Arc<OsStr>, Finding) {
         let (path, reason) = match item {
-            Item::File(path, stamp) => {
-                return (path.as_os_str().into(), self.describe_file(&path, stamp));
+            Item::File(path, stat) => {
+                return (path.as_os_str().into(), self.describe_file(&path, stat));
             }
             Item::Omitted(path, reason) => (path, reason),
             Item::Unreadable(path, is_transient) => {
@@ -196,27 +196,26 @@ impl Scan<'_> {
 
     /// A held file is found wherever it is, and whatever its name.
     fn read_held_file(&self, path: &Path) -> Option<Finding> {
-        Stamp::read(path).map(|stamp| Finding::File { stamp, is_download: true })
+        FileStat::read(path).map(|stat| Finding::File { stat, is_download: true })
     }
 
-    fn describe_file(&self, path: &Path, stamp: Stamp) -> Finding {
+    fn describe_file(&self, path: &Path, stat: FileStat) -> Finding {
         let table = self.library.table.read();
         let facts = table.find_by_path(path.as_os_str()).map(|slot| &slot.facts);
         let scanned = facts.and_then(|facts| facts.scanned.as_ref());
-        let hash =
-            scanned.filter(|file| file.stamp.state() == stamp.state()).map(ScannedFile::hash);
+        let hash = scanned.filter(|file| file.stat.state() == stat.state()).map(ScannedFile::hash);
         let is_accepted = hash.is_some() && hash == facts.and_then(|facts| Some(facts.entry?.hash));
         drop(table);
         let is_download = !is_accepted && self.library.is_download(path, hash.as_ref());
-        Finding::File { stamp, is_download }
+        Finding::File { stat, is_download }
     }
 
     fn apply_findings(&mut self, findings: Vec<(Arc<OsStr>, Finding)>) {
         let library = self.library;
         library.update_table(findings, |table, (path, finding)| {
             match finding {
-                Finding::File { stamp, is_download } => {
-                    self.observe_file(table, &path, stamp, is_download);
+                Finding::File { stat, is_download } => {
+                    self.observe_file(table, &path, stat, is_download);
                 }
                 Finding::Other(observation) => self.observe_other(table, &path, observation),
             }
@@ -228,13 +227,13 @@ impl Scan<'_> {
         &mut self,
         table: &mut FileTable,
         path: &Arc<OsStr>,
-        stamp: Stamp,
+        stat: FileStat,
         is_download: bool,
     ) {
         let no_facts = PathFacts::default();
         let facts = table.find_by_path(path).map_or(&no_facts, |slot| &slot.facts);
         let is_current = facts.scanned.as_ref().is_some_and(|file| {
-            file.stamp.state() == stamp.state()
+            file.stat.state() == stat.state()
                 && match &facts.entry {
                     Some(entry) if entry.hash == file.hash() => file.describes(entry),
                     _ => is_download || file.has_current_tags(),
@@ -242,10 +241,10 @@ impl Scan<'_> {
         });
         let observation = match &facts.observation {
             _ if is_current => Observation::Current,
-            Observation::Unread(file) if file.stamp.state() == stamp.state() => {
+            Observation::Unread(file) if file.stat.state() == stat.state() => {
                 Observation::Unread(file.clone())
             }
-            _ => Observation::Unread(Box::new(self.describe_unread_file(facts, stamp))),
+            _ => Observation::Unread(Box::new(self.describe_unread_file(facts, stat))),
         };
         if let Observation::Unread(file) = &observation {
             self.jobs.push((file.ready_at, path.clone()));
@@ -262,19 +261,19 @@ impl Scan<'_> {
 
     /// A file that may have its accepted or cached content is read at once. Any other may still be
     /// written, and waits for the quiet period.
-    fn describe_unread_file(&self, facts: &PathFacts, stamp: Stamp) -> UnreadFile {
+    fn describe_unread_file(&self, facts: &PathFacts, stat: FileStat) -> UnreadFile {
         let may_be_known = facts.held.is_some()
-            || facts.entry.is_some_and(|entry| entry.size == stamp.size)
-            || facts.scanned.as_ref().is_some_and(|file| file.stamp.version() == stamp.version());
+            || facts.entry.is_some_and(|entry| entry.size == stat.size)
+            || facts.scanned.as_ref().is_some_and(|file| file.stat.version() == stat.version());
         if may_be_known {
-            return UnreadFile { stamp, ready_at: self.started_at, reason: None };
+            return UnreadFile { stat, ready_at: self.started_at, reason: None };
         }
-        let modified_at = SystemTime::UNIX_EPOCH + Duration::from_nanos(stamp.modified_ns);
+        let modified_at = SystemTime::UNIX_EPOCH + Duration::from_nanos(stat.modified_ns);
         let reason = match modified_at.elapsed() {
             Ok(age) if age < QUIET_PERIOD => OmissionReason::BeingWritten,
             _ => OmissionReason::Pending,
         };
-        UnreadFile { stamp, ready_at: Instant::now() + QUIET_PERIOD, reason: Some(reason) }
+        UnreadFile { stat, ready_at: Instant::now() + QUIET_PERIOD, reason: Some(reason) }
     }
 
     fn observe_other(
@@ -289,15 +288,15 @@ impl Scan<'_> {
         }
         if let Some(file) = facts.and_then(|facts| facts.scanned.as_ref()) {
             self.library.vanished_contents.lock().insert(file.hash());
-            if file.stamp.has_stored_tree() {
-                self.vanished_files.insert(file.stamp.state(), file.clone());
+            if file.stat.has_stored_tree() {
+                self.vanished_files.insert(file.stat.state(), file.clone());
             }
         }
         table.update_slot(path, |facts| facts.observation = observation);
     }
 
     /// Classifies the slots at and below `root` that the walk has not found.
-    fn visit_unfound_slots(&mut self, root: Option<&Path>) {
+    fn visit_missing_slots(&mut self, root: Option<&Path>) {
         let (library, scan_number) = (self.library, self.history.scan_number);
         let mut slots = (library.iter_slots(root, |slot| {
             (slot.scan_number != scan_number).then(|| (slot.path.clone(), slot.facts.clone()))
@@ -306,7 +305,7 @@ impl Scan<'_> {
         while slots.peek().is_some() && !library.schedule.is_stopping() {
             let batch = slots.by_ref().take(MAX_BATCH_LEN);
             let findings = batch.map(|(path, facts)| {
-                let finding = self.classify_unfound_slot(Path::new(&path), &facts);
+                let finding = self.classify_missing_slot(Path::new(&path), &facts);
                 (path, finding)
             });
             let findings = Vec::from_iter(findings);
@@ -314,7 +313,7 @@ impl Scan<'_> {
         }
     }
 
-    fn classify_unfound_slot(&mut self, path: &Path, facts: &PathFacts) -> Finding {
+    fn classify_missing_slot(&mut self, path: &Path, facts: &PathFacts) -> Finding {
         if facts.held.is_some()
             && let Some(finding) = self.read_held_file(path)
         {
@@ -356,9 +355,9 @@ impl Scan<'_> {
         self.library.update_table(&self.jobs, |table, (_, path)| {
             if let Some(slot) = table.find_by_path(path)
                 && let Observation::Unread(unread) = &slot.facts.observation
-                && let Some(old) = self.vanished_files.remove(&unread.stamp.state())
+                && let Some(old) = self.vanished_files.remove(&unread.stat.state())
             {
-                let file = ScannedFile::new(path.clone(), old.hash(), old.stamp);
+                let file = ScannedFile::new(path.clone(), old.hash(), old.stat);
                 table.insert_scanned_file(file, |_| {});
             }
         });

@@ -10,7 +10,7 @@ use super::cache::ScannedFile;
 use super::file_table::{FileTable, Slot};
 use super::reader::OpenFile;
 use super::status::Observation;
-use super::{Library, Offer};
+use super::{Library, Visibility};
 
 /// The most changed files that one query or read handles. The next scan finds the others.
 const MAX_CHANGED_FILE_COUNT: usize = 16;
@@ -34,8 +34,8 @@ impl Library {
             return self.find_collections(|candidate, _| candidate == locator).pop();
         };
         Some(match copy {
-            (scanned, Offer::ByName) => scanned.to_file_info(),
-            (scanned, _) => FileInfo::new_unnamed(scanned.hash(), scanned.stamp.size),
+            (scanned, Visibility::ByName) => scanned.to_file_info(),
+            (scanned, _) => FileInfo::new_unnamed(scanned.hash(), scanned.stat.size),
         })
     }
 
@@ -62,7 +62,7 @@ impl Library {
     }
 
     /// Adds the hashes of the files with all of `terms` to `hashes`, until that has `max_count`.
-    /// It does not check their stamps.
+    /// It does not check their stats.
     pub(crate) fn collect_hashes(
         &self,
         terms: &[Term],
@@ -96,10 +96,10 @@ impl Library {
             files.iter().for_each(|scanned| schedule.report_change(scanned.path()));
             files
         };
-        self.stamp_checker.run_check(check).unwrap_or_default()
+        self.stat_checker.run_check(check).unwrap_or_default()
     }
 
-    fn find_offered_copy(&self, locator: Locator) -> Option<(ScannedFile, Offer)> {
+    fn find_offered_copy(&self, locator: Locator) -> Option<(ScannedFile, Visibility)> {
         self.find_copy(locator, is_offered, ScannedFile::is_unchanged_on_disk)
     }
 
@@ -107,9 +107,9 @@ impl Library {
     pub(super) fn find_copy(
         &self,
         locator: Locator,
-        is_eligible: fn(&Slot, Offer) -> bool,
+        is_eligible: fn(&Slot, Visibility) -> bool,
         is_unchanged: impl Fn(&ScannedFile) -> bool,
-    ) -> Option<(ScannedFile, Offer)> {
+    ) -> Option<(ScannedFile, Visibility)> {
         let mut changed_paths = Vec::new();
         while changed_paths.len() < MAX_CHANGED_FILE_COUNT {
             let table = self.table.read();
@@ -120,8 +120,9 @@ impl Library {
                 (is_eligible(slot, offer) && !changed_paths.contains(&file.path))
                     .then_some((file, offer))
             });
-            let (file, offer) =
-                copies.min_by_key(|&(_, offer)| (offer != Offer::ByName, offer == Offer::None))?;
+            let (file, offer) = copies.min_by_key(|&(_, offer)| {
+                (offer != Visibility::ByName, offer == Visibility::None)
+            })?;
             let file = file.clone();
             drop(table);
             if is_unchanged(&file) {
@@ -137,7 +138,7 @@ impl Library {
     fn suspend_file(&self, file: &ScannedFile) {
         if let Some(mut table) = self.table.try_write_for(SUSPENSION_TIMEOUT) {
             table.update_slot(&file.path, |facts| {
-                if facts.get_content().is_some_and(|own| own.stamp == file.stamp) {
+                if facts.get_content().is_some_and(|own| own.stat == file.stat) {
                     facts.observation = Observation::Outdated;
                 }
             });
@@ -229,12 +230,12 @@ impl Library {
     fn has_offer_ended(&self, scanned: &ScannedFile) -> bool {
         let table = self.table.read();
         let slot = table.find_by_path(&scanned.path);
-        slot.is_none_or(|slot| self.resolve_served_offer(&table, slot) == Offer::None)
+        slot.is_none_or(|slot| self.resolve_served_offer(&table, slot) == Visibility::None)
     }
 
-    pub(super) fn resolve_served_offer(&self, table: &FileTable, slot: &Slot) -> Offer {
+    pub(super) fn resolve_served_offer(&self, table: &FileTable, slot: &Slot) -> Visibility {
         match &slot.facts.scanned {
-            Some(file) if table.is_suspended(file) => Offer::None,
+            Some(file) if table.is_suspended(file) => Visibility::None,
             _ => self.resolve_offer(slot.status.offer),
         }
     }
@@ -249,8 +250,8 @@ impl Library {
     }
 }
 
-fn is_offered(_: &Slot, offer: Offer) -> bool {
-    offer != Offer::None
+fn is_offered(_: &Slot, offer: Visibility) -> bool {
+    offer != Visibility::None
 }
 
 /// Returns up to `limit` distinct files, first from `collections` and then from `files`, and

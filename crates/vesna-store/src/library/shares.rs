@@ -82,13 +82,6 @@ impl Library {
             || (is_starting && table.rules().iter_shares().next().is_some())
     }
 
-    /// Returns the shares at and below `path` that are gone from their disks.
-    pub fn list_missing_shares(&self, path: &Path) -> Vec<PathBuf> {
-        let root = self.resolve_known_path(path);
-        let shares = self.list_shares().into_iter().filter(|share| share.is_missing);
-        shares.map(|share| share.path).filter(|path| path.starts_with(&root)).collect()
-    }
-
     /// Returns the paths of the shares, in no particular order.
     pub(crate) fn list_share_paths(&self) -> Vec<PathBuf> {
         self.get_rules().iter_shares().map(|share| share.path.clone()).collect()

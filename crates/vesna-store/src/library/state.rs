@@ -5,38 +5,38 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
 
-pub use super::fingerprint::{Fingerprint, FingerprintKey};
-use crate::{Error, Snapshot, Table};
+pub use super::keyed_hash::{HashKey, KeyedHash};
+use crate::Table;
 
-/// The key of all fingerprints in the other tables.
-pub const KEY: Table<(), FingerprintKey> = Table::new("library_key");
+/// The key of all keyed hashes in the other tables.
+pub const KEY: Table<(), HashKey> = Table::new("library_key");
 
 /// The shares, by [`ShareRule::id`].
 pub const SHARES: Table<u32, ShareRule> = Table::new("shares");
 
 /// The accepted files, by their canonical paths.
-pub const ENTRIES: Table<EntryPath, Entry> = Table::new("entries");
+pub const ENTRIES: Table<EntryPath, AcceptedFile> = Table::new("entries");
 
 /// The paths at and below which nothing is offered, except in a share with a longer path.
-pub const WITHDRAWN_PATHS: Table<Fingerprint, ()> = Table::new("withdrawn_paths");
+pub const WITHDRAWN_PATHS: Table<KeyedHash, ()> = Table::new("withdrawn_paths");
 
 /// The contents that no share offers.
-pub const EXCLUSIONS: Table<Fingerprint, Exclusion> = Table::new("exclusions");
+pub const EXCLUSIONS: Table<KeyedHash, Exclusion> = Table::new("exclusions");
 
 /// The directories below which no directory is named. They outlast their shares.
-pub const UNNAMED_DIRECTORIES: Table<Fingerprint, ()> = Table::new("unnamed_directories");
+pub const UNNAMED_DIRECTORIES: Table<KeyedHash, ()> = Table::new("unnamed_directories");
 
 /// The contents that edits have replaced in an inner share with hidden names, with its ID.
-pub const REPLACED_CONTENTS: Table<Fingerprint, u32> = Table::new("replaced_contents");
+pub const REPLACED_CONTENTS: Table<KeyedHash, u32> = Table::new("replaced_contents");
 
 /// The paths that have no entry, and yet are not new.
-pub const KNOWN_PATHS: Table<Fingerprint, KnownPath> = Table::new("known_paths");
+pub const KNOWN_PATHS: Table<KeyedHash, KnownPath> = Table::new("known_paths");
 
 /// The files that `publish` has named.
 pub const PUBLICATIONS: Table<(), Vec<Publication>> = Table::new("publications");
 
 /// The flagged metadata values that `publish` has accepted, by the directory of their programme.
-pub const ACCEPTED_VALUES: Table<Fingerprint, Vec<Fingerprint>> = Table::new("accepted_values");
+pub const ACCEPTED_VALUES: Table<KeyedHash, Vec<KeyedHash>> = Table::new("accepted_values");
 
 /// The tables of a backup. They name no file and offer none, so a restore undoes no withdrawal.
 pub const BACKUP_TABLES: [&str; 4] =
@@ -67,13 +67,13 @@ pub struct ShareRule {
     pub was_replaced: bool,
 }
 
-/// The key of an [`Entry`].
+/// The key of an [`AcceptedFile`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EntryPath(#[serde(with = "crate::path_format")] pub PathBuf);
 
 /// What a command has accepted at one path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
+pub struct AcceptedFile {
     /// The content.
     pub hash: ContentHash,
     /// Its size, in bytes.
@@ -122,9 +122,9 @@ pub struct Exclusion {
     /// The withdrawals that cover it, by their paths. It ends when commands have named each of
     /// those, or a file with the content. If it is empty, the content has only left with its share,
     /// and any command accepts it.
-    pub paths: Vec<Fingerprint>,
+    pub paths: Vec<KeyedHash>,
     /// The content's size, by which a preview selects the files that it hashes.
-    pub size: Option<Fingerprint>,
+    pub size: Option<KeyedHash>,
     /// Whether the user has chosen, after the last withdrawal, that own catalogs go on listing it.
     #[serde(default)]
     pub is_kept_listed: bool,
@@ -137,16 +137,5 @@ pub struct Exclusion {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KnownPath {
     /// The content of the withdrawn entry, which needs no second review.
-    pub accepted_content: Option<Fingerprint>,
-}
-
-/// Returns the paths of the shares in `snapshot`, which has the table [`SHARES`].
-pub fn read_share_paths(snapshot: &Snapshot) -> Result<Vec<PathBuf>, Error> {
-    Ok(snapshot.load_rows(SHARES)?.into_iter().map(|(_, share)| share.path).collect())
-}
-
-/// Returns the path and the hash of each entry in `snapshot`, which has the table [`ENTRIES`].
-pub fn list_accepted_files(snapshot: &Snapshot) -> Result<Vec<(PathBuf, ContentHash)>, Error> {
-    let rows = snapshot.load_rows(ENTRIES)?;
-    Ok(rows.into_iter().map(|(path, entry)| (path.0, entry.hash)).collect())
+    pub accepted_content: Option<KeyedHash>,
 }

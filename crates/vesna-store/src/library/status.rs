@@ -10,9 +10,9 @@ use vesna_proto::ContentHash;
 
 use super::OmissionReason;
 use super::cache::ScannedFile;
+use super::file_stat::FileStat;
 use super::rules::Coverage;
-use super::stamp::Stamp;
-use super::state::{Entry, Exclusion};
+use super::state::{AcceptedFile, Exclusion};
 
 /// The longest offer of a download, in seconds.
 const MAX_DOWNLOAD_OFFER_DURATION_S: u64 = 60 * 60;
@@ -20,7 +20,7 @@ const MAX_DOWNLOAD_OFFER_DURATION_S: u64 = 60 * 60;
 /// How other nodes can get a file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
-pub enum Offer {
+pub enum Visibility {
     /// They cannot.
     #[default]
     None,
@@ -33,7 +33,7 @@ pub enum Offer {
     ByName,
 }
 
-impl Offer {
+impl Visibility {
     /// Ends an offer whose time has passed, or that a clock which was set back would prolong.
     pub(super) fn expire(self, now_unix_s: u64) -> Self {
         let valid_ends = now_unix_s + 1..=now_unix_s + MAX_DOWNLOAD_OFFER_DURATION_S;
@@ -79,7 +79,7 @@ pub(super) enum Observation {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct UnreadFile {
-    pub(super) stamp: Stamp,
+    pub(super) stat: FileStat,
     /// When the file may be read, if it has not changed by then.
     pub(super) ready_at: Instant,
     /// What the user is told meanwhile. Without it, the file counts as being indexed.
@@ -96,7 +96,7 @@ pub(super) struct HeldFile {
 /// All that is known about one path.
 #[derive(Clone, Default)]
 pub(super) struct PathFacts {
-    pub(super) entry: Option<Entry>,
+    pub(super) entry: Option<AcceptedFile>,
     pub(super) held: Option<Box<HeldFile>>,
     pub(super) observation: Observation,
     /// The last content that was hashed here.
@@ -115,7 +115,7 @@ impl PathFacts {
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Status {
-    pub(super) offer: Offer,
+    pub(super) offer: Visibility,
     /// Present if the path has an entry.
     pub(super) entry_state: Option<EntryState>,
     /// Why the path is in a share and not offered by name.
@@ -143,19 +143,19 @@ pub(super) fn compute_status<'a>(
     let is_accepted = entry_state != Some(EntryState::Withdrawn)
         && facts.entry.as_ref().zip(content).is_some_and(|(entry, file)| file.describes(entry));
     if is_accepted {
-        return Status { offer: Offer::ByName, entry_state, reason: None, is_indexing: false };
+        return Status { offer: Visibility::ByName, entry_state, reason: None, is_indexing: false };
     }
 
     let exclusion = content.and_then(|file| find_exclusion(&file.hash()));
     let is_withdrawn_copy = exclusion.is_some_and(|exclusion| !exclusion.paths.is_empty());
-    let mut offer = Offer::None;
+    let mut offer = Visibility::None;
     if let Some((held, file)) = facts.held.as_ref().zip(content)
         && let Some(until_unix_s) = held.offered_until_unix_s
         && held.hash == file.hash()
         && !is_withdrawn_copy
         && matches!(coverage, Coverage::Shared | Coverage::Outside)
     {
-        offer = Offer::ByHash { until_unix_s };
+        offer = Visibility::ByHash { until_unix_s };
     }
 
     let reason = match (&facts.observation, content) {
@@ -176,11 +176,11 @@ pub(super) fn compute_status<'a>(
     Status { offer, entry_state, reason, is_indexing }
 }
 
-fn compute_entry_state(entry: &Entry, facts: &PathFacts) -> EntryState {
+fn compute_entry_state(entry: &AcceptedFile, facts: &PathFacts) -> EntryState {
     match (&facts.observation, &facts.scanned) {
         (Observation::Current, Some(file)) if file.describes(entry) => EntryState::Offered,
         (Observation::Current, Some(file)) if file.hash() != entry.hash => EntryState::Missing,
-        (Observation::Unread(file), _) if file.stamp.size != entry.size => EntryState::Missing,
+        (Observation::Unread(file), _) if file.stat.size != entry.size => EntryState::Missing,
         (Observation::Omitted(OmissionReason::DiskAbsent | OmissionReason::Unreadable), _) => {
             EntryState::Unknown
         }
@@ -193,19 +193,17 @@ fn compute_entry_state(entry: &Entry, facts: &PathFacts) -> EntryState {
 fn classify_pending_file(file: &ScannedFile, facts: &PathFacts) -> Option<OmissionReason> {
     match &facts.entry {
         Some(entry) if entry.hash == file.hash() && !file.describes(entry) => None,
-        Some(entry) if entry.is_damaged_by(file.hash(), file.stamp) => {
-            Some(OmissionReason::Changed)
-        }
+        Some(entry) if entry.is_damaged_by(file.hash(), file.stat) => Some(OmissionReason::Changed),
         _ if facts.is_download => Some(OmissionReason::Download),
         _ if file.needs_review => Some(OmissionReason::Unreviewed),
         _ => Some(OmissionReason::Pending),
     }
 }
 
-impl Entry {
-    /// Returns whether the content with `hash` and `stamp` at this entry's path is what a failing
+impl AcceptedFile {
+    /// Returns whether the content with `hash` and `stat` at this entry's path is what a failing
     /// disk or a crash leaves: other bytes with the same size and time, or none.
-    pub(super) fn is_damaged_by(&self, hash: ContentHash, stamp: Stamp) -> bool {
-        hash != self.hash && (stamp.version() == (self.size, self.modified_ns) || stamp.size == 0)
+    pub(super) fn is_damaged_by(&self, hash: ContentHash, stat: FileStat) -> bool {
+        hash != self.hash && (stat.version() == (self.size, self.modified_ns) || stat.size == 0)
     }
 }

@@ -15,7 +15,7 @@ use vesna_proto::Tags;
 pub use self::disclosure_kind::DisclosureKind;
 pub use self::disclosures::Disclosure;
 use crate::legacy_text::{RUSSIAN_ENCODINGS, detect_encoding, has_russian_syllable};
-use crate::panic::confine_panic;
+use crate::panic::catch_panic;
 
 /// The longest tag that is kept, in bytes. A hit carries less, and memory is per file.
 const MAX_TAG_LEN: usize = 1024;
@@ -190,8 +190,8 @@ fn decode_value(text: &str) -> String {
 fn read_raw_tags(file: &File, path: &Path) -> Option<RawTags> {
     let is_aac = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("aac"));
     // A malformed file must cost its tags only.
-    let read_with_lofty = || confine_panic(|| libraries::read_with_lofty(file, is_aac))?;
-    let read_with_symphonia = || confine_panic(|| libraries::read_with_symphonia(file))?;
+    let read_with_lofty = || catch_panic(|| libraries::read_with_lofty(file, is_aac))?;
+    let read_with_symphonia = || catch_panic(|| libraries::read_with_symphonia(file))?;
     let mut signature = [0; 4];
     file.read_exact_at(0, &mut signature).ok()?;
     match &signature {

@@ -15,11 +15,13 @@ use vesna_proto::ContentHash;
 use super::Library;
 use super::cache::ScannedFile;
 use super::file_table::FileTable;
-use super::fingerprint::Fingerprint;
+use super::keyed_hash::KeyedHash;
 use super::log::MAX_BATCH_LEN;
 use super::prepared_terms::PreparedTerms;
 use super::rules::Rules;
-use super::state::{ENTRIES, EXCLUSIONS, Entry, EntryPath, Exclusion, KEY, KNOWN_PATHS, KnownPath};
+use super::state::{
+    AcceptedFile, ENTRIES, EXCLUSIONS, EntryPath, Exclusion, KEY, KNOWN_PATHS, KnownPath,
+};
 use crate::{Changeset, Error};
 
 /// The rows that are encoded at once. Each batch may write every page of the database, so a larger
@@ -80,9 +82,9 @@ pub(super) struct Transaction<'a> {
     pub(super) library: &'a Library,
     journal: MutexGuard<'a, Journal>,
     pub(super) rules: Rules,
-    pub(super) entries: Vec<(Arc<OsStr>, Option<Entry>)>,
+    pub(super) entries: Vec<(Arc<OsStr>, Option<AcceptedFile>)>,
     pub(super) exclusions: BTreeMap<ContentHash, Option<Exclusion>>,
-    pub(super) known_paths: Vec<(Fingerprint, Option<KnownPath>)>,
+    pub(super) known_paths: Vec<(KeyedHash, Option<KnownPath>)>,
     /// The paths at and below which the rules have changed.
     pub(super) changed_roots: Vec<PathBuf>,
     /// The accepted contents whose other entries have been looked at.

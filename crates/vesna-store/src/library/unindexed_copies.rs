@@ -25,13 +25,13 @@ impl Library {
         let roots = rules.iter_shares().map(|share| &share.path);
         for root in roots.filter(|root| rules.iter_enclosing_shares(root).count() == 1) {
             for item in walk_tree(&rules, root, &|_| false).take_while(|_| !is_cancelled()) {
-                let Item::File(path, stamp) = item else { continue };
+                let Item::File(path, stat) = item else { continue };
                 let table = self.table.read();
                 let cached =
                     table.find_by_path(path.as_os_str()).and_then(|slot| slot.facts.get_content());
-                let is_cached = cached.is_some_and(|file| file.stamp.state() == stamp.state());
+                let is_cached = cached.is_some_and(|file| file.stat.state() == stat.state());
                 drop(table);
-                if sizes.contains(&stamp.size)
+                if sizes.contains(&stat.size)
                     && !is_cached
                     && let Ok(hash) = compute_file_hash(&path, is_cancelled)
                     && sizes_by_hash.contains_key(&hash)

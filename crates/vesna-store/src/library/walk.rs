@@ -6,15 +6,15 @@ use std::path::{Path, PathBuf};
 use vesna_proto::MAX_FILE_SIZE;
 use walkdir::{DirEntry, WalkDir};
 
+use super::file_stat::FileStat;
 use super::omission::is_transient;
 use super::rules::Rules;
-use super::stamp::Stamp;
 use super::state::ShareRule;
 use super::{OmissionReason, names};
 use crate::platform;
 
 pub(super) enum Item {
-    File(PathBuf, Stamp),
+    File(PathBuf, FileStat),
     Omitted(PathBuf, OmissionReason),
     /// A path that cannot be read, and whether that may pass by itself.
     Unreadable(PathBuf, bool),
@@ -100,11 +100,11 @@ impl Walk<'_> {
             Err(OmissionReason::NotRecording) if (self.is_requested)(entry.path()) => {}
             Err(reason) => return Ok(Some(Item::Omitted(entry.into_path(), reason))),
         }
-        let stamp = Stamp::new(&entry.metadata()?);
-        if stamp.size > MAX_FILE_SIZE {
+        let stat = FileStat::new(&entry.metadata()?);
+        if stat.size > MAX_FILE_SIZE {
             return Ok(Some(Item::Omitted(entry.into_path(), OmissionReason::TooLarge)));
         }
-        Ok(Some(Item::File(entry.into_path(), stamp)))
+        Ok(Some(Item::File(entry.into_path(), stat)))
     }
 }
 

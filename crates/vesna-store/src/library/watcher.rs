@@ -11,10 +11,10 @@ use std::time::Instant;
 
 use notify::{Config, EventKindMask, RecommendedWatcher, RecursiveMode, Watcher as _};
 
+use super::file_stat::FileStat;
 use super::names;
 use super::rules::Rules;
 use super::schedule::Schedule;
-use super::stamp::Stamp;
 use crate::DOWNLOAD_DIRECTORY;
 
 /// Where a path leads. A mount, an unmount or a replacement changes that without any notification,
@@ -143,7 +143,7 @@ impl Watcher {
 }
 
 fn read_location(path: &Path) -> Location {
-    path.symlink_metadata().ok().map(|metadata| Stamp::new(&metadata).location())
+    path.symlink_metadata().ok().map(|metadata| FileStat::new(&metadata).location())
 }
 
 #[cfg(test)]

@@ -10,14 +10,14 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, MAX_FILE_SIZE};
 use walkdir::{DirEntry, WalkDir};
 
+use super::file_stat::{FileStat, StatKey};
 use super::file_table::Slot;
-use super::fingerprint::Fingerprint;
+use super::keyed_hash::KeyedHash;
 use super::paths::decode_path;
-use super::stamp::{FileState, Stamp};
-use super::state::{Entry, KnownPath};
+use super::state::{AcceptedFile, KnownPath};
 use super::status::{EntryState, Observation};
 use super::transaction::Transaction;
-use super::{Library, LocalFile, Offer, OmissionReason, compute_file_hash, names};
+use super::{Library, LocalFile, OmissionReason, Visibility, compute_file_hash, names};
 use crate::Error;
 
 /// For how long a withdrawal hashes the files that no scan has read.
@@ -52,7 +52,7 @@ fn is_zero(count: &u64) -> bool {
 }
 
 /// Returns the paths that have a name in a legacy encoding, and differ from `displayed` only in those.
-fn list_possible_namesakes(displayed: &Path) -> Vec<PathBuf> {
+fn list_legacy_spellings(displayed: &Path) -> Vec<PathBuf> {
     let mut paths = vec![PathBuf::new()];
     for name in displayed {
         // A legacy name is never displayed as ASCII.
@@ -61,9 +61,9 @@ fn list_possible_namesakes(displayed: &Path) -> Vec<PathBuf> {
             continue;
         }
         let entries = paths.iter().flat_map(std::fs::read_dir).flatten().flatten();
-        let is_namesake = |own: &OsStr| own == name || own.to_str().is_none();
+        let is_possible_match = |own: &OsStr| own == name || own.to_str().is_none();
         paths = entries
-            .filter(|entry| is_namesake(&entry.file_name()))
+            .filter(|entry| is_possible_match(&entry.file_name()))
             .map(|entry| entry.path())
             .collect();
     }
@@ -79,14 +79,14 @@ pub(super) struct WithdrawnFiles {
     /// Those of `hashes` whose files are unchanged, each with one such path.
     unchanged_paths: BTreeMap<ContentHash, Arc<OsStr>>,
     /// The states of the files whose hashes were known.
-    pub(super) read_states: BTreeSet<FileState>,
+    pub(super) read_states: BTreeSet<StatKey>,
 }
 
 /// What was known about a path before [`Library::suspend_files`].
 struct SuspendedFile {
     path: Arc<OsStr>,
-    entry: Option<Entry>,
-    content: Option<(ContentHash, Stamp)>,
+    entry: Option<AcceptedFile>,
+    content: Option<(ContentHash, FileStat)>,
     was_offered: bool,
     may_be_flagged: bool,
 }
@@ -103,8 +103,8 @@ impl Library {
             Some(SuspendedFile {
                 path: slot.path.clone(),
                 entry: slot.facts.entry,
-                content: scanned.map(|file| (file.hash(), file.stamp)),
-                was_offered: self.resolve_offer(slot.status.offer) != Offer::None,
+                content: scanned.map(|file| (file.hash(), file.stat)),
+                was_offered: self.resolve_offer(slot.status.offer) != Visibility::None,
                 may_be_flagged: !is_clean,
             })
         });
@@ -137,7 +137,7 @@ impl Library {
         let target = self.resolve_known_path(path);
         let displayed = decode_path(&target);
         let mut targets = BTreeSet::from([target]);
-        for namesake in list_possible_namesakes(&displayed) {
+        for namesake in list_legacy_spellings(&displayed) {
             let mut paths = self
                 .iter_slots(Some(&namesake), |slot| slot.facts.entry.map(|_| slot.path.clone()));
             if paths.any(|path| decode_path(Path::new(&path)).starts_with(&displayed)) {
@@ -282,7 +282,7 @@ impl Library {
             for slot in self.table.read().find_by_hash(hash) {
                 let offer = self.resolve_offer(slot.status.offer);
                 if let Some(file) = slot.facts.scanned.as_ref().filter(|file| file.hash() == *hash)
-                    && offer != Offer::None
+                    && offer != Visibility::None
                     && !roots.iter().any(|root| slot.path().starts_with(root))
                 {
                     copies.push(LocalFile::new(file, offer));
@@ -324,7 +324,7 @@ impl Library {
     pub(super) fn list_unread_files<'a>(
         &self,
         root: &Path,
-        read_states: &'a mut BTreeSet<FileState>,
+        read_states: &'a mut BTreeSet<StatKey>,
     ) -> impl Iterator<Item = PathBuf> + use<'a> {
         let all_files =
             self.get_rules().iter_shares().any(|share| share.all_files && !share.is_file);
@@ -337,8 +337,8 @@ impl Library {
         let entries =
             WalkDir::new(root).follow_root_links(false).into_iter().filter_entry(is_included);
         entries.flatten().map(DirEntry::into_path).filter(|path| {
-            Stamp::read(path).is_some_and(|stamp| {
-                (1..=MAX_FILE_SIZE).contains(&stamp.size) && read_states.insert(stamp.state())
+            FileStat::read(path).is_some_and(|stat| {
+                (1..=MAX_FILE_SIZE).contains(&stat.size) && read_states.insert(stat.state())
             })
         })
     }
@@ -353,8 +353,8 @@ impl Library {
         let mut removal = ShareRemoval { is_saved: true, ..ShareRemoval::default() };
         let mut contents = Vec::new();
         for (withdrawn_path, path) in files {
-            match Stamp::read(&path).zip(compute_file_hash(&path, &is_cancelled).ok()) {
-                Some((stamp, hash)) => contents.push((withdrawn_path, hash, stamp.size)),
+            match FileStat::read(&path).zip(compute_file_hash(&path, &is_cancelled).ok()) {
+                Some((stat, hash)) => contents.push((withdrawn_path, hash, stat.size)),
                 None => removal.unread_count += 1,
             }
         }
@@ -371,8 +371,9 @@ impl Library {
             }
         }
         let copies = removal.hashes.iter().flat_map(|hash| self.list_copies(hash));
-        removal.withdrawn_copy_count =
-            copies.filter(|copy| copy.offer != Offer::None && copy.path.exists()).count() as u64;
+        removal.withdrawn_copy_count = copies
+            .filter(|copy| copy.offer != Visibility::None && copy.path.exists())
+            .count() as u64;
         transaction.effect.intact = transaction.effect.withdrawn.clone();
         removal.is_saved = transaction.commit_withdrawal();
         removal
@@ -380,7 +381,7 @@ impl Library {
 
     /// Erases all that names the deleted file at the canonical `path`: its entry, a share of only
     /// that file, and the shares above it that were deleted with it. It excludes nothing.
-    pub fn forget_deleted_file(&self, path: &Path) -> Result<(), Error> {
+    pub fn erase_deleted_file(&self, path: &Path) -> Result<(), Error> {
         let mut transaction = self.begin_transaction();
         let key: Arc<OsStr> = path.as_os_str().into();
         let entry = self.table.read().find_by_path(&key).and_then(|slot| slot.facts.entry);
@@ -447,19 +448,19 @@ impl Transaction<'_> {
     fn withdraw_file(
         &mut self,
         file: &SuspendedFile,
-        withdrawn_path: Option<Fingerprint>,
+        withdrawn_path: Option<KeyedHash>,
         files: &mut WithdrawnFiles,
     ) {
         let path = Path::new(&file.path);
         files.offered_count += u64::from(file.was_offered);
         let mut contents = Vec::from_iter(file.entry.map(|entry| (entry.hash, entry.size)));
-        if let Some((hash, stamp)) = file.content {
-            if Stamp::read(path).is_some_and(|now| now.state() == stamp.state()) {
-                files.read_states.insert(stamp.state());
+        if let Some((hash, stat)) = file.content {
+            if FileStat::read(path).is_some_and(|now| now.state() == stat.state()) {
+                files.read_states.insert(stat.state());
                 files.unchanged_paths.insert(hash, file.path.clone());
             }
-            if stamp.size > 0 && !contents.contains(&(hash, stamp.size)) {
-                contents.push((hash, stamp.size));
+            if stat.size > 0 && !contents.contains(&(hash, stat.size)) {
+                contents.push((hash, stat.size));
             }
         }
         for (hash, size) in contents {
@@ -482,12 +483,12 @@ impl Transaction<'_> {
 
     /// Removes `entries`. Each content that no other entry may offer is excluded until a command
     /// accepts it, so that neither `--auto` nor a custodian goes on offering it.
-    pub(super) fn remove_entries(&mut self, entries: Vec<(Arc<OsStr>, Entry)>) {
+    pub(super) fn remove_entries(&mut self, entries: Vec<(Arc<OsStr>, AcceptedFile)>) {
         let first_index = self.entries.len();
         self.entries.extend(entries.iter().map(|(path, _)| (path.clone(), None)));
         self.entries[first_index..].sort_unstable_by(|left, right| left.0.cmp(&right.0));
         let mut kept_hashes = HashSet::new();
-        for (_, Entry { hash, size, .. }) in entries {
+        for (_, AcceptedFile { hash, size, .. }) in entries {
             if self.exclusions.contains_key(&hash) || kept_hashes.contains(&hash) {
                 continue;
             }
@@ -506,12 +507,12 @@ impl Transaction<'_> {
         }
     }
 
-    /// Excludes `hash`, for the withdrawal with the fingerprint `withdrawn_path`.
+    /// Excludes `hash`, for the withdrawal with the keyed hash `withdrawn_path`.
     fn exclude_content(
         &mut self,
         hash: ContentHash,
         size: Option<u64>,
-        withdrawn_path: Option<Fingerprint>,
+        withdrawn_path: Option<KeyedHash>,
     ) {
         let mut exclusion = self.find_exclusion(&hash).unwrap_or_default();
         exclusion.paths.extend(withdrawn_path.filter(|path| !exclusion.paths.contains(path)));

@@ -42,7 +42,7 @@ enum Attribute<'a> {
 }
 
 /// What a file on the disk may be to the mirror.
-pub struct Examination {
+pub struct FileCheck {
     /// Whether a missing file has its name, and its size or directory.
     pub has_listed_name: bool,
     /// Whether a mirror with a part of the catalog stores a file of its name and size.
@@ -114,7 +114,7 @@ impl MirrorImporter {
     }
 
     /// Hashes the regular file at `path`, if it may be a listed one. `root` is above its directories.
-    pub fn examine_file(&self, root: &Path, path: &Path) -> io::Result<Examination> {
+    pub fn check_file(&self, root: &Path, path: &Path) -> io::Result<FileCheck> {
         let metadata = path.metadata()?;
         let (size, name) = (metadata.len(), path.file_name().unwrap_or_default().to_string_lossy());
         let parent = path.parent().unwrap_or(path);
@@ -130,7 +130,7 @@ impl MirrorImporter {
             || (!has_stored_name && self.has_attribute(Attribute::StoredSize(size)));
         let source =
             (metadata.is_file() && needs_hash).then(|| self.hash_file(path, size)).transpose()?;
-        Ok(Examination { has_listed_name, has_stored_name, source })
+        Ok(FileCheck { has_listed_name, has_stored_name, source })
     }
 
     /// Writes a copy of `source` under its description in `shard`. The outer error is the mirror's
@@ -205,7 +205,7 @@ impl SourceFile {
 }
 
 impl Mirror {
-    pub(crate) fn adopt_copy(
+    pub(crate) fn commit_staged_copy(
         &mut self,
         StagedFile { copy, file }: StagedFile,
         notify: impl FnOnce(Result<bool, Error>) + Send + 'static,
@@ -215,7 +215,7 @@ impl Mirror {
             let mut is_added = false;
             let result = shared.update_copies(|copies| {
                 let description = describe_copy(copies, file, CopyState::Offered, generation);
-                copy.adopt_copy(copies, description).map(|result| is_added = result)
+                copy.commit_staged_copy(copies, description).map(|result| is_added = result)
             });
             notify(result.map(|()| is_added));
             Ok(())

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use vesna_downloads::SavedFile;
 use vesna_proto::{FileInfo, ReadError, Storage, Tags};
 use vesna_store::OmissionReason::*;
-use vesna_store::{Error, Event, Offer, OmissionReason, ShareOptions};
+use vesna_store::{Error, Event, OmissionReason, ShareOptions, Visibility};
 
 use crate::fixture::{Fixture, LARGE_SIZE, Recording, damage_file, flip_middle_byte};
 
@@ -384,7 +384,7 @@ fn download_is_offered_by_hash_only_and_for_at_most_an_hour() {
     let path = fixture.publish(&recording, fixture.get_path("share/")).unwrap();
 
     let mut fixture = fixture.restart_and_scan(|_| {});
-    let Offer::ByHash { until_unix_s } =
+    let Visibility::ByHash { until_unix_s } =
         fixture.store.find_file(&recording.info.hash).unwrap().offer
     else {
         panic!()

@@ -47,7 +47,7 @@ pub(super) struct ImportArguments {
 pub(super) fn export_backup(data_directory: &Path, arguments: ExportArguments) -> Result<()> {
     let path = make_absolute(&arguments.path)?;
     let file = NewFile::create(&path)?;
-    let passphrase = arguments.passphrase.obtain_current(data_directory)?;
+    let passphrase = arguments.passphrase.read_current(data_directory)?;
     let backup_passphrase = require_new(
         arguments.backup_passphrase_path.as_deref(),
         "--backup-passphrase-file",

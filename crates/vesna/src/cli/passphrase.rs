@@ -66,7 +66,7 @@ impl PassphraseSource {
     }
 
     /// Returns the checked passphrase of `data_directory`, or `None` if it has none.
-    pub(super) fn obtain_current(&self, data_directory: &Path) -> Result<Option<Passphrase>> {
+    pub(super) fn read_current(&self, data_directory: &Path) -> Result<Option<Passphrase>> {
         self.unlock(|passphrase| {
             vesna_store::check_passphrase(data_directory, passphrase)
                 .map(|()| passphrase.map(|text| Zeroizing::new(text.to_owned())))
@@ -85,7 +85,7 @@ impl PassphraseSource {
 
 /// Adds or changes the passphrase, whether or not the node is running.
 pub(super) fn set_passphrase(data_directory: &Path, arguments: PassphraseArguments) -> Result<()> {
-    let current = arguments.current.obtain_current(data_directory)?;
+    let current = arguments.current.read_current(data_directory)?;
     let new =
         require_new(arguments.new_path.as_deref(), "--new-passphrase-file", "New passphrase: ")?;
     match current {
@@ -110,7 +110,7 @@ pub(super) fn unlock_node(data_directory: &Path, source: &PassphraseSource) -> R
         }
         StartupState::New => bail!("the node is not set up; `vesna web` opens the page for that"),
         // It is checked here, so a mistyped one, which may be another secret, is sent nowhere.
-        StartupState::Locked | StartupState::Failed => source.obtain_current(data_directory)?,
+        StartupState::Locked | StartupState::Failed => source.read_current(data_directory)?,
     };
     client.post_secret::<()>("startup", &StartupRequest { passphrase, backup: None })?;
     print_notice("The node is running.");

@@ -110,7 +110,7 @@ pub(super) fn run_command(
         }
         PublisherCommand::Export { path, passphrase, key_passphrase_path } => {
             let file = NewFile::create(&path)?;
-            let current = passphrase.obtain_current(data_directory)?;
+            let current = passphrase.read_current(data_directory)?;
             let prompt = "Passphrase for the key file: ";
             let new = require_new(key_passphrase_path.as_deref(), KEY_PASSPHRASE_OPTION, prompt)?;
             let KeyExport { key, content } =

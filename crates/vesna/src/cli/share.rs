@@ -9,8 +9,8 @@ use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
 use ureq::http::Method;
 use vesna_node::{
-    ContentLink, LibraryFile, LibraryPage, Offer, OmissionReason, Share, ShareOptions,
-    ShareProgress, ShareRemoval,
+    ContentLink, LibraryFile, LibraryPage, OmissionReason, Share, ShareOptions, ShareProgress,
+    ShareRemoval, Visibility,
 };
 
 pub(super) use self::preview::describe_kind;
@@ -424,7 +424,7 @@ fn list_files(client: &Client, format: Format) -> Result<()> {
         for entry @ LibraryFile { file, path, offer } in &page.files {
             let (link, size) = (ContentLink::from(file.hash), format_size(file.size));
             let note = match offer {
-                Offer::ByName => String::new(),
+                Visibility::ByName => String::new(),
                 _ => "  (recent download, by hash only)".to_owned(),
             };
             format

@@ -16,7 +16,7 @@ use crate::timing::BULK_LINGER;
 use crate::transport::Context;
 use crate::transport::datagram::{Class, MAX_SEALED_LEN};
 use crate::transport::quic::framing::{ORDERED_STREAM_COUNT, get_stream_index};
-use crate::transport::quic::lengths::draw_probe_len;
+use crate::transport::quic::lengths::sample_probe_len;
 
 /// QUIC's header, its tag and one stream frame's header.
 const PACKET_OVERHEAD: usize = 28;
@@ -184,7 +184,7 @@ impl Connection {
         socket: &mut dyn Socket,
         context: &mut Context,
     ) {
-        let len = draw_probe_len(self.session.is_splitting, &mut context.rng);
+        let len = sample_probe_len(self.session.is_splitting, &mut context.rng);
         let ip_len = self.session.carrier.count_ip_bytes(len);
         let stamp = self.session.delays.get_stamp(socket.get_time());
         let probe = self.path.start_probe(now, stamp, ip_len, &mut context.uplink);

@@ -20,10 +20,10 @@ use rustls::pki_types::CertificateDer;
 
 use super::envelope::MAX_UNSPLIT_LEN;
 use super::framing::MAX_STREAM_COUNT;
-use super::lengths::{TCP_MTUS, draw_mtus};
+use super::lengths::{TCP_MTUS, sample_mtus};
 use super::tls::TlsIdentity;
 use crate::event::Transport;
-use crate::friend::identity::{Fingerprint, draw_bytes};
+use crate::friend::identity::{Fingerprint, generate_bytes};
 
 /// The most unread data that a friend can make this node hold.
 const RECEIVE_WINDOW: u32 = 4 << 20;
@@ -37,7 +37,7 @@ const TCP_LOSS_THRESHOLDS: (u32, f32) = (128, 8.0);
 fn build_transport_config(transport: Transport, rng: &mut impl Rng) -> TransportConfig {
     let mut acks = AckFrequencyConfig::default();
     acks.ack_eliciting_threshold(0u32.into()).max_ack_delay(Some(Duration::from_millis(25)));
-    let [base_mtu, target_mtu] = draw_mtus(transport, rng);
+    let [base_mtu, target_mtu] = sample_mtus(transport, rng);
     let mut discovery = MtuDiscoveryConfig::default();
     // With this `minimum_change`, only `target_mtu` is probed. A binary search has a pattern.
     discovery
@@ -87,7 +87,7 @@ impl Quic {
         let mut config = EndpointConfig::default();
         config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0)));
         config.max_udp_payload_size(*TCP_MTUS.end()).expect("the length is in QUIC's range");
-        let mut endpoint = Endpoint::new(Arc::new(config), None, true, Some(draw_bytes(rng)));
+        let mut endpoint = Endpoint::new(Arc::new(config), None, true, Some(generate_bytes(rng)));
         let mut connection = None;
         if is_dialer {
             let mut client = ClientConfig::new(Arc::new(identity.build_client_config(fingerprint)));

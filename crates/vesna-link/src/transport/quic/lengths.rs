@@ -38,14 +38,14 @@ const MIN_SHORT_LEN: usize = 32;
 const MAX_JITTER_LEN: usize = 15;
 
 /// Returns a connection's base MTU and target MTU.
-pub(crate) fn draw_mtus(transport: Transport, rng: &mut impl Rng) -> [u16; 2] {
+pub(crate) fn sample_mtus(transport: Transport, rng: &mut impl Rng) -> [u16; 2] {
     match transport {
         Transport::Udp => [rng.random_range(BASE_MTUS), rng.random_range(TARGET_MTUS)],
         Transport::Tcp => [rng.random_range(TCP_MTUS); 2],
     }
 }
 
-pub(crate) fn draw_probe_len(is_splitting: bool, rng: &mut impl Rng) -> usize {
+pub(crate) fn sample_probe_len(is_splitting: bool, rng: &mut impl Rng) -> usize {
     rng.random_range(if is_splitting { SHORT_PROBE_LENS } else { PROBE_LENS })
 }
 
@@ -63,7 +63,7 @@ impl Padding {
     }
 
     /// Returns how many bytes to add to a datagram of `len` bytes, which may grow to `max_len`.
-    pub(crate) fn draw_len(&self, len: usize, max_len: usize, rng: &mut impl Rng) -> u8 {
+    pub(crate) fn sample_len(&self, len: usize, max_len: usize, rng: &mut impl Rng) -> u8 {
         if len >= max_len {
             return 0;
         }

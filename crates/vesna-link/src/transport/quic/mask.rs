@@ -15,7 +15,7 @@ use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use zeroize::Zeroizing;
 
 use crate::congestion::delay::Trailer;
-use crate::friend::identity::{Secret, draw_bytes};
+use crate::friend::identity::{Secret, generate_bytes};
 
 /// The bytes that masking adds to a packet.
 pub(crate) const MASK_OVERHEAD: usize = 10;
@@ -50,7 +50,7 @@ impl SealKeys {
         rng: &mut impl Rng,
         output: &mut Vec<u8>,
     ) {
-        let nonce = draw_bytes(rng);
+        let nonce = generate_bytes(rng);
         output.extend(nonce);
         let start = output.len();
         output.extend(plaintext);

@@ -279,7 +279,7 @@ impl Session {
                 max_count = max_count.saturating_sub(1);
                 if packet[0] & LONG_HEADER_BIT == 0 {
                     let len = packet.len() + MASK_OVERHEAD;
-                    let padding_len = self.padding.draw_len(len, max_len, &mut context.rng);
+                    let padding_len = self.padding.sample_len(len, max_len, &mut context.rng);
                     self.mask.mask(packet, trailer, padding_len, &mut datagrams);
                     continue;
                 }

@@ -22,7 +22,7 @@ use rustls::{
 
 use super::key_exchange::X25519MlKem768;
 use super::token::{HelloRandom, Token, TokenKey, restore_hello, with_hello_nonce};
-use crate::friend::identity::{Identity, Secret, draw_bytes};
+use crate::friend::identity::{Identity, Secret, generate_bytes};
 use crate::transport::create_crypto_provider;
 
 /// From one self-signed certificate to a chain. Each friendship has its own length.
@@ -69,7 +69,8 @@ impl OuterTls {
     ) -> io::Result<(ClientConnection, Vec<u8>)> {
         // With an IP address as the name, no server name is sent, as in a browser.
         let connect = || ClientConnection::new(self.build_client_config()?.into(), ip.into());
-        let mut client = with_hello_nonce(draw_bytes(rng), connect).map_err(io::Error::other)?;
+        let mut client =
+            with_hello_nonce(generate_bytes(rng), connect).map_err(io::Error::other)?;
         let mut hello = Vec::new();
         client.write_tls(&mut hello)?;
         self.derive_token_key().seal(token, &mut hello).ok_or(io::ErrorKind::Unsupported)?;

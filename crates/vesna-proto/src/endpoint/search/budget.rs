@@ -16,7 +16,7 @@ const GUARANTEED_BYTES: usize = 400 * RESULT_BYTES;
 
 /// Returns whether a search that holds `own_bytes` may take another result. `get_total_bytes` returns
 /// what all searches hold.
-pub(super) fn has_room(
+pub(super) fn has_capacity(
     own_bytes: usize,
     is_continued: bool,
     get_total_bytes: impl FnOnce() -> usize,

@@ -39,7 +39,7 @@ pub(super) fn send_hit(
     };
     let hops = context.derive_source_hops(group);
     let path = Path::from_reverse(link, query.route.clone(), hops, context.rng);
-    let delay = hops.draw_hit_delay(context.rng) + delivery.delay;
+    let delay = hops.sample_hit_delay(context.rng) + delivery.delay;
     let transit = context.create_transit(&path, hit.token.ticket(), payload);
     let transit = Transit { is_prioritized: delivery.is_prioritized, ..transit };
     let hit_len = Hit::get_packed_len(transit.cell.get_encoded_len());

@@ -281,7 +281,7 @@ impl Attempt {
     fn send_requests(&mut self, context: &mut Context<'_>, label: Label) {
         let (id, Holder { token, path, .. }) = (self.key.1, &self.holder);
         // The request must not show the true round trip to the sender of the hit or the page.
-        let delay = path.hops.draw_round_trip(context.rng);
+        let delay = path.hops.sample_round_trip(context.rng);
         self.expires_at = context.now + delay + PAGE_TIMEOUT;
         while self.requested_count < id.count_pages().min(self.pages.len() as u8 + WINDOW_LEN) {
             let (kind, page_index) = (Kind::ListRequest, self.requested_count);

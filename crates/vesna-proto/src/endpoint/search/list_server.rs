@@ -88,7 +88,7 @@ impl ListServer {
         let hops = context.derive_source_hops(grant.group);
         let path = Path::from_reverse(link, cell.reverse, hops, context.rng);
         let payload = Payload { kind: page_kind, label, counter, marks: Marks::new(1.0), body };
-        let delay = hops.draw_round_trip(context.rng);
+        let delay = hops.sample_round_trip(context.rng);
         context.send(&path, token.ticket(), delay, payload);
         Ok(())
     }

@@ -238,7 +238,7 @@ impl Paging {
     }
 
     /// Lets the next page ask for `keys` again.
-    pub(super) fn forget_keys(&mut self, keys: &[ContentHash]) {
+    pub(super) fn clear_requested_keys(&mut self, keys: &[ContentHash]) {
         for key in keys {
             self.found_hashes.remove(key);
         }

@@ -148,7 +148,7 @@ impl Responder {
             }
         }
         let is_prioritized = !is_truncated
-            && self.retry_budget.has_room_for_retry(now, query.body.get_retry_count())
+            && self.retry_budget.has_retry_budget(now, query.body.get_retry_count())
             && self.retry_budget.try_take(now, replies.len(), repeat_count);
         let is_throttled = !is_truncated
             && !is_prioritized
@@ -221,7 +221,7 @@ impl AnswerBudget {
     }
 
     /// Returns whether the balance exceeds what a retry with `retry_count` leaves to later retries.
-    fn has_room_for_retry(&mut self, now: Time, retry_count: u8) -> bool {
+    fn has_retry_budget(&mut self, now: Time, retry_count: u8) -> bool {
         retry_count > 0
             && self.bucket.refill(now) >= self.max_reserve / f64::from(retry_count).powi(2)
     }

@@ -216,7 +216,7 @@ impl Searcher {
         if search.reported_state == Some(SearchState::Incomplete) {
             // Another holder may have a list that has failed, or its holder another route.
             let failed_keys = self.lists.renew_allowance(owner);
-            search.paging.forget_keys(&failed_keys);
+            search.paging.clear_requested_keys(&failed_keys);
             search.list_status = self.lists.get_status(owner);
             if (search.state == Some(SearchState::Incomplete) || !failed_keys.is_empty())
                 && !self.lists.is_exhausted(owner)
@@ -322,10 +322,10 @@ impl Searcher {
         let mut is_expected = true;
         if let ListOwner::Search(id) = owner {
             is_expected = self.searches.contains_key(&id);
-            let is_refused = lacks_room(&self.searches, &self.lists, id, &key);
+            let is_refused = is_over_budget(&self.searches, &self.lists, id, &key);
             if let Some(search) = self.searches.get_mut(&id) {
                 // The next round's query must not show the true round trip to the hit's sender.
-                let arrived_at = context.now + query.hops.draw_hit_delay(context.rng);
+                let arrived_at = context.now + query.hops.sample_hit_delay(context.rng);
                 search.paging.record_hit(arrived_at, (cell.label, cell.counter), key, flags);
                 // Among many copies, relays drop a rare file whose tag equals a popular one's.
                 let may_lack_hits = cell.marks.get_spare_rate() == 0.0
@@ -623,7 +623,7 @@ impl Search {
 }
 
 /// Returns whether a hit for `key` is new to the search `id`, and beyond the [`budget`].
-fn lacks_room(
+fn is_over_budget(
     searches: &BTreeMap<SearchId, Search>,
     lists: &ListClient,
     id: SearchId,
@@ -635,7 +635,11 @@ fn lacks_room(
     searches.get(&id).is_some_and(|search @ Search { paging, .. }| {
         let get_total_bytes = || searches.iter().map(count_bytes).sum();
         !paging.has_found(key)
-            && !budget::has_room(count_bytes((&id, search)), paging.is_continued(), get_total_bytes)
+            && !budget::has_capacity(
+                count_bytes((&id, search)),
+                paging.is_continued(),
+                get_total_bytes,
+            )
     })
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::Rng;
 
 use crate::rate::MBIT;
-use crate::route::draw_exponential;
+use crate::route::sample_exponential;
 use crate::{Time, Tuning};
 
 /// Leaves time for the offer, its answer and the query within the queue's limit, and for one
@@ -43,7 +43,8 @@ impl Hold {
     }
 
     pub(super) fn draw(self, rng: &mut impl Rng) -> Duration {
-        self.offset + draw_exponential(self.mean_jitter, MAX_HOLD.saturating_sub(self.offset), rng)
+        self.offset
+            + sample_exponential(self.mean_jitter, MAX_HOLD.saturating_sub(self.offset), rng)
     }
 }
 

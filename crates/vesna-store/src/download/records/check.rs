@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use vesna_downloads::Presence;
 use vesna_proto::ContentHash;
 
-use super::file_stat::FileState;
-use super::state::{Edit, Entry};
+use super::download_stat::ObservedFile;
+use super::state::{Edit, TrackedRecord};
 use super::tombstone::{assign_tombstones, find_files};
 use super::{DayCount, DownloadOrigin, DownloadRecords, Tombstone};
 use crate::event::DownloadChange;
@@ -64,21 +64,21 @@ impl DownloadRecords {
         let paths = Vec::from_iter(self.state.read().iter_entries().map(|(path, _)| path.into()));
         let updates = paths.into_iter().filter_map(|path: PathBuf| {
             let entry = self.get_entry(&path)?;
-            let updated = self.examine_file(&path, &entry).filter(|updated| *updated != entry)?;
+            let updated = self.check_file(&path, &entry).filter(|updated| *updated != entry)?;
             Some((path, entry, updated))
         });
         self.store_presences(updates.collect(), changes);
     }
 
     /// Returns `entry` as the disk now shows it, or `None` if that is not known.
-    fn examine_file(&self, path: &Path, entry: &Entry) -> Option<Entry> {
+    fn check_file(&self, path: &Path, entry: &TrackedRecord) -> Option<TrackedRecord> {
         let record = Some(&entry.record).filter(|record| !record.is_pending())?;
         let state = record.read_state(path);
         // A search finds a download that has returned. An own file has no tombstone.
         if entry.erased_at.is_some() && (record.origin != DownloadOrigin::Found || state.is_err()) {
             return None;
         }
-        let mut updated = Entry { erased_at: None, ..entry.clone() };
+        let mut updated = TrackedRecord { erased_at: None, ..entry.clone() };
         updated.record.absence = None;
         updated.presence = match state {
             Err(Presence::DiskAbsent) => {
@@ -94,7 +94,12 @@ impl DownloadRecords {
         Some(updated)
     }
 
-    fn hash_file(&self, path: &Path, entry: &Entry, state: FileState) -> Option<Entry> {
+    fn hash_file(
+        &self,
+        path: &Path,
+        entry: &TrackedRecord,
+        state: ObservedFile,
+    ) -> Option<TrackedRecord> {
         let hash = state.compute_hash(path, || self.is_stopping()).ok()??;
         let mut entry = entry.clone();
         if hash == entry.record.hash {
@@ -110,7 +115,11 @@ impl DownloadRecords {
     }
 
     /// Replaces the old entry of each path by the new one, unless another thread has changed it.
-    fn store_presences(&self, mut updates: Vec<(PathBuf, Entry, Entry)>, changes: &mut Changes) {
+    fn store_presences(
+        &self,
+        mut updates: Vec<(PathBuf, TrackedRecord, TrackedRecord)>,
+        changes: &mut Changes,
+    ) {
         let writer = self.writer.lock();
         updates.retain(|(path, old, _)| self.get_entry(path).as_ref() == Some(old));
         let mut edits = Vec::new();
@@ -126,7 +135,7 @@ impl DownloadRecords {
         if self.commit_edits(&writer, edits).is_err() {
             // The user still sees what was found. The next check tries again to store it.
             self.apply_edits(updates.iter().map(|(path, old, new)| {
-                Edit::Put(path.clone(), Entry { presence: new.presence, ..old.clone() })
+                Edit::Put(path.clone(), TrackedRecord { presence: new.presence, ..old.clone() })
             }));
         }
         for (path, old, _) in updates {
@@ -140,7 +149,7 @@ impl DownloadRecords {
     }
 
     /// Returns the edit that stores the tombstone of `entry`, if it needs one.
-    pub(super) fn create_tombstone(&self, path: &Path, entry: &Entry) -> Option<Edit> {
+    pub(super) fn create_tombstone(&self, path: &Path, entry: &TrackedRecord) -> Option<Edit> {
         if !entry.is_saved() {
             return None;
         }
@@ -151,10 +160,10 @@ impl DownloadRecords {
     /// Tells the library that the download `old` is now `new`. Either may be absent or gone.
     pub(super) fn update_held_file(
         &self,
-        old: Option<(&Path, &Entry)>,
-        new: Option<(&Path, &Entry)>,
+        old: Option<(&Path, &TrackedRecord)>,
+        new: Option<(&Path, &TrackedRecord)>,
     ) {
-        let get_held_path = |(path, entry): (&Path, &Entry)| {
+        let get_held_path = |(path, entry): (&Path, &TrackedRecord)| {
             let path = entry.record.canonical_path.as_deref().unwrap_or(path);
             entry.is_saved().then(|| path.to_owned())
         };
@@ -189,7 +198,7 @@ impl DownloadRecords {
             if is_recorded(&file.path) || !is_selected {
                 continue;
             }
-            let (mut path, mut entry) = (file.path, Entry::from(file.record));
+            let (mut path, mut entry) = (file.path, TrackedRecord::from(file.record));
             let old_path = tombstone.and_then(|tombstone| gone_paths.get(tombstone));
             let old = old_path.and_then(|path| Some((path.clone(), self.get_entry(path)?)));
             let old = old.filter(|(_, old)| old.erased_at.is_some());
@@ -225,7 +234,7 @@ impl DownloadRecords {
     ) -> (HashSet<Tombstone>, HashMap<Tombstone, PathBuf>) {
         let state = self.state.read();
         let to_tombstone =
-            |path, entry: &Entry| Tombstone::from_record(state.key, path, &entry.record);
+            |path, entry: &TrackedRecord| Tombstone::from_record(state.key, path, &entry.record);
         let gone_paths: HashMap<_, _> = (state.iter_entries())
             .filter(|(_, entry)| entry.erased_at.is_some())
             .filter_map(|(path, entry)| Some((to_tombstone(path, entry)?, path.to_owned())))
@@ -318,7 +327,7 @@ impl DownloadRecords {
 }
 
 /// Returns the canonical `path` of `entry` below `output_directory`, as its request spelled that.
-fn respell_path(path: PathBuf, entry: &mut Entry, output_directory: &Path) -> PathBuf {
+fn respell_path(path: PathBuf, entry: &mut TrackedRecord, output_directory: &Path) -> PathBuf {
     let relative_path = path.strip_prefix(entry.record.get_output_directory(&path));
     let spelled_path = output_directory.join(relative_path.unwrap_or(&path));
     entry.record.canonical_path = Some(path).filter(|path| *path != spelled_path);

@@ -8,7 +8,7 @@ use vesna_downloads::{Deletion, Presence, RETRACTED_SUFFIX};
 use vesna_proto::ContentHash;
 
 use super::record::resolve_parent;
-use super::state::{Edit, Entry};
+use super::state::{Edit, TrackedRecord};
 use super::{DayCount, DownloadOrigin, DownloadRecord, DownloadRecords, Tombstone};
 use crate::error::IoResultExt;
 use crate::{Error, platform};
@@ -102,16 +102,16 @@ impl DownloadRecords {
             return Ok(());
         }
         for former_path in former_paths.iter().filter(|former_path| is_absent(former_path)) {
-            self.library.forget_deleted_file(former_path)?;
+            self.library.erase_deleted_file(former_path)?;
         }
-        self.library.forget_deleted_file(&canonical_path)
+        self.library.erase_deleted_file(&canonical_path)
     }
 
     /// Returns the canonical paths under which the library lists the download at `path`, and that
     /// now have no file or another download, as after an edition has renamed it. Only its own top
     /// directory counts, since its file proves that this disk is present. It reads the disk.
     pub fn list_former_paths(&self, path: &Path) -> Vec<PathBuf> {
-        let Some(Entry { record, .. }) = self.get_entry(path) else { return Vec::new() };
+        let Some(TrackedRecord { record, .. }) = self.get_entry(path) else { return Vec::new() };
         let canonical_path = record.canonical_path.as_deref().unwrap_or(path);
         let Some(directory) =
             canonical_path.ancestors().skip(1).take(record.directory_count).last()
@@ -138,7 +138,12 @@ impl DownloadRecords {
     }
 
     /// Returns the edits that leave nothing of `entry`, unless a share has a copy of its content.
-    fn list_erasures(&self, path: &Path, canonical_path: &Path, entry: &Entry) -> Vec<Edit> {
+    fn list_erasures(
+        &self,
+        path: &Path,
+        canonical_path: &Path,
+        entry: &TrackedRecord,
+    ) -> Vec<Edit> {
         let (key, record) = (self.state.read().key, &entry.record);
         let mut edits = vec![Edit::Remove(path.to_owned())];
         let Some(tombstone) = Tombstone::from_record(key, path, record) else { return edits };
@@ -162,7 +167,7 @@ impl DownloadRecords {
     ) -> Result<(), Error> {
         let writer = self.writer.lock();
         let is_offered =
-            |entry: &Entry| entry.record.hash == *hash && entry.offer_end_unix_s.is_some();
+            |entry: &TrackedRecord| entry.record.hash == *hash && entry.offer_end_unix_s.is_some();
         let Some(entry) = self.get_entry(path).filter(is_offered) else { return Ok(()) };
         // The offer ends even if that cannot be stored.
         self.library.hold_file(entry.record.canonical_path.as_deref().unwrap_or(path), *hash, None);

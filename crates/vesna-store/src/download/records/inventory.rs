@@ -15,7 +15,7 @@ use super::{
     StoredPath, Tombstone,
 };
 use crate::error::IoResultExt;
-use crate::library_state::FingerprintKey;
+use crate::library_state::HashKey;
 use crate::{Changeset, DataDirectory, Error, Snapshot};
 
 /// All that a node knows of its downloads.
@@ -168,12 +168,10 @@ impl DownloadInventory {
         missing.len() as u64
     }
 
-    fn choose_key(&self) -> Result<FingerprintKey, Error> {
+    fn choose_key(&self) -> Result<HashKey, Error> {
         match self.tombstones.first() {
             Some((tombstone, _)) => Ok(tombstone.key),
-            None => {
-                FingerprintKey::generate().add_context("generate a key for", Path::new("downloads"))
-            }
+            None => HashKey::generate().add_context("generate a key for", Path::new("downloads")),
         }
     }
 }

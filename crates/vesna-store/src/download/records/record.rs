@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use vesna_downloads::{Presence, SavedFile, SeriesId};
 use vesna_proto::ContentHash;
 
-use super::file_stat::FileState;
-use super::{FileStat, get_unix_time};
+use super::download_stat::ObservedFile;
+use super::{DownloadStat, get_unix_time};
 use crate::download::mount_point::{check_mount_point, find_mount_point};
 
 /// For how many days of [`DayCount`] a tombstone, or a record on an absent disk, is kept.
@@ -35,7 +35,7 @@ pub struct DownloadRecord {
     /// In seconds since the Unix epoch.
     pub saved_at_unix_s: u64,
     /// The metadata with which the file last had `hash`.
-    pub verified_stat: Option<FileStat>,
+    pub verified_stat: Option<DownloadStat>,
     /// The path by which the library knows the file, if that of the record has a symbolic link.
     #[serde(with = "crate::path_format::optional")]
     pub canonical_path: Option<PathBuf>,
@@ -106,7 +106,7 @@ impl DownloadRecord {
         file: &SavedFile,
         hash: ContentHash,
         origin: DownloadOrigin,
-        state: FileState,
+        state: ObservedFile,
     ) -> Self {
         let mut record = Self {
             hash,
@@ -129,7 +129,7 @@ impl DownloadRecord {
     }
 
     /// Records that the file at `path` has the hash in `state`.
-    pub(super) fn set_verified(&mut self, path: &Path, state: FileState) {
+    pub(super) fn set_verified(&mut self, path: &Path, state: ObservedFile) {
         let canonical_path = resolve_parent(path);
         self.verified_stat = Some(state.stat);
         self.mount_point = find_mount_point(canonical_path.parent().unwrap_or(path));
@@ -145,7 +145,7 @@ impl DownloadRecord {
     }
 
     /// Returns whether the file in `state` may be the user's own, even if it has the hash.
-    pub(super) fn is_unproven(&self, state: FileState) -> bool {
+    pub(super) fn is_unproven(&self, state: ObservedFile) -> bool {
         match self.origin {
             DownloadOrigin::Pending | DownloadOrigin::Created => {
                 state.is_older_than(self.created_ns)
@@ -156,8 +156,8 @@ impl DownloadRecord {
     }
 
     /// Returns the state of the regular file at `path`, or else why there is none.
-    pub(super) fn read_state(&self, path: &Path) -> Result<FileState, Presence> {
-        match FileState::read(path) {
+    pub(super) fn read_state(&self, path: &Path) -> Result<ObservedFile, Presence> {
+        match ObservedFile::read(path) {
             Ok(state) => state.ok_or(Presence::Altered),
             Err(error)
                 if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)

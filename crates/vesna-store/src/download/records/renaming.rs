@@ -8,9 +8,9 @@ use vesna_downloads::{Deletion, Presence, SeriesId};
 use vesna_proto::ContentHash;
 
 use super::DownloadRecords;
-use super::file_stat::FileState;
+use super::download_stat::ObservedFile;
 use super::record::Rename;
-use super::state::{Edit, Entry};
+use super::state::{Edit, TrackedRecord};
 use crate::download::mount_point::has_visible_file;
 use crate::error::IoResultExt;
 use crate::event::DownloadChange;
@@ -34,7 +34,7 @@ impl DownloadRecords {
         let Some(mut entry) = entry.filter(|own| own.is_saved() && own.record.hash == *hash) else {
             return Ok(false);
         };
-        let old_state = FileState::read(old_path).add_context("read", old_path)?;
+        let old_state = ObservedFile::read(old_path).add_context("read", old_path)?;
         if !entry.record.check_deletion(old_path, Deletion::Confirmed, || self.is_stopping())? {
             return Ok(false);
         }
@@ -73,9 +73,9 @@ impl DownloadRecords {
             return Err(error).add_context("save as", path);
         }
         // The rename changes the inode's change time, so only the size and `modified_ns` can be compared.
-        let state = FileState::read(path).ok().flatten().filter(|state| {
-            let get_stamp = |state: FileState| (state.stat.size, state.stat.modified_ns);
-            old_state.map(get_stamp) == Some(get_stamp(*state))
+        let state = ObservedFile::read(path).ok().flatten().filter(|state| {
+            let get_version = |state: ObservedFile| (state.stat.size, state.stat.modified_ns);
+            old_state.map(get_version) == Some(get_version(*state))
         });
         self.finish_rename(&writer, old_path, entry, state);
         Ok(true)
@@ -104,12 +104,12 @@ impl DownloadRecords {
         &self,
         writer: &MutexGuard<'_, ()>,
         old_path: &Path,
-        old: Entry,
-        state: Option<FileState>,
+        old: TrackedRecord,
+        state: Option<ObservedFile>,
     ) {
         let Some((path, mut record)) = old.record.apply_rename(old_path) else { return };
         record.verified_stat = state.map(|state| state.stat);
-        let entry = Entry { record, ..old.clone() };
+        let entry = TrackedRecord { record, ..old.clone() };
         let replaced = self.get_entry(&path);
         let mut edits =
             Vec::from_iter(replaced.iter().flat_map(|own| self.create_tombstone(&path, own)));
@@ -140,7 +140,7 @@ impl DownloadRecords {
     /// Returns whether the file at `path`, recorded or not, has `hash` and `size`. It reads the
     /// disk, and hashes a file only once for each state of its metadata.
     pub fn has_content(&self, path: &Path, hash: &ContentHash, size: u64) -> bool {
-        let Ok(Some(state)) = FileState::read(path) else { return false };
+        let Ok(Some(state)) = ObservedFile::read(path) else { return false };
         let entry = self.get_entry(path);
         if let Some(entry) = entry.filter(|own| own.record.verified_stat == Some(state.stat)) {
             return entry.record.hash == *hash;

@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 use vesna_downloads::{SavedFile, SeriesId};
 use vesna_proto::ContentHash;
 
-use super::file_stat::FileState;
+use super::download_stat::ObservedFile;
 use super::record::resolve_parent;
-use super::state::{Edit, Entry};
+use super::state::{Edit, TrackedRecord};
 use super::{DownloadOrigin, DownloadRecord, DownloadRecords, Tombstone};
 use crate::cipher::generate_bytes;
 use crate::error::IoResultExt;
@@ -61,7 +61,7 @@ impl DownloadRecords {
             return Ok(false);
         }
         let tombstone = previous.as_ref().and_then(|entry| self.create_tombstone(path, entry));
-        let pending = Edit::Put(path.clone(), Entry { offer_end_unix_s, ..record.into() });
+        let pending = Edit::Put(path.clone(), TrackedRecord { offer_end_unix_s, ..record.into() });
         self.commit_edits(&writer, tombstone.into_iter().chain([pending]).collect())?;
         // A wipe that has begun may already have listed the downloads.
         let result = if self.directory.has_wipe_mark() {
@@ -104,9 +104,10 @@ impl DownloadRecords {
         let writer = self.writer.lock();
         let previous = self.get_entry(&path);
         let (mut entry, mut edits) = match previous.clone() {
-            Some(entry) if entry.record.hash == hash && entry.erased_at.is_none() => {
-                (Entry { offer_end_unix_s: entry.offer_end_unix_s, ..entry.record.into() }, vec![])
-            }
+            Some(entry) if entry.record.hash == hash && entry.erased_at.is_none() => (
+                TrackedRecord { offer_end_unix_s: entry.offer_end_unix_s, ..entry.record.into() },
+                vec![],
+            ),
             _ => {
                 let (record, claimed) = self.identify_file(file, hash, state, &canonical_path);
                 let replaced = previous.as_ref().and_then(|old| self.create_tombstone(&path, old));
@@ -154,7 +155,7 @@ impl DownloadRecords {
         &self,
         file: &SavedFile,
         hash: ContentHash,
-        state: FileState,
+        state: ObservedFile,
         canonical_path: &Path,
     ) -> (DownloadRecord, Option<Tombstone>) {
         let is_accepted = self.is_accepted(canonical_path, &hash);
@@ -203,7 +204,8 @@ impl DownloadRecords {
     }
 }
 
-fn read_regular_file(path: &Path) -> Result<FileState, Error> {
-    let state = FileState::read(path).and_then(|state| Ok(state.ok_or(io::ErrorKind::NotFound)?));
+fn read_regular_file(path: &Path) -> Result<ObservedFile, Error> {
+    let state =
+        ObservedFile::read(path).and_then(|state| Ok(state.ok_or(io::ErrorKind::NotFound)?));
     state.add_context("read", path)
 }

@@ -8,11 +8,11 @@ use vesna_proto::ContentHash;
 use walkdir::WalkDir;
 
 use super::DownloadRecords;
-use super::file_stat::FileState;
+use super::download_stat::ObservedFile;
 use super::state::Edit;
 use crate::Error;
 use crate::error::IoResultExt;
-use crate::library_state::{Fingerprint, FingerprintKey};
+use crate::library_state::{HashKey, KeyedHash};
 use crate::saved_download::SavedDownload;
 
 /// The content that the user has requested for one series.
@@ -21,7 +21,7 @@ pub struct SeriesContent {
     sizes: HashSet<u64>,
     hashes: HashSet<ContentHash>,
     /// Of the content that only a tombstone describes.
-    fingerprints: HashMap<FingerprintKey, HashSet<Fingerprint>>,
+    fingerprints: HashMap<HashKey, HashSet<KeyedHash>>,
 }
 
 impl SeriesContent {
@@ -68,7 +68,7 @@ impl DownloadRecords {
 
     /// Records each file below `directory` that has some of `content`, and returns them. It erases
     /// the records of those hashes below `old_directory` that lack their files. It reads the disk.
-    pub fn adopt_files(
+    pub fn import_files(
         &self,
         old_directory: Option<&Path>,
         directory: &Path,
@@ -77,7 +77,7 @@ impl DownloadRecords {
         let mut downloads = Vec::new();
         for entry in WalkDir::new(directory).sort_by_file_name().into_iter().flatten() {
             let (directory_count, path) = (entry.depth(), entry.into_path());
-            if let Ok(Some(state)) = FileState::read(&path)
+            if let Ok(Some(state)) = ObservedFile::read(&path)
                 && content.sizes.contains(&state.stat.size)
                 && let Some(hash) =
                     state.compute_hash(&path, || self.is_stopping()).add_context("read", &path)?

@@ -13,25 +13,25 @@ use vesna_proto::ContentHash;
 
 use super::{
     DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadOrigin, DownloadRecord,
-    FileStat, REQUEST_COMPLETIONS, StoredPath, Tombstone,
+    DownloadStat, REQUEST_COMPLETIONS, StoredPath, Tombstone,
 };
 use crate::error::IoResultExt;
-use crate::library_state::{Fingerprint, FingerprintKey};
+use crate::library_state::{HashKey, KeyedHash};
 use crate::{Changeset, DataDirectory, Error};
 
 /// A record, and what this run of the node knows of its file.
 #[derive(Clone, PartialEq, Eq)]
-pub(super) struct Entry {
+pub(super) struct TrackedRecord {
     pub(super) record: DownloadRecord,
     pub(super) presence: Presence,
     pub(super) offer_end_unix_s: Option<u64>,
     /// The metadata with which the file was last found to have another hash.
-    pub(super) altered_stat: Option<FileStat>,
+    pub(super) altered_stat: Option<DownloadStat>,
     /// Since when the entry is in memory only, because its file is gone.
     pub(super) erased_at: Option<Instant>,
 }
 
-impl From<DownloadRecord> for Entry {
+impl From<DownloadRecord> for TrackedRecord {
     fn from(record: DownloadRecord) -> Self {
         let presence =
             if record.absence.is_some() { Presence::DiskAbsent } else { Presence::Present };
@@ -39,7 +39,7 @@ impl From<DownloadRecord> for Entry {
     }
 }
 
-impl Entry {
+impl TrackedRecord {
     /// Returns whether the file got its name, and is not known to be gone.
     pub(super) fn is_saved(&self) -> bool {
         self.erased_at.is_none() && !self.record.is_pending()
@@ -49,8 +49,8 @@ impl Entry {
 /// One change of a transaction.
 #[derive(Clone)]
 pub(super) enum Edit {
-    /// Inserts or replaces an entry. One that has [`Entry::erased_at`] has no row.
-    Put(PathBuf, Entry),
+    /// Inserts or replaces an entry. One that has [`TrackedRecord::erased_at`] has no row.
+    Put(PathBuf, TrackedRecord),
     Remove(PathBuf),
     EndOffer(PathBuf),
     PutTombstone(Tombstone, DayCount),
@@ -67,7 +67,7 @@ impl Edit {
     pub(super) fn add_changes(&self, directory: &DataDirectory, changes: &mut Changeset) {
         let to_key = |path| StoredPath(directory.to_stored_path(path));
         match self {
-            Self::Put(path, Entry { record, offer_end_unix_s, erased_at: None, .. }) => {
+            Self::Put(path, TrackedRecord { record, offer_end_unix_s, erased_at: None, .. }) => {
                 let mount_point =
                     record.mount_point.as_deref().map(|path| directory.to_stored_path(path));
                 let record = DownloadRecord { mount_point, ..record.clone() };
@@ -93,25 +93,24 @@ impl Edit {
 
 pub(super) struct State {
     /// The key of new tombstones.
-    pub(super) key: FingerprintKey,
-    entries: BTreeMap<Arc<Path>, Entry>,
+    pub(super) key: HashKey,
+    entries: BTreeMap<Arc<Path>, TrackedRecord>,
     paths_by_hash: HashMap<ContentHash, Vec<Arc<Path>>>,
     /// The [`DownloadRecord::canonical_path`] of each download that has one.
     linked_paths: Counter<PathBuf>,
     created_directories: Counter<PathBuf>,
     sizes: Counter<u64>,
     tombstones: HashMap<Tombstone, DayCount>,
-    /// The fingerprints in `tombstones`.
-    fingerprints: HashMap<FingerprintKey, Counter<Fingerprint>>,
+    /// The keyed hashes in `tombstones`.
+    fingerprints: HashMap<HashKey, Counter<KeyedHash>>,
     /// The contents of tombstones that the library has found in a share. Those do not age.
-    seen_contents: Mutex<HashSet<Fingerprint>>,
+    seen_contents: Mutex<HashSet<KeyedHash>>,
 }
 
 impl State {
     pub(super) fn new() -> Result<Self, Error> {
         Ok(Self {
-            key: FingerprintKey::generate()
-                .add_context("generate a key for", Path::new("downloads"))?,
+            key: HashKey::generate().add_context("generate a key for", Path::new("downloads"))?,
             entries: BTreeMap::new(),
             paths_by_hash: HashMap::new(),
             linked_paths: Counter::default(),
@@ -123,11 +122,11 @@ impl State {
         })
     }
 
-    pub(super) fn get_entry(&self, path: &Path) -> Option<&Entry> {
+    pub(super) fn get_entry(&self, path: &Path) -> Option<&TrackedRecord> {
         self.entries.get(path)
     }
 
-    pub(super) fn iter_entries(&self) -> impl Iterator<Item = (&Path, &Entry)> {
+    pub(super) fn iter_entries(&self) -> impl Iterator<Item = (&Path, &TrackedRecord)> {
         self.entries.iter().map(|(path, entry)| (&**path, entry))
     }
 
@@ -198,8 +197,8 @@ impl State {
     /// Returns the result of `compute_fingerprint` that a tombstone has.
     fn find_fingerprint(
         &self,
-        compute_fingerprint: impl Fn(&FingerprintKey) -> Fingerprint,
-    ) -> Option<Fingerprint> {
+        compute_fingerprint: impl Fn(&HashKey) -> KeyedHash,
+    ) -> Option<KeyedHash> {
         self.fingerprints.iter().find_map(|(key, hashes)| {
             Some(compute_fingerprint(key)).filter(|fingerprint| hashes.contains(fingerprint))
         })
@@ -245,7 +244,12 @@ impl State {
         }
     }
 
-    fn count_entry(&mut self, path: &Path, Entry { record, erased_at, .. }: &Entry, step: i32) {
+    fn count_entry(
+        &mut self,
+        path: &Path,
+        TrackedRecord { record, erased_at, .. }: &TrackedRecord,
+        step: i32,
+    ) {
         self.sizes.add(record.size, step);
         if let Some(canonical_path) = record.canonical_path.clone().filter(|_| erased_at.is_none())
         {

@@ -11,17 +11,17 @@ use vesna_downloads::{SavedFile, SeriesId};
 use vesna_proto::ContentHash;
 use walkdir::WalkDir;
 
-use super::file_stat::FileState;
+use super::download_stat::ObservedFile;
 use super::{DownloadOrigin, DownloadRecord};
-use crate::library_state::{Fingerprint, FingerprintKey};
+use crate::library_state::{HashKey, KeyedHash};
 
 /// The key of [`super::DOWNLOAD_TOMBSTONES`].
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tombstone {
-    /// The key of its fingerprints. A restore brings tombstones with other keys.
-    pub key: FingerprintKey,
+    /// The key of its keyed hashes. A restore brings tombstones with other keys.
+    pub key: HashKey,
     /// Of the content's hash.
-    pub content: Fingerprint,
+    pub content: KeyedHash,
     /// In bytes.
     pub size: u64,
     /// Where the file was. A download that was deleted has none: its tombstone only keeps a copy
@@ -38,9 +38,9 @@ pub struct TombstoneLocation {
     /// See [`DownloadRecord::directory_count`].
     pub directory_count: usize,
     /// Of the file's canonical path.
-    pub path: Fingerprint,
+    pub path: KeyedHash,
     /// Of the canonical path of the topmost directory that the node created in `output_directory`.
-    pub created_directory: Option<Fingerprint>,
+    pub created_directory: Option<KeyedHash>,
     /// See [`DownloadRecord::is_output_created`].
     pub is_output_created: bool,
     /// See [`DownloadRecord::created_ns`].
@@ -62,11 +62,7 @@ pub(super) struct FoundFile<'a> {
 
 impl Tombstone {
     /// Describes the download at `path`, unless it is the user's own file.
-    pub(super) fn from_record(
-        key: FingerprintKey,
-        path: &Path,
-        record: &DownloadRecord,
-    ) -> Option<Self> {
+    pub(super) fn from_record(key: HashKey, path: &Path, record: &DownloadRecord) -> Option<Self> {
         if record.origin == DownloadOrigin::Found {
             return None;
         }
@@ -86,7 +82,7 @@ impl Tombstone {
     }
 
     /// Describes only the content of `record`.
-    pub(super) fn from_content(key: FingerprintKey, record: &DownloadRecord) -> Self {
+    pub(super) fn from_content(key: HashKey, record: &DownloadRecord) -> Self {
         let content = key.hash_content(&record.hash);
         Self { key, content, size: record.size, location: None }
     }
@@ -107,7 +103,7 @@ impl Tombstone {
 
     /// Returns whether the file in `state` at the canonical `path` is this download, if it has the
     /// content. Users keep files of their own in an output directory, so a copy there is not.
-    pub(super) fn describes_path(&self, path: &Path, state: FileState) -> bool {
+    pub(super) fn describes_path(&self, path: &Path, state: ObservedFile) -> bool {
         let Some(location) = &self.location else { return false };
         self.has_path(path)
             || (self.count_created_directories(path) > 0
@@ -122,7 +118,7 @@ impl Tombstone {
     }
 
     /// Returns whether the file in `state` is the very one that was saved, wherever it is now.
-    pub(super) fn describes_moved_file(&self, state: FileState) -> bool {
+    pub(super) fn describes_moved_file(&self, state: ObservedFile) -> bool {
         self.location.as_ref().is_some_and(|location| location.created_ns == state.created_ns)
     }
 
@@ -131,7 +127,7 @@ impl Tombstone {
         &self,
         file: &SavedFile,
         hash: ContentHash,
-        state: FileState,
+        state: ObservedFile,
     ) -> DownloadRecord {
         let mut record = DownloadRecord::new(file, hash, DownloadOrigin::Created, state);
         let path = record.canonical_path.clone().unwrap_or_else(|| file.path.clone());
@@ -197,7 +193,7 @@ pub(super) fn find_files<'a>(
 struct Search<'a> {
     by_size: HashMap<u64, Vec<&'a Tombstone>>,
     max_directory_count: usize,
-    created_directories: HashMap<FingerprintKey, HashSet<Fingerprint>>,
+    created_directories: HashMap<HashKey, HashSet<KeyedHash>>,
 }
 
 impl<'a> Search<'a> {
@@ -228,7 +224,7 @@ impl<'a> Search<'a> {
         path: PathBuf,
         is_cancelled: impl Fn() -> bool,
     ) -> Option<FoundFile<'a>> {
-        let state = FileState::read(&path).ok()??;
+        let state = ObservedFile::read(&path).ok()??;
         let candidates = self.by_size.get(&state.stat.size)?;
         if !candidates.iter().any(|tombstone| tombstone.describes_path(&path, state)) {
             return None;

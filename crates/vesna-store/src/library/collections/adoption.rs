@@ -25,7 +25,7 @@ impl Library {
     }
 
     /// Durably adds an earlier edition to the user's collection of `directory`, if that has a newer one.
-    pub(crate) fn adopt_earlier_edition(
+    pub(crate) fn import_earlier_edition(
         &self,
         directory: &Path,
         file: FileInfo,
@@ -47,7 +47,7 @@ impl Library {
 
     /// Durably adds an edition to the user's collection with its link, or else to that of `directory`.
     /// It fails unless the user's current key has signed `content`.
-    pub(crate) fn adopt_signed_edition(
+    pub(crate) fn import_signed_edition(
         &self,
         directory: &Path,
         file: FileInfo,

@@ -5,8 +5,8 @@ use std::path::Path;
 use vesna_proto::ContentHash;
 
 use crate::error::{IoResultExt, PublicationError};
-use crate::library::fingerprint::Fingerprint;
-use crate::library::stamp::Stamp;
+use crate::library::file_stat::FileStat;
+use crate::library::keyed_hash::KeyedHash;
 use crate::library::state::ACCEPTED_VALUES;
 use crate::library::{Disclosure, Library, compute_file_hash, tags};
 use crate::regular_file::open_regular_file;
@@ -20,21 +20,21 @@ pub(super) struct Review {
     pub(super) hash: ContentHash,
     /// The flagged metadata that was not accepted for the programme before.
     pub(super) disclosures: Vec<Disclosure>,
-    programme: Fingerprint,
+    programme: KeyedHash,
     /// The flagged metadata that can be recognized in another file.
-    values: Vec<Fingerprint>,
+    values: Vec<KeyedHash>,
 }
 
 impl Library {
     /// Reads the hash and the metadata of one version of `path`, an episode in `directory`.
     pub(super) fn review_file(&self, path: &Path, directory: &Path) -> Result<Review, Error> {
-        let stamp = Stamp::read(path).filter(|stamp| stamp.size > 0);
+        let stat = FileStat::read(path).filter(|stat| stat.size > 0);
         let file = open_regular_file(path).add_context("read", path)?;
         let (_, mut disclosures) = tags::read_metadata(&file, path, true);
         let hash =
             compute_file_hash(path, || self.schedule.is_stopping()).add_context("read", path)?;
-        if stamp.is_none()
-            || stamp.map(|old| old.state()) != Stamp::read(path).map(|new| new.state())
+        if stat.is_none()
+            || stat.map(|old| old.state()) != FileStat::read(path).map(|new| new.state())
         {
             return Err(PublicationError::PublicationChanged { path: path.to_owned() }.into());
         }

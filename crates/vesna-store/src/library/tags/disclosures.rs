@@ -14,7 +14,7 @@ use super::disclosure_kind::{DisclosureKind, PICTURE_PREFIX};
 use super::shadowed::ShownText;
 use super::{Field, RawTags, UNCHECKED, containers, is_blank, libraries};
 use crate::library::names;
-use crate::panic::confine_panic;
+use crate::panic::catch_panic;
 
 /// The longest text that is shown, in bytes.
 const MAX_TEXT_LEN: usize = 300;
@@ -178,13 +178,13 @@ fn add_skipped_fields(
         }
         [b'R', b'I', b'F', b'F', ..] => containers::read_broadcast_extension(file),
         [b'f', b'L', b'a', b'C', ..] => {
-            confine_panic(|| libraries::read_with_symphonia(file)).flatten()
+            catch_panic(|| libraries::read_with_symphonia(file)).flatten()
         }
         _ => None,
     };
     // Without `raw_tags`, lofty has already failed to parse the file.
     let skipped_fields = raw_tags.as_ref().and_then(|_| {
-        confine_panic(|| libraries::read_skipped_fields(file))
+        catch_panic(|| libraries::read_skipped_fields(file))
             .flatten()
             .or_else(|| RawTags::from_set(vec![(UNCHECKED, find_unparsed_tag(file)?.into())]))
     });

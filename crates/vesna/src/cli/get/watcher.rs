@@ -36,7 +36,7 @@ pub(super) struct Watcher<'a> {
     waits_for_holder: bool,
     reported_stalls: Vec<Discriminant<StallReason>>,
     progress: ProgressDisplay,
-    redraw_time: Instant,
+    resample_time: Instant,
 }
 
 struct Watched {
@@ -64,7 +64,7 @@ impl<'a> Watcher<'a> {
             waits_for_holder,
             reported_stalls: Vec::new(),
             progress: ProgressDisplay::new()?,
-            redraw_time: Instant::now(),
+            resample_time: Instant::now(),
         };
         watcher.read_list()?;
         Ok(watcher)
@@ -296,10 +296,10 @@ impl<'a> Watcher<'a> {
     /// Shows the sum of all downloads, and the stall of `id` if no data arrives.
     fn draw_progress(&mut self, id: u64) {
         let is_single = self.downloads.len() == 1;
-        if !self.progress.is_visible() || (!is_single && Instant::now() < self.redraw_time) {
+        if !self.progress.is_visible() || (!is_single && Instant::now() < self.resample_time) {
             return;
         }
-        self.redraw_time = Instant::now() + REDRAW_INTERVAL;
+        self.resample_time = Instant::now() + REDRAW_INTERVAL;
         let sum = |get_value: fn(&Download) -> u64| -> u64 {
             let values = self.downloads.values().map(|watched| get_value(&watched.download));
             values.fold(0, u64::saturating_add)

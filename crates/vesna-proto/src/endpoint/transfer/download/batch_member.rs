@@ -151,14 +151,14 @@ impl Download {
         for (id, route) in routes {
             has_untried = true;
             if can_start
-                && (route.has_room(now, size) || self.is_streamed())
+                && (route.has_capacity(now, size) || self.is_streamed())
                 && best.is_none_or(|(_, best)| route.get_share() > best.get_share())
             {
                 best = Some((id, route));
             }
         }
         if let Some((id, route)) = best {
-            let source = route.lend(now, id, FileInfo { size, ..membership.file.clone() });
+            let source = route.create_loan(now, id, FileInfo { size, ..membership.file.clone() });
             self.add_source(source);
             return Borrowing::Lent;
         }
@@ -201,7 +201,7 @@ impl Download {
         let loan = circuit.source.loan.as_mut()?;
         let Loan { batch, route: route_id, load, .. } = *loan;
         (loan.load, loan.is_counted) = (0, false);
-        if reason.is_some_and(BreakReason::concerns_file) {
+        if reason.is_some_and(BreakReason::is_file_error) {
             if membership.refused_routes.len() == MAX_REFUSAL_COUNT {
                 membership.refused_routes.remove(0);
             }
@@ -214,9 +214,9 @@ impl Download {
         let is_retired = !context.is_usable(route.source.path.link);
         let reason = reason.or(is_retired.then_some(BreakReason::LinkDown))?;
         route.record_break(now, reason, &circuit.source);
-        if !reason.concerns_file() && !batch.has_working_route(now) {
+        if !reason.is_file_error() && !batch.has_working_route(now) {
             // Whoever caused the break must not learn the true round trip from the next locator.
-            let delay = circuit.source.path.hops.draw_hit_delay(context.rng);
+            let delay = circuit.source.path.hops.sample_hit_delay(context.rng);
             batch.gate.handle_route_loss(now + delay);
         }
         Some(())

@@ -25,7 +25,7 @@ pub(super) struct Channel {
     pub(super) liveness: Liveness,
     pub(super) path: Path,
     /// When the newest cell arrived.
-    pub(super) heard_at: Option<Time>,
+    pub(super) last_received_at: Option<Time>,
     pub(super) is_closed_by_source: bool,
     id: CircuitId,
     token: AccessToken,
@@ -46,7 +46,7 @@ impl Channel {
         Self {
             liveness: Liveness::new(context.now),
             path: source.path.clone(),
-            heard_at: None,
+            last_received_at: None,
             is_closed_by_source: false,
             id: CircuitId::derive(&source.token.ticket, &nonce),
             token: source.token.clone(),
@@ -100,19 +100,22 @@ impl Channel {
         }
         self.received_counters[lane_index] = self.received_counters[lane_index].max(counter);
         self.liveness.record_ack(ack);
-        self.heard_at = Some(context.now);
+        self.last_received_at = Some(context.now);
         self.is_closed_by_source |= matches!(frame, Frame::Close(_));
         Ok((ack, frame))
     }
 
     /// Returns whether cells have passed in both directions as recently as on a working route.
     pub(super) fn is_alive(&self, now: Time) -> bool {
-        self.heard_at.is_some_and(|heard_at| now - heard_at < SUSPECT_SILENCE)
+        self.last_received_at
+            .is_some_and(|last_received_at| now - last_received_at < SUSPECT_SILENCE)
             && self.liveness.has_recent_ack(now)
     }
 
     pub(super) fn is_keepalive_due(&self, now: Time) -> bool {
-        let is_suspect = self.heard_at.is_some_and(|heard_at| now - heard_at >= SUSPECT_SILENCE);
+        let is_suspect = self
+            .last_received_at
+            .is_some_and(|last_received_at| now - last_received_at >= SUSPECT_SILENCE);
         now - self.sent_at >= if is_suspect { PROBE_INTERVAL } else { KEEPALIVE_INTERVAL }
     }
 
@@ -147,7 +150,7 @@ impl Channel {
         key.seal(kind, counter, &mut body, offset);
 
         self.sent_at = now;
-        self.release_at = self.release_at.max(now + self.path.hops.draw_round_trip(context.rng));
+        self.release_at = self.release_at.max(now + self.path.hops.sample_round_trip(context.rng));
         let label = self.label();
         let payload = Payload { kind, label, counter, marks: Marks::new(weight), body };
         context.send(&self.path, &label.to_be_bytes(), self.release_at - now, payload);

@@ -255,7 +255,7 @@ impl Download {
             if self.discovery.update_extra_locator(locator.as_ref())
                 && let Some(hops) = hops.max_by_key(|hops| hops.round_trip)
             {
-                self.discovery.hold_locators(now, hops.draw_hit_delay(context.rng));
+                self.discovery.hold_locators(now, hops.sample_hit_delay(context.rng));
             }
             locator = self.discovery.apply_hold(now, locator);
             // The mirror decides for itself when a copy that found no source is tried again.
@@ -412,12 +412,12 @@ impl Download {
     ) -> Option<SourceState> {
         self.report_progress(context.now, &mut table.batches);
         self.update_circuits(context, table);
-        let state = self.assess_sources(context, load.network_share);
+        let state = self.classify_sources(context, load.network_share);
         match self.borrow_route(context, table, state) {
             Borrowing::Nothing => Some(state),
             Borrowing::Lent => {
                 self.update_circuits(context, table);
-                Some(self.assess_sources(context, load.network_share))
+                Some(self.classify_sources(context, load.network_share))
             }
             Borrowing::Queued => {
                 self.stall_reason = self.circuits.is_empty().then_some(StallReason::Queued);
@@ -426,7 +426,7 @@ impl Download {
         }
     }
 
-    fn assess_sources(&self, context: &Context<'_>, network_load: f64) -> SourceState {
+    fn classify_sources(&self, context: &Context<'_>, network_load: f64) -> SourceState {
         if let Some(progress) = self.find_proved_progress()
             && self.count_proven_circuits() > 0
         {
@@ -469,7 +469,7 @@ impl Download {
         let is_proven = self.circuits[index].is_proven;
         // A borrowed ticket was never said to open this file.
         let is_expected =
-            !is_proven && self.circuits[index].source.is_borrowed() && reason.concerns_file();
+            !is_proven && self.circuits[index].source.is_borrowed() && reason.is_file_error();
         // Anyone can claim to hold a bad copy. That must not discredit a download that has chunks.
         let is_credible = is_proven || (self.find_proved_progress().is_none() && !is_expected);
         if reason == BreakReason::CorruptData && is_credible {
@@ -484,7 +484,7 @@ impl Download {
         let source = self.close_circuit(context, table, index, Some(reason));
         // Whoever caused the break must not learn the true round trip from the next locator.
         if reason != BreakReason::Timeout && context.scheduler.has_link(source.path.link) {
-            let delay = source.path.hops.draw_hit_delay(context.rng);
+            let delay = source.path.hops.sample_hit_delay(context.rng);
             self.discovery.hold_locators(context.now, delay);
         }
         self.schedule_retry(context, source, reason, is_proven);

@@ -44,7 +44,7 @@ impl Download {
             let is_probe = self.circuits[index].is_probe_due(context.now, self.get_wait_start());
             let allowance = self.circuits[index].get_allowance(context).max(is_probe.into());
             let channel = &self.circuits[index].channel;
-            let is_opening = channel.heard_at.is_none();
+            let is_opening = channel.last_received_at.is_none();
             let is_throttled =
                 is_opening && !table.can_repeat_open(context) && channel.liveness.has_sent();
             let is_paused = self.is_disk_congested || is_throttled || self.is_deferred(context.now);

@@ -160,8 +160,8 @@ impl Download {
             let candidates = (0..untried_count).filter(|&index| is_ready(&self.sources[index]));
             let index = *Vec::from_iter(candidates).choose(context.rng)?;
             // Behind one slow relay honest hits are overdue too, and more trials starve them all.
-            let affordable_count = (rate as usize + overdue_count) / RATE_PER_CIRCUIT as usize;
-            let max_count = MIN_TRIAL_COUNT + affordable_count.min(2 * overdue_count);
+            let budgeted_count = (rate as usize + overdue_count) / RATE_PER_CIRCUIT as usize;
+            let max_count = MIN_TRIAL_COUNT + budgeted_count.min(2 * overdue_count);
             return (active_count < max_count).then_some((index, MIN_INITIAL_RATE));
         }
 
@@ -236,7 +236,7 @@ impl Download {
             .filter(|&index| {
                 let Circuit { opened_at, channel, .. } = &self.circuits[index];
                 now - *opened_at >= TRIAL_TIME
-                    && channel.heard_at.is_some_and(|at| now - at <= POLL_INTERVAL)
+                    && channel.last_received_at.is_some_and(|at| now - at <= POLL_INTERVAL)
             })
             .min_by(|a, b| get_rate(a).total_cmp(&get_rate(b)))
     }

@@ -113,7 +113,7 @@ impl Source {
     }
 
     /// Takes the ticket and the route of `other`, if they are newer.
-    pub(super) fn adopt_renewal(&mut self, other: &Self) {
+    pub(super) fn apply_renewal(&mut self, other: &Self) {
         if other.issued_at > self.issued_at {
             self.renew(other.issued_at, other.token.clone(), other.path.clone());
         }
@@ -157,7 +157,7 @@ impl Source {
 
 impl BreakReason {
     /// Returns whether the route works, and its source does not send this file under this size.
-    pub(super) fn concerns_file(self) -> bool {
+    pub(super) fn is_file_error(self) -> bool {
         matches!(self, Self::SourceUnavailable | Self::CorruptData)
     }
 }

@@ -108,7 +108,10 @@ impl Download {
     fn can_give_way(&self, now: Time) -> bool {
         !self.has_new_circuit(now)
             && self.circuits.iter().all(|circuit| {
-                circuit.channel.heard_at.is_some_and(|heard_at| now - heard_at <= MAX_SILENCE)
+                circuit
+                    .channel
+                    .last_received_at
+                    .is_some_and(|last_received_at| now - last_received_at <= MAX_SILENCE)
             })
     }
 }

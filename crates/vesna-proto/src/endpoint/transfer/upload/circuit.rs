@@ -208,7 +208,7 @@ impl Upload {
 
     /// Returns when an input that arrives now has passed the virtual hops.
     pub(super) fn delay_input(&mut self, context: &mut Context<'_>) -> Time {
-        let release_at = context.now + self.path.hops.draw_round_trip(context.rng);
+        let release_at = context.now + self.path.hops.sample_round_trip(context.rng);
         self.release_at = self.release_at.max(release_at);
         self.release_at
     }

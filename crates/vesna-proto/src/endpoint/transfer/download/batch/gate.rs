@@ -29,7 +29,7 @@ const PROBE_BACKOFF_FACTOR: u32 = 16;
 const PROBES_PER_GAIN: u32 = 2;
 const MAX_PROBE_CREDIT: u32 = 32;
 
-pub(super) enum Verdict {
+pub(super) enum GateDecision {
     Wait,
     SearchList,
     SearchMember,
@@ -59,13 +59,13 @@ struct Round {
 
 impl Gate {
     /// `needs_list` means that the batch has a list, and no route that works.
-    pub(super) fn check_locator(&self, now: Time, needs_list: bool) -> Verdict {
+    pub(super) fn check_locator(&self, now: Time, needs_list: bool) -> GateDecision {
         if now < self.round.next_at {
-            Verdict::Wait
+            GateDecision::Wait
         } else if needs_list && self.round.member_locator_count >= self.round.list_due_count {
-            Verdict::SearchList
+            GateDecision::SearchList
         } else {
-            Verdict::SearchMember
+            GateDecision::SearchMember
         }
     }
 

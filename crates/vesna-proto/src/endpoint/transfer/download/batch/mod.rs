@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use self::gate::{Gate, Verdict};
+use self::gate::{Gate, GateDecision};
 use self::route::SharedRoute;
 use super::discovery::{DueLocator, SourceState};
 use super::loan::{BatchId, RouteId};
@@ -219,13 +219,13 @@ impl Batches {
             };
             let list = batch.list.filter(|_| !batch.has_working_route(now));
             match (batch.gate.check_locator(now, list.is_some()), list) {
-                (Verdict::Wait, _) => return None,
-                (Verdict::SearchList, Some(list)) => {
+                (GateDecision::Wait, _) => return None,
+                (GateDecision::SearchList, Some(list)) => {
                     return try_charge()
                         .then(|| batch.gate.record_list_locator(now))
                         .map(|()| list);
                 }
-                (Verdict::SearchList | Verdict::SearchMember, _) => {}
+                (GateDecision::SearchList | GateDecision::SearchMember, _) => {}
             }
         }
         if !try_charge() {

@@ -64,7 +64,7 @@ impl SharedRoute {
         self.delivered_at.filter(|_| self.broken_at.is_none())
     }
 
-    pub(crate) fn has_room(&self, now: Time, size: u64) -> bool {
+    pub(crate) fn has_capacity(&self, now: Time, size: u64) -> bool {
         now >= self.paused_until && f64::from(self.load + compute_load(size)) <= self.capacity
     }
 
@@ -73,7 +73,7 @@ impl SharedRoute {
         self.source.rate / f64::from(1 + self.load / MAX_CIRCUIT_LOAD)
     }
 
-    pub(crate) fn lend(&self, now: Time, batch: BatchId, file: FileInfo) -> Source {
+    pub(crate) fn create_loan(&self, now: Time, batch: BatchId, file: FileInfo) -> Source {
         let mut source = self.source.clone();
         (source.file, source.rate) = (file, self.get_share().max(MIN_INITIAL_RATE));
         (source.retry_at, source.failure_count, source.is_congested) = (now, 0, false);
@@ -87,7 +87,7 @@ impl SharedRoute {
     pub(crate) fn record_chunk(&mut self, delivered_at: Time, source: &mut Source, is_slow: bool) {
         self.delivered_at = self.delivered_at.max(Some(delivered_at));
         self.broken_at.take_if(|broken_at| *broken_at < delivered_at);
-        self.source.adopt_renewal(source);
+        self.source.apply_renewal(source);
         if let Some(loan) = source.loan.as_mut().filter(|loan| !loan.is_counted) {
             loan.is_counted = true;
             if !is_slow || loan.load < MAX_CIRCUIT_LOAD {
@@ -101,7 +101,7 @@ impl SharedRoute {
     /// Records why the circuit with `source` has broken.
     pub(crate) fn record_break(&mut self, now: Time, reason: BreakReason, source: &Source) {
         match reason {
-            _ if reason.concerns_file() => {
+            _ if reason.is_file_error() => {
                 self.refusal_allowance = self.refusal_allowance.saturating_sub(1);
             }
             // That concerns one contended file.

@@ -10,34 +10,34 @@ use crate::cipher::generate_bytes;
 
 /// 120 bits of a keyed hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Fingerprint(#[serde(with = "hex")] pub [u8; 15]);
+pub struct KeyedHash(#[serde(with = "hex")] pub [u8; 15]);
 
-/// The random key of one node's fingerprints.
+/// The random key of one node's keyed hashes.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct FingerprintKey(#[serde(with = "hex")] pub [u8; 32]);
+pub struct HashKey(#[serde(with = "hex")] pub [u8; 32]);
 
-impl FingerprintKey {
+impl HashKey {
     /// Returns a new key.
     pub fn generate() -> io::Result<Self> {
         generate_bytes().map(Self)
     }
 
-    /// Returns the fingerprint of the canonical `path`.
-    pub fn hash_path(&self, path: &Path) -> Fingerprint {
+    /// Returns the keyed hash of the canonical `path`.
+    pub fn hash_path(&self, path: &Path) -> KeyedHash {
         self.hash_bytes(path.as_os_str().as_encoded_bytes())
     }
 
-    /// Returns the fingerprint of the content with `hash`.
-    pub fn hash_content(&self, hash: &ContentHash) -> Fingerprint {
+    /// Returns the keyed hash of the content with `hash`.
+    pub fn hash_content(&self, hash: &ContentHash) -> KeyedHash {
         self.hash_bytes(&hash.0)
     }
 
-    pub(super) fn hash_size(&self, size: u64) -> Fingerprint {
+    pub(super) fn hash_size(&self, size: u64) -> KeyedHash {
         self.hash_bytes(&size.to_le_bytes())
     }
 
-    fn hash_bytes(&self, bytes: &[u8]) -> Fingerprint {
+    fn hash_bytes(&self, bytes: &[u8]) -> KeyedHash {
         let digest = blake3::keyed_hash(&self.0, bytes);
-        Fingerprint(std::array::from_fn(|index| digest.as_bytes()[index]))
+        KeyedHash(std::array::from_fn(|index| digest.as_bytes()[index]))
     }
 }

@@ -17,7 +17,7 @@ const MAX_BUDGET: Duration = Duration::from_millis(250);
 /// The budget grows by the elapsed time divided by this, so a slow disk takes 5% of the loop.
 const BUDGET_DIVISOR: u32 = 20;
 
-pub(super) struct StampChecker {
+pub(super) struct StatChecker {
     jobs: JobQueue,
     state: Mutex<State>,
 }
@@ -29,7 +29,7 @@ struct State {
     has_timed_out: bool,
 }
 
-impl StampChecker {
+impl StatChecker {
     pub(super) fn new() -> Self {
         let state = State { budget: MAX_BUDGET, updated_at: Instant::now(), has_timed_out: false };
         Self { jobs: JobQueue::new("stat", 1), state: Mutex::new(state) }
@@ -62,7 +62,7 @@ mod tests {
 
     #[test]
     fn stalled_check_neither_blocks_its_caller_nor_queues_others() {
-        let checker = StampChecker::new();
+        let checker = StatChecker::new();
         let (release, stall) = mpsc::channel::<()>();
         assert!(checker.run_check(move || stall.recv()).is_none());
         let (sender, receiver) = mpsc::channel();

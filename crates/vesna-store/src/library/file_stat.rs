@@ -16,7 +16,7 @@ const MAX_SIZE_WITHOUT_TREE: u64 = 16 * CHUNK_LEN as u64;
 
 /// The metadata by which a file is recognized without reading it.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Stamp {
+pub(crate) struct FileStat {
     pub(crate) size: u64,
     pub(crate) modified_ns: u64,
     /// The inode number mixed with the creation time. It survives a rename, but not every remount.
@@ -28,10 +28,10 @@ pub(crate) struct Stamp {
     changed_ns: u64,
 }
 
-/// See [`Stamp::state`].
-pub(crate) type FileState = ((u64, u64, u64), u64);
+/// See [`FileStat::state`].
+pub(crate) type StatKey = ((u64, u64, u64), u64);
 
-impl Stamp {
+impl FileStat {
     pub(crate) fn new(metadata: &Metadata) -> Self {
         let (device, inode) = platform::get_device_and_inode(metadata);
         let file_id = compute_file_id(inode, metadata.created().map_or(0, convert_to_nanos));
@@ -43,12 +43,12 @@ impl Stamp {
         Self { size: metadata.len(), modified_ns, file_id, device, changed_ns }
     }
 
-    /// Returns a stamp of which only [`Self::version`] is known.
+    /// Returns a stat of which only [`Self::version`] is known.
     pub(crate) fn from_version(size: u64, modified_ns: u64) -> Self {
         Self { size, modified_ns, file_id: 0, device: 0, changed_ns: 0 }
     }
 
-    /// Returns the stamp of `path`, if that is a regular file.
+    /// Returns the stat of `path`, if that is a regular file.
     pub(crate) fn read(path: &Path) -> Option<Self> {
         fs::symlink_metadata(path).ok().filter(Metadata::is_file).as_ref().map(Self::new)
     }
@@ -64,7 +64,7 @@ impl Stamp {
     }
 
     /// Returns the part that only the same file has, and only until anything about it changes.
-    pub(crate) fn state(&self) -> FileState {
+    pub(crate) fn state(&self) -> StatKey {
         (self.identity(), self.changed_ns)
     }
 

@@ -12,7 +12,7 @@ use crate::library::compute_file_hash;
 
 /// The size and the times of a regular file. Times are in nanoseconds since the Unix epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FileStat {
+pub struct DownloadStat {
     /// In bytes.
     pub size: u64,
     /// The time of the last write, which a program can set.
@@ -23,13 +23,13 @@ pub struct FileStat {
 
 /// A regular file as one `stat` call has seen it.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct FileState {
-    pub(super) stat: FileStat,
+pub(super) struct ObservedFile {
+    pub(super) stat: DownloadStat,
     /// The creation time, or the modification time on a file system that has none.
     pub(super) created_ns: u64,
 }
 
-impl FileState {
+impl ObservedFile {
     /// Returns `None` if `path` exists and is not a regular file. It follows no final link.
     pub(super) fn read(path: &Path) -> io::Result<Option<Self>> {
         let metadata = fs::symlink_metadata(path)?;
@@ -48,7 +48,7 @@ impl FileState {
         };
         let created_ns = metadata.created().map(convert_to_nanos).ok().filter(|&time| time != 0);
         Self {
-            stat: FileStat { size: metadata.len(), modified_ns, changed_ns },
+            stat: DownloadStat { size: metadata.len(), modified_ns, changed_ns },
             created_ns: created_ns.unwrap_or(modified_ns),
         }
     }
@@ -71,7 +71,7 @@ impl FileState {
     }
 }
 
-impl FileStat {
+impl DownloadStat {
     /// Returns whether every write changes it. Windows has no change time, and exFAT repeats the
     /// modification time as one.
     pub(super) fn detects_every_write(self) -> bool {
