@@ -249,11 +249,12 @@ impl EarlierEdition<'_> {
     /// Returns whether the work for `successor` of the file `index` is a command's, or goes on with
     /// a prefetch. Any other could exceed the limits of a prefetch.
     fn is_work_requested(&self, index: usize, successor: &ListedFile, is_command: bool) -> bool {
-        let (file, is_selected) =
-            (&self.listing.files[index], self.choices.selected.contains_key(&index));
-        match self.choices.prefetched.contains(&file.hash) {
-            true => is_selected && file == successor,
-            false => is_selected || is_command,
+        let file = &self.listing.files[index];
+        let is_selected = self.choices.selected.contains_key(&index);
+        if self.choices.prefetched.contains(&file.hash) {
+            is_selected && file == successor
+        } else {
+            is_selected || is_command
         }
     }
 

@@ -212,9 +212,10 @@ impl Resolved {
     /// Like [`Self::require_collection`], but refuses what an interrupted lookup has found.
     pub fn require_checked_collection(&self) -> Result<&Announcement, Error> {
         let edition = self.require_collection()?;
-        match self.is_offered && !self.is_online {
-            true => Err(EditionError::EditionOffline.into()),
-            false => Ok(edition),
+        if self.is_offered && !self.is_online {
+            Err(EditionError::EditionOffline.into())
+        } else {
+            Ok(edition)
         }
     }
 

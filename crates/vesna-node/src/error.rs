@@ -119,9 +119,10 @@ pub(crate) fn check_path(path: &Path, parameter_name: &'static str) -> Result<()
 /// Like [`check_path`], for a `path` that is not stored as text.
 pub(crate) fn check_absolute_path(path: &Path, parameter_name: &'static str) -> Result<(), Error> {
     let text = path.display().to_string();
-    match path.is_absolute() {
-        true => Ok(()),
-        false => Err(SystemError::PathNotAbsolute { parameter_name, path: text }.into()),
+    if path.is_absolute() {
+        Ok(())
+    } else {
+        Err(SystemError::PathNotAbsolute { parameter_name, path: text }.into())
     }
 }
 

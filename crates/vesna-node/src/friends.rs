@@ -131,7 +131,9 @@ impl FriendState {
     }
 
     fn set_linked(&mut self, context: &mut Context, is_linked: bool) {
-        (self.is_linked, self.is_online, self.offline_since) = (is_linked, false, context.now);
+        self.is_linked = is_linked;
+        self.is_online = false;
+        self.offline_since = context.now;
         if is_linked {
             context.protocol.add_link(self.get_link());
             context.links.add_friend(context.now, self.record.link.clone());
@@ -279,8 +281,10 @@ impl Friends {
     pub(crate) fn set_online(&mut self, context: &mut Context, link: LinkId, is_online: bool) {
         self.sample_presence(context);
         let Some(state) = self.find_friend_mut(link) else { return };
-        (state.is_online, state.offline_since) = (is_online, context.now);
-        (state.is_host_unresolved, state.save_failed_at) = (false, None);
+        state.is_online = is_online;
+        state.offline_since = context.now;
+        state.is_host_unresolved = false;
+        state.save_failed_at = None;
         let name = state.record.name.clone();
         self.check_instance(context, link);
         self.publish_friend(context, &name);
@@ -319,7 +323,8 @@ impl Friends {
         let Some(state) = self.find_friend_mut(update.previous_link.get_link()) else { return };
         let name = state.record.name.clone();
         if !is_saved {
-            (state.record.link, state.save_failed_at) = (update.previous_link, Some(context.now));
+            state.record.link = update.previous_link;
+            state.save_failed_at = Some(context.now);
             // A later change of the entries or the verified friends must stand.
             if self.trust == update.updated_trust {
                 self.trust = update.previous_trust;

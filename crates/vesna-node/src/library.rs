@@ -73,8 +73,8 @@ impl Library {
         path: PathBuf,
     ) {
         let (sender, receiver) = mpsc::channel();
-        let (library, suspended_path) =
-            (context.protocol.storage().library().clone(), path.clone());
+        let library = context.protocol.storage().library().clone();
+        let suspended_path = path.clone();
         self.suspensions.submit((), move || _ = sender.send(library.suspend_path(&suspended_path)));
         self.run_command(context, responder, move |library| {
             let suspension = receiver.recv();

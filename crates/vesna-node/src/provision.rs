@@ -80,9 +80,10 @@ pub fn provision_node(data_directory: &Path, spec: &NodeSpec) -> Result<(), Erro
         let other = (spec.derive_identity(index).get_fingerprint(), vec![address.into()]);
         let mut rng = spec.derive_rng(&[spec.index.min(index), spec.index.max(index)]);
         let is_inviter = spec.index < index;
-        let link = match is_inviter {
-            true => vesna_link::Friend::create_pair(own, other, &mut rng).0,
-            false => vesna_link::Friend::create_pair(other, own, &mut rng).1,
+        let link = if is_inviter {
+            vesna_link::Friend::create_pair(own, other, &mut rng).0
+        } else {
+            vesna_link::Friend::create_pair(other, own, &mut rng).1
         };
         FriendRecord::new(index.to_string(), is_inviter, link)
     };

@@ -114,7 +114,8 @@ impl Quota {
         };
         usage.other_months.insert(0, (usage.month, usage.used_bytes));
         usage.other_months.truncate(MAX_OTHER_MONTH_COUNT);
-        (usage.month, usage.used_bytes) = (month, used_bytes);
+        usage.month = month;
+        usage.used_bytes = used_bytes;
     }
 
     /// Counts the links' `total_bytes` since the start, and returns whether a save is due.

@@ -200,7 +200,8 @@ impl Reachability {
 
     pub(crate) fn set_port_mapping_enabled(&mut self, is_enabled: bool) {
         if !is_enabled || self.has_proxy {
-            (self.port_mapper, self.port_mapping) = (None, PortMapping::Disabled);
+            self.port_mapper = None;
+            self.port_mapping = PortMapping::Disabled;
         } else if self.port_mapper.is_none() {
             let reports = self.reports.clone();
             let report =
@@ -238,7 +239,8 @@ impl Reachability {
             match report {
                 Report::PortMapping(..) if self.port_mapper.is_none() => {}
                 Report::PortMapping(port_mapping, local_ip) => {
-                    (self.port_mapping, self.mapped_local_ip) = (port_mapping, local_ip);
+                    self.port_mapping = port_mapping;
+                    self.mapped_local_ip = local_ip;
                     self.refresh_local_addresses(context, friends);
                 }
                 Report::Lookup { link, host, addresses } => {

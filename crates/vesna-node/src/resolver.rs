@@ -196,7 +196,8 @@ impl Task {
     fn set_entry(&mut self, entry: Option<LinkId>) {
         if entry != self.entry {
             self.has_lost_entry |= self.entry.is_some();
-            (self.entry, self.is_interrupted) = (entry, true);
+            self.entry = entry;
+            self.is_interrupted = true;
         }
     }
 
@@ -229,7 +230,8 @@ impl Task {
                 self.searches.push(Search { id, text, is_paging: false });
             }
         }
-        (self.round_count, self.round_end) = (self.round_count + 1, now + ROUND_DURATION);
+        self.round_count += 1;
+        self.round_end = now + ROUND_DURATION;
         was_interrupted
             || self.searches.len() > search_count
             || self.searches.iter().any(|search| search.is_paging)

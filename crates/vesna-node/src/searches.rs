@@ -115,9 +115,10 @@ impl Searches {
         if self.running.len() == MAX_SEARCH_COUNT {
             return Err(QueryError::TooManySearches { max_count: MAX_SEARCH_COUNT }.into());
         }
-        let (search, min_duration) = match options.is_continuation {
-            true => (self.resume_search(context, &text, options)?, Duration::ZERO),
-            false => (Search::start(context, text, options.is_network_only)?, MIN_DURATION),
+        let (search, min_duration) = if options.is_continuation {
+            (self.resume_search(context, &text, options)?, Duration::ZERO)
+        } else {
+            (Search::start(context, text, options.is_network_only)?, MIN_DURATION)
         };
         let (sender, subscription) = create_subscription();
         let durations = [min_duration, MAX_DURATION]
@@ -260,9 +261,10 @@ impl Searches {
         if let Some(order) = order {
             let has_no_results = search.results.is_empty() && (is_final || !is_waiting);
             let recent_files = self.claims.iter_newest_first();
-            let suggestions = match has_no_results && !search.is_network_only {
-                true => suggestions::list_suggestions(context, search, recent_files),
-                false => Vec::new(),
+            let suggestions = if has_no_results && !search.is_network_only {
+                suggestions::list_suggestions(context, search, recent_files)
+            } else {
+                Vec::new()
             };
             let can_continue = state == SearchState::Incomplete && search.can_continue();
             let progress = SearchProgress {

@@ -37,7 +37,8 @@ impl TrafficHistory {
         let idle_count = (uptime_s - self.open_second - 1).min(SAMPLE_COUNT as u64) as usize;
         self.samples.extend(std::iter::repeat_n(TrafficSample::default(), idle_count));
         self.samples.drain(..=idle_count);
-        (self.open_second, self.totals) = (uptime_s, totals);
+        self.open_second = uptime_s;
+        self.totals = totals;
     }
 
     pub(crate) fn get_samples(&self) -> Vec<TrafficSample> {

@@ -27,7 +27,8 @@ impl WorkBudget {
         rng: &mut impl Rng,
     ) -> QueryId {
         // A nonce that counted the attempts would show how hard this node has worked.
-        (body.epoch, body.nonce) = (to_epoch(unix_s), rng.random());
+        body.epoch = to_epoch(unix_s);
+        body.nonce = rng.random();
         let (id, attempt_count) = body.add_work(max_id, (self.0.refill(now) * MAX_SHARE) as u32);
         self.0.take(attempt_count.into());
         id

@@ -86,8 +86,8 @@ impl Cipher {
                 // `hash_password_into` would free the blocks, which yield the key, uncleared.
                 let mut blocks =
                     Zeroizing::new(vec![argon2::Block::new(); parameters.block_count()]);
-                let (argon2, passphrase) =
-                    (argon2::Argon2::from(parameters), passphrase.as_bytes());
+                let argon2 = argon2::Argon2::from(parameters);
+                let passphrase = passphrase.as_bytes();
                 argon2.hash_password_into_with_memory(passphrase, salt, &mut *key, &mut *blocks)
             })
             .map_err(|error| io::Error::other(error.to_string()))?;

@@ -64,9 +64,10 @@ impl ReadAt for ContentFile {
         // A regular file gives a short read only at its end.
         let stored_len = self.file.read_at(position - start as u64, &mut chunk)?;
         let len = stored_len.saturating_sub(start).min(buffer.len());
-        match chunk == [0; CHUNK_LEN] {
-            true => buffer[..len].fill(0),
-            false => apply_keystream(keystream, position, &chunk[start..], &mut buffer[..len]),
+        if chunk == [0; CHUNK_LEN] {
+            buffer[..len].fill(0)
+        } else {
+            apply_keystream(keystream, position, &chunk[start..], &mut buffer[..len])
         }
         Ok(len)
     }
@@ -75,9 +76,10 @@ impl ReadAt for ContentFile {
 /// Returns the path of the content whose path without an extension is `base_path`.
 pub(crate) fn select_path(base_path: &Path, cipher: &Cipher) -> PathBuf {
     let plaintext_path = base_path.with_extension(PLAINTEXT_EXTENSION);
-    match cipher.master_key().is_none() || plaintext_path.exists() {
-        true => plaintext_path,
-        false => base_path.with_extension(ENCRYPTED_EXTENSION),
+    if cipher.master_key().is_none() || plaintext_path.exists() {
+        plaintext_path
+    } else {
+        base_path.with_extension(ENCRYPTED_EXTENSION)
     }
 }
 

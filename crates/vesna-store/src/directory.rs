@@ -132,9 +132,8 @@ impl DataDirectory {
     pub fn create(path: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
         let path = std::path::absolute(path).add_context("create", path)?;
         platform::create_durable_directory(&path).add_context("create", &path)?;
-        let check_absence = || match is_initialized(&path) {
-            true => Err(Error::Exists { path: path.clone() }),
-            false => Ok(()),
+        let check_absence = || {
+            if is_initialized(&path) { Err(Error::Exists { path: path.clone() }) } else { Ok(()) }
         };
         check_absence()?;
         let lock_file = LockFile::acquire(&path)?;
@@ -269,8 +268,8 @@ pub(crate) fn create_marker(directory: &Path, name: &str) {
 
 /// Returns the content of the file `name`, or `None` if it has never existed.
 pub(crate) fn read_file(directory: &Path, name: &str) -> Result<Option<Zeroizing<Vec<u8>>>, Error> {
-    let (path, marker_path) =
-        (build_file_path(directory, name), build_marker_path(directory, name));
+    let path = build_file_path(directory, name);
+    let marker_path = build_marker_path(directory, name);
     match fs::read(&path).allow_missing().add_context("read", &path)? {
         Some(content) => {
             create_marker(directory, name);

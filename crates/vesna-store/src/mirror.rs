@@ -400,9 +400,10 @@ impl SharedMirror {
 
     /// Fails if the capacity has fallen since a copy started, since the user's files come first.
     fn check_free_space(&self) -> io::Result<()> {
-        match self.measure_free_space() < RESERVED_SPACE / 2 {
-            true => Err(io::ErrorKind::StorageFull.into()),
-            false => Ok(()),
+        if self.measure_free_space() < RESERVED_SPACE / 2 {
+            Err(io::ErrorKind::StorageFull.into())
+        } else {
+            Ok(())
         }
     }
 

@@ -45,7 +45,8 @@ impl PublisherKey {
             if piece.is_empty() || !piece.bytes().all(|byte| byte.is_ascii_hexdigit()) {
                 break;
             }
-            (digits, text) = (digits + piece, rest);
+            digits += piece;
+            text = rest;
             unchecked_rest = unchecked_rest.or((digits.len() == KEY_DIGIT_COUNT).then_some(rest));
         }
         let (key_digits, checksum) = digits.split_at_checked(KEY_DIGIT_COUNT)?;

@@ -138,11 +138,9 @@ fn select_date(day: Option<Day>, time: Time, now: &Zoned) -> Option<Zoned> {
     let to_zoned =
         |date: Date| now.time_zone().to_ambiguous_zoned(date.to_datetime(time)).later().ok();
     let add_days = |count: i8| to_zoned(now.date().checked_add(count.days()).ok()?);
-    let select_next =
-        |first: Zoned, second: Option<Zoned>| match now.duration_since(&first) < LATE_LIMIT {
-            true => Some(first),
-            false => second,
-        };
+    let select_next = |first: Zoned, second: Option<Zoned>| {
+        if now.duration_since(&first) < LATE_LIMIT { Some(first) } else { second }
+    };
     match day {
         None => select_next(add_days(0)?, add_days(1)),
         Some(Day::Relative(count)) => add_days(count),

@@ -97,7 +97,8 @@ impl Replica {
                 self.modify_record(key, |record| {
                     record.row.epoch.readmission_count += 1;
                     if let Some(entry) = record.row.entry_mut() {
-                        (entry.is_withdrawn, entry.release_unix_s) = (false, None);
+                        entry.is_withdrawn = false;
+                        entry.release_unix_s = None;
                         // A kept copy keeps its release, as when its share has only moved.
                         if record.was_released {
                             entry.timing = Timing::Released;

@@ -38,9 +38,10 @@ impl Replica {
             let (new_slot, new) = self.find_successor(storage, old, |new| {
                 self.is_closed() || is_served(new) || is_retitled(new)
             })?;
-            let cause = match old.is_visible() && !self.is_closed() && is_covered_by(old, new) {
-                true => Cause::Superseded { successor: new_slot.record.key() },
-                false => Cause::Removed,
+            let cause = if old.is_visible() && !self.is_closed() && is_covered_by(old, new) {
+                Cause::Superseded { successor: new_slot.record.key() }
+            } else {
+                Cause::Removed
             };
             Some((slot.record.key(), cause))
         });

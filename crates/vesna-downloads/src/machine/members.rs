@@ -92,8 +92,9 @@ impl Downloads {
             stall: first.and_then(|first| first.activity.stall),
             ..Activity::default()
         };
-        let (size, verified_bytes, member_count) =
-            (members.size, members.verified_bytes, members.count_all());
+        let size = members.size;
+        let verified_bytes = members.verified_bytes;
+        let member_count = members.count_all();
         let change = match state {
             DownloadState::Missing if entry.presence != presence => Some(Change::State),
             _ if entry.state == state => {

@@ -133,10 +133,7 @@ impl Downloads {
         for (id, hash, has_file) in
             Vec::from_iter(ended.map(|own| (own.id, own.hash, own.has_file())))
         {
-            match has_file {
-                true => self.claim_prefetched(hash),
-                false => self.discard_prefetched(now, id),
-            }
+            if has_file { self.claim_prefetched(hash) } else { self.discard_prefetched(now, id) }
         }
     }
 

@@ -48,7 +48,8 @@ impl RateMeter {
                     self.progress_time = now;
                 }
             }
-            (self.sample_time, self.verified_bytes) = (now, Some(status.verified_bytes));
+            self.sample_time = now;
+            self.verified_bytes = Some(status.verified_bytes);
         }
         if status.stall.is_some() { 0 } else { self.bytes_per_s as u64 }
     }

@@ -128,7 +128,8 @@ impl Downloads {
             match (content, stored.listings.remove(&id)) {
                 (RowContent::File { mut pending, mut record_path }, _) => {
                     if let Some(path) = stored.completions.get(&id) {
-                        (pending, record_path) = (None, path.clone());
+                        pending = None;
+                        record_path = path.clone();
                         downloads.mark_unstored(id, Duration::ZERO);
                     }
                     let entry = DownloadEntry::new(

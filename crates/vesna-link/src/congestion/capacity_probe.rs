@@ -134,7 +134,8 @@ impl ProbeSender {
             || duration >= 2.0 * MIN_DURATION;
         // A shaper lets a short probe pass at any speed.
         let next_count = count_packets(rate, packet_len).min(MAX_GROWTH * probe.packet_count);
-        (self.next_packet_count, self.has_result) = ((!is_final).then_some(next_count), true);
+        self.next_packet_count = (!is_final).then_some(next_count);
+        self.has_result = true;
         let has_overflow = received_count < 0.93 * f64::from(probe.packet_count) - 2.0;
         Some(ProbeResult { rate, is_final, received_len, has_overflow })
     }

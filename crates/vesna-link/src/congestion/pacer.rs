@@ -52,7 +52,9 @@ impl Pacer {
         let credit = (MAX_CREDIT - lead.target).max(0.0);
         let max_backlog = MAX_BACKLOG_DURATION * rate + MAX_MESSAGE_LEN as f64;
         self.backlog = (self.backlog - elapsed * self.rate).max(-credit * rate).min(max_backlog);
-        (self.rate, self.update_time, self.lead) = (rate, now, lead);
+        self.rate = rate;
+        self.update_time = now;
+        self.lead = lead;
     }
 
     pub(crate) fn charge(&mut self, len: usize) {

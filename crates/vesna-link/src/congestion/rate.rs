@@ -236,7 +236,8 @@ impl RateController {
             self.handle_queue(sample, overflow, min_packet_count * FULL_PACKET_LEN);
             Load::Congested
         } else {
-            (self.queue_delay, self.anchor) = (0.0, Some(sample));
+            self.queue_delay = 0.0;
+            self.anchor = Some(sample);
             match overflow {
                 _ if uplink_delay.is_some() => Load::Unknown,
                 Some(overflow) if is_own_loss => {
@@ -250,9 +251,10 @@ impl RateController {
         let is_shared_queue = matches!(scope, ControllerScope::Uplink(_))
             && self.queue_delay > 0.0
             && overflow.is_none_or(|overflow| overflow.loss < MAX_FOREIGN_EXCESS);
-        self.standing_epoch_count = match is_shared_queue {
-            true => (self.standing_epoch_count + u8::from(is_standing)) % MAX_COMPETING_EPOCH_COUNT,
-            false => 0,
+        self.standing_epoch_count = if is_shared_queue {
+            (self.standing_epoch_count + u8::from(is_standing)) % MAX_COMPETING_EPOCH_COUNT
+        } else {
+            0
         };
         if load == Load::Congested {
             self.recent_capacity += RECENT_WEIGHT * (self.capacity - self.recent_capacity);

@@ -168,7 +168,8 @@ impl Uplink {
         let is_confirmed = link_count < 2 || self.sources.is_some_and(|(_, confirmed)| confirmed);
         let is_overdue = now - self.last_epoch_time > MAX_CONFIRMATION_DELAY;
         if is_confirmed || is_overdue || !self.controller.is_queue_suspected() {
-            (self.sources, self.last_epoch_time) = (None, now);
+            self.sources = None;
+            self.last_epoch_time = now;
 
             match self.controller.end_epoch(now, ControllerScope::Uplink(overflows)) {
                 Load::Unknown => {}
@@ -211,7 +212,8 @@ impl Uplink {
     }
 
     pub(crate) fn record_probe(&mut self, now: Instant) {
-        (self.last_probe_time, self.is_probe_pending) = (Some(now), true);
+        self.last_probe_time = Some(now);
+        self.is_probe_pending = true;
         self.measured_capacity = self.controller.get_capacity();
     }
 

@@ -166,9 +166,10 @@ impl FromStr for Invite {
         let is_fragment = |word: &str| {
             word.len() >= MIN_FRAGMENT_LEN && word.contains(|symbol: char| symbol.is_ascii_digit())
         };
-        Err(match words.into_iter().any(is_fragment) {
-            true => InviteError::Corrupt,
-            false => InviteError::NotACode,
+        Err(if words.into_iter().any(is_fragment) {
+            InviteError::Corrupt
+        } else {
+            InviteError::NotACode
         })
     }
 }

@@ -180,7 +180,9 @@ impl Friend {
 
     /// Ends the invite at the first connection.
     pub(crate) fn complete_invite(&mut self) {
-        (self.invite_secret, self.invite_key, self.invite_expiry_time) = (None, None, None);
+        self.invite_secret = None;
+        self.invite_key = None;
+        self.invite_expiry_time = None;
         // Anyone who saw the code could have raised these, and its packets are void now.
         (self.received_serial, self.dial_history) = Default::default();
         (self.received_beacon_serial, self.beacon_history) = Default::default();
@@ -189,7 +191,8 @@ impl Friend {
     /// Makes the invite's code void for good. An acceptor that has proved its key by then, and
     /// received the permanent secret, can still connect.
     pub fn expire_invite(&mut self) {
-        (self.invite_secret, self.invite_key) = (None, None);
+        self.invite_secret = None;
+        self.invite_key = None;
         self.secret.take_if(|_| self.fingerprint.is_none());
     }
 

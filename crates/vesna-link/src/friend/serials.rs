@@ -77,7 +77,8 @@ impl SerialHistory {
             Gap::new(std::mem::replace(highest, serial), time_us, serial)
         } else if let Some(gap) = self.gaps.iter_mut().find(|gap| gap.contains(serial)) {
             let previous = Gap { end: serial, ..*gap };
-            (gap.serial, gap.time_us) = (serial, now_us);
+            gap.serial = serial;
+            gap.time_us = now_us;
             previous
         } else {
             return;

@@ -72,7 +72,8 @@ impl ReadSchedule {
         let traffic_bytes = stats.sent_bytes + stats.received_bytes;
         let traffic_len = (traffic_bytes - self.traffic_bytes) as usize;
         self.traffic_rate = update(self.traffic_rate, traffic_len, BYTE_RATE_TIME_CONSTANT);
-        (self.iteration_time, self.traffic_bytes) = (now, traffic_bytes);
+        self.iteration_time = now;
+        self.traffic_bytes = traffic_bytes;
     }
 
     /// Returns the time until which TCP connections that carry bulk may stay unread.

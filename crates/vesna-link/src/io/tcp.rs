@@ -102,8 +102,8 @@ impl Socket for UdpTcpSocket {
     }
 
     fn connect_tcp(&mut self, address: SocketAddr) -> io::Result<Box<dyn ByteStream>> {
-        let (socket, own_ip) =
-            (create_socket(address, Type::STREAM)?, self.get_local_address().ip());
+        let socket = create_socket(address, Type::STREAM)?;
+        let own_ip = self.get_local_address().ip();
         // A connection leaves from the address of the UDP socket, which may select a VPN, and fails
         // if that is of the other family. Loopback cannot be joined to any other address.
         let crosses_loopback = match self.mode {

@@ -124,9 +124,10 @@ impl Socket for UdpSocket {
             _ => deadline.map(|deadline| deadline.saturating_duration_since(Instant::now())),
         };
         if wake_on_arrival != self.is_registered && timeout != Some(Duration::ZERO) {
-            match wake_on_arrival {
-                true => drop(self.poller.register(&mut self.socket, Interest::READABLE)?),
-                false => self.poller.deregister(&mut self.socket)?,
+            if wake_on_arrival {
+                drop(self.poller.register(&mut self.socket, Interest::READABLE)?)
+            } else {
+                self.poller.deregister(&mut self.socket)?
             }
             self.is_registered = wake_on_arrival;
         }

@@ -177,7 +177,8 @@ impl Links {
         let convert = |limit: Option<u64>| limit.map(|bits_per_s| bits_per_s as f64 / 8.0);
         self.context.uplink.set_limit(convert(limits.upload_bits_per_s).unwrap_or(f64::INFINITY));
         self.download_limit = convert(limits.download_bits_per_s);
-        (self.context.is_topology_changed, self.context.is_iteration_due) = (true, true);
+        self.context.is_topology_changed = true;
+        self.context.is_iteration_due = true;
     }
 
     /// Starts from an earlier run's [`Stats::uplink_bits_per_s`], until the first measurement.
@@ -239,7 +240,8 @@ impl Links {
 
     /// Sets whether a node with a proxy accepts TCP from an onion service on this machine.
     pub fn set_onion_service(&mut self, has_onion_service: bool) {
-        (self.context.has_onion_service, self.context.is_iteration_due) = (has_onion_service, true);
+        self.context.has_onion_service = has_onion_service;
+        self.context.is_iteration_due = true;
     }
 
     /// Sets the external address that a router reports for its port mapping.

@@ -404,7 +404,8 @@ impl Peer {
         self.freezes.record_up(now, hello.instance == self.instance);
         self.instance = hello.instance;
         self.candidates.clear();
-        (self.download_share, self.reported_rate) = (DownloadShare::default(), 0);
+        self.download_share = DownloadShare::default();
+        self.reported_rate = 0;
         self.store_addresses(None);
         context.is_topology_changed = true;
         self.report_change(is_first, context);

@@ -48,7 +48,8 @@ impl FreezeSeries {
     }
 
     pub(super) fn record_freeze(&mut self, now: Instant) {
-        (self.freeze_count, self.last_freeze_time) = (self.freeze_count + 1, now);
+        self.freeze_count += 1;
+        self.last_freeze_time = now;
     }
 
     /// `last_ack_time` is that of the current connection, if there is one.

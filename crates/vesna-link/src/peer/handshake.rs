@@ -111,7 +111,8 @@ impl Handshake {
         }
         let (reception, _) = self.session.handle_fragment(time, packet.fragment, context);
         if let Reception::Fresh { .. } = reception {
-            (self.expiry_time, self.is_retransmitting) = (time + PROGRESS_TIMEOUT, true);
+            self.expiry_time = time + PROGRESS_TIMEOUT;
+            self.is_retransmitting = true;
             self.has_reply = true;
         }
         Some(reception)

@@ -54,9 +54,8 @@ impl Keyring {
             permanent: friend.fingerprint.and(friend.secret.as_ref()).map(derive),
             pairing: None,
             invite: friend.invite_secret.as_ref().map(derive),
-            invite_keys: friend.invite_key.clone().map(|key| match is_inviter {
-                true => (key.compute_public_key(), Some(key)),
-                false => (key, None),
+            invite_keys: friend.invite_key.clone().map(|key| {
+                if is_inviter { (key.compute_public_key(), Some(key)) } else { (key, None) }
             }),
             dial_counts: Default::default(),
             beacon_count: 0,

@@ -136,7 +136,8 @@ impl Peer {
         self.disconnect(now, reason, context);
         self.handshakes.clear();
         self.schedule = DialSchedule::new(now);
-        (self.offline_reason, self.freezes) = (OfflineReason::NoReply, FreezeSeries::new(now));
+        self.offline_reason = OfflineReason::NoReply;
+        self.freezes = FreezeSeries::new(now);
     }
 
     /// Ends the connection, if there is one.
@@ -154,7 +155,8 @@ impl Peer {
         }
         self.record_traffic(&connection.session);
         connection.session.close(now, reason, context);
-        (self.offline_reason, self.offline_reason_time) = (reason, now);
+        self.offline_reason = reason;
+        self.offline_reason_time = now;
         self.schedule.record_down(now, reason);
         context.stats.down_count += 1;
         context.is_topology_changed = true;
@@ -235,7 +237,8 @@ impl Peer {
                 Signal::UdpThrottled(is_throttled) => connection.is_friend_throttled = is_throttled,
                 Signal::StreamLimit(limit) => {
                     if let Some(group) = connection.session.carrier.as_tcp() {
-                        (group.friend_limit, context.is_iteration_due) = (limit, true);
+                        group.friend_limit = limit;
+                        context.is_iteration_due = true;
                     }
                 }
             }
@@ -276,7 +279,8 @@ impl Peer {
     /// An unanswered dial says less than any other evidence, so it replaces only old evidence.
     fn set_offline_reason(&mut self, now: Instant, reason: OfflineReason) {
         if reason != OfflineReason::NoReply || now >= self.offline_reason_time + EVIDENCE_LIFETIME {
-            (self.offline_reason, self.offline_reason_time) = (reason, now);
+            self.offline_reason = reason;
+            self.offline_reason_time = now;
         }
     }
 

@@ -120,7 +120,8 @@ impl DialSchedule {
     }
 
     pub(super) fn record_up(&mut self, now: Instant, transport: Transport) {
-        (self.transport, self.change_time) = (Some(transport), now);
+        self.transport = Some(transport);
+        self.change_time = now;
         if std::mem::take(&mut self.is_udp_throttled) {
             self.udp_failure_count = self.udp_failure_count.max(SUSPECT_FAILURE_COUNT);
             self.has_moved_to_tcp |= transport == Transport::Tcp;
@@ -164,7 +165,8 @@ impl DialSchedule {
         if has_moved {
             self.next_move_time = now + get_suspect_backoff(self.reverted_move_count);
             self.reverted_move_count += 1;
-            (self.udp_failure_count, self.next_udp_time) = (0, now);
+            self.udp_failure_count = 0;
+            self.next_udp_time = now;
             self.eager_end_time = now + EAGER_PERIOD;
         }
         has_moved
@@ -191,7 +193,8 @@ impl DialSchedule {
             Some(Transport::Tcp) if !self.is_throttling_ignored(now) => (dial_time, dial_time),
             _ => (dial_time, dial_time + DIAL_TIMEOUT),
         };
-        (self.change_time, self.eager_end_time) = (now, now + EAGER_PERIOD);
+        self.change_time = now;
+        self.eager_end_time = now + EAGER_PERIOD;
     }
 }
 

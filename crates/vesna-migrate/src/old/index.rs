@@ -111,8 +111,8 @@ impl Index {
             1 => index.apply_batches(files, name, batches, EntryV1::into_entry),
             2 => index.apply_batches(files, name, batches, |old: EntryV2| {
                 let (path, entry) = old.description.into_entry();
-                let (offered_until_unix_s, is_withheld) =
-                    (old.offered_until_unix_s, old.is_withheld);
+                let offered_until_unix_s = old.offered_until_unix_s;
+                let is_withheld = old.is_withheld;
                 (path, IndexEntry { offered_until_unix_s, is_withheld, ..entry })
             }),
             3 => index.apply_batches(files, name, batches, |old: EntryV3| {

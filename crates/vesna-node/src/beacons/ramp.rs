@@ -77,7 +77,8 @@ impl Ramp {
         let locator_count = (totals.locator_count - earlier.locator_count) as f64;
         let keyword_count = (totals.query_count - earlier.query_count) as f64 - locator_count;
         let step_index = self.step_index;
-        (self.step_end, self.step_index) = (now + STEP, (step_index + 1) % MAX_STEP_COUNT);
+        self.step_end = now + STEP;
+        self.step_index = (step_index + 1) % MAX_STEP_COUNT;
         match step_index {
             0 => return false,
             1 => (self.baseline, self.probability) = (locator_count, MIN_PROBABILITY),

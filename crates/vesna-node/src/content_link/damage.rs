@@ -46,11 +46,10 @@ pub(super) fn check_no_other_link(prose: &str, links: &[Link]) -> Result<(), Lin
     {
         let is_shortened = after.starts_with('…') || after.starts_with("...");
         // A messenger may repeat a link, shortened, as its caption.
-        let is_found = match is_shortened {
-            true => {
-                found.range(word.to_owned()..).next().is_some_and(|digits| digits.starts_with(word))
-            }
-            false => found.contains(word),
+        let is_found = if is_shortened {
+            found.range(word.to_owned()..).next().is_some_and(|digits| digits.starts_with(word))
+        } else {
+            found.contains(word)
         };
         // A part of an address or of a file's name is another program's.
         if is_found || before.ends_with(['/', '=', '-', '+', '%']) {

@@ -164,7 +164,8 @@ impl DownloadDriver {
             // The edition with the greater serial may be a thief's.
             EditionStatus::Revoked => {
                 let summary = download.collection.as_mut()?;
-                (summary.is_revoked, summary.is_superseded) = (true, false);
+                summary.is_revoked = true;
+                summary.is_superseded = false;
             }
         }
         Some(())
@@ -174,9 +175,10 @@ impl DownloadDriver {
 /// Returns the origin of the collection `hash`, if a deposit or the mirror stores it.
 pub(super) fn find_copy_origin(context: &Context, hash: ContentHash) -> Option<CollectionOrigin> {
     let store = context.protocol.storage();
-    match store.has_deposited_copy(&hash) {
-        true => Some(CollectionOrigin::Depositor),
-        false => store.has_mirror_copy(&hash).then_some(CollectionOrigin::Catalog),
+    if store.has_deposited_copy(&hash) {
+        Some(CollectionOrigin::Depositor)
+    } else {
+        store.has_mirror_copy(&hash).then_some(CollectionOrigin::Catalog)
     }
 }
 

@@ -82,7 +82,8 @@ impl Friends {
     ) -> Result<Friend, Error> {
         let fingerprint = self.find_state(name)?.record.link.get_fingerprint();
         for state in self.states.iter_mut().filter(|state| state.is_friend(name, fingerprint)) {
-            (state.record.proxy, state.is_host_unresolved) = (proxy.clone(), false);
+            state.record.proxy = proxy.clone();
+            state.is_host_unresolved = false;
             context.links.set_friend_proxy(context.now, state.get_link(), proxy.clone());
         }
         self.publish_change(context, name)

@@ -85,7 +85,8 @@ impl Handle {
             if is_cached && result.is_err() {
                 let (newest, _) = browser.find_edition(true)?;
                 if newest != edition {
-                    (result, edition) = (browser.list_directory(&newest, &request), newest);
+                    result = browser.list_directory(&newest, &request);
+                    edition = newest;
                 }
             }
             let Announcement { key, title, .. } = edition;
@@ -166,11 +167,10 @@ impl Browser<'_> {
         let (link, is_network_only) = (self.link.clone(), self.handle.is_network_only);
         let known = self.handle.call(Command::Mirror, move |mirror, context| {
             let library = context.protocol.storage().library();
-            Ok(match is_network_only {
-                true => [None, Some(library.get_listener_resolution(link))],
-                false => {
-                    [mirror.find_resolution(&link).cloned(), Some(library.get_resolution(link))]
-                }
+            Ok(if is_network_only {
+                [None, Some(library.get_listener_resolution(link))]
+            } else {
+                [mirror.find_resolution(&link).cloned(), Some(library.get_resolution(link))]
             })
         });
         resolution.merge(known.wait()?.iter().flatten().flat_map(Resolution::iter_announcements));

@@ -319,9 +319,10 @@ fn select_description(link: &ContentLink, mut files: Vec<FileInfo>) -> Result<Fi
     if files.iter().any(|other| (&other.name, other.size) != (&file.name, file.size)) {
         return Err(CatalogCommandError::CatalogFileAmbiguous { hash }.into());
     }
-    Ok(match files.iter().all(|other| *other == file) {
-        true => file,
-        false => FileInfo { name: file.name, ..FileInfo::new_unnamed(hash, file.size) },
+    Ok(if files.iter().all(|other| *other == file) {
+        file
+    } else {
+        FileInfo { name: file.name, ..FileInfo::new_unnamed(hash, file.size) }
     })
 }
 

@@ -164,9 +164,12 @@ fn check_discovery(friends: &Friends) -> Result<(), Error> {
 /// Returns the networks on which a socket at `listen_ip` can be dialed, except a VPN's tunnel.
 fn identify_networks(listen_ip: IpAddr) -> Vec<LocalNetwork> {
     let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
-    let is_selected = |interface: &&if_addrs::Interface| match listen_ip.is_unspecified() {
-        true => !interface.is_loopback() && !interface.is_p2p(),
-        false => interface.ip() == listen_ip,
+    let is_selected = |interface: &&if_addrs::Interface| {
+        if listen_ip.is_unspecified() {
+            !interface.is_loopback() && !interface.is_p2p()
+        } else {
+            interface.ip() == listen_ip
+        }
     };
     let networks = interfaces.iter().filter(is_selected).filter_map(|own| match &own.addr {
         // IPsec adds a /32 to the physical interface.

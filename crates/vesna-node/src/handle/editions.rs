@@ -56,9 +56,12 @@ impl Handle {
     /// Fetches a file of at most 8 MiB into memory. It leaves no record, and is not a download.
     pub fn fetch_content(&self, hash: ContentHash) -> Reply<Vec<u8>> {
         let is_network_only = self.is_network_only;
-        self.call_editions(move |editions, context, responder| match is_network_only {
-            true => editions.start_fetch(context, hash, None, responder),
-            false => editions.fetch_content(context, hash, responder),
+        self.call_editions(move |editions, context, responder| {
+            if is_network_only {
+                editions.start_fetch(context, hash, None, responder)
+            } else {
+                editions.fetch_content(context, hash, responder)
+            }
         })
     }
 
@@ -268,9 +271,10 @@ impl Handle {
     fn select_follows(&self, link: Option<&StableLink>) -> Result<Vec<FollowStatus>, Error> {
         let mut follows = self.list_follows().wait()?;
         follows.retain(|follow| link.is_none_or(|link| follow.link == *link));
-        match link.is_some() && follows.is_empty() {
-            true => Err(PublisherError::NotFollowed.into()),
-            false => Ok(follows),
+        if link.is_some() && follows.is_empty() {
+            Err(PublisherError::NotFollowed.into())
+        } else {
+            Ok(follows)
         }
     }
 

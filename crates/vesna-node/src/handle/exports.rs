@@ -165,10 +165,11 @@ impl Handle {
         let mut progress = CopyProgress { stage: CopyStage::Copying, done_bytes: 0, total_bytes };
         let mut first_error = None;
         for member in &plan.members {
-            let (hash, is_waiting) = (member.hash, |download: &Download| {
+            let hash = member.hash;
+            let is_waiting = |download: &Download| {
                 download.state == DownloadState::Running
                     && download.stall != Some(crate::StallReason::DiskFull)
-            });
+            };
             let poll = |is_repeated: bool| {
                 let source = source.clone();
                 let reply = self.call(Command::Downloads, move |downloads, context| {
@@ -211,9 +212,10 @@ impl Handle {
                     report_time = Instant::now() + PROGRESS_INTERVAL;
                     let _ = sender.send(CopyUpdate::Running(progress));
                 }
-                match sender.is_disconnected() || handle.exit_receiver.is_disconnected() {
-                    true => ControlFlow::Break(()),
-                    false => ControlFlow::Continue(()),
+                if sender.is_disconnected() || handle.exit_receiver.is_disconnected() {
+                    ControlFlow::Break(())
+                } else {
+                    ControlFlow::Continue(())
                 }
             });
             if let Some((responder, subscription)) = unsent {

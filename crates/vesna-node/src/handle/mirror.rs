@@ -70,9 +70,8 @@ impl Handle {
 
     /// Deletes the copies that the catalog does not list for this mirror, and returns their number.
     pub fn purge_unlisted_copies(&self) -> Reply<usize> {
-        self.run_purge(|mirror, protocol| match mirror.is_awaiting_catalog() {
-            true => None,
-            false => protocol.purge_unlisted_copies(),
+        self.run_purge(|mirror, protocol| {
+            if mirror.is_awaiting_catalog() { None } else { protocol.purge_unlisted_copies() }
         })
     }
 

@@ -308,9 +308,10 @@ impl ImportRun<'_> {
                             staged,
                             move |result| {
                                 responder.send(result.map_err(Error::from).map(|is_added| {
-                                    Adoption::Ended(match is_added {
-                                        true => Outcome::Imported { size },
-                                        false => Outcome::Skipped,
+                                    Adoption::Ended(if is_added {
+                                        Outcome::Imported { size }
+                                    } else {
+                                        Outcome::Skipped
                                     })
                                 }));
                             },

@@ -23,9 +23,10 @@ impl NewestEditions {
             *max_serial = serial;
             return Some((link, std::mem::replace(hashes, vec![result.file.hash])));
         }
-        match serial == *max_serial {
-            true => hashes.push(result.file.hash),
-            false => mark_superseded(result, &link),
+        if serial == *max_serial {
+            hashes.push(result.file.hash)
+        } else {
+            mark_superseded(result, &link)
         }
         None
     }
@@ -37,6 +38,7 @@ pub(super) fn mark_superseded(result: &mut SearchResult, link: &StableLink) {
         && claim.stable_link.as_ref() == Some(link)
         && claim.edition_status == EditionStatus::Current
     {
-        (claim.edition_status, result.publisher) = (EditionStatus::Superseded, None);
+        claim.edition_status = EditionStatus::Superseded;
+        result.publisher = None;
     }
 }

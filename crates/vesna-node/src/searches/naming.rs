@@ -130,9 +130,10 @@ pub(super) fn unify_names(episodes: &[NamedEpisode<'_>]) -> Vec<String> {
         for &(index, NumberedName { prefix, digits, suffix }) in naming {
             let number = digits.trim_start_matches('0');
             let words = prefix.trim_end_matches(|last: char| !last.is_alphanumeric());
-            names[index] = match main_prefix.is_empty() && !words.is_empty() {
-                true => format!("{number:0>width$} {words}{suffix}"),
-                false => format!("{main_prefix}{number:0>width$}{suffix}"),
+            names[index] = if main_prefix.is_empty() && !words.is_empty() {
+                format!("{number:0>width$} {words}{suffix}")
+            } else {
+                format!("{main_prefix}{number:0>width$}{suffix}")
             };
         }
     }

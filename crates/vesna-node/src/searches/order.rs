@@ -93,8 +93,9 @@ fn add_aliases<'a>(
     all_series: &mut [Vec<Episode>],
     alternatives: &[Listing<'a>],
 ) {
-    let (mut series_by_key, mut members, mut numbers) =
-        (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
+    let mut series_by_key = BTreeMap::new();
+    let mut members = BTreeSet::new();
+    let mut numbers = BTreeSet::new();
     for (series_index, series) in all_series.iter().enumerate() {
         for Listing { file, path, .. } in series.iter().map(|&(index, _)| listings[index]) {
             if !path.get_numbers().is_empty() {

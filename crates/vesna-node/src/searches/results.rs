@@ -126,7 +126,8 @@ impl Results {
             let other = merge_result(&mut known.result, result);
             let FileInfo { directory, name, .. } = &*known.result.file;
             if (directory, name) != (&previous.file.directory, &previous.file.name) {
-                (known.path, known.series_path) = (ParsedPath::default(), None);
+                known.path = ParsedPath::default();
+                known.series_path = None;
             }
             if self.alternative_count < MAX_ALTERNATIVE_COUNT {
                 self.alternative_count += usize::from(known.add_alternative(other));

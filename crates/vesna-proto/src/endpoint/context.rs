@@ -132,9 +132,10 @@ impl Context<'_> {
 
     /// Returns whether a ticket for the claimed group opens the claimed file.
     pub(crate) fn poll_membership(&mut self, claim: &GroupClaim) -> Poll<bool> {
-        match claim.group == GroupId::for_file(&claim.hash) {
-            true => Poll::Ready(true),
-            false => self.storage.poll_membership(claim),
+        if claim.group == GroupId::for_file(&claim.hash) {
+            Poll::Ready(true)
+        } else {
+            self.storage.poll_membership(claim)
         }
     }
 

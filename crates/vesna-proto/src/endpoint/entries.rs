@@ -73,7 +73,8 @@ impl Entries {
     pub(super) fn set_listed(&mut self, links: &[LinkId], fallback_links: &[LinkId]) {
         self.distrusted.append(&mut self.chosen);
         self.distrusted.retain(|link| fallback_links.contains(link));
-        (self.chosen, self.fallbacks) = (links.to_vec(), fallback_links.to_vec());
+        self.chosen = links.to_vec();
+        self.fallbacks = fallback_links.to_vec();
     }
 
     /// Returns what a link that has been usable may carry while it is not, if it is still open.
@@ -122,9 +123,10 @@ impl Entries {
 
     /// Returns the entries that can carry traffic at `now`.
     pub(super) fn update_usable(&mut self, now: Time) -> Vec<LinkId> {
-        let (listed, fallbacks) = match self.chosen.is_empty() {
-            true => (&self.fallbacks[..], &[][..]),
-            false => (&self.chosen[..], &self.fallbacks[..]),
+        let (listed, fallbacks) = if self.chosen.is_empty() {
+            (&self.fallbacks[..], &[][..])
+        } else {
+            (&self.chosen[..], &self.fallbacks[..])
         };
         let needs_fallback = self.iter_relaying(listed).all(|friend| friend.status.is_draining);
         let (ready, waiting): (Vec<_>, Vec<_>) = (self.iter_relaying(fallbacks))

@@ -199,8 +199,8 @@ mod tests {
         }
 
         fn run_for(&mut self, duration_s: u64, load: Load) -> Vec<Option<u32>> {
-            let (mut survey, end) =
-                (self.survey.take().unwrap(), self.now + Duration::from_secs(duration_s));
+            let mut survey = self.survey.take().unwrap();
+            let end = self.now + Duration::from_secs(duration_s);
             while let Some(time) = survey.poll_timeout().filter(|&time| time < end) {
                 self.now = self.now.max(time);
                 survey.handle_timeout(self.now, load, self);

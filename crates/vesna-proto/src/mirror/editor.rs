@@ -64,9 +64,10 @@ impl CatalogEditor {
         let mut editor = Self::new(0);
         for (index, entry) in catalog.iter_entries() {
             let Shard { files, withdrawals } = source.read_shard(&entry.hash)?;
-            match entry.is_withdrawal_list() {
-                true => editor.withdrawal_index = Some(index),
-                false => editor.last_indexes[usize::from(entry.is_priority)] = Some(index),
+            if entry.is_withdrawal_list() {
+                editor.withdrawal_index = Some(index)
+            } else {
+                editor.last_indexes[usize::from(entry.is_priority)] = Some(index)
             }
             if entry.is_priority {
                 editor
@@ -201,9 +202,10 @@ impl CatalogEditor {
     ) -> io::Result<Option<FileInfo>> {
         let fingerprint = ShortHash::from(hash);
         let Some(&(index, true)) = self.locations.get(&fingerprint) else { return Ok(None) };
-        match is_withdrawn {
-            true => self.locations.insert(fingerprint, (index, false)),
-            false => self.locations.remove(&fingerprint),
+        if is_withdrawn {
+            self.locations.insert(fingerprint, (index, false))
+        } else {
+            self.locations.remove(&fingerprint)
         };
         let mut removed = None;
         for index in self.priority_locations.remove(&fingerprint).into_iter().chain([index]) {

@@ -97,7 +97,8 @@ impl MemoryMirror {
     /// Deletes every copy, and the saved state.
     pub fn clear(&mut self) {
         let Self { quota_bytes, catalog, .. } = std::mem::take(self);
-        (self.quota_bytes, self.catalog) = (quota_bytes, catalog);
+        self.quota_bytes = quota_bytes;
+        self.catalog = catalog;
     }
 
     /// Stores up to `max_count` missing chunks of the partial copy of `hash`, and returns how many.

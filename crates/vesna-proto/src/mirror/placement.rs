@@ -83,9 +83,10 @@ impl Placement {
         let priority_bytes = catalog.sum_footprints(true).max(nominal_bytes / PRIORITY_DIVISOR);
         let priority_threshold = PRIORITY_SHARE * quota_bytes as f64 / priority_bytes as f64;
         let is_full_size = quota_bytes >= catalog.planned_bytes && quota_share >= MIN_FULL_SHARE;
-        let (base_threshold, ordinary_share) = match is_full_size {
-            true => (1.0, 1.0),
-            false => (BASE_SHARE * quota_share, 1.0 - PRIORITY_SHARE),
+        let (base_threshold, ordinary_share) = if is_full_size {
+            (1.0, 1.0)
+        } else {
+            (BASE_SHARE * quota_share, 1.0 - PRIORITY_SHARE)
         };
         let mut placement = Self {
             offers_catalog: weights[0] < PUBLISHERS_PER_COPY * quota_share,
@@ -214,7 +215,8 @@ impl Placement {
         if listing_size > self.max_listing_size {
             self.skipped_shards.insert(index);
         } else {
-            (self.selected_bytes, self.listing_size) = (selected_bytes, listing_size);
+            self.selected_bytes = selected_bytes;
+            self.listing_size = listing_size;
             self.shards.push((index, entry));
         }
     }

@@ -256,13 +256,14 @@ impl Policy {
     pub fn poll_shards(&self, is_online: bool) -> Poll<ShardSelection> {
         let (queue, missing) = (&self.workspace.queue, self.workspace.queue.count_missing());
         let is_fetching = is_online && missing.available_shard_count > 0;
-        match self.is_reviewed() && !queue.has_new_listing && !is_fetching {
-            true => Poll::Ready(ShardSelection {
+        if self.is_reviewed() && !queue.has_new_listing && !is_fetching {
+            Poll::Ready(ShardSelection {
                 hashes: self.listing.list_shards(),
                 missing_count: missing.shard_count,
                 is_partial: self.listing.is_partial,
-            }),
-            false => Poll::Pending,
+            })
+        } else {
+            Poll::Pending
         }
     }
 
@@ -400,14 +401,16 @@ impl Policy {
 
     /// Compares the copies with the catalog as soon as possible.
     pub fn request_review(&mut self) {
-        (self.review_at, self.check_at) = (None, Time::ZERO);
+        self.review_at = None;
+        self.check_at = Time::ZERO;
     }
 
     fn start_comparison(&mut self, environment: &mut Environment<'_>, space: Space) {
         let (now, storage) = (environment.now, &*environment.storage);
-        self.retry_delay = match self.has_failed_io(storage) {
-            true => MAX_REVIEW_RETRY_DELAY.min(2 * self.retry_delay),
-            false => MIN_REVIEW_RETRY_DELAY,
+        self.retry_delay = if self.has_failed_io(storage) {
+            MAX_REVIEW_RETRY_DELAY.min(2 * self.retry_delay)
+        } else {
+            MIN_REVIEW_RETRY_DELAY
         };
         self.retry_at = now + self.retry_delay;
         self.failed_write_count = storage.get_failed_write_count();
@@ -422,7 +425,8 @@ impl Policy {
             self.workspace.queue.retry_shards_without_space();
         }
         self.replaced_edition = self.state.announced_edition;
-        (self.space, self.review_at) = (space, Some(now + REVIEW_INTERVAL));
+        self.space = space;
+        self.review_at = Some(now + REVIEW_INTERVAL);
         self.start_review(environment, Review::compare_copies);
     }
 

@@ -359,7 +359,8 @@ impl CopyQueue {
         self.delayed.retain(|(_, other)| *other != hash);
         self.start_attempt(environment, hash, 0, false);
         let attempt = self.running.get_mut(&hash)?;
-        (attempt.is_charged, attempt.has_started_at_peak) = (true, true);
+        attempt.is_charged = true;
+        attempt.has_started_at_peak = true;
         environment.actions.push(Action::ExpediteCopy(hash));
         Some(())
     }
@@ -435,7 +436,8 @@ impl CopyQueue {
         }
         let chunk_count = environment.storage.count_partial_chunks(&hash);
         if chunk_count > attempt.chunk_count {
-            (attempt.chunk_count, attempt.advanced_at) = (chunk_count, Some(now));
+            attempt.chunk_count = chunk_count;
+            attempt.advanced_at = Some(now);
         }
         if attempt.advanced_at.is_none() && (environment.is_queued)(hash) {
             attempt.started_at = now;

@@ -105,9 +105,10 @@ impl Review {
         let replaced_edition = state.announced_edition;
         announce_edition(storage, &mut copies, &listing, state);
         let MirrorState { removal, uptime, .. } = state;
-        match publication.is_revoked {
-            true => removal.restore_hidden(storage, *uptime, &copies),
-            false => removal.apply_listing(storage, *uptime, &copies, &settled_bytes, &listing),
+        if publication.is_revoked {
+            removal.restore_hidden(storage, *uptime, &copies)
+        } else {
+            removal.apply_listing(storage, *uptime, &copies, &settled_bytes, &listing)
         }
         if let Some(catalog) = reader.catalog() {
             state.repair.start_round(state.uptime, catalog, &listing.placement, rng);
@@ -171,9 +172,10 @@ fn collect_unsettled(
             && !listing.files.contains_key(&hash)
             && !listing.metadata.contains_key(&hash)
             && !tracked.contains(&hash);
-        match is_settled {
-            true => *settled_bytes.entry(copy.generation).or_default() += copy.compute_footprint(),
-            false => _ = copies.insert(hash, copy),
+        if is_settled {
+            *settled_bytes.entry(copy.generation).or_default() += copy.compute_footprint()
+        } else {
+            _ = copies.insert(hash, copy)
         }
     });
     (copies, settled_bytes)
@@ -232,7 +234,8 @@ fn announce_edition(
             && (&copy.file, copy.state) != (&file, CopyState::Offered)
         {
             storage.commit_copy(file.clone(), true);
-            (copy.file, copy.state) = (file, CopyState::Offered);
+            copy.file = file;
+            copy.state = CopyState::Offered;
         }
     }
     copies.retain(|hash, copy| {

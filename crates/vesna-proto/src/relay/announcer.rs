@@ -45,7 +45,8 @@ impl<S: Status> Announcer<S> {
             || status.get_unix_time().abs_diff(self.clock.read(now)) > MAX_CLOCK_ERROR_S
             || (now - self.changed_at >= MIN_INTERVAL && status.has_drifted(&self.status))
         {
-            (self.status, self.changed_at) = (status, now);
+            self.status = status;
+            self.changed_at = now;
             self.clock = WallClock::new(now, status.get_unix_time());
             list_links().into_iter().for_each(|link| self.add_link(link));
         }

@@ -146,6 +146,8 @@ impl Threshold {
         };
         self.value = (self.value * factor).clamp(MIN_THRESHOLD, 1.0);
         self.previous_sent_count = if interval_count < 2.0 { sent_count } else { 0 };
-        (self.sent_count, self.starved_count, self.updated_at) = (0, 0, now);
+        self.sent_count = 0;
+        self.starved_count = 0;
+        self.updated_at = now;
     }
 }

@@ -39,7 +39,8 @@ impl Usage {
             let empty_share = f64::from(self.label_bits.count_zeros()).max(0.1) / BIT_COUNT;
             let is_recent = now - self.counted_at < 2 * COUNT_INTERVAL;
             self.circuit_count = if is_recent { -BIT_COUNT * empty_share.ln() } else { 0.0 };
-            (self.label_bits, self.counted_at) = (0, now);
+            self.label_bits = 0;
+            self.counted_at = now;
         }
     }
 

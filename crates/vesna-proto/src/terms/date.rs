@@ -123,9 +123,10 @@ fn parse_compact_date(token: &Token<'_>) -> Option<Date> {
 fn parse_compact_date_with_short_year(token: &Token<'_>) -> Option<Date> {
     let digits = token.parse_number(6..=6)?;
     let (first, month, last) = (digits / 10_000, digits / 100 % 100, digits % 100);
-    let (year, day) = match first >= FIRST_SHORT_YEAR {
-        true => (first, last),
-        false => (last >= FIRST_UNAMBIGUOUS_SHORT_YEAR).then_some((last, first))?,
+    let (year, day) = if first >= FIRST_SHORT_YEAR {
+        (first, last)
+    } else {
+        (last >= FIRST_UNAMBIGUOUS_SHORT_YEAR).then_some((last, first))?
     };
     Date::new(Some(1900 + year), month, Some(day))
 }

@@ -25,7 +25,8 @@ pub(super) fn find_path_date(directory: &str, name: &str) -> Option<Date> {
             match (item.kind, parse_short_number(token)) {
                 (ItemKind::Date(found), _) => {
                     year = found.date.year.or(year);
-                    (month, day) = (Some(found.date.month), found.date.day);
+                    month = Some(found.date.month);
+                    day = found.date.day;
                     // The number in `01 январь` only sorts the directories.
                     is_in_month = day.is_none() || (day == month && found.date.year.is_none());
                 }
@@ -37,7 +38,8 @@ pub(super) fn find_path_date(directory: &str, name: &str) -> Option<Date> {
                 (ItemKind::Token, _) => {
                     year = parse_year(token).filter(|year| YEARS.contains(year)).or(year);
                     if let Some(number) = parse_month_name(token).filter(|_| month.is_none()) {
-                        (month, is_in_month) = (Some(number), true);
+                        month = Some(number);
+                        is_in_month = true;
                     }
                 }
                 (ItemKind::Part(_) | ItemKind::Letters, _) => {}

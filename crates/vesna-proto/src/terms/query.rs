@@ -96,11 +96,12 @@ impl Query {
     /// missing word gives one of the last two ranks.
     pub fn rank_file(&self, file: &FileInfo) -> Result<Rank, Mismatch<'_>> {
         let is_cut = is_cut(file);
-        let text = match is_cut {
-            true => FileText::parse_fields(
+        let text = if is_cut {
+            FileText::parse_fields(
                 &list_fields(file).map(remove_cut_word).each_ref().map(AsRef::as_ref),
-            ),
-            false => FileText::parse(file),
+            )
+        } else {
+            FileText::parse(file)
         };
         let mut rank = Rank::Exact;
         let mut missing_words = Vec::new();

@@ -124,9 +124,12 @@ impl Table {
     }
 
     fn find(&self, word: &Word) -> Option<usize> {
-        let find_romanized = || match word.is_cyrillic() {
-            true => None,
-            false => self.0.get(&fold_word(&word.text, Romanization::STANDARD)),
+        let find_romanized = || {
+            if word.is_cyrillic() {
+                None
+            } else {
+                self.0.get(&fold_word(&word.text, Romanization::STANDARD))
+            }
         };
         self.0.get(&word.text).or_else(find_romanized).copied()
     }

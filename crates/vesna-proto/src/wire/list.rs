@@ -137,11 +137,12 @@ impl ListId {
         let digest = reader.read_array()?;
         let len = usize::from(reader.read_u8()?) << u16::BITS | usize::from(reader.read_u16()?);
         let file_count = usize::from(reader.read_u16()?);
-        match (1..=(file_count * LONG_PAGE_LEN).min(2 * MAX_DECOMPRESSED_LEN)).contains(&len)
+        if (1..=(file_count * LONG_PAGE_LEN).min(2 * MAX_DECOMPRESSED_LEN)).contains(&len)
             && (1..=MAX_FILE_COUNT).contains(&file_count)
         {
-            true => Ok(Self { digest, len, file_count }),
-            false => Err(DecodeError::InvalidField("list_len")),
+            Ok(Self { digest, len, file_count })
+        } else {
+            Err(DecodeError::InvalidField("list_len"))
         }
     }
 
@@ -167,9 +168,10 @@ impl ListId {
 
     /// Returns the kind of the list's pages, and the length to which each part is padded.
     pub(crate) fn get_page_format(&self) -> (Kind, usize) {
-        match self.len <= MAX_SHORT_PAGE_COUNT * SHORT_PAGE_LEN {
-            true => (Kind::ShortListPage, SHORT_PAGE_LEN),
-            false => (Kind::ListPage, LONG_PAGE_LEN),
+        if self.len <= MAX_SHORT_PAGE_COUNT * SHORT_PAGE_LEN {
+            (Kind::ShortListPage, SHORT_PAGE_LEN)
+        } else {
+            (Kind::ListPage, LONG_PAGE_LEN)
         }
     }
 

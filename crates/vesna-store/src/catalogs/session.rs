@@ -95,8 +95,8 @@ impl EditingSession {
         let old_size = self.editor.totals().total_size;
         let result = convert_result(self.edit_shards(shards, change), shards)?;
         // Sizes are claims, and beyond the planned size they would lower every mirror's share.
-        let (total_size, planned_bytes) =
-            (self.editor.totals().total_size, self.editor.catalog().planned_bytes);
+        let total_size = self.editor.totals().total_size;
+        let planned_bytes = self.editor.catalog().planned_bytes;
         if total_size > old_size.max(planned_bytes) {
             return Err(CatalogError::CatalogOverPlannedSize { total_size, planned_bytes }.into());
         }

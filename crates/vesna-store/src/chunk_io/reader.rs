@@ -380,8 +380,8 @@ mod tests {
     #[test]
     fn slow_file_blocks_no_other_file() {
         let (mut reader, _indexes, _blocker) = start_slow_read();
-        let (other_file, deadline) =
-            (ContentHash([2; 32]), Instant::now() + Duration::from_secs(30));
+        let other_file = ContentHash([2; 32]);
+        let deadline = Instant::now() + Duration::from_secs(30);
         while reader.take_chunk(&other_file, 0, &mut Vec::new()).is_err() {
             assert!(Instant::now() < deadline, "the other file is not read");
             std::thread::sleep(Duration::from_millis(10));

@@ -75,9 +75,10 @@ impl Announcement {
         let (key, signature) = (PublisherKey(reader.read_array().ok()?), reader.read_array().ok()?);
         let rest = reader.into_rest();
         let (is_format_1, mut reader) = (rest.is_empty(), Reader::new(rest));
-        let (serial, kind) = match is_format_1 {
-            true => (0, EditionKind::Files),
-            false => (reader.read_u64().ok()?, EditionKind::decode(&mut reader).ok()?),
+        let (serial, kind) = if is_format_1 {
+            (0, EditionKind::Files)
+        } else {
+            (reader.read_u64().ok()?, EditionKind::decode(&mut reader).ok()?)
         };
         let title = file.name.strip_suffix(get_suffix(kind))?.to_owned();
         check_title(&title).ok()?;
@@ -107,9 +108,10 @@ impl Announcement {
             bytes.extend(self.serial.to_be_bytes());
             self.kind.encode(&mut bytes);
         }
-        let search_text = match self.kind.is_statement() {
-            true => self.key.to_search_text(),
-            false => self.to_stable_link().to_search_text(),
+        let search_text = if self.kind.is_statement() {
+            self.key.to_search_text()
+        } else {
+            self.to_stable_link().to_search_text()
         };
         FileInfo {
             hash: self.hash,

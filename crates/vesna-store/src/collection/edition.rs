@@ -44,9 +44,10 @@ impl Edition {
     ) -> Result<Self, CollectionError> {
         let content = content.into();
         Collection::check_size(content.len() as u64)?;
-        match ContentHash::from_content(&content) == announcement.hash {
-            true => Ok(Self { announcement, content }),
-            false => Err(CollectionError::CollectionForged),
+        if ContentHash::from_content(&content) == announcement.hash {
+            Ok(Self { announcement, content })
+        } else {
+            Err(CollectionError::CollectionForged)
         }
     }
 
@@ -118,9 +119,10 @@ impl Edition {
     /// Returns what follows the header. A collection of format 1 has no body.
     pub fn body(&self) -> &[u8] {
         let mut reader = Reader::new(&self.content);
-        match read_version(&mut reader) == Ok(VERSION) && Header::decode(&mut reader).is_ok() {
-            true => reader.into_rest(),
-            false => &[],
+        if read_version(&mut reader) == Ok(VERSION) && Header::decode(&mut reader).is_ok() {
+            reader.into_rest()
+        } else {
+            &[]
         }
     }
 

@@ -122,7 +122,8 @@ impl CopyFile {
         if description.state != CopyState::Partial
             && copy.file.metadata()?.len() < copy.get_chunks_end()
         {
-            (description.state, description.is_damaged) = (CopyState::Partial, true);
+            description.state = CopyState::Partial;
+            description.is_damaged = true;
         } else if version == Some(1) {
             // The copy is readable without it, as on a full disk, and the next start tries again.
             let _ = copy.migrate_from_version_1();

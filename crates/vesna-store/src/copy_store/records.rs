@@ -170,8 +170,8 @@ impl RecordTable {
     /// Returns the index of the page of `file_id`, and that of its record there.
     fn find_indexes(&self, file_id: FileId) -> Option<(usize, usize)> {
         let page_index = self.page_numbers.binary_search(&(file_id / PAGE_LEN)).ok()?;
-        let (presence_bits, bit) =
-            (self.pages[page_index].presence_bits, 1 << (file_id % PAGE_LEN));
+        let presence_bits = self.pages[page_index].presence_bits;
+        let bit = 1 << (file_id % PAGE_LEN);
         let index = (presence_bits & (bit - 1)).count_ones() as usize;
         (presence_bits & bit != 0).then_some((page_index, index))
     }

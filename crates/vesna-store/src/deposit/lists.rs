@@ -85,10 +85,13 @@ impl Lists {
 
     /// Returns whether the current list `hash` names a file by a path that the library has replaced.
     pub(super) fn has_moved_member(&self, sources: &Sources, hash: &ContentHash) -> bool {
-        self.current.get(hash).is_some_and(|list| match is_catalog(&list.file) {
-            true => Announcement::from_file(&list.file)
-                .is_some_and(|edition| sources.catalogs.has_outdated_name(&edition.title)),
-            false => sources.library.has_moved_member(list),
+        self.current.get(hash).is_some_and(|list| {
+            if is_catalog(&list.file) {
+                Announcement::from_file(&list.file)
+                    .is_some_and(|edition| sources.catalogs.has_outdated_name(&edition.title))
+            } else {
+                sources.library.has_moved_member(list)
+            }
         })
     }
 
@@ -233,9 +236,10 @@ impl DepositStore {
         let shards = self.sources.catalogs.shards()?;
         let content = shards.read_content(hash).ok()?;
         // A node of the index is deposited as a shard, and so is released only with its members.
-        let members = match IndexNode::has_prefix(&content) {
-            true => IndexNode::decode(&content).ok()?.list_members(),
-            false => Shard::decode(&content).ok()?.files().iter().map(|file| file.hash).collect(),
+        let members = if IndexNode::has_prefix(&content) {
+            IndexNode::decode(&content).ok()?.list_members()
+        } else {
+            Shard::decode(&content).ok()?.files().iter().map(|file| file.hash).collect()
         };
         Some(LibraryFile {
             file: shards.get_description(hash)?.file,

@@ -61,8 +61,8 @@ impl Destination {
         let path = &directories.respell_own_path(path);
         let mount_point = target.mount_point.clone();
         if OutputKind::from_path(path) == OutputKind::File {
-            let (directory, name) =
-                (path.parent().unwrap_or(path).into(), Name::Exact(path.into()));
+            let directory = path.parent().unwrap_or(path).into();
+            let name = Name::Exact(path.into());
             return Self { mount_point, directory, directory_count: 0, name };
         }
         let components = file_name::sanitize_directory(&target.directory);

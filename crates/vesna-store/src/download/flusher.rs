@@ -57,7 +57,8 @@ impl Flusher {
             state.receiver.as_ref().and_then(|receiver| receiver.try_recv().ok())
         {
             finished_count += flushed_count;
-            (state.receiver, state.due_time) = (None, Instant::now() + FLUSH_INTERVAL);
+            state.receiver = None;
+            state.due_time = Instant::now() + FLUSH_INTERVAL;
         }
         state.chunk_count = state.chunk_count.saturating_sub(finished_count);
         let unflushed_count = state.chunk_count.saturating_sub(status.pending_count);

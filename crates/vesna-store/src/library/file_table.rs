@@ -168,8 +168,9 @@ impl FileTable {
     ) {
         let (id, mut slot) = self.take_slot(path);
         self.count_slot(&slot, -1);
-        let (old_entry, old_status, old_hashes) =
-            (slot.facts.entry, slot.status, slot.list_hashes());
+        let old_entry = slot.facts.entry;
+        let old_status = slot.status;
+        let old_hashes = slot.list_hashes();
         let old_content = slot.facts.scanned.as_ref().map(|file| (file.hash(), file.stat));
 
         let mut is_file_new = new_file.is_some();

@@ -222,12 +222,13 @@ impl Library {
         let mut rules = Rules::clone(&self.get_rules());
         rules.set_withdrawn(&file, false);
         let is_taken = |share: &super::ShareRule| !share.is_file && share.takes_path(&file);
-        match file.is_file()
+        if file.is_file()
             && rules.find_share(&file).is_some_and(is_taken)
             && find_walk_root(&rules, &file) == file
         {
-            true => Ok(file),
-            false => Err(PublicationError::PublicationNotInShare { path: path.to_owned() }.into()),
+            Ok(file)
+        } else {
+            Err(PublicationError::PublicationNotInShare { path: path.to_owned() }.into())
         }
     }
 
@@ -248,9 +249,10 @@ impl Library {
             && (!publication.is_due || release_unix_s > Some(publication.unix_s))
         {
             let path = path.clone();
-            return Err(match release_unix_s.is_none() && transaction.rules.is_auto_share(&path) {
-                true => PublicationError::PublicationAutoAccepted { path }.into(),
-                false => PublicationError::PublicationAccepted { path }.into(),
+            return Err(if release_unix_s.is_none() && transaction.rules.is_auto_share(&path) {
+                PublicationError::PublicationAutoAccepted { path }.into()
+            } else {
+                PublicationError::PublicationAccepted { path }.into()
             });
         }
         self.store_accepted_values(review, &mut transaction.other_changes)?;
@@ -291,7 +293,8 @@ impl Library {
         for own in
             transaction.rules.publications.iter_mut().filter(|own| own.directory == *directory)
         {
-            (own.is_new, own.is_signed) = (false, own.is_signed || own.path == *path);
+            own.is_new = false;
+            own.is_signed = own.is_signed || own.path == *path;
         }
         transaction.commit()
     }

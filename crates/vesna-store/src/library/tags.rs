@@ -160,8 +160,9 @@ fn replace_punctuation(bytes: &[u8]) -> Vec<u8> {
 /// Returns the ISO date of a `year` of four digits and a valid `DDMM`.
 fn join_date(year: &str, day_and_month: &str) -> Option<String> {
     let parse = |digits: &str| digits.parse::<u16>().ok().filter(|_| digits.len() == 4);
-    let (year, day, month) =
-        (parse(year)?, parse(day_and_month)? / 100, parse(day_and_month)? % 100);
+    let year = parse(year)?;
+    let day = parse(day_and_month)? / 100;
+    let month = parse(day_and_month)? % 100;
     ((1..=31).contains(&day) && (1..=12).contains(&month))
         .then(|| format!("{year}-{month:02}-{day:02}"))
 }

@@ -120,7 +120,8 @@ impl Gateway {
             let device = (records.find_device(code))
                 .filter(|device| is_open && device.grant.is_open_pairing())
                 .ok_or_else(refuse_secret)?;
-            (device.secret_hash, device.grant) = (hash_secret(&token), Grant::Paired);
+            device.secret_hash = hash_secret(&token);
+            device.grant = Grant::Paired;
             Ok(())
         })?;
         saved.await?;

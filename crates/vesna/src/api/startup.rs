@@ -148,8 +148,8 @@ async fn unlock_pages(app: App, Input(request): Input<StartupRequest>) -> JsonRe
     run_to_completion(move || {
         let directory = app.data_directory.blocking_lock();
         if let Some(backup) = &request.backup {
-            let (passphrase, listen) =
-                (request.get_passphrase(), app.node.get_status().wait()?.listen);
+            let passphrase = request.get_passphrase();
+            let listen = app.node.get_status().wait()?.listen;
             let mut plan =
                 setup::plan_restore(&directory, backup, passphrase, Some(listen.port()))?;
             plan.check_replaced_node(&app.node)?;

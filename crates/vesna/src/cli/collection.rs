@@ -178,8 +178,9 @@ fn show_collection(client: &Client, link: String, format: Format) -> Result<()> 
             (false, true) => "new",
             (false, false) => "",
         };
-        let (hash, size, path) =
-            (file.member.hash, format_size(file.member.size), &file.member.path);
+        let hash = file.member.hash;
+        let size = format_size(file.member.size);
+        let path = &file.member.path;
         format.print_result(file, format_args!("vesna:{hash}  {mark:9}  {size:>9}  {path}"))?;
     }
     let Some(link) = listing.stable_link.map(|link| link.to_string()) else { return Ok(()) };

@@ -26,8 +26,8 @@ pub(super) fn is_offered(collection: &OwnCollection) -> bool {
 
 pub(super) fn describe_collection(collection: &OwnCollection) -> String {
     let OwnCollection { title, claim, unlisted_count, .. } = collection;
-    let (files, size) =
-        (format_count(claim.file_count.into(), "file"), format_size(claim.total_size));
+    let files = format_count(claim.file_count.into(), "file");
+    let size = format_size(claim.total_size);
     let mut text = format!("\"{title}\": {files}, {size}");
     if claim.publisher_key.is_some() {
         text += ", signed";

@@ -213,9 +213,10 @@ pub(super) fn run_command(
 
 /// Says who will serve a new share.
 pub(super) fn print_serving_notice(client: &Client) -> Result<()> {
-    print_notice(match has_custodian(client)? {
-        true => "Only your custodian serves your library; `vesna deposit status` shows from when.",
-        false => SERVING_NOTICE,
+    print_notice(if has_custodian(client)? {
+        "Only your custodian serves your library; `vesna deposit status` shows from when."
+    } else {
+        SERVING_NOTICE
     });
     Ok(())
 }
@@ -304,7 +305,8 @@ fn recover_file(
             let route = format!("deposits/own/files/{hash}/chunks/{index}");
             let RecoveredChunk { content } = client.get(&route).map_err(io::Error::other)?;
             output.write_all(&content)?;
-            (index, size) = (index + 1, size + content.len() as u64);
+            index += 1;
+            size += content.len() as u64;
         }
         Ok(())
     };

@@ -208,9 +208,10 @@ pub(super) fn describe_amount(download: &Download) -> String {
 }
 
 pub(super) fn describe_bytes(verified_bytes: u64, size: u64) -> String {
-    match size > verified_bytes {
-        true => format!("{} of {}", format_size(verified_bytes), format_size(size)),
-        false => format_size(verified_bytes),
+    if size > verified_bytes {
+        format!("{} of {}", format_size(verified_bytes), format_size(size))
+    } else {
+        format_size(verified_bytes)
     }
 }
 

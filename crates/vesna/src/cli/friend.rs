@@ -152,9 +152,10 @@ fn create_invite(client: &Client, request: &InviteRequest, format: Format) -> Re
     }
     format.print_result(&invite, &invite.code)?;
     let lifetime_s = invite.expires_at_unix_s.saturating_sub(vesna_node::get_unix_time());
-    let address_text = match invite.addresses.is_empty() {
-        true => "no address".to_owned(),
-        false => format!("your address ({})", invite.addresses.join(", ")),
+    let address_text = if invite.addresses.is_empty() {
+        "no address".to_owned()
+    } else {
+        format!("your address ({})", invite.addresses.join(", "))
     };
     print_notice(format_args!(
         "Send this code to {} privately. It works once, within {}, and names {address_text}.",

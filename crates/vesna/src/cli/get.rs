@@ -60,9 +60,10 @@ pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) 
     };
     ensure!(!items.is_empty(), "there is nothing to download: no hash, link or result");
     if arguments.all || !arguments.only.is_empty() {
-        let selection = match arguments.all {
-            true => Selection::All,
-            false => Selection::Paths(arguments.only.into_iter().collect()),
+        let selection = if arguments.all {
+            Selection::All
+        } else {
+            Selection::Paths(arguments.only.into_iter().collect())
         };
         items.iter_mut().for_each(|item| item.members = Some(selection.clone()));
     }
@@ -144,9 +145,10 @@ fn convert_result(SearchResult { file, .. }: SearchResult) -> DownloadItem {
 
 fn collect_items(mut arguments: Vec<String>) -> Result<Vec<DownloadItem>> {
     if arguments.is_empty() {
-        arguments.push(match io::stdin().is_terminal() {
-            true => prompt_text("Hash or link: ")?,
-            false => STDIN_ARGUMENT.to_owned(),
+        arguments.push(if io::stdin().is_terminal() {
+            prompt_text("Hash or link: ")?
+        } else {
+            STDIN_ARGUMENT.to_owned()
         });
     }
     let mut items = Vec::new();
@@ -169,11 +171,10 @@ fn parse_lines(text: &str) -> Result<Vec<DownloadItem>> {
         return parse_message(text);
     }
     let parse_line = |line: &str| {
-        let item = match line.starts_with('{') {
-            true => serde_json::from_str(line)?,
-            false => {
-                create_item(parse_result_line(line).map_or(line.into(), |hash| hash.to_string()))
-            }
+        let item = if line.starts_with('{') {
+            serde_json::from_str(line)?
+        } else {
+            create_item(parse_result_line(line).map_or(line.into(), |hash| hash.to_string()))
         };
         item.hash.parse::<Link>()?;
         anyhow::Ok(item)

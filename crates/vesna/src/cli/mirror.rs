@@ -123,12 +123,11 @@ fn describe_status(status: &MirrorStatus) -> String {
         return format!("The mirror offers nothing until it can write again: {failure}.");
     }
     let (progress, used) = (&status.progress, format_size(status.used_bytes));
-    let mut text = match status.is_loading {
-        true => format!("The mirror is starting, with a quota of {quota}."),
-        false => {
-            let files = format_count(progress.copy_count as u64, "file");
-            format!("The mirror stores {files} in {used} of {quota}.")
-        }
+    let mut text = if status.is_loading {
+        format!("The mirror is starting, with a quota of {quota}.")
+    } else {
+        let files = format_count(progress.copy_count as u64, "file");
+        format!("The mirror stores {files} in {used} of {quota}.")
     };
     if !status.is_loading && status.capacity_bytes < status.quota_bytes {
         text += &format!(" Only {} of that is available.", format_size(status.capacity_bytes));

@@ -130,7 +130,8 @@ pub(super) fn collect_results(client: &Client, query: String) -> Result<ResultLi
             break progress;
         }
         print_notice(format_args!("Found {} so far. Searching for more.", results.len()));
-        (request.more, request.search_id) = (true, Some(progress.search_id));
+        request.more = true;
+        request.search_id = Some(progress.search_id);
     };
     report_outcome(&progress, &results)?;
     // Another client may have continued the search in between, and received some results.
@@ -190,9 +191,10 @@ fn report_outcome(progress: &SearchProgress, results: &ResultsByHash) -> Result<
         Some((row.gap?, apply_alias(results.get(&row.hash)?, row).file.name.clone()))
     });
     for (Gap { first, last }, name) in gaps.by_ref().take(MAX_GAP_NOTICE_COUNT) {
-        print_notice(match first == last {
-            true => format!("Gap: number {first} was not found, before \"{name}\"."),
-            false => format!("Gap: numbers {first} to {last} were not found, before \"{name}\"."),
+        print_notice(if first == last {
+            format!("Gap: number {first} was not found, before \"{name}\".")
+        } else {
+            format!("Gap: numbers {first} to {last} were not found, before \"{name}\".")
         });
     }
     if let gap_count @ 1.. = gaps.count() {
@@ -212,7 +214,9 @@ fn apply_alias(result: &SearchResult, row: &SearchRow) -> SearchResult {
     let mut result = result.clone();
     if let Some(SearchAlias { directory, name }) = row.alias.clone() {
         let file = Arc::make_mut(&mut result.file);
-        (file.directory, file.name, result.other_names) = (directory, name, vec![]);
+        file.directory = directory;
+        file.name = name;
+        result.other_names = vec![];
     }
     result
 }

@@ -320,8 +320,8 @@ fn report_acceptance(
     was_previewed: bool,
 ) -> Result<()> {
     let accepted = format_count(progress.accepted_file_count, "file");
-    let (offered, path) =
-        (format_count(progress.indexed_file_count, "file"), progress.path.display());
+    let offered = format_count(progress.indexed_file_count, "file");
+    let path = progress.path.display();
     format.print_outcome(
         progress,
         format_args!("Accepted {accepted}. Sharing {offered} in {path}."),

@@ -75,7 +75,8 @@ impl BlackHoleDetector {
             return true;
         }
         if self.mode_change_time < self.split_end_time {
-            (self.mode_change_time, self.test_start_bytes) = (now, counters.long_lost_bytes);
+            self.mode_change_time = now;
+            self.test_start_bytes = counters.long_lost_bytes;
         }
         let has_test_failed = self.is_length_suspect(&counters)
             && counters.long_lost_bytes - self.test_start_bytes >= MAX_TEST_LOST_BYTES;
@@ -84,7 +85,8 @@ impl BlackHoleDetector {
         if is_stalled || has_test_failed || self.window_count >= MIN_WINDOW_COUNT {
             self.mode_change_time = now;
             tracing::debug!(duration = ?self.next_split_duration, "splitting long datagrams");
-            (self.split_end_time, self.window_count) = (now + self.next_split_duration, 0);
+            self.split_end_time = now + self.next_split_duration;
+            self.window_count = 0;
             self.next_split_duration =
                 (self.next_split_duration * SPLIT_DURATION_FACTOR).min(SPLIT_DURATIONS[1]);
         }
@@ -95,7 +97,8 @@ impl BlackHoleDetector {
         let acked_bytes = end.acked_bytes - start.acked_bytes;
         let lost_bytes = end.lost_bytes - start.lost_bytes;
         if end.full_send_time > start.full_send_time {
-            (self.window_count, self.next_split_duration) = (0, SPLIT_DURATIONS[0]);
+            self.window_count = 0;
+            self.next_split_duration = SPLIT_DURATIONS[0];
         } else if lost_bytes >= MIN_LOST_BYTES.max(LOSS_FACTOR * acked_bytes) {
             self.window_count += 1;
         } else if lost_bytes < acked_bytes {

@@ -251,7 +251,8 @@ impl Connection {
         context: &mut Context,
     ) -> Result<(), OfflineReason> {
         if self.session.handle_timeout(now.checked_sub(TIMER_LAG).unwrap_or(now)) {
-            (self.forced_packet_count, self.has_input) = (2, true);
+            self.forced_packet_count = 2;
+            self.has_input = true;
         }
         if std::mem::take(&mut self.has_input) {
             self.update_counters(context);
@@ -404,7 +405,8 @@ impl Connection {
                 self.liveness.record_message(now);
             }
             if lane == Lane::Bulk && read_len > 0 {
-                (self.last_bulk_time, context.last_bulk_time) = (now, Some(now));
+                self.last_bulk_time = now;
+                context.last_bulk_time = Some(now);
             }
         }
         Ok(())

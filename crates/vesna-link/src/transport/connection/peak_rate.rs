@@ -19,7 +19,8 @@ pub(crate) struct PeakRate {
 impl PeakRate {
     pub(crate) fn record_packet(&mut self, arrival_time: Instant, len: usize) {
         if self.window_end.is_none_or(|window_end| window_end <= arrival_time) {
-            (self.window_end, self.window_len) = (Some(arrival_time + WINDOW), 0);
+            self.window_end = Some(arrival_time + WINDOW);
+            self.window_len = 0;
         }
         self.window_len += len;
         self.max_window_len = self.max_window_len.max(self.window_len);

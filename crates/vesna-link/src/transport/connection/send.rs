@@ -156,7 +156,8 @@ impl Connection {
         let data_len = self.quic_backlog + written_len;
         self.path.charge(sent_len, data_len.min(sent_len));
         self.quic_backlog = if is_drained { 0 } else { data_len.saturating_sub(sent_len).max(1) };
-        (self.unacked_time, self.unacked_len) = (None, 0);
+        self.unacked_time = None;
+        self.unacked_len = 0;
         if sent_len > 0 {
             self.last_send_time = now;
             match class {

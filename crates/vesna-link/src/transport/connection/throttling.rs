@@ -83,13 +83,14 @@ impl ThrottleDetector {
         };
         self.score = score.min(THROTTLED_SCORE);
         if score == 0 {
-            (self.lossy_rate_sum, self.lossy_window_count) = (0.0, 0);
+            self.lossy_rate_sum = 0.0;
+            self.lossy_window_count = 0;
         } else if is_lossy {
             self.lossy_rate_sum += delivered_rate;
             self.lossy_window_count += 1;
         }
-        (self.start_time, self.start_bytes) =
-            (now, [counters.acked_bytes, counters.lost_bytes, counters.sent_bytes]);
+        self.start_time = now;
+        self.start_bytes = [counters.acked_bytes, counters.lost_bytes, counters.sent_bytes];
     }
 
     pub(super) fn is_throttled(&self) -> bool {

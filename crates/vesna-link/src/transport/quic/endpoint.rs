@@ -187,7 +187,8 @@ impl Controller for AckCounters {
         if bytes >= self.base_mtu.into() {
             self.full_send_time = self.full_send_time.max(Some(sent));
         }
-        (self.last_ack_time, self.unacked_long_time) = (Some(now), None);
+        self.last_ack_time = Some(now);
+        self.unacked_long_time = None;
     }
 
     fn on_end_acks(&mut self, _now: Instant, in_flight: u64, _: bool, _: Option<u64>) {

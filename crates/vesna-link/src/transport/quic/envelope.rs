@@ -63,8 +63,8 @@ impl<'a> Envelope<'a> {
             FROM_DIALER | FROM_LISTENER => {
                 let (datagram_index, is_tail) = (reader.read_u8()?, reader.read_u8()? != 0);
                 let len = reader.read_u16()?.into();
-                let (contents, sealed_len) =
-                    (reader.read_slice(len)?, plaintext.len() + SEAL_OVERHEAD);
+                let contents = reader.read_slice(len)?;
+                let sealed_len = plaintext.len() + SEAL_OVERHEAD;
                 let fragment = Fragment { datagram_index, is_tail, contents, sealed_len };
                 let is_from_dialer = kind == FROM_DIALER;
                 Ok(Self::Handshake(HandshakePacket { serial, is_from_dialer, fragment }))

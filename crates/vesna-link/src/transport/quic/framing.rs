@@ -226,7 +226,8 @@ impl Decoder {
                     if len > MAX_MESSAGE_LEN {
                         return Err(Malformed);
                     }
-                    (*self, input) = (Self::Body(Vec::with_capacity(len), len), rest);
+                    *self = Self::Body(Vec::with_capacity(len), len);
+                    input = rest;
                 }
                 Self::Body(message, len) => {
                     let (head, tail) = input.split_at(input.len().min(*len - message.len()));

@@ -166,8 +166,8 @@ impl StreamGroup {
             self.refill_time = self.refill_time.max(now) + DIAL_INTERVAL;
             let stream_number = self.stream_numbers.last().map_or(0, |last| last + 1);
             self.record_stream_number(stream_number);
-            let (route, token) =
-                (self.get_route().clone(), Token { serial: self.serial, stream_number });
+            let route = self.get_route().clone();
+            let token = Token { serial: self.serial, stream_number };
             self.streams.extend(TlsStream::connect(now, route, (&self.tls, token), socket, rng));
         }
     }

@@ -97,7 +97,8 @@ impl Selector {
             if self.active.is_none() {
                 self.startup_end = now + STARTUP_DURATION;
             }
-            (self.active, self.failover_at) = (best.map(|entry| entry.link), None);
+            self.active = best.map(|entry| entry.link);
+            self.failover_at = None;
             return None;
         };
 
@@ -109,7 +110,8 @@ impl Selector {
         if !has_failed && !self.try_charge_switch(now, gain) {
             return None;
         }
-        (self.active, self.failover_at) = (Some(best.link), None);
+        self.active = Some(best.link);
+        self.failover_at = None;
         (current.status.is_leaf || is_partitioned(current)).then_some(current.link)
     }
 
@@ -119,9 +121,10 @@ impl Selector {
 
     /// Returns whether a switch to an entry with `gain` times the rate is allowed, and counts it.
     fn try_charge_switch(&mut self, now: Time, gain: f64) -> bool {
-        match now < self.startup_end {
-            true => gain >= STARTUP_SWITCH_FACTOR,
-            false => gain >= SWITCH_FACTOR && self.switch_budget.try_take_one(now),
+        if now < self.startup_end {
+            gain >= STARTUP_SWITCH_FACTOR
+        } else {
+            gain >= SWITCH_FACTOR && self.switch_budget.try_take_one(now)
         }
     }
 }
@@ -174,8 +177,8 @@ mod tests {
     #[test]
     fn claim_counts_only_as_far_as_it_was_measured() {
         for (liar_mbit, honest_mbit) in [(2, 15), (1000, 90)] {
-            let (selector, mut candidates) =
-                (&mut Selector::default(), create_candidates(1000, &[honest_mbit, liar_mbit]));
+            let selector = &mut Selector::default();
+            let mut candidates = create_candidates(1000, &[honest_mbit, liar_mbit]);
             candidates[1].status.uplink_kbit = u32::MAX;
             assert_eq!(select_index(selector, 0, &candidates[..1]), 0);
             assert_eq!(select_index(selector, 1, &candidates), 0);
@@ -194,8 +197,8 @@ mod tests {
 
     #[test]
     fn partitioned_entry_gives_way_after_the_timeout_but_not_to_a_sample() {
-        let (selector, mut candidates) =
-            (&mut Selector::default(), create_candidates(100, &[90, 2]));
+        let selector = &mut Selector::default();
+        let mut candidates = create_candidates(100, &[90, 2]);
         candidates[0].status.query_rate = 20;
         assert_eq!(select_index(selector, 0, &candidates), 0);
         (candidates[1].status.query_rate, candidates[1].status.sample_bits) = (320, 4);

@@ -178,9 +178,10 @@ impl Paging {
         // Probes would compete with unknown files for a congested line, so they follow a confirmation.
         // But holders of few matches send no end, and confirm only by probes.
         let needs_probes = self.miss_probability < 1.0 || self.holder_count == 0;
-        let mut probes = match share == 1.0 && needs_probes {
-            true => self.probes.select_hashes(self.holder_count),
-            false => BTreeSet::new(),
+        let mut probes = if share == 1.0 && needs_probes {
+            self.probes.select_hashes(self.holder_count)
+        } else {
+            BTreeSet::new()
         };
         let mut excluded = Vec::from_iter(self.found_hashes.difference(&probes));
         if share == 1.0 && self.holder_count > 0 {
@@ -296,8 +297,8 @@ impl Paging {
         let has_omission = is_throttled || is_redundant;
         let round = &mut self.round;
         if self.latency.is_none() {
-            let (is_repeated, is_current) =
-                (self.repetition == Repetition::Sent, query_id == round.query_id);
+            let is_repeated = self.repetition == Repetition::Sent;
+            let is_current = query_id == round.query_id;
             // A first hit for the repetition shows that the original query or its hits were lost.
             round.is_unreliable |= is_repeated && is_current;
             let offset = if is_repeated && !is_current { REPEAT_DELAY } else { Duration::ZERO };
@@ -373,7 +374,9 @@ impl Paging {
     pub(super) fn renew_allowances(&mut self) -> bool {
         self.max_file_count = (self.found_hashes.len() + PAGE_LEN / 2).min(MAX_LISTED_COUNT + 1);
         self.max_round_count = self.round_count + ROUND_ALLOWANCE;
-        (self.failed_round_count, self.is_continued, self.has_refusal) = (0, true, false);
+        self.failed_round_count = 0;
+        self.is_continued = true;
+        self.has_refusal = false;
         self.found_hashes.len() <= MAX_LISTED_COUNT
     }
 
@@ -439,7 +442,8 @@ impl Paging {
         let is_answered =
             end_count >= self.holder_count.min(quorum) && self.round.pending_probes.is_empty();
         if new_count > 0 {
-            (self.miss_probability, self.failed_round_count) = (1.0, 0);
+            self.miss_probability = 1.0;
+            self.failed_round_count = 0;
         } else if is_for_all && is_answered {
             let loss_probability =
                 if self.probes.is_empty() { 0.0 } else { UNDETECTED_LOSS_PROBABILITY };

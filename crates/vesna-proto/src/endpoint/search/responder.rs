@@ -97,9 +97,10 @@ impl Responder {
             return match_count > 0;
         }
         let repeat_count = self.recent_targets.record_target(context.now, target);
-        let budget = match is_common_word(target, repeat_count) {
-            true => &mut self.broad_budget,
-            false => &mut self.truncated_sample_budget,
+        let budget = if is_common_word(target, repeat_count) {
+            &mut self.broad_budget
+        } else {
+            &mut self.truncated_sample_budget
         };
         scope == Scope::PAGE
             || match_count <= MAX_SAMPLE_LEN
@@ -212,7 +213,8 @@ impl AnswerBudget {
     fn set_rate(&mut self, rate: f64) {
         let burst = rate.max(MIN_HIT_BURST);
         self.bucket.set_rate(rate, burst);
-        (self.rate, self.max_reserve) = (rate, burst / 2.0);
+        self.rate = rate;
+        self.max_reserve = burst / 2.0;
     }
 
     /// Replaces the charge for a typical hit by that for one which takes `line_time_s` of its line.

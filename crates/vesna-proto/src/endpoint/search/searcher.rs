@@ -182,9 +182,10 @@ impl Searcher {
         let id = SearchId(self.search_count);
         let balance = self.own_result_budget.refill(context.now) as usize;
         let limit = balance.clamp(MIN_OWN_RESULT_COUNT, MAX_OWN_RESULT_COUNT);
-        let own_matches = match is_network_only {
-            true => Default::default(),
-            false => context.storage.find_by_terms(&terms, limit, 0),
+        let own_matches = if is_network_only {
+            Default::default()
+        } else {
+            context.storage.find_by_terms(&terms, limit, 0)
         };
         self.own_result_budget.take(own_matches.files.len().min(balance) as f64);
         let to_event = |file| Event::SearchResult { search: id, file, source_count: 0 };
@@ -514,9 +515,11 @@ impl Searcher {
             let mut body =
                 QueryBody::new(Scope::SAMPLE, public_key, Target::from_terms(&search.terms));
             if let Some(extension) = search.paging.encode_request(&public_key) {
-                (body.scope, body.extension) = (Scope::PAGE, extension);
+                body.scope = Scope::PAGE;
+                body.extension = extension;
             }
-            (search.phase, search.expires_at) = (Phase::Collecting, now + HIT_TIMEOUT);
+            search.phase = Phase::Collecting;
+            search.expires_at = now + HIT_TIMEOUT;
             query = Some((
                 QueryPurpose::Terms { search: id, terms: search.terms.clone(), is_repetition },
                 key,

@@ -64,9 +64,10 @@ impl Liveness {
 
     pub(super) fn get_deadline(&self) -> Time {
         // Ending the circuit long before the counter wraps keeps every nonce unique.
-        match self.sent_counter < u32::MAX / 2 {
-            true => self.acked_sent_at + BREAK_TIMEOUT,
-            false => Time::ZERO,
+        if self.sent_counter < u32::MAX / 2 {
+            self.acked_sent_at + BREAK_TIMEOUT
+        } else {
+            Time::ZERO
         }
     }
 }

@@ -125,11 +125,12 @@ fn list_files(depth: usize, files: Vec<IndexedFile>) -> IndexListing {
     for indexed in files {
         groups.entry(indexed.derive_key(depth)).or_default().push(indexed.file);
     }
-    let convert_group = |(key, mut files): (Key, Vec<FileInfo>)| match key.is_directory() {
-        true => {
+    let convert_group = |(key, mut files): (Key, Vec<FileInfo>)| {
+        if key.is_directory() {
             IndexEntry::Directory { name: key.name, totals: files.iter().map(Into::into).sum() }
+        } else {
+            IndexEntry::File(files.swap_remove(0))
         }
-        false => IndexEntry::File(files.swap_remove(0)),
     };
     IndexListing { totals, entries: groups.into_iter().map(convert_group).collect() }
 }

@@ -67,9 +67,10 @@ impl Index {
             if old != new {
                 let mut removed = read_recordings(writer.store, old)?;
                 for (hash, file) in read_recordings(writer.store, new)? {
-                    match removed.get(&hash) == Some(&file) {
-                        true => _ = removed.remove(&hash),
-                        false => changes.push(Change::Add(IndexedFile::new(file))),
+                    if removed.get(&hash) == Some(&file) {
+                        _ = removed.remove(&hash)
+                    } else {
+                        changes.push(Change::Add(IndexedFile::new(file)))
                     }
                 }
                 changes.extend(removed.into_values().map(IndexedFile::new).map(Change::Remove));

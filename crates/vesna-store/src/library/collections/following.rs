@@ -201,9 +201,10 @@ impl Library {
         let is_retired = |edition: &Announcement| {
             self.get_resolution(follow.link.clone()).is_key_retired(edition.key)
         };
-        match follow.new_hashes.is_empty() || follow.edition.as_ref().is_some_and(is_retired) {
-            true => HashSet::new(),
-            false => follow.new_hashes.clone(),
+        if follow.new_hashes.is_empty() || follow.edition.as_ref().is_some_and(is_retired) {
+            HashSet::new()
+        } else {
+            follow.new_hashes.clone()
         }
     }
 
@@ -288,7 +289,8 @@ impl Library {
             {
                 follow.title.clone_from(&collection.title);
                 follow.replace_members(collection.list_newest_first());
-                (follow.edition, follow.updated_unix_s) = (Some(edition.clone()), now_unix_s);
+                follow.edition = Some(edition.clone());
+                follow.updated_unix_s = now_unix_s;
             }
             Ok(())
         })

@@ -21,8 +21,9 @@ impl Library {
         path: &Path,
         title: Option<&str>,
     ) -> Result<(PathBuf, String, bool), Error> {
-        let (offerings, rules, title) =
-            (self.get_offerings(), self.get_rules(), title.map(normalize_title));
+        let offerings = self.get_offerings();
+        let rules = self.get_rules();
+        let title = title.map(normalize_title);
         let signed = offerings.iter().filter(|offering| offering.get_own().is_some());
         let signed =
             signed.filter_map(|offering| Some((offering.path()?, &offering.record.title, false)));

@@ -98,11 +98,10 @@ impl Listener {
             devices: Arc::clone(&app.devices),
         });
         let feeds = feed::build_router(is_plain_http);
-        let (address, router, acceptor): (SocketAddrV4, _, _) = match is_plain_http {
-            true => (site.plain_address, feeds, None),
-            false => {
-                (site.address, scope::build_router(app).merge(feeds), Some(build_acceptor(site)?))
-            }
+        let (address, router, acceptor): (SocketAddrV4, _, _) = if is_plain_http {
+            (site.plain_address, feeds, None)
+        } else {
+            (site.address, scope::build_router(app).merge(feeds), Some(build_acceptor(site)?))
         };
         let router: Router = router
             .with_state(Arc::clone(app))

@@ -69,9 +69,10 @@ pub(super) fn import_collection(
         let files = format_files(summary.retracted_count);
         print_notice(format_args!("Left out as retracted by a newer edition: {files}."));
     }
-    print_notice(match summary.is_followed {
-        true => format!("You follow {stable_link}"),
-        false => format!("To be told of new episodes: vesna follow add {stable_link}"),
+    print_notice(if summary.is_followed {
+        format!("You follow {stable_link}")
+    } else {
+        format!("To be told of new episodes: vesna follow add {stable_link}")
     });
     match &download.failure {
         Some(failure) => bail!("{failure}"),

@@ -118,9 +118,10 @@ pub(super) fn describe_file(deposited: &DepositedFile) -> String {
 fn describe_own_deposit(own: &OwnDeposit) -> Vec<Row> {
     let OwnDeposit { custodian, schedule, progress, catalog_blocking_hashes, .. } = own;
     let name = custodian.as_deref().unwrap_or("a removed friend");
-    let release = match progress.has_backlog {
-        true => "released together once all are sent".to_owned(),
-        false => describe_schedule(*schedule),
+    let release = if progress.has_backlog {
+        "released together once all are sent".to_owned()
+    } else {
+        describe_schedule(*schedule)
     };
     let sent = format_size(progress.sent_bytes);
     let mut rows = vec![

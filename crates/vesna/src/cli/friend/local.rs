@@ -27,9 +27,10 @@ pub(super) fn set_address(client: &Client, request: &AddressRequest, format: For
         return format.print_outcome(&friend, "The address that you had given is erased.");
     }
     let friend = wait_until_online(client, friend)?;
-    let text = match friend.online {
-        true => format!("Connected to {}.", friend.name),
-        false => format!("Saved, and still dialling {}: {}", friend.name, describe_link(&friend)),
+    let text = if friend.online {
+        format!("Connected to {}.", friend.name)
+    } else {
+        format!("Saved, and still dialling {}: {}", friend.name, describe_link(&friend))
     };
     format.print_outcome(&friend, text)
 }

@@ -304,17 +304,16 @@ impl<'a> Watcher<'a> {
             let values = self.downloads.values().map(|watched| get_value(&watched.download));
             values.fold(0, u64::saturating_add)
         };
-        let (verified_bytes, size) =
-            (sum(|download| download.verified_bytes), sum(|download| download.size.unwrap_or(0)));
+        let verified_bytes = sum(|download| download.verified_bytes);
+        let size = sum(|download| download.size.unwrap_or(0));
         let current = &self.downloads[&id].download;
-        let amount = match is_single {
-            true => describe_amount(current),
-            false => {
-                let completed_count =
-                    sum(|download| u64::from(download.state == DownloadState::Completed));
-                let bytes = describe_bytes(verified_bytes, size);
-                format!("{completed_count} of {}, {bytes}", self.downloads.len())
-            }
+        let amount = if is_single {
+            describe_amount(current)
+        } else {
+            let completed_count =
+                sum(|download| u64::from(download.state == DownloadState::Completed));
+            let bytes = describe_bytes(verified_bytes, size);
+            format!("{completed_count} of {}, {bytes}", self.downloads.len())
         };
         let state = match sum(|download| download.bytes_per_s) {
             0 => describe_state(current),

@@ -103,8 +103,8 @@ fn wait_for_import(client: &Client) -> Result<ImportStatus> {
 }
 
 fn describe_import(status: &ImportStatus) -> String {
-    let (files, size) =
-        (format_count(status.imported_count, "file"), format_size(status.imported_bytes));
+    let files = format_count(status.imported_count, "file");
+    let size = format_size(status.imported_bytes);
     let counts = [
         ("Already stored, or not listed for this mirror", status.skipped_count),
         ("Left out as withdrawn, pending or downloaded", status.withheld_count),

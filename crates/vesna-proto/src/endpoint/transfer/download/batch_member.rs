@@ -200,7 +200,8 @@ impl Download {
         batches.record_chunk(now, membership, circuit);
         let loan = circuit.source.loan.as_mut()?;
         let Loan { batch, route: route_id, load, .. } = *loan;
-        (loan.load, loan.is_counted) = (0, false);
+        loan.load = 0;
+        loan.is_counted = false;
         if reason.is_some_and(BreakReason::is_file_error) {
             if membership.refused_routes.len() == MAX_REFUSAL_COUNT {
                 membership.refused_routes.remove(0);

@@ -140,9 +140,10 @@ impl Controller {
             // The window limits the circuit now. The pacer only smooths its requests.
             return self.set_rate(delivered_rate, PROBE_GAIN);
         }
-        let increase = match marks.is_spare_rate_capped() {
-            false => SPARE_GAIN * marks.get_spare_rate() / CELL_LEN,
-            true => delivered_rate.max(marks.get_spare_rate() / CELL_LEN),
+        let increase = if marks.is_spare_rate_capped() {
+            delivered_rate.max(marks.get_spare_rate() / CELL_LEN)
+        } else {
+            SPARE_GAIN * marks.get_spare_rate() / CELL_LEN
         };
         self.set_rate((delivered_rate * PROBE_GAIN).max(delivered_rate + increase), 1.0);
     }
@@ -196,9 +197,10 @@ impl Controller {
 
     /// Returns the measured rate, or the intended one until there is a measurement.
     pub(super) fn get_rate(&self) -> f64 {
-        match self.is_stalled {
-            true => MIN_RATE,
-            false => self.delivered_rate.unwrap_or(self.rate).max(MIN_RATE),
+        if self.is_stalled {
+            MIN_RATE
+        } else {
+            self.delivered_rate.unwrap_or(self.rate).max(MIN_RATE)
         }
     }
 

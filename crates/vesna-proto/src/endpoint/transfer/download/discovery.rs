@@ -184,14 +184,18 @@ impl Discovery {
         if let Some(priority) = self.pending_priority.take() {
             self.answer = Some(Answer { priority, waiting_since: self.delivered_at });
         }
-        (self.delivered_at, self.priority) = (now, Priority::Resume);
-        (self.failed_locator_count, self.promoted_count, self.is_reported) = (0, 0, false);
+        self.delivered_at = now;
+        self.priority = Priority::Resume;
+        self.failed_locator_count = 0;
+        self.promoted_count = 0;
+        self.is_reported = false;
         self.has_waited_for_link = false;
         self.reset_answer_timeout(now);
     }
 
     pub(super) fn reset_answer_timeout(&mut self, now: Time) {
-        (self.answer_deadline, self.unanswered_count) = (None, 0);
+        self.answer_deadline = None;
+        self.unanswered_count = 0;
         self.is_locator_pending = false;
         self.end_silence(now);
     }
@@ -260,7 +264,8 @@ impl Discovery {
             && !self.is_reported
             && !self.has_waited_for_link
         {
-            (self.failed_locator_count, self.has_waited_for_link) = (0, true);
+            self.failed_locator_count = 0;
+            self.has_waited_for_link = true;
             self.reset_answer_timeout(now);
         }
         self.priority = self.priority.min(Priority::Resume);
@@ -327,7 +332,8 @@ impl Discovery {
         if is_counted {
             self.counted_at = now;
         }
-        (self.sent_at, self.is_locator_pending) = (Some(now), false);
+        self.sent_at = Some(now);
+        self.is_locator_pending = false;
         self.is_expedited = false;
         self.promoted_count += u8::from(locator.priority == Priority::Continue);
         if let SourceState::Slow { rate, .. } = locator.state {
@@ -361,9 +367,10 @@ impl Discovery {
             return None;
         }
         self.is_reported = true;
-        Some(match self.has_seen_corruption {
-            true => DownloadError::CorruptData,
-            false => DownloadError::NotFound,
+        Some(if self.has_seen_corruption {
+            DownloadError::CorruptData
+        } else {
+            DownloadError::NotFound
         })
     }
 

@@ -167,7 +167,8 @@ impl Download {
         // The old routes get one more attempt before a locator, since the link may be theirs.
         if self.last_break == Some(BreakReason::LinkDown) {
             for source in &mut self.sources {
-                (source.failure_count, source.retry_at) = (source.failure_count.min(1), now);
+                source.failure_count = source.failure_count.min(1);
+                source.retry_at = now;
             }
         }
     }
@@ -437,9 +438,10 @@ impl Download {
             let remaining_s = (f64::from(progress.count_unclaimed()) / rate) as f32;
             let is_starting =
                 self.circuits.iter().all(|it| context.now - it.opened_at < HIT_SPREAD);
-            return match rate < slow_rate && !is_starting && !self.is_deferred(context.now) {
-                true => SourceState::Slow { rate: rate as f32, remaining_s },
-                false => SourceState::Sufficient,
+            return if rate < slow_rate && !is_starting && !self.is_deferred(context.now) {
+                SourceState::Slow { rate: rate as f32, remaining_s }
+            } else {
+                SourceState::Sufficient
             };
         }
         let in_use = self.circuits.iter().map(|circuit| &circuit.source);

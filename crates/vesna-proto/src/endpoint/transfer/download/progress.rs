@@ -56,9 +56,10 @@ impl ChunkProgress {
 
     /// Keeps a chunk that cannot be stored before the size is proved, or releases it.
     pub(super) fn keep_early_chunk(&mut self, index: u32, encoded_chunk: &[u8]) {
-        match self.early_chunks.len() < MAX_EARLY_CHUNK_COUNT {
-            true => self.early_chunks.push((index, encoded_chunk.to_vec())),
-            false => self.release(index),
+        if self.early_chunks.len() < MAX_EARLY_CHUNK_COUNT {
+            self.early_chunks.push((index, encoded_chunk.to_vec()))
+        } else {
+            self.release(index)
         }
     }
 
@@ -146,9 +147,10 @@ impl ChunkProgress {
 
     pub(super) fn stored_bytes(&self) -> u64 {
         let last_index = self.get_last_index();
-        let shortfall = match self.is_verified(last_index) {
-            true => CHUNK_LEN - get_chunk_len(self.size, last_index),
-            false => 0,
+        let shortfall = if self.is_verified(last_index) {
+            CHUNK_LEN - get_chunk_len(self.size, last_index)
+        } else {
+            0
         };
         (u64::from(self.stored_count) * CHUNK_LEN as u64).saturating_sub(shortfall as u64)
     }

@@ -101,9 +101,10 @@ impl Download {
             allowance -= run.len() as u32;
             runs.push(run);
         }
-        match runs.is_empty() {
-            false => (progress.proofs.split_into_runs(runs), false),
-            true => (self.take_late_chunks(now, index, allowance, Urgency::Remaining), true),
+        if runs.is_empty() {
+            (self.take_late_chunks(now, index, allowance, Urgency::Remaining), true)
+        } else {
+            (progress.proofs.split_into_runs(runs), false)
         }
     }
 

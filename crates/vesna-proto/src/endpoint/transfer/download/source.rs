@@ -109,7 +109,9 @@ impl Source {
     }
 
     pub(super) fn renew(&mut self, now: Time, token: AccessToken, path: Path) {
-        (self.token, self.path, self.issued_at) = (token, path, now);
+        self.token = token;
+        self.path = path;
+        self.issued_at = now;
     }
 
     /// Takes the ticket and the route of `other`, if they are newer.

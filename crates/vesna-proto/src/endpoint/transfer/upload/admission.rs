@@ -93,9 +93,10 @@ pub(super) fn decide_service(
             is_full && age >= RAMP_TIME && candidate.rate < others_rate / 3.0
         }
     };
-    match is_refused {
-        true => Service::Refused,
-        false => Service::Queued { factor: RANK_FACTOR.powf(preceding_count) },
+    if is_refused {
+        Service::Refused
+    } else {
+        Service::Queued { factor: RANK_FACTOR.powf(preceding_count) }
     }
 }
 

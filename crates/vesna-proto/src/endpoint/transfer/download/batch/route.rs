@@ -75,8 +75,11 @@ impl SharedRoute {
 
     pub(crate) fn create_loan(&self, now: Time, batch: BatchId, file: FileInfo) -> Source {
         let mut source = self.source.clone();
-        (source.file, source.rate) = (file, self.get_share().max(MIN_INITIAL_RATE));
-        (source.retry_at, source.failure_count, source.is_congested) = (now, 0, false);
+        source.file = file;
+        source.rate = self.get_share().max(MIN_INITIAL_RATE);
+        source.retry_at = now;
+        source.failure_count = 0;
+        source.is_congested = false;
         source.loan = Some(Loan { batch, route: self.id, load: 0, is_counted: false });
         source
     }
