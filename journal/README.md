@@ -176,6 +176,7 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | [workload](workload.md) | A scenario is a fixed list of times, which does not depend on the version under test. |
 | [realistic-benchmark](realistic-benchmark.md) | Five presets with broad searches and a steady load, after the older ones hid a regression |
 | [history-checker](history-checker.md) | The checker was written from the manual, and sees only what the API showed. |
+| [durability-check](durability-check.md) | An independent check of stored data, withdrawals, streams and devices under power loss, and its three findings |
 | [continuous-integration](continuous-integration.md) | CI compiles everything first, and then runs the suites in parallel. |
 
 ## Measurements
