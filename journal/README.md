@@ -177,6 +177,7 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | [realistic-benchmark](realistic-benchmark.md) | Five presets with broad searches and a steady load, after the older ones hid a regression |
 | [history-checker](history-checker.md) | The checker was written from the manual, and sees only what the API showed. |
 | [durability-check](durability-check.md) | An independent check of stored data, withdrawals, streams and devices under power loss, and its three findings |
+| [module-structure](module-structure.md) | Sibling modules import each other in one direction only, and a lint checks it. |
 | [continuous-integration](continuous-integration.md) | CI compiles everything first, and then runs the suites in parallel. |
 
 ## Measurements

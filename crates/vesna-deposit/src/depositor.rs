@@ -7,6 +7,7 @@
 mod claims;
 mod commands;
 mod ending;
+mod file_view;
 mod library;
 mod lists;
 mod merge;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, LinkId, Time};
 
 pub use self::commands::ChoiceError;
+pub use self::file_view::{DepositedFile, FileState};
 pub(crate) use self::library::build_entry;
 use self::recovery::Recovery;
 pub use self::recovery::{AbsentCollection, RecoveryError};
@@ -31,9 +33,7 @@ pub use self::replica::Record;
 use self::replica::Replica;
 pub(crate) use self::replica::{DepositHeader, Standing};
 use self::session::{Context, RETRY_INTERVAL, Session};
-pub use self::status::{
-    DepositProgress, DepositedFile, FileState, FileTotals, FormerState, SessionState,
-};
+pub use self::status::{DepositProgress, FileTotals, FormerState, SessionState};
 pub use self::storage::{DepositorStorage, LibraryFile, LibraryState, ReleaseTime};
 use crate::manifest::Phase;
 use crate::message::{ToCustodian, ToDepositor};

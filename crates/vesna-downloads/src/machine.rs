@@ -11,6 +11,7 @@ mod rate_meter;
 mod records;
 mod removal;
 mod renames;
+mod selection;
 mod stored;
 mod transfer;
 

@@ -156,7 +156,7 @@ impl ListedFile {
     }
 
     /// Returns whether `path` is the path that the file has in the collection's `directory`.
-    pub fn is_saved_as(&self, directory: &Path, path: &Path) -> bool {
+    pub(crate) fn is_saved_as(&self, directory: &Path, path: &Path) -> bool {
         path.strip_prefix(directory) == Ok(self.get_relative_path())
     }
 

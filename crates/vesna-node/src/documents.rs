@@ -50,11 +50,15 @@ impl Document {
 /// Called on another thread with the result of a write.
 type Waiter = Box<dyn FnOnce(Result<(), Error>) + Send>;
 
+struct EndedWrite {
+    document: Document,
+    has_failed: bool,
+}
+
 pub(crate) struct Documents {
     pub(crate) directory: DataDirectory,
     jobs: JobQueue,
-    /// Each write that has ended, and whether it failed.
-    ended_writes: Arc<EventQueue<(Document, bool)>>,
+    ended_writes: Arc<EventQueue<EndedWrite>>,
     slots: [Slot; Document::ALL.len()],
 }
 
@@ -119,7 +123,7 @@ impl Documents {
 
     /// Returns a document that the caller must pass to [`Self::write_snapshot`].
     pub(crate) fn poll_due(&mut self, now: Instant) -> Option<Document> {
-        while let Some((document, has_failed)) = self.ended_writes.pop() {
+        while let Some(EndedWrite { document, has_failed }) = self.ended_writes.pop() {
             let slot = &mut self.slots[document as usize];
             slot.running_write_count -= 1;
             if has_failed {
@@ -170,7 +174,7 @@ impl Documents {
                 error.message += "; the change is in effect, and the node keeps trying to save it";
                 error
             });
-            ended_writes.push((document, result.is_err()));
+            ended_writes.push(EndedWrite { document, has_failed: result.is_err() });
             waiters.into_iter().for_each(|waiter| waiter(result.clone()));
         });
     }

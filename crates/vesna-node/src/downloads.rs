@@ -2,6 +2,7 @@
 
 mod actions;
 mod collections;
+mod deletion_plan;
 mod destination;
 mod filter;
 mod imports;
@@ -23,12 +24,12 @@ use vesna_downloads::{Downloads, RequestError, StoredRequests};
 use vesna_proto::{ContentHash, DownloadStatus, FileInfo, StallReason, Time};
 use vesna_store::DataDirectory;
 
+pub use self::deletion_plan::{CopyKind, DeleteOptions, DeletionPlan, OtherCopy, PlannedFile};
 use self::jobs::Jobs;
 use self::links::LinkLookups;
 use self::lookups::Lookups;
 use self::queries::Queries;
 use self::removal::PendingRemoval;
-pub use self::removal::{CopyKind, DeleteOptions, DeletionPlan, OtherCopy, PlannedFile};
 use self::storage::RequestStorage;
 use self::streams::Streams;
 pub(crate) use self::streams::{StreamRead, StreamToken};

@@ -51,7 +51,7 @@ impl LocalNetwork {
     }
 
     /// Returns this machine's addresses on the network: none while it is connected elsewhere.
-    pub fn find_own_ips(&self) -> Vec<Ipv4Addr> {
+    pub(crate) fn find_own_ips(&self) -> Vec<Ipv4Addr> {
         let networks = list_networks(|address| address.trunc() == self.subnet).into_iter();
         networks.filter(|(network, _)| network == self).map(|(_, ip)| ip).collect()
     }
@@ -62,7 +62,7 @@ impl LocalNetwork {
     }
 
     /// Returns the broadcast address of the network's subnet.
-    pub fn get_broadcast_ip(&self) -> Ipv4Addr {
+    pub(crate) fn get_broadcast_ip(&self) -> Ipv4Addr {
         self.subnet.broadcast()
     }
 

@@ -11,6 +11,8 @@ mod copy_file;
 mod groups;
 mod index;
 mod key_table;
+mod loading;
+mod reading;
 mod records;
 mod staging;
 mod texts;
@@ -27,9 +29,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use vesna_proto::mirror::CopyState;
 use vesna_proto::terms::extract_file_terms;
-use vesna_proto::{
-    ChunkSet, ContentHash, FileInfo, Locator, Matches, ReadError, Resume, Term, tree,
-};
+use vesna_proto::{ChunkSet, ContentHash, FileInfo, Locator, Matches, Resume, Term, tree};
 use zeroize::Zeroizing;
 
 pub(crate) use self::copy_file::CopyFile;
@@ -131,127 +131,6 @@ impl CopyStore {
             keeps_min_owner_data: false,
             ignores_stored_state: false,
             needs_directory_tags: false,
-        }
-    }
-
-    /// Creates the directory, or reads its copies until `is_stopping`. Call it before any write.
-    ///
-    /// A truncated copy becomes a partial one. It skips the copies that cannot be read for now, that
-    /// are under another key, or that a newer version wrote.
-    pub fn load(&self, is_stopping: &AtomicBool) -> io::Result<()> {
-        platform::create_durable_directory(self.path())?;
-        // `load_new_files` tries the unreadable files again.
-        let _ = self.load_files(list_copy_ids(self.path())?, is_stopping);
-        Ok(())
-    }
-
-    /// Returns whether the directory at `path` has the file of any copy.
-    pub(crate) fn has_copy_files(path: &Path) -> io::Result<bool> {
-        Ok(!list_copy_ids(path)?.is_empty())
-    }
-
-    /// Loads the files that were unreadable, or that have appeared with a disk that was absent.
-    /// Returns the last I/O error, after which an unknown file remains.
-    pub(crate) fn load_new_files(&self) -> io::Result<()> {
-        let mut ids = list_copy_ids(self.path())?;
-        self.remove_loaded_ids(&mut ids);
-        ids.retain(|id| {
-            !self.pending_deletions.lock().contains_key(id) && !self.foreign_ids.lock().contains(id)
-        });
-        if ids.is_empty() {
-            return self.load_files(ids, &AtomicBool::new(false));
-        }
-        let result = self.load_files(ids.clone(), &AtomicBool::new(false));
-        let unknown_count = ids.len();
-        self.remove_loaded_ids(&mut ids);
-        let has_changed = ids.len() < unknown_count;
-        self.external_change_count.fetch_add(has_changed.into(), Ordering::Relaxed);
-        result
-    }
-
-    /// Sorts `ids`, and removes those that are in the index, without a second list of all.
-    fn remove_loaded_ids(&self, ids: &mut Vec<CopyId>) {
-        ids.sort_unstable();
-        ids.dedup();
-        let mut is_loaded = vec![false; ids.len()];
-        for id in (0..BUCKET_COUNT).flat_map(|bucket| self.index.read().list_ids(bucket)) {
-            ids.binary_search(&id).into_iter().for_each(|index| is_loaded[index] = true);
-        }
-        let mut is_loaded = is_loaded.into_iter();
-        ids.retain(|_| is_loaded.next() == Some(false));
-    }
-
-    /// Adds the files `ids` to the index, and returns the last I/O error.
-    fn load_files(&self, ids: Vec<CopyId>, is_stopping: &AtomicBool) -> io::Result<()> {
-        let (mut partials, mut result) = (Vec::new(), Ok(()));
-        for id in ids.into_iter().take_while(|_| !is_stopping.load(Ordering::Relaxed)) {
-            let is_kept = match CopyFile::load_description(&self.directory, id) {
-                Ok(None) => {
-                    self.foreign_ids.lock().insert(id);
-                    true
-                }
-                Ok(Some(CopyDescription {
-                    file,
-                    state: CopyState::Partial,
-                    is_damaged,
-                    owner_data,
-                    ..
-                })) => {
-                    partials.push((id, file, is_damaged, owner_data));
-                    true
-                }
-                Ok(Some(CopyDescription { file, owner_data, .. }))
-                    if self.has_whole_file(&file.hash) =>
-                {
-                    self.merge_owner_data(&file.hash, owner_data);
-                    self.pending_deletions.lock().insert(id, file.hash);
-                    true
-                }
-                Ok(Some(mut description)) => {
-                    if self.ignores_stored_state
-                        || self.pending_hides.lock().contains(&description.file.hash)
-                    {
-                        description.state = CopyState::Hidden;
-                    }
-                    self.remove_from_index(&description.file.hash);
-                    self.insert_complete(id, description);
-                    true
-                }
-                // The file ends before its first chunk.
-                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => false,
-                Err(error) if error.kind() == io::ErrorKind::NotFound => true,
-                Err(error) => {
-                    result = Err(error);
-                    true
-                }
-            };
-            if !is_kept {
-                let _ = fs::remove_file(self.directory.get_path(id));
-            }
-        }
-        // These are read in full, so the complete copies do not wait for them.
-        for (id, FileInfo { hash, size, .. }, is_damaged, owner_data) in partials {
-            if self.has_whole_file(&hash) || (!is_damaged && self.get_description(&hash).is_some())
-            {
-                self.pending_deletions.lock().insert(id, hash);
-            } else if let Ok(file) = CopyFile::open(&self.directory, id, size) {
-                let resume = Resume { size, verified: file.find_chunks(is_stopping) };
-                self.remove_from_index(&hash);
-                let partial = PartialCopy { id: Some(id), resume, is_damaged, owner_data };
-                self.index.write().insert_partial(hash, partial);
-            }
-        }
-        let _ = self.unlink_pending(|_, _| true);
-        result
-    }
-
-    /// Applies `keeps_min_owner_data` to the copy of `hash`, whose duplicate has `owner_data`.
-    fn merge_owner_data(&self, hash: &ContentHash, owner_data: u64) {
-        if let Some(copy) = self.get_description(hash).filter(|_| self.keeps_min_owner_data)
-            && owner_data < copy.owner_data
-            && self.commit_copies(&[CopyDescription { owner_data, ..copy }]).is_ok()
-        {
-            self.external_change_count.fetch_add(1, Ordering::Relaxed);
         }
     }
 
@@ -500,31 +379,6 @@ impl CopyStore {
         self.index.read().find_offered(locator).map(CompleteCopy::to_file_info)
     }
 
-    /// Appends the encoded chunk `index` of the offered copy of `hash`. Salvages a damaged copy.
-    pub fn read_chunk(
-        &self,
-        hash: &ContentHash,
-        index: u32,
-        output: &mut Vec<u8>,
-    ) -> Result<(), ReadError> {
-        if self.is_suspended.load(Ordering::SeqCst) || !self.index.read().is_offered(hash) {
-            return Err(ReadError::Unavailable);
-        }
-        self.read_copy(hash, |file| file.read_chunk(index, output))
-    }
-
-    /// Returns the content of the complete copy of `hash`, offered or not. Salvages a damaged copy.
-    pub fn read_content(&self, hash: &ContentHash) -> Result<Vec<u8>, ReadError> {
-        self.read_copy(hash, CopyFile::read_content)
-    }
-
-    /// Opens the complete copy of `hash`.
-    pub(crate) fn open_copy(&self, hash: &ContentHash) -> io::Result<Arc<CopyFile>> {
-        let found = self.index.read().find_complete_file(hash);
-        let (id, size) = found.ok_or(io::ErrorKind::InvalidInput)?;
-        self.open_file(hash, id, size)
-    }
-
     /// Stores the chunks from `append_chunk` as a partial copy, unless `hash` has a complete one.
     fn write_all_chunks(
         &self,
@@ -540,59 +394,6 @@ impl CopyStore {
             }
         }
         Ok(())
-    }
-
-    /// Calls `read` with the complete copy of `hash`. Salvages a damaged copy.
-    pub(crate) fn read_copy<T>(
-        &self,
-        hash: &ContentHash,
-        read: impl FnOnce(&CopyFile) -> io::Result<T>,
-    ) -> Result<T, ReadError> {
-        let (id, size) =
-            self.index.read().find_complete_file(hash).ok_or(ReadError::Unavailable)?;
-        self.open_file(hash, id, size).and_then(|file| read(&file)).map_err(|error| {
-            if !is_damage(&error) {
-                return ReadError::Unavailable;
-            }
-            self.recover_copy(hash, id);
-            ReadError::Corrupt
-        })
-    }
-
-    /// Turns the copy of `hash` in the file `id`, a read of which has failed, into a partial copy
-    /// with its intact chunks, or removes it from the index if the file is gone. It unlinks nothing.
-    fn recover_copy(&self, hash: &ContentHash, id: CopyId) {
-        let Some(description) = self.get_description(hash) else { return };
-        let size = description.file.size;
-        let file = match CopyFile::open(&self.directory, id, size) {
-            Err(error) if !is_damage(&error) => return,
-            file => file.ok(),
-        };
-        let verified = file.as_ref().map(|file| file.find_chunks(&AtomicBool::new(false)));
-        self.open_files.lock().remove(hash);
-        let mut index = self.index.write();
-        // The fault was transient, or another thread has changed the copy.
-        if verified.as_ref().is_some_and(|chunks| chunks.count_absent() == 0)
-            || index.find_fully_written(hash, size) != Some(id)
-        {
-            return;
-        }
-        let is_damaged = description.state != CopyState::Partial || description.is_damaged;
-        index.remove(hash);
-        if let Some(verified) = verified {
-            let (resume, owner_data) = (Resume { size, verified }, description.owner_data);
-            index.insert_partial(
-                *hash,
-                PartialCopy { id: Some(id), resume, is_damaged, owner_data },
-            );
-        }
-        drop(index);
-        // Every load detects a truncation. After a failed write, the next start verifies the copy.
-        if let Some(file) = file.filter(|file| file.check_len().is_ok()) {
-            let state = CopyState::Partial;
-            let _ = file.replace_description(&CopyDescription { state, is_damaged, ..description });
-        }
-        self.external_change_count.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Stops offering the copy of `hash`, and moves its file to `pending_deletions`.
@@ -614,30 +415,6 @@ impl CopyStore {
         })
     }
 
-    /// Returns whether `hash` has a complete copy whose file is not known to be gone or truncated.
-    fn has_whole_file(&self, hash: &ContentHash) -> bool {
-        let found = self.index.read().find_complete_file(hash);
-        found.is_some_and(|(id, size)| {
-            !self.open_whole_file(id, size).is_err_and(|error| is_damage(&error))
-        })
-    }
-
-    /// Opens the file `id` by its path, and fails if it is gone or truncated.
-    fn open_whole_file(&self, id: CopyId, size: u64) -> io::Result<CopyFile> {
-        let file = CopyFile::open(&self.directory, id, size)?;
-        file.check_len().map(|()| file)
-    }
-
-    fn open_file(&self, hash: &ContentHash, id: CopyId, size: u64) -> io::Result<Arc<CopyFile>> {
-        let mut open_files = self.open_files.lock();
-        let open = || CopyFile::open(&self.directory, id, size).map(Arc::new);
-        // A reader may have cached the file of an earlier copy while that was being deleted.
-        if open_files.get_or_open(hash, open)?.id() != id {
-            open_files.remove(hash);
-        }
-        open_files.get_or_open(hash, open).cloned()
-    }
-
     fn update_partial<T>(
         &self,
         hash: &ContentHash,
@@ -653,11 +430,4 @@ impl CopyStore {
         let terms = extract_file_terms(&description.file);
         self.index.write().insert_complete(id, &description, terms);
     }
-}
-
-/// Returns the names of the copies in the directory at `path`, or none if it does not exist.
-fn list_copy_ids(path: &Path) -> io::Result<Vec<CopyId>> {
-    // `list_content_files` takes an unreadable directory for an empty one.
-    fs::read_dir(path).allow_missing()?;
-    Ok(list_content_files(path).filter_map(|path| CopyId::from_path(&path)).collect())
 }

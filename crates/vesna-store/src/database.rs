@@ -72,7 +72,7 @@ impl DataDirectory {
 
     /// Passes each row of `table` to `visit`, in no particular order. `visit` must not use the
     /// database.
-    pub fn visit_rows<K: DeserializeOwned, V: DeserializeOwned>(
+    pub(crate) fn visit_rows<K: DeserializeOwned, V: DeserializeOwned>(
         &self,
         table: Table<K, V>,
         mut visit: impl FnMut(K, V),

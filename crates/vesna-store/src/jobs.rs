@@ -71,7 +71,7 @@ impl<K: Clone + Eq + Hash + Send + 'static> JobQueue<K> {
     }
 
     /// Returns whether a job of `key` is waiting or running.
-    pub fn has_job(&self, key: &K) -> bool {
+    pub(crate) fn has_job(&self, key: &K) -> bool {
         self.shared.state.lock().later_jobs.contains_key(key)
     }
 }

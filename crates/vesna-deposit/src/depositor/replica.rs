@@ -81,7 +81,7 @@ impl Record {
     }
 
     /// Returns whether the file has left the manifest.
-    pub fn is_tombstone(&self) -> bool {
+    pub(crate) fn is_tombstone(&self) -> bool {
         self.row.entry().is_none()
     }
 

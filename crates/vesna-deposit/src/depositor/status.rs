@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, FileKind, LinkId};
 
-use super::replica::{Claim, Presence, Priority, Replica, Slot, Standing};
+use super::file_view::{DepositedFile, FileState, FileView};
+use super::replica::{Priority, Replica, Slot, Standing};
 use super::{Deposit, Depositor};
-use crate::manifest::{Cause, ManifestEntry, Phase, Timing};
-use crate::{DepositorStorage, LibraryState, Refusal};
+use crate::manifest::{Cause, ManifestEntry, Phase};
+use crate::{DepositorStorage, Refusal};
 
 /// What a depositor and its custodian are doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,36 +43,6 @@ pub enum FormerState {
     HasUnknownFiles,
     /// It has confirmed the deletion.
     Ended,
-}
-
-/// How far a file has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum FileState {
-    /// The library offers it, but the manifest has a withdrawal of it or of a file that it names.
-    Withdrawn,
-    /// The custodian does not have all of it.
-    Queued,
-    /// The custodian has verified and flushed it, and does not serve it yet.
-    Waiting,
-    /// The custodian keeps it, and neither serves nor releases it.
-    Withheld,
-    /// The custodian serves it.
-    Released,
-}
-
-/// A file of a depositor's deposit.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DepositedFile {
-    /// Its description.
-    #[serde(flatten)]
-    pub file: FileInfo,
-    /// Its state, once the custodian has the pending changes.
-    pub state: FileState,
-    /// Whether the library no longer has it, although the user has not withdrawn it.
-    pub is_missing: bool,
-    /// Whether it is served even while it is missing.
-    pub is_pinned: bool,
 }
 
 /// The number and the total size of some files.
@@ -381,126 +352,5 @@ impl Depositor {
         let replicas = self.iter_replicas().filter(|it| it.header.standing != Standing::Deleted);
         let links = replicas.map(|replica| replica.header.custodian.link());
         links.filter(|link| self.connections.get(link).is_some_and(|it| it.is_outdated)).collect()
-    }
-}
-
-/// A [`DepositedFile`] that borrows its description.
-struct FileView<'a> {
-    file: &'a FileInfo,
-    state: FileState,
-    is_missing: bool,
-    is_pinned: bool,
-    /// Whether the current custodian's last report lacks a complete copy.
-    lacks_copy: bool,
-}
-
-impl<'a> From<&'a Claim> for FileView<'a> {
-    fn from(claim: &'a Claim) -> Self {
-        let state = FileState::Withheld;
-        Self { file: &claim.file, state, is_missing: true, is_pinned: false, lacks_copy: false }
-    }
-}
-
-impl FileView<'_> {
-    fn is_lost(&self) -> bool {
-        self.is_missing && self.lacks_copy
-    }
-
-    fn into_deposited_file(self) -> DepositedFile {
-        let Self { file, state, is_missing, is_pinned, .. } = self;
-        DepositedFile { file: file.clone(), state, is_missing, is_pinned }
-    }
-}
-
-impl Replica {
-    /// Returns the members of offered, unreleased shards that are not visible and `is_selected`.
-    pub(super) fn list_blocking_hashes(
-        &self,
-        storage: &impl DepositorStorage,
-        is_selected: impl Fn(&Slot) -> bool,
-    ) -> Vec<ContentHash> {
-        let is_blocking = |slot: &Slot| {
-            let row = &slot.record.row;
-            !row.is_visible() && !row.is_exempt_member(FileKind::Shard) && is_selected(slot)
-        };
-        let catalogs = self.iter_editions().filter(|(slot, entry)| {
-            entry.kind == FileKind::Catalog && slot.presence == Presence::Offered
-        });
-        let shard_keys = catalogs.flat_map(|(_, catalog)| &catalog.members);
-        let mut hashes = BTreeSet::new();
-        for slot in shard_keys.filter_map(|key| self.slots.get(key)) {
-            if let Some(shard) = slot.entry().filter(|_| !slot.record.was_released)
-                && shard.members.iter().filter_map(|key| self.slots.get(key)).any(is_blocking)
-                && let LibraryState::Offered(file) = storage.look_up_file(&shard.file.hash, &[])
-            {
-                let members = file.members.into_iter();
-                hashes.extend(members.filter(|hash| self.find_slot(hash).is_some_and(is_blocking)));
-            }
-        }
-        hashes.into_iter().collect()
-    }
-
-    /// Returns whether the library lacks the file of `slot`, and the custodian may have it.
-    pub(super) fn is_only_copy(&self, slot: &Slot) -> bool {
-        slot.presence == Presence::Absent && (slot.record.was_stored || self.is_stored(slot))
-    }
-
-    /// Returns the files that either side has. A shard is as missing as its catalog.
-    fn iter_views(&self) -> impl Iterator<Item = FileView<'_>> {
-        let entries = self.iter_entries().filter(|(slot, entry)| {
-            let delays_backlog = self.header.phase == Phase::Backlog && entry.is_visible();
-            slot.presence != Presence::Absent || self.is_only_copy(slot) || delays_backlog
-        });
-        let refused_views = self.refused_files.values().map(|file| FileView {
-            file,
-            state: FileState::Withdrawn,
-            lacks_copy: true,
-            is_missing: false,
-            is_pinned: false,
-        });
-        let views = entries.map(|(slot, entry)| self.build_view(slot, entry));
-        views.chain(self.iter_claims().map(FileView::from)).chain(refused_views)
-    }
-
-    /// Returns whether `slot` is an unreleased list that only a change of the library can release.
-    fn is_blocked(&self, slot: &Slot) -> bool {
-        let Some(list) = slot.entry().filter(|_| !slot.record.was_released) else { return false };
-        let is_blocking = |member: &Slot| {
-            let was_released = member.record.was_released || member.record.get_status().is_released;
-            if (list.timing == Timing::Replacement && was_released)
-                || member.record.row.is_exempt_member(list.kind)
-            {
-                return false;
-            }
-            !member.record.row.is_visible()
-                || (list.kind == FileKind::Catalog && self.is_blocked(member))
-        };
-        list.rename_digest != 0
-            || list
-                .members
-                .iter()
-                .any(|key| self.slots.get(key).map_or(list.kind != FileKind::Shard, is_blocking))
-    }
-
-    fn build_view<'a>(&self, slot: &Slot, entry: &'a ManifestEntry) -> FileView<'a> {
-        // Before its first manifest, a custodian from before an upgrade has what it had.
-        let is_imported = self.header.generation == 0 && slot.record.was_stored;
-        let state = if !entry.is_visible() || self.is_closed() || self.is_blocked(slot) {
-            FileState::Withheld
-        } else if !self.is_stored(slot) && !is_imported {
-            FileState::Queued
-        } else if slot.record.was_released {
-            FileState::Released
-        } else {
-            FileState::Waiting
-        };
-        let is_missing = self.is_only_copy(slot) && entry.kind != FileKind::Shard;
-        FileView {
-            file: &entry.file,
-            state,
-            is_missing,
-            is_pinned: entry.is_pinned(),
-            lacks_copy: !self.is_closed() && !self.is_stored(slot),
-        }
     }
 }

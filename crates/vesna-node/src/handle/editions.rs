@@ -54,7 +54,7 @@ impl Handle {
     }
 
     /// Fetches a file of at most 8 MiB into memory. It leaves no record, and is not a download.
-    pub fn fetch_content(&self, hash: ContentHash) -> Reply<Vec<u8>> {
+    pub(crate) fn fetch_content(&self, hash: ContentHash) -> Reply<Vec<u8>> {
         let is_network_only = self.is_network_only;
         self.call_editions(move |editions, context, responder| {
             if is_network_only {

@@ -87,7 +87,7 @@ impl Edition {
     }
 
     /// Signs a catalog, whose `body` lists files with `totals`.
-    pub fn sign_catalog(
+    pub(crate) fn sign_catalog(
         key: &SigningKey,
         serial: u64,
         title: &str,
@@ -111,7 +111,7 @@ impl Edition {
     }
 
     /// Returns the redirect or the revocation that `announcement` describes, without a fetch.
-    pub fn from_statement(announcement: Announcement) -> Result<Self, CollectionError> {
+    pub(crate) fn from_statement(announcement: Announcement) -> Result<Self, CollectionError> {
         let content = announcement.to_header().encode();
         Self::new(announcement, content)
     }

@@ -46,7 +46,7 @@ pub(super) struct Header {
 
 impl EditionKind {
     /// Returns whether this is a redirect or a revocation.
-    pub fn is_statement(self) -> bool {
+    pub(crate) fn is_statement(self) -> bool {
         matches!(self, Self::Redirect { .. } | Self::Revocation)
     }
 

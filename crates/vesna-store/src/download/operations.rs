@@ -157,9 +157,9 @@ impl Operations {
         let destination = Destination::resolve(&self.directories, target);
         let attempt = self.create_attempt(target, Some(size), &destination);
         let partial = PartialPaths::new(&self.directory, &target.hash);
-        let adopted_path = attempt.sync_saved_copy()?;
-        let is_new = adopted_path.is_none();
-        let (path, tree_path) = match adopted_path {
+        let existing_path = attempt.sync_saved_copy()?;
+        let is_new = existing_path.is_none();
+        let (path, tree_path) = match existing_path {
             // A crash after the rename leaves the tree without its content.
             Some(path) if partial.tree.exists() && !partial.content.exists() => {
                 (path, Some(&*partial.tree))

@@ -285,7 +285,7 @@ impl DataDirectory {
     }
 
     /// Reverses [`Self::to_stored_path`].
-    pub fn to_actual_path(&self, stored_path: &Path) -> PathBuf {
+    pub(crate) fn to_actual_path(&self, stored_path: &Path) -> PathBuf {
         self.path().join(stored_path)
     }
 }

@@ -43,7 +43,7 @@ impl FileStat {
         Self { size: metadata.len(), modified_ns, file_id, device, changed_ns }
     }
 
-    /// Returns a stat of which only [`Self::version`] is known.
+    /// Returns a value of which only [`Self::version`] is known.
     pub(crate) fn from_version(size: u64, modified_ns: u64) -> Self {
         Self { size, modified_ns, file_id: 0, device: 0, changed_ns: 0 }
     }

@@ -30,7 +30,7 @@ pub trait DownloadLookup: Send + Sync {
 
 impl Library {
     /// Sets what tells downloads from the user's own files.
-    pub fn set_download_lookup(&self, lookup: Weak<dyn DownloadLookup>) {
+    pub(crate) fn set_download_lookup(&self, lookup: Weak<dyn DownloadLookup>) {
         *self.download_lookup.write() = Some(lookup);
     }
 
@@ -69,7 +69,7 @@ impl Library {
 
     /// Like [`Self::hold_file`], for a file that is known to have `hash`. Its tree is moved from
     /// `tree_path`, unless the library has it already.
-    pub fn hold_verified_file(
+    pub(crate) fn hold_verified_file(
         &self,
         path: &Path,
         hash: ContentHash,
@@ -106,7 +106,7 @@ impl Library {
     }
 
     /// Ends [`Self::hold_file`]. Unless a share has `path`, it soon leaves the cache with its tree.
-    pub fn release_file(&self, path: &Path) {
+    pub(crate) fn release_file(&self, path: &Path) {
         self.table.write().update_slot(&path.as_os_str().into(), |facts| facts.held = None);
         self.close_files();
         self.schedule.report_change(path);

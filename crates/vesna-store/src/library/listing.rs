@@ -150,7 +150,7 @@ impl Library {
     }
 
     /// Returns the paths of [`Self::list_copies`].
-    pub fn list_scanned_paths(&self, hash: &ContentHash) -> Vec<PathBuf> {
+    pub(crate) fn list_scanned_paths(&self, hash: &ContentHash) -> Vec<PathBuf> {
         self.list_copies(hash).into_iter().map(|copy| copy.path).collect()
     }
 }

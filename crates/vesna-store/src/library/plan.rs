@@ -160,7 +160,7 @@ impl Library {
                     (path, Some(OmissionReason::Withdrawn), file)
                 }
                 Item::Omitted(path, reason) => (path, Some(reason), None),
-                Item::Unreadable(path, _) => (path, Some(OmissionReason::Unreadable), None),
+                Item::Unreadable { path, .. } => (path, Some(OmissionReason::Unreadable), None),
             };
             let table = self.table.read();
             let is_offered = table

@@ -178,7 +178,7 @@ impl Scan<'_> {
                 return (path.as_os_str().into(), self.describe_file(&path, stat));
             }
             Item::Omitted(path, reason) => (path, reason),
-            Item::Unreadable(path, is_transient) => {
+            Item::Unreadable { path, is_transient } => {
                 if is_transient {
                     self.library.schedule.request_retry(&path);
                 }

@@ -88,12 +88,12 @@ impl Library {
     }
 
     /// Returns the share that decides on the canonical `path`, unless a withdrawal does.
-    pub fn find_share(&self, path: &Path) -> Option<ShareRule> {
+    pub(crate) fn find_share(&self, path: &Path) -> Option<ShareRule> {
         self.get_rules().find_share(path).cloned()
     }
 
     /// Returns the shares at and above the canonical `path`, the innermost first.
-    pub fn list_enclosing_shares(&self, path: &Path) -> Vec<ShareRule> {
+    pub(crate) fn list_enclosing_shares(&self, path: &Path) -> Vec<ShareRule> {
         self.get_rules().iter_enclosing_shares(path).cloned().collect()
     }
 

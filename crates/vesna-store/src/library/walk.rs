@@ -16,8 +16,11 @@ use crate::platform;
 pub(super) enum Item {
     File(PathBuf, FileStat),
     Omitted(PathBuf, OmissionReason),
-    /// A path that cannot be read, and whether that may pass by itself.
-    Unreadable(PathBuf, bool),
+    /// A path that cannot be read.
+    Unreadable {
+        path: PathBuf,
+        is_transient: bool,
+    },
 }
 
 /// Walks `root` in its share, if it has one, and then each share below it. It follows no symbolic
@@ -120,7 +123,8 @@ impl Iterator for Walk<'_> {
             };
             if error.io_error().map(io::Error::kind) != Some(io::ErrorKind::NotFound) {
                 let path = error.path().unwrap_or(self.root).into();
-                return Some(Item::Unreadable(path, error.io_error().is_some_and(is_transient)));
+                let is_transient = error.io_error().is_some_and(is_transient);
+                return Some(Item::Unreadable { path, is_transient });
             }
         }
     }

@@ -40,14 +40,14 @@ impl Library {
     }
 
     /// Returns the edition that the user last signed under `title`.
-    pub fn find_own_edition(&self, title: &str) -> Option<Edition> {
+    pub(crate) fn find_own_edition(&self, title: &str) -> Option<Edition> {
         let offerings = self.get_offerings();
         offerings.iter().find(|offering| offering.is_edition_of(title))?.to_edition()
     }
 
     /// Returns the link to give to others for `link`. If that has the user's key, it is the link of
     /// the first key that this one has replaced.
-    pub fn find_root_link(&self, mut link: StableLink) -> StableLink {
+    pub(crate) fn find_root_link(&self, mut link: StableLink) -> StableLink {
         if self.publishers().get_own_key() == Some(link.key)
             && let Some(key) = self.publishers().find_root_key()
         {
