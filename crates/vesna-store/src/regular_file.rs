@@ -44,5 +44,10 @@ fn open_without_links(path: &Path) -> io::Result<File> {
 #[cfg(not(unix))]
 fn open_without_links(path: &Path) -> io::Result<File> {
     let file = File::open(path)?;
-    if super::names::is_canonical(path) { Ok(file) } else { Err(io::ErrorKind::NotFound.into()) }
+    if is_canonical(path) { Ok(file) } else { Err(io::ErrorKind::NotFound.into()) }
+}
+
+/// Returns whether `root` exists, and no name in it has been replaced by a symbolic link.
+pub(crate) fn is_canonical(root: &Path) -> bool {
+    root.canonicalize().is_ok_and(|canonical| canonical == root)
 }

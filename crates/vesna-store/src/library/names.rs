@@ -132,11 +132,6 @@ fn is_in_data_directory(path: &Path) -> bool {
     })
 }
 
-/// Returns whether `root` exists, and no name in it has been replaced by a symbolic link.
-pub(super) fn is_canonical(root: &Path) -> bool {
-    root.canonicalize().is_ok_and(|canonical| canonical == root)
-}
-
 /// Returns whether the canonical `root` is the user's home directory or lies above it.
 fn contains_home(root: &Path) -> bool {
     let home = std::env::home_dir().and_then(|home| home.canonicalize().ok());

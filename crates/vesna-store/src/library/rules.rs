@@ -14,6 +14,7 @@ use super::state::{
     WITHDRAWN_PATHS,
 };
 use crate::error::IoResultExt;
+use crate::regular_file::is_canonical;
 use crate::{Changeset, DataDirectory, Error};
 
 /// Its size grows with the number of commands and of [`REPLACED_CONTENTS`], and not with the library.
@@ -235,7 +236,7 @@ impl ShareRule {
 
     /// Returns whether the path still leads to what was shared.
     pub(super) fn is_present(&self) -> bool {
-        names::is_canonical(&self.path) && !(self.is_file && self.path.is_dir())
+        is_canonical(&self.path) && !(self.is_file && self.path.is_dir())
     }
 
     /// Returns the value for [`Self::directory_id`] of a share at `path`.
@@ -247,7 +248,7 @@ impl ShareRule {
     /// absent disk is an empty directory, which is a file's parent if the share is a file.
     pub(super) fn read_device(&self) -> Option<u64> {
         let directory = if self.is_file { self.path.parent()? } else { &self.path };
-        if !names::is_canonical(directory) || fs::read_dir(directory).ok()?.next().is_none() {
+        if !is_canonical(directory) || fs::read_dir(directory).ok()?.next().is_none() {
             return None;
         }
         Some(crate::platform::get_device_and_inode(&fs::metadata(directory).ok()?).0)

@@ -15,7 +15,8 @@ use super::rules::Rules;
 use super::state::{AcceptedFile, ShareRule};
 use super::status::{Observation, PathFacts, UnreadFile};
 use super::walk::{Item, find_walk_root, walk_tree};
-use super::{Library, OmissionReason, names};
+use super::{Library, OmissionReason};
+use crate::regular_file::is_canonical;
 
 /// For how long a file that appears in a share must stay unchanged before it is hashed.
 const QUIET_PERIOD: Duration = Duration::from_secs(10);
@@ -323,7 +324,7 @@ impl Scan<'_> {
             // The directory of a held file may be on an absent disk. A share may also be newer than
             // this scan, and then has its own.
             let is_deleted = facts.entry.is_none()
-                && (facts.held.is_none() || path.parent().is_some_and(names::is_canonical));
+                && (facts.held.is_none() || path.parent().is_some_and(is_canonical));
             return Finding::Other(if is_deleted {
                 Observation::Absent
             } else {

@@ -12,10 +12,10 @@ use std::time::Instant;
 use notify::{Config, EventKindMask, RecommendedWatcher, RecursiveMode, Watcher as _};
 
 use super::file_stat::FileStat;
-use super::names;
 use super::rules::Rules;
 use super::schedule::Schedule;
 use crate::DOWNLOAD_DIRECTORY;
+use crate::regular_file::is_canonical;
 
 /// Where a path leads. A mount, an unmount or a replacement changes that without any notification,
 /// and ends the watches below it.
@@ -89,7 +89,7 @@ impl Watcher {
 
     fn watch_root(&mut self, root: &Path) {
         self.watched_roots.insert(root.to_owned());
-        if !names::is_canonical(root) {
+        if !is_canonical(root) {
             return;
         }
         if self.watcher.is_none() {
