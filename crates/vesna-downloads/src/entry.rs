@@ -225,12 +225,12 @@ pub enum Removal {
     /// The user has seen the request unfinished. If it has created its file since, that is deleted.
     /// The files of a collection stay.
     DeleteIfNew,
-    /// The file is deleted, with [`Deletion::Checked`].
+    /// The file is deleted, with [`crate::Deletion::Checked`].
     DeleteFile,
-    /// The user has seen the file's [`Presence`]. It is deleted with [`Deletion::Confirmed`] if it is
-    /// believed to have its content or to be gone, and otherwise with [`Deletion::Forced`].
+    /// The user has seen the file's [`Presence`]. It is deleted with [`crate::Deletion::Confirmed`] if it is
+    /// believed to have its content or to be gone, and otherwise with [`crate::Deletion::Forced`].
     DeleteAsShown,
-    /// The file is deleted, with [`Deletion::Forced`].
+    /// The file is deleted, with [`crate::Deletion::Forced`].
     ForceDelete,
 }
 

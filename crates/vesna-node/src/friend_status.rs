@@ -186,7 +186,7 @@ pub enum ConnectionProblem {
 pub struct ProxyDescription {
     /// Where the proxy listens.
     pub address: SocketAddr,
-    /// See [`ProxyRequest::target`].
+    /// See [`crate::ProxyRequest::target`].
     pub target: Option<String>,
     /// Whether a user name and a password are stored.
     pub has_password: bool,

@@ -1,6 +1,6 @@
 //! The results of writing a chunk.
 
-/// The result of [`Storage::poll_writes`].
+/// The result of [`crate::Storage::poll_writes`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct WriteStatus {
     /// The chunks that are still queued.

@@ -39,13 +39,13 @@ pub struct Environment<'a> {
 /// What the policy asks its caller to do.
 #[derive(Debug)]
 pub enum Action {
-    /// Download the missing chunks into the storage, and then call [`Policy::handle_verified`].
+    /// Download the missing chunks into the storage, and then call [`super::Policy::handle_verified`].
     /// With an entry, the download shares its routes with the other files of that shard.
     StartCopy(ContentHash, Resume, Option<ListEntry>),
     /// Give that download the weight of a user's, and precedence at its source.
     ExpediteCopy(ContentHash),
     /// End that download, if it is running.
     StopCopy(ContentHash),
-    /// Flood a locator, and pass each of its hits to [`Policy::handle_hit`].
+    /// Flood a locator, and pass each of its hits to [`super::Policy::handle_hit`].
     Probe(ContentHash),
 }

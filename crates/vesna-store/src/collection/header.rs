@@ -10,10 +10,10 @@ pub(super) const VERSION: u8 = 2;
 
 pub(super) const TAGGED_VERSION: u8 = 3;
 
-/// What an [`Edition`] says.
+/// What an [`crate::Edition`] says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EditionKind {
-    /// The content is a [`Collection`].
+    /// The content is a [`crate::Collection`].
     Files,
     /// The body lists the shards that mirrors store.
     Catalog,

@@ -7,7 +7,7 @@ use super::Field;
 /// Starts the value of a picture whose bytes were read.
 pub(super) const PICTURE_PREFIX: &str = "\0blake3 ";
 
-/// The class of a [`Disclosure`]. The gravest comes first.
+/// The class of a [`crate::Disclosure`]. The gravest comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DisclosureKind {
