@@ -11,7 +11,8 @@ Two rehearsals of 2,040 nodes came first. They showed that 2,048 cores cannot ru
 
 ## Where the time goes
 
-One run of 3a903bc, by the method and with the limits of [Scale](../docs/internals/scale.md#method). 8,763 fetches were measured, with 7,500 running. Columns are means over the
+One run of 3a903bc, by the method and with the limits of [Scale](../docs/internals/scale.md#method), but for 100 s at a dilation of 6, with `--fetch-load 1` and no fault.
+Its rate was 11.2 / 5.18, at a mean of 35% CPU. [A later run](relay-outage.md) has 8,400 downloads and an outage. 8,763 fetches were measured, with 7,500 running. Columns are means over the
 fetches at the 45th to 55th percentile of the rate, and over the slowest.
 
 | | Typical | Slowest 5% | Slowest 1% |

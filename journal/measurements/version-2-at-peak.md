@@ -40,3 +40,26 @@ measure again for networks without mirrors.
 On 100 real nodes at peak, a series of 300 episodes and 196 MB on nine holders took 125 s from a script and 143 s in the page. In two
 other networks, about 270 episodes arrived within 80 s and the rest had not all arrived after 200 s. The rest matched the share of one
 holder with an uplink of 1.5 Mbit/s. We did not confirm that cause.
+
+## The evening of 40,000
+
+This was measured on version 2 of the protocol, in real time on 144 such machines, with a random half of the 40,000 nodes offline and 37 fetches a second.
+
+    vesna-testnet generate evening --nodes 40000 --mirrors placed --duration-s 140 --measure-from-s 40 --output evening.jsonl
+
+2,900 fetches had a rate of 6.46 / 1.67, none failed or stalled, and recall was 99.91%. The run had not settled: in the simulator, a settled evening has a
+quarter less in the median, and nearly half less in the slowest 5%. **It leaves out those who can fetch nothing:** 5.1% of the online users have no entry
+online, and 0.9% of the others' fetches can reach no copy.
+
+## Faults at peak
+
+2,000 nodes on 20 machines with a 1,500-byte MTU, one run each. The checker found no violation.
+
+    vesna-testnet generate PRESET --nodes 2000 --mirrors placed --measure-from-s 20 --steady-rate-mbit 14 --sparse 4 …
+
+| Preset | Seed; duration | Fetch rate | Failed or stalled | Recall | Slowest failover of an entry |
+| --- | --- | --- | --- | --- | --- |
+| `rolling-restart` | 3; 120 s | 15.6 / 5.33 | 0 of 286 | 100% | 4.0 s |
+| `busiest-lost` | 4; 90 s | 18.7 / 5.95 | 0 of 196 | 99.88% | 8.1 s |
+
+A power loss and a partition are measured only [on 300 nodes](../../docs/internals/promises.md#results).
