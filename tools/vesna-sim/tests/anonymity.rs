@@ -135,6 +135,15 @@ fn friend_that_knows_the_entry_names_a_holder() {
 }
 
 #[test]
+fn holder_is_named_more_often_by_mutual_friends_than_by_all_friends() {
+    let row = find_row(&HOLDERS[0], "Holder: entry granted");
+    let (all, mutual) = (row.graph_known.by_friends, row.by_mutual_friends);
+    assert!(mutual.compute_recall() > all.compute_recall(), "{mutual} against {all}");
+    // A case in which the neighbour is the entry belongs to exactly one of the two groups.
+    assert_eq!(mutual.total + row.by_strangers.total, row.entry.total);
+}
+
+#[test]
 fn full_downlink_flags_a_publisher_only_without_a_deposit() {
     let with_deposits = run_full_downlink(true);
     for (flags, expected_shares) in [(&*FULL_DOWNLINK, 0.8..=1.0), (&with_deposits, 0.0..=0.2)] {

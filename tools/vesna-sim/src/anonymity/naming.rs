@@ -51,17 +51,40 @@ pub(super) fn evaluate_guesser(testbed: &Testbed, evidence: &Evidence, guesser: 
             entry.record(is_true, case.weight);
         }
     }
-    let summarize = |name_user: &dyn Fn(&Estimate<'_>) -> Option<NodeId>| {
+    let summarize = |evidence, name_user: &dyn Fn(&Estimate<'_>) -> Option<NodeId>| {
         let guesses =
             estimates.iter().filter_map(|estimate| Some((estimate.case, name_user(estimate)?)));
         summarize_guesses(evidence, guesses)
     };
+    let near_evidence = select_friends_of_entry(testbed, evidence);
+    let [by_mutual_friends, by_strangers] = (near_evidence.each_ref())
+        .map(|evidence| summarize(evidence, &|estimate| estimate.name_user()).by_friends);
     Row {
         guesser: format!("{:?}: {}", guesser.role, guesser.name),
         entry,
-        graph_known: summarize(&|estimate| estimate.name_user()),
-        choices_known: summarize(&|estimate| estimate.name_client(testbed)),
+        graph_known: summarize(evidence, &|estimate| estimate.name_user()),
+        choices_known: summarize(evidence, &|estimate| estimate.name_client(testbed)),
+        by_mutual_friends,
+        by_strangers,
     }
+}
+
+/// Returns the occasions of [`Row::by_mutual_friends`] and of [`Row::by_strangers`], without cases.
+fn select_friends_of_entry(testbed: &Testbed, evidence: &Evidence) -> [Evidence; 2] {
+    let mutual_friends = evidence.watched_acts.iter().copied().filter(|&(act, observer)| {
+        testbed.are_friends(observer, testbed.get_active_entry(act.user))
+    });
+    let strangers = (evidence.cases.iter())
+        .filter(|case| testbed.is_entry_case(case))
+        .map(|case| (case.act, case.observer))
+        .filter(|&(act, observer)| {
+            observer != act.user && !testbed.are_friends(observer, act.user)
+        });
+    [mutual_friends.collect(), strangers.collect()].map(|watched_acts| Evidence {
+        cases: Vec::new(),
+        watched_acts,
+        ..*evidence
+    })
 }
 
 fn estimate_cases<'a>(

@@ -60,6 +60,11 @@ pub struct Row {
     pub graph_known: Outcome,
     /// For one that also knows every node's active entry.
     pub choices_known: Outcome,
+    /// The guesses of `graph_known` by those friends that are also friends of the active entry.
+    pub by_mutual_friends: Guesses,
+    /// Those by the active entry's friends that are not the user's. An occasion is one act of which
+    /// such an observer has a case.
+    pub by_strangers: Guesses,
 }
 
 /// The results of one experiment in one setting. It displays as a Markdown table.
@@ -90,16 +95,25 @@ impl fmt::Display for Findings {
         let titles = [
             "Entry found, %",
             "Named by a friend, %",
+            "By a mutual friend, %",
+            "By another friend of the entry, %",
             "Links passing, %",
             "Named, choices known, %",
             "1% collude, %",
             "5% collude, %",
         ];
-        writeln!(formatter, "| Guesser | {} |\n|{}", titles.join(" | "), " --- |".repeat(7))?;
-        for Row { guesser, entry, graph_known, choices_known } in &self.rows {
+        writeln!(
+            formatter,
+            "| Guesser | {} |\n|{}",
+            titles.join(" | "),
+            " --- |".repeat(titles.len() + 1)
+        )?;
+        for row in &self.rows {
+            let Row { guesser, entry, graph_known, choices_known, .. } = row;
             let (named, passing) = (graph_known.by_friends, 100.0 * graph_known.passing_share);
-            write!(formatter, "| {guesser} | {entry} | {named} | {passing:.2} |")?;
-            write!(formatter, " {} |", choices_known.by_friends)?;
+            write!(formatter, "| {guesser} | {entry} | {named} |")?;
+            write!(formatter, " {} | {} |", row.by_mutual_friends, row.by_strangers)?;
+            write!(formatter, " {passing:.2} | {} |", choices_known.by_friends)?;
             for share in COLLUDING_SHARES {
                 let [unknown, known] = [graph_known, choices_known]
                     .map(|outcome| 100.0 * outcome.compute_collusion_exposure(share));
