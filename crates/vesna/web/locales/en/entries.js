@@ -1,7 +1,7 @@
 export const ENTRIES = {
   "entries.title": "Entry friends",
   "entries.learns":
-    "Everything you search for, download and share passes through one entry friend. Vesna shows them none of it, but with a modified program they could see all of it. Your other friends carry none of your own traffic, and are not told who your entries are.",
+    "Everything you search for, download and share passes through one entry friend. Vesna shows them none of it, but with a modified program they could see all of it. Your other friends are not told who your entries are, but your entry’s friends can sometimes guess what you do.",
   "entries.rules":
     "Make every friend whom you trust completely an entry, and nobody else. The fastest one that is online is used, and without one you wait. Your first two friends are entries until you decide.",
   "entries.suggestion":

@@ -45,7 +45,7 @@ export const SETTINGS = {
   "privacy.ends":
     "Nobody is told who searches, who downloads or who has a file. The other end does not see your address, but whoever reads your invite does, and a friend’s own friends can sometimes find it out. The words of a search are not secret.",
   "privacy.friends":
-    "Your friends know your IP address and when you are online. An entry friend who runs a modified program can also see what you search for, download and share. Choose entries whom you trust with that. With such a program, any friend can confirm that this computer sends a given recording.",
+    "Your friends know your IP address and when you are online. An entry friend who runs a modified program can also see what you search for, download and share. Choose entries whom you trust with that. With such a program, any friend can confirm that this computer sends a given recording, or downloads one from them.",
   "privacy.seizure":
     "Whoever takes this computer finds your recordings, but no search history and no record of what you passed on. A passphrase protects your friends and unfinished downloads while Vesna is stopped.",
   "privacy.limits":
