@@ -3,9 +3,10 @@
 
 Each trial is a network of its own: an observer and its friend on ADSL, their common entry, and an
 accomplice behind that entry. The observer only reads the round-trip time that its unmodified node
-reports for the friend, while the accomplice downloads the recording in bursts.
+reports for the friend, while the accomplice downloads the recording in bursts. If the friend's role
+is "downloader", the accomplice serves the friend's download in bursts instead.
 
-Usage: bench/pings.py VESNA_TESTNET_BINARY [TRIALS_PER_ROLE]
+Usage: bench/pings.py VESNA_TESTNET_BINARY [TRIALS_PER_ROLE [ROLE...]]
 """
 
 import http.client
@@ -25,7 +26,7 @@ from typing import Any
 
 Json = dict[str, Any]
 
-ROLES = ["serving publisher", "depositing publisher", "listener"]
+ROLES = sys.argv[3:] or ["serving publisher", "depositing publisher", "listener", "downloader"]
 OBSERVER, FRIEND, ENTRY, ACCOMPLICE = range(4)
 NODES_PER_TRIAL = 4
 SETTLE_S = 150
@@ -33,6 +34,9 @@ DURATION_S = 600
 SEARCHES_PER_S = 10
 RECORDING_SIZE = 3_000_000
 QUEUED_SIZE = 20_000_000
+# It outlasts the bursts on the friend's downlink.
+BAIT_SIZE = 100_000_000
+PAUSED_UPLOAD_KBIT = 500
 WINDOW_S = 7.5
 WINDOW_PAIR_COUNT = 8
 SAMPLE_INTERVAL_S = 0.1
@@ -85,6 +89,8 @@ class Trial:
         if self.role == "listener":
             route = self.start_download(friend)
             wait_until(lambda: friend.is_completed(route))
+        if self.role == "downloader":
+            self.start_download(friend)
         if self.role != "depositing publisher":
             return {self.role: self.measure_pairs()}
 
@@ -106,11 +112,16 @@ class Trial:
             rises.append(means[True] - means[False])
         return rises
 
-    def measure_window(self, is_downloading: bool) -> float:
+    def measure_window(self, is_burst: bool) -> float:
         """Returns the mean round-trip time, in milliseconds, in the second half of a window."""
         accomplice = self.nodes[ACCOMPLICE]
         samples: list[float] = []
-        route = self.start_download(accomplice) if is_downloading else None
+        route = None
+        if self.role == "downloader":
+            settings = {"upload_limit_kbit": None if is_burst else PAUSED_UPLOAD_KBIT}
+            accomplice.send_request("PATCH", "settings", settings)
+        elif is_burst:
+            route = self.start_download(accomplice)
         end = time.monotonic() + WINDOW_S
         while time.monotonic() < end:
             if route and accomplice.is_completed(route):
@@ -141,7 +152,7 @@ def wait_until(is_done: Callable[[], object]) -> None:
 
 
 def get_holder(role: str) -> int:
-    return ENTRY if role == "listener" else FRIEND
+    return {"listener": ENTRY, "downloader": ACCOMPLICE}.get(role, FRIEND)
 
 
 def build_scenario(trial_count: int) -> list[Json]:
@@ -162,7 +173,8 @@ def build_scenario(trial_count: int) -> list[Json]:
             nodes[first_id + ENTRY]["mirror_bytes"] = 10 * QUEUED_SIZE
         pairs = [(OBSERVER, FRIEND), (OBSERVER, ENTRY), (FRIEND, ENTRY), (ENTRY, ACCOMPLICE)]
         links += [{"a": first_id + a, "b": first_id + b} for a, b in pairs]
-        file = {"id": index, "name": "recording.mp3", "size": RECORDING_SIZE, "is_listed": False}
+        size = BAIT_SIZE if role == "downloader" else RECORDING_SIZE
+        file = {"id": index, "name": "recording.mp3", "size": size, "is_listed": False}
         files.append({**file, "holders": [first_id + get_holder(role)]})
     # The floods of these searches are the observer's pings.
     for index in range(trial_count * SEARCHES_PER_S * DURATION_S):

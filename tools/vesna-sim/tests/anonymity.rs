@@ -159,6 +159,16 @@ fn friend_confirms_that_a_node_serves_a_file() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: pings flag a downloader")]
+fn known_issue_friend_confirms_that_a_node_downloads_a_file() {
+    let benchmark = Benchmark::new(150, 1);
+    let flags = benchmark.run(Experiment::DownloaderPings, &Tuning::default()).flags.unwrap();
+    // Users whose line carries nothing stay within this share.
+    let share = compute_flagged_share(&flags, "Later answers");
+    assert!(share <= 0.2, "known issue: pings flag a downloader in {share} of the trials\n{flags}");
+}
+
+#[test]
 fn pings_find_the_end_of_a_backlog_only_without_padding() {
     for (has_padding, expected_shares) in [(false, 0.5..=1.0), (true, 0.0..=0.15)] {
         let benchmark = Benchmark { has_padding, ..Benchmark::new(300, 1) };

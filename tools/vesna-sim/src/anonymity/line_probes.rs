@@ -28,6 +28,8 @@ const STEPS_PER_SEARCH: u32 = 30;
 pub(super) enum Probe {
     /// The stimulus is a download of the file, and the response is the friend's delay.
     Pings,
+    /// The same, but the trial's publisher downloads the file, and a colluder serves it.
+    DownloaderPings,
     /// The stimulus fills the friend's downlink, and the response is the delay of the file's hits.
     FullDownlink,
     /// The stimulus is a download of the file, and the response is the rate of one of the friend's.
@@ -37,7 +39,7 @@ pub(super) enum Probe {
 struct Test {
     probe: Probe,
     trial: Trial,
-    /// A colluder and the index of its file: the publisher's, and then one of the friend's.
+    /// A downloader and the index of its file: the publisher's, and then one of the friend's.
     fetches: [(NodeId, usize); 2],
     is_stimulated: bool,
     /// For each response and pair of windows, its mean with the stimulus less its mean without.
@@ -99,11 +101,14 @@ fn plan_tests(
     });
     colluders.shuffle(&mut testbed.rng);
     let mut plan_fetch = |user, is_fetched| {
-        let server = testbed.get_server(user);
-        let window_bytes =
-            testbed.get_line(server).up_kbit * 125.0 * (PING_INTERVAL * STEP_COUNT).as_secs_f64();
+        let (line, colluder) = (testbed.get_line(testbed.get_server(user)), colluders.pop()?);
+        let (downloader, server, line_kbit) = match probe {
+            Probe::DownloaderPings if is_fetched => (user, colluder, line.down_kbit),
+            _ => (colluder, testbed.get_server(user), line.up_kbit),
+        };
+        let window_bytes = line_kbit * 125.0 * (PING_INTERVAL * STEP_COUNT).as_secs_f64();
         let size = if is_fetched { window_bytes as u64 } else { UNFETCHED_SIZE };
-        Some((colluders.pop()?, testbed.add_file(None, server, size)))
+        Some((downloader, testbed.add_file(None, server, size)))
     };
     let plan_test = |trial: Trial| {
         let fetches = [
@@ -122,9 +127,9 @@ impl Test {
             return;
         }
         let states = [self.is_stimulated, self.probe == Probe::FilePairs];
-        for ((colluder, file_index), is_running) in self.fetches.into_iter().zip(states) {
+        for ((downloader, file_index), is_running) in self.fetches.into_iter().zip(states) {
             let hash = network.catalog().get_info(&file_index.into()).hash;
-            let (protocol, now) = network.node_mut(colluder).protocol_mut().expect("it runs");
+            let (protocol, now) = network.node_mut(downloader).protocol_mut().expect("it runs");
             protocol.stop_download(now, &hash);
             protocol.storage_mut().discard_partials();
             if is_running {
@@ -135,7 +140,9 @@ impl Test {
 
     fn run_step(&mut self, testbed: &mut Testbed, network: &mut Network, step: u32) {
         match self.probe {
-            Probe::Pings if step >= FIRST_PING_STEP => self.trial.send_ping(testbed, network),
+            Probe::Pings | Probe::DownloaderPings if step >= FIRST_PING_STEP => {
+                self.trial.send_ping(testbed, network);
+            }
             Probe::FullDownlink
                 if step.is_multiple_of(STEPS_PER_SEARCH) && step <= LAST_SEARCH_STEP =>
             {
@@ -153,7 +160,7 @@ impl Test {
 
     fn finish_window(&mut self, network: &mut Network, pair_index: usize) {
         let means = match self.probe {
-            Probe::Pings => {
+            Probe::Pings | Probe::DownloaderPings => {
                 PING_RESPONSES.into_iter().zip(self.trial.take_ping_means(network)).collect()
             }
             Probe::FullDownlink => {

@@ -65,6 +65,8 @@ pub enum Experiment {
     SharedLine,
     /// Observers time a friend's packets and answers while a colluder downloads in bursts.
     Pings,
+    /// The same, while the friend, reported as the publisher, downloads from a colluder in bursts.
+    DownloaderPings,
     /// Observers fill a friend's downlink in bursts while a colluder times a file's hits.
     FullDownlink,
     /// A colluder downloads a friend's file, while another downloads a second file in bursts.
@@ -150,6 +152,9 @@ impl Benchmark {
             Experiment::Holders => holders::run(&mut testbed, self.late_probe_count),
             Experiment::SharedLine => return shared_line::run(&mut testbed).into(),
             Experiment::Pings => return line_probes::run(&mut testbed, Probe::Pings).into(),
+            Experiment::DownloaderPings => {
+                return line_probes::run(&mut testbed, Probe::DownloaderPings).into();
+            }
             Experiment::FullDownlink => {
                 return line_probes::run(&mut testbed, Probe::FullDownlink).into();
             }
