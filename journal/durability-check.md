@@ -25,23 +25,23 @@ The cases are those of the 14 completed runs from seed 5 on. None was violated. 
 
 | Promise | Rules, with their cases |
 | --- | --- |
-| A stream has only verified bytes, also if the stored download is damaged, and never ends early as a success. | `VerifiedStream` 831, `NoSilentEnd` 526 |
-| A revoked phone or feed gets nothing, on an open connection, after a crash or after a restore. A paired one keeps its access. | `Revoked` 28,420, `Granted` 13,383 |
-| Nothing pending, edited or renamed is served, with or without `--auto`. What was accepted stays offered. | `NotAccepted` 32,561, `AbsentLibrary` 1,183,162, `KeptLibrary` 201,650 |
-| A withdrawal holds for the path, for what is below it and for copies, and ends a running transfer. | `Withdrawn` 60,078, `TransferEnds` 104 |
-| A custodian serves nothing before its release. | `NotReleased` 3,754 |
-| It serves nothing after a withdrawal that has reached it, also when either side returns with an old disk or a backup. | `WithdrawnDeposit` 21,784 |
-| A file that it has confirmed as stored can be recovered after a power loss, and the deposit cannot end while it has the only copy. | `Stored` 587, `DepositStays` 5 |
-| An episode is neither served nor named by an edition before the time of `publish --at`. | `NotEarly` 6,614 |
-| A catalog lists what was confirmed, also after `catalog restore`. | `KeptCatalog` 796, `AbsentCatalog` 530 |
-| A mirror takes no unlisted or damaged file from a disk, and keeps what it has imported. | `MirrorContent` 2,175, `KeptCopies` 41 |
-| It hides a removed file, within its limit, and never serves a purged one again. | `Hidden` 611, `HidingLimit` 149, `Purged` 940 |
-| A confirmed request, download or import of a collection stays. A damaged stick saves nothing. | `KeptDownloads` 9,256, `KeptFiles` 7,312, `DamagedStick` 100 |
-| After Delete, no list and no file has the recording's name, hash or first bytes. After the wipe, there is no file. Both are also checked on the disk after a power loss, before any start. | `AbsentDownloads` and `AbsentFiles` 136,788, `AbsentTraces` 161,503, `Wiped` 95 |
-| Invites, entries, known publishers, followed links, saved catalogs and settings are as confirmed. | `KeptSettings` 10,644, `AbsentSettings` 10,468 |
-| An upgrade that loses power keeps the friends, offered files and downloads of three earlier releases. | `Upgraded` 999 |
-| Whatever was accepted, released, published or imported can be fetched in the end. | `Available` 3,631 |
-| No node exits by itself, and each start and repeated command succeeds within 180 s. | `NoCrash` 10,770, `Progress` 157,871 |
+| A stream has only verified bytes, also if the stored download is damaged, and never ends early as a success. | `VerifiedStream` 818, `NoSilentEnd` 511 |
+| A revoked phone or feed gets nothing, on an open connection, after a crash or after a restore. A paired one keeps its access. | `Revoked` 28,548, `Granted` 13,423 |
+| Nothing pending, edited or renamed is served, with or without `--auto`. What was accepted stays offered. | `NotAccepted` 32,308, `AbsentLibrary` 1,179,369, `KeptLibrary` 200,447 |
+| A withdrawal holds for the path, for what is below it and for copies, and ends a running transfer. | `Withdrawn` 60,461, `TransferEnds` 105 |
+| A custodian serves nothing before its release. | `NotReleased` 3,906 |
+| It serves nothing after a withdrawal that has reached it, also when either side returns with an old disk or a backup. | `WithdrawnDeposit` 21,788 |
+| A file that it has confirmed as stored can be recovered after a power loss, and the deposit cannot end while it has the only copy. | `Stored` 583, `DepositStays` 5 |
+| An episode is neither served nor named by an edition before the time of `publish --at`. | `NotEarly` 6,612 |
+| A catalog lists what was confirmed, also after `catalog restore`. | `KeptCatalog` 803, `AbsentCatalog` 523 |
+| A mirror takes no unlisted or damaged file from a disk, and keeps what it has imported. | `MirrorContent` 2,169, `KeptCopies` 41 |
+| It hides a removed file, within its limit, and never serves a purged one again. | `Hidden` 595, `HidingLimit` 156, `Purged` 960 |
+| A confirmed request, download or import of a collection stays. A damaged stick saves nothing. | `KeptDownloads` 9,213, `KeptFiles` 7,271, `DamagedStick` 100 |
+| After Delete, no list and no file has the recording's name, hash or first bytes. After the wipe, there is no file. Both are also checked on the disk after a power loss, before any start. | `AbsentDownloads` and `AbsentFiles` 133,060, `AbsentTraces` 156,724, `Wiped` 94 |
+| Invites, entries, known publishers, followed links, saved catalogs and settings are as confirmed. | `KeptSettings` 10,511, `AbsentSettings` 10,396 |
+| An upgrade that loses power keeps the friends, offered files and downloads of three earlier releases. | `Upgraded` 998 |
+| Whatever was accepted, released, published or imported can be fetched in the end. | `Available` 3,617 |
+| No node exits by itself, and each start and repeated command succeeds within 180 s. | `NoCrash` 10,715, `Progress` 156,870 |
 
 It does not check full or absent disks, wrong clocks, releases by a schedule, a change of custodian, redirects and revocations, adding a passphrase, prefetching, a catalog that
 lists its maintainer's own files, or that an interrupted command is atomic. Both sides of a deposit never lose their disks at once. A file system that loses a directory's changes out of order could show more than ext4.
@@ -62,8 +62,8 @@ One thing is no violation, and stays. If no holder answers during `follow add`, 
 
 ## Runs
 
-Debug builds, but for a `dist` build in seed 3, on a 32-core machine at a load average of about 50. The workload grew until seed 13. The 14 runs had 423,734 events, 1,637 kills,
-9,133 power losses, 414 pauses, 399 isolations, 142 rollbacks in a deposit and 153 restored backups.
+Debug builds, but for a `dist` build in seed 3, on a 32-core machine at a load average of about 50. The workload grew until seed 13. The 14 runs had 421,814 events, 1,630 kills,
+9,085 power losses, 414 pauses, 400 isolations, 143 rollbacks in a deposit and 154 restored backups.
 
 | Seeds | Binary | Seconds | Result |
 | --- | --- | --- | --- |
@@ -73,8 +73,8 @@ Debug builds, but for a `dist` build in seed 3, on a 32-core machine at a load a
 | 5 | With the fixes | 180 | The driver did not repeat a `backup import` that it had killed twice. Repeated after that was corrected: passed. |
 | 6, 7 | With the fixes | 240 | Passed, with the checker's second correction below |
 | 8 to 14 | 0ab6342b | 240 to 300 | Passed |
-| 15, 17, 18 | b7cc18c8 | 300 | Passed |
-| 16 | b7cc18c8 | 300 | `Granted`: the feed above. The driver now waits for the edition. Repeated: passed. |
+| 15, 16 | b7cc18c8 | 300 | Void, since a stray signal on the machine reached their shells. Seed 15 had no violation. Seed 16 violated `Granted` with the feed above, so the driver now waits for the edition. |
+| 15 to 18 | b7cc18c8 | 300 | Passed |
 
 The checker was wrong three times. Each time it was corrected from the manual, and judged the same history again.
 
