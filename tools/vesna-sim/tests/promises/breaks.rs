@@ -3,7 +3,7 @@
 use rand::RngExt;
 use rand::rngs::StdRng;
 use vesna_scenario::{Action, Fault, FaultAction, Link};
-use vesna_sim::{Network, NodeId};
+use vesna_sim::{Context, Interceptor, Message, Network, NodeId, Verdict};
 
 use crate::recorder::{Recorder, check_routing};
 use crate::support::*;
@@ -115,18 +115,17 @@ fn loss_in_one_direction_is_reported() {
     });
 }
 
+/// Discards every message to one friend, while their link stays up.
+pub(crate) struct BlackHole(pub(crate) NodeId);
+
+impl Interceptor for BlackHole {
+    fn on_send(&mut self, _: &mut Context, friend: NodeId, _: &mut Message) -> Verdict {
+        if friend == self.0 { Verdict::Drop } else { Verdict::Pass }
+    }
+}
+
 #[test]
 fn relay_that_discards_cells_in_one_direction_is_reported() {
-    use vesna_sim::{Context, Interceptor, Message, Verdict};
-
-    struct BlackHole(NodeId);
-
-    impl Interceptor for BlackHole {
-        fn on_send(&mut self, _: &mut Context, friend: NodeId, _: &mut Message) -> Verdict {
-            if friend == self.0 { Verdict::Drop } else { Verdict::Pass }
-        }
-    }
-
     check_seeds(32, |rng| {
         let (mut network, source) = start_download_over_chain(rng);
         let relay = rng.random_range(1..source);

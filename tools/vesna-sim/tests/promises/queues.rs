@@ -5,6 +5,7 @@ use vesna_proto::{ContentHash, StallReason};
 use vesna_scenario::{Action, FaultAction, Fetch, File, HistoryEvent, Id, Link, Scenario};
 use vesna_sim::Network;
 
+use crate::breaks::BlackHole;
 use crate::recorder::Recorder;
 use crate::support::*;
 
@@ -243,5 +244,27 @@ fn downloads_behind_one_bottleneck_finish_one_after_another() {
         let times = list_overload_times(rng);
         assert_eq!(times.len(), 24);
         assert!(times[3] < 100.0 && times[11] < 170.0 && times[23] < 250.0, "{times:?}");
+    });
+}
+
+/// Otherwise the newer downloads would still be pausing long after a short outage.
+#[test]
+fn downloads_that_get_no_answer_defer_no_other() {
+    check_seeds(4, |rng| {
+        let links = [0, 2].map(|a| Link { a, b: 1 }).into();
+        let mut scenario = build_scenario(rng, links, &[2], 1);
+        scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.down_kbit) = (1e5, 1e5));
+        scenario.lines[2].up_kbit = 800.0;
+        let (mut network, hashes) = start_batch(rng, scenario, 8, 4_000_000);
+        let count_deferred = |network: &Network| {
+            let protocol = network.node(0).protocol().unwrap();
+            let statuses = hashes.iter().map(|hash| protocol.get_download_status(hash).unwrap());
+            let queued = statuses.filter(|status| status.stall == Some(StallReason::Queued));
+            queued.filter(|status| status.circuit_count > 0).count()
+        };
+        wait_until(&mut network, 60.0, "four are deferred", |network| count_deferred(network) == 4);
+        network.node_mut(1).set_interceptor(BlackHole(0));
+        wait_until(&mut network, 9.0, "none is deferred", |network| count_deferred(network) == 0);
+        assert_eq!(get_stats(&network, 0).download_circuit_count, 8);
     });
 }

@@ -161,6 +161,10 @@ impl Controller {
         }
     }
 
+    pub(super) fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
     /// Returns whether requests have timed out without a long queue that would explain it.
     pub(super) fn is_silent(&self, tuning: &Tuning) -> bool {
         self.is_stalled

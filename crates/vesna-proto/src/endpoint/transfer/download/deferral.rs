@@ -24,8 +24,12 @@ pub(in super::super) fn defer_slow_downloads<'a>(
     let mut slow = Vec::from_iter(downloads.filter(|download| download.is_slow(now)));
     slow.sort_by_key(|download| download.serial);
     let is_stream_slow = slow.iter().any(|download| download.is_streamed());
-    for (rank, download) in slow.into_iter().enumerate() {
-        if download.is_streamed() || (rank < MAX_SLOW_COUNT && !is_stream_slow) {
+    let mut running_count = 0;
+    for download in slow {
+        if download.is_streamed() || (running_count < MAX_SLOW_COUNT && !is_stream_slow) {
+            // A download whose requests have timed out uses no capacity, and so defers no other.
+            let is_stalled = download.circuits.iter().all(|it| it.controller.is_stalled());
+            running_count += usize::from(!is_stalled);
             download.end_deferral(now);
         } else if download.advanced_at > download.deferred_until {
             download.deferred_until = now + PAUSE;
