@@ -178,6 +178,7 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | [history-checker](history-checker.md) | The checker was written from the manual, and sees only what the API showed. |
 | [durability-check](durability-check.md) | An independent check of stored data, withdrawals, streams and devices under power loss, and its three findings |
 | [module-structure](module-structure.md) | Sibling modules import each other in one direction only, and a lint checks it. |
+| [promise-check](promise-check.md) | An independent check of searches, routes and downloads in 0.3.0, after [the earlier ones](measurements/earlier-promise-checks.md) |
 | [continuous-integration](continuous-integration.md) | CI compiles everything first, and then runs the suites in parallel. |
 
 ## Measurements

@@ -133,7 +133,7 @@ circuit that had already closed. It also rejected 31 romanized matches.
 ## The checks of 0.2.1
 
 **The five seeds** ran unchanged at a104ca3, on a machine that also compiled and tested. Seeds 1 and 5 violated nothing, seed 3 `PunctualHarness`, and seed 4
-that and `BoundedNodes`. [The manual](../docs/internals/promises.md#results) has the verdicts of a later run.
+that and `BoundedNodes`. [Earlier checks](measurements/earlier-promise-checks.md) has the verdicts of a later run.
 On seed 2 the harness got 24% of a core instead of 40%, and fell 12 s behind. That violated `PunctualHarness`, `MonotonicProgress`,
 `ReportedBreaks`, `NoFailure`, `NoStall` and `Recall`. The one fall of progress is among records with one timestamp, after 30 s without any.
 The others were not traced. One more run, at e45368e, was on time and violated nothing.

@@ -13,3 +13,7 @@ year that is not the date's, and a month without a year. `result_must_have_date_
 That other violation, `тосонейко дороги` for `Мавалников, дороги`, belongs to the simulator, whose client records candidates without
 ranking them. A real node with that file lists nothing for that query. Its search ends as `complete`, and one for another absent name
 as `incomplete`, so a hit did arrive: the two words appear to share a 32-bit term.
+
+## Review
+
+A second model, which did not write the change, read it and accepted it as no less strict.

@@ -1,0 +1,120 @@
+# The check of searches, routes and downloads in 0.3.0
+
+## Problem
+
+Most presets had run on real processes only with version 2 of the wire, and a history [cannot show](../docs/internals/promises.md#what-a-history-cannot-show)
+several promises. A model that wrote none of the node's code listed the promises from the brief, the targets and the manual, and checked them.
+[The other half](durability-check.md) has what a node stores.
+
+| | Promise | Checked by |
+| --- | --- | --- |
+| 1 | A completed download has its hash. No partial or corrupt file ever has its name, and a repeated request saves no second copy. | presets, driver |
+| 2 | A relay keeps nothing of a search but a fixed filter, for 60 s. | The driver sees names, hashes, content and the disk's size. **Neither sees the filter's expiry.** |
+| 3 | A route lasts 10 minutes, across rotations and restarts. A break names its cause, and reaches no third node. | presets, driver |
+| 4 | Both ends report a break within 15 s. | presets, driver |
+| 5 | A download resumes from its verified bytes, never gives up, and completes when a holder is reachable. | presets, driver |
+| 6 | Results match their query, also under overload. 99% of the reachable files are found, also beside one flooder. | presets, driver. **The flooder's 99% was not shown.** |
+| 7 | A rotation breaks no circuit, and a busy relay's restart fails no download. | `busy-relay` |
+| 8 | Fast circuits keep 90% of their rate beside a slow hop. | `slow-hop` |
+| 9 | No node crashes, and memory is bounded. | presets, driver |
+
+Anonymity, rates and mean memory were not checked.
+
+## The presets
+
+The `dist` build of ed617076 ran in real time on 32 cores, which builds and simulations shared. The first run took 85% of them with 400 nodes, so
+the sizes of 600 to 2,000 were cut to 400 before those presets ran. *M* is `--duration-s 140 --measure-from-s 30`. The checker is that of ed617076.
+
+| `vesna-testnet generate` | CPU, % | Completed files | Recall, % | Slowest report, s | Largest node, MB | Violated |
+| --- | --- | --- | --- | --- | --- | --- |
+| `faults --nodes 400 --duration-s 120 --fetch-load 3 --steady-rate-mbit 6 --seed 1` | 85 | 221 | 99.64 | 7.8 | 45.3 | none |
+| Seed 2 | 86 | 211 | 99.58 | 9.3 | 45.4 | none |
+| Seed 3 | 84 | 221 | 99.52 | 13.9 | 45.6 | none |
+| Seed 4 | 97 | 223 | 99.63 | 6.4 | 46.4 | none |
+| Seed 5 | 88 | 194 | 99.39 | 7.4 | 41.4 | none |
+| `line-faults` | 100 | 23 | 100 | 12.2 | 25.5 | none |
+| `route-age` | 86 | 3 | 100 | | 25.2 | none |
+| `busy-relay` | 99 | 0 | 100 | | 43.0 | **`QuickRestart`** |
+| `slow-hop` | 98 | 8 | 100 | | 29.3 | none |
+| `entry-failure --nodes 400` *M* `--fetch-load 3` | 98 | 215 | 99.68 | | 45.8 | none |
+| `rolling-restart --nodes 400 --mirrors placed --measure-from-s 20 --steady-rate-mbit 14 --sparse 4 --seed 3 --duration-s 120` | 100 | 72 | 100 | | 43.1 | none |
+| `churn --nodes 400` *M* `--fetch-load 2 --mirrors placed --sparse 4` | 100 | 174 | 100 | | 50.1 | none |
+| `overload --nodes 400` *M* `--fetch-load 2` | 100 | 156 | 99.89 during it | | 48.6 | none |
+| `flooder --nodes 400` *M* `--fetch-load 2` | 100 | 153 | 97.17 during it | | 63.0 | **`PunctualHarness`, `NoFailure`, `BoundedNodes`** |
+| `bottleneck --nodes 500 --duration-s 70` | 99 | | 100 | | 31.6 | none |
+| `bench/outages.py power-loss` | 100 | 183 | 99.99 | | 46.5 | none |
+| `bench/outages.py partition` | | 187 | 99.98 | | 45.7 | none |
+
+On seed 5, six downloads from one holder got no byte for 44 to 69 s. Each reported `congested`, which `NoStall` accepts.
+
+### Stalled downloads deferred the others
+
+In `busy-relay`, 93.8% of the downloads advanced within 10 s of the restart, for a limit of 95%. The first guess was
+[a relay without CPU time](bugs/starved-relay-sheds-circuits.md), but only six circuits were shed, and the simulator gave 93.7%. All 117 late downloads
+were among their node's four newest, and none had a break. They were [deferred](sharing-a-line.md#one-users-downloads-in-overload), and went on with their pause of 15 s while the four older ones got no answer.
+
+| Option | Advancing in the simulator, % | Outcome |
+| --- | --- | --- |
+| A shorter pause | | Not built: 28 deferred downloads already take most of a line of 256 kbit/s. |
+| A download that is silent behind a short queue is not slow | 93.7 | The relay's queue is long. |
+| A stalled download is not slow | 99.6 | One that was already deferred then stayed so, which the new test showed. |
+| **A stalled download does not count among the four** | **99.9** | Chosen. It has not run on real processes. |
+
+`downloads_that_get_no_answer_defer_no_other` fails on all four seeds without the change, and passes on 40 with it.
+`downloads_behind_one_bottleneck_finish_one_after_another` fails on 1 of 40 seeds, as before. A source of several of a user's downloads can now end a deferral by withholding cells; it could already do so by breaking a circuit.
+
+### The flooder
+
+The machine's load was near 200, and the harness was up to 6.7 s late, so this run says little about recall. 17 searches of other nodes got no response
+in 10 s; their cause was not traced. The flooder's own node used 63 MB, and the next largest 46.5. On an idle node, 1,000 open searches without a result
+add 16 to 21 MB, which would explain it. That is not fixed, and only a node's own user can cause it.
+
+The API's 1,024 connections let only 4,500 of the flooder's 43,637 searches start. So this preset floods at about 125 a second, not 1,200.
+
+## The driver
+
+It runs 28 `vesna` processes, each in a network namespace with a shaped uplink, and records every request, reply and event. Nine holders and nine
+downloaders are the leaves of ten relays, up to 7 hops apart. Each file is fetched once, a third of them with `vesna get`, so every report of a break names its path in the tree.
+Each file in a download directory is hashed within about 50 ms of appearing. There are 40 searches a second, for 420 s.
+
+The faults are a kill, a stop, a pause, a rotation, a cut of a node, of a link or of one direction, an old disk, an empty disk with a backup, and inverted bytes in partial downloads.
+They overlap, and last up to 25 s. A *storm* has a shorter one every 0.7 s, small files, shared copies that rot, and download directories on another file system.
+
+| Run | Faults | Files | Certain reports; the slowest, s | Longest stall on a working path, s | Recall on a working path | Violated |
+| --- | --- | --- | --- | --- | --- | --- |
+| Tree, seed 1 | 39 | 214 | 46; 8.2 | 10.1 | 6,262 of 6,262 | none |
+| Tree, seed 2 | 40 | 206 | 118; 8.5 | 17.5 | 5,338 of 5,338 | none |
+| Tree, with bursts of 400 searches a second | 39 | 206 | 55; 8.6 | 13.2 | 26,534 of 26,573 | none |
+| Mesh | 40 | 353 | | 13.1 | 10,783 of 10,784 | none |
+| Storm, seed 1 | 511 | 1,309 | | 11.3 | 719 of 719 | none |
+| Storm, seed 2 | 474 | 1,247 | | 16.2 | 754 of 754 | The driver was once 1.1 s late. |
+| Old routes | 19, and 532 rotations | 9 | | 3.0 | 8,039 of 8,039 | none |
+
+In the last run, nine downloads started 595 s after their searches, and each got its first chunk without a locator. Afterwards, the memory and the disk of the ten relays
+had no trace of one such file's name, hash or last 40 bytes. The same scan found them at its ends. No node used over 45 MB, but for 80 MB while it checked a passphrase.
+
+Nine errors that were planted in a record were each reported. No bug was planted in the node.
+
+### The driver's own errors
+
+- Tree 1 first had 59 unexplained breaks. The rule ignored that a download also uses the routes of its node's earlier searches, from before a disk was lost.
+- The old routes first had eight relays whose disks grew. A restart creates `reserve.vesna`, of a fixed 256 KiB. The scan of memory also made the driver late, after the last timed request.
+- A trial with a debug build ended with a stray SIGHUP, and the first storm on seed 2 with a race in the driver. Neither had a wrong file. The storm was repeated.
+- A run of the tree on seed 3, at c8959d03, is void: a stray signal from other work ended processes on the machine. It violated only the driver's punctuality.
+
+## Review of eedf619
+
+**It cannot delay the report of a break.** The deadline of 13 s is tested before the branch that it changed, and reads nothing that the branch writes.
+
+**It removed a defence.** A locator that a relay can cause waits for the virtual hops, so that the relay cannot time the true round trip. After that commit, a relay
+that marked a queue of 0.5 s and then withheld cells got its locator without the wait: after 2.25 s in a test, against 3.25 s. By the code, a circuit that only slowed down had never had that wait.
+
+| Option | Outcome |
+| --- | --- |
+| Wait after every stall, as before | It leaves the slowed circuit open to timing, and seed 0 of the bottleneck's test fails again, at 171.8 s for a limit of 170. |
+| **Wait whenever a locator for more speed becomes due** | Chosen: one rule for every cause. |
+
+**Its cost in rate is not measured.** It delays a slow download's further routes by its virtual hops' time, and three attempts at a comparison did not finish on the full machine.
+The anonymity benchmark has no guesser for this probe, so how often the probe would name a user is unknown.
+
+The review of the checker's rule for months is in [changed tests](changed-tests/checker-months.md).
