@@ -31,7 +31,7 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | [repeated-queries](repeated-queries.md) | An endpoint answers each query once, so a repeat does not show its entry. |
 | [late-delivery](late-delivery.md) | An overdue query is requested from a second friend. This reduces the probe and does not end it. |
 | [naming-users](naming-users.md) | The anonymity benchmark scores an observer on naming the user. |
-| [anonymity-benchmark](anonymity-benchmark.md) | **Superseded** by [naming-users](naming-users.md). It scored each link. |
+| [anonymity-benchmark](anonymity-benchmark.md) | The first benchmark scored each link, and [naming-users](naming-users.md) superseded it. It also has the runs for release 0.3.0. |
 | [stem](stem.md) | **Superseded** by [entries](entries.md). Random holds hid the origin of a flood. |
 | [tunnels](tunnels.md) | **Rejected** for [entries](entries.md). Encrypted search tunnels fell to probes. |
 
