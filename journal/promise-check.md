@@ -41,6 +41,7 @@ the sizes of 600 to 2,000 were cut to 400 before those presets ran. *M* is `--du
 | `churn --nodes 400` *M* `--fetch-load 2 --mirrors placed --sparse 4` | 100 | 174 | 100 | | 50.1 | none |
 | `overload --nodes 400` *M* `--fetch-load 2` | 100 | 156 | 99.89 during it | | 48.6 | none |
 | `flooder --nodes 400` *M* `--fetch-load 2` | 100 | 153 | 97.17 during it | | 63.0 | **`PunctualHarness`, `NoFailure`, `BoundedNodes`** |
+| The same with `--nodes 200`, afterwards | 100 | 57 | 76.61 during it | | 64.6 | **`Recall`, `BoundedNodes`** |
 | `bottleneck --nodes 500 --duration-s 70` | 99 | | 100 | | 31.6 | none |
 | `bench/outages.py power-loss` | 100 | 183 | 99.99 | | 46.5 | none |
 | `bench/outages.py partition` | | 187 | 99.98 | | 45.7 | none |
@@ -69,6 +70,9 @@ The machine's load was near 200, and the harness was up to 6.7 s late, so this r
 in 10 s; their cause was not traced. The flooder's own node used 63 MB, and the next largest 46.5. On an idle node, 1,000 open searches without a result
 add 16 to 21 MB, which would explain it. That is not fixed, and only a node's own user can cause it.
 
+A run of 200 nodes, which does not replace that verdict, was on time. No other node's search failed, and the flooder used 64.6 MB. Its recall was only 84% before the flooder began.
+All but one of the 23,910 misses are files of one holder on 1.37 Mbit/s, which is [a known issue](bugs/slow-lines-lose-results.md).
+
 The API's 1,024 connections let only 4,500 of the flooder's 43,637 searches start. So this preset floods at about 125 a second, not 1,200.
 
 ## The driver
@@ -84,6 +88,7 @@ They overlap, and last up to 25 s. A *storm* has a shorter one every 0.7 s, smal
 | --- | --- | --- | --- | --- | --- | --- |
 | Tree, seed 1 | 39 | 214 | 46; 8.2 | 10.1 | 6,262 of 6,262 | none |
 | Tree, seed 2 | 40 | 206 | 118; 8.5 | 17.5 | 5,338 of 5,338 | none |
+| Tree, seed 3, at c8959d03 | 38 | 243 | 45; 8.4 | 18.6 | 7,025 of 7,025 | none |
 | Tree, with bursts of 400 searches a second | 39 | 206 | 55; 8.6 | 13.2 | 26,534 of 26,573 | none |
 | Mesh | 40 | 353 | | 13.1 | 10,783 of 10,784 | none |
 | Storm, seed 1 | 511 | 1,309 | | 11.3 | 719 of 719 | none |
@@ -100,7 +105,7 @@ Nine errors that were planted in a record were each reported. No bug was planted
 - Tree 1 first had 59 unexplained breaks. The rule ignored that a download also uses the routes of its node's earlier searches, from before a disk was lost.
 - The old routes first had eight relays whose disks grew. A restart creates `reserve.vesna`, of a fixed 256 KiB. The scan of memory also made the driver late, after the last timed request.
 - A trial with a debug build ended with a stray SIGHUP, and the first storm on seed 2 with a race in the driver. Neither had a wrong file. The storm was repeated.
-- A run of the tree on seed 3, at c8959d03, is void: a stray signal from other work ended processes on the machine. It violated only the driver's punctuality.
+- A run of the tree on seed 3, at c8959d03, is void: a stray signal from other work ended processes on the machine. It violated only the driver's punctuality, and was repeated.
 
 ## Review of eedf619
 
