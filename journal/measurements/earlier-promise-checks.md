@@ -15,7 +15,7 @@ The results that the manual had before [the check of 0.3.0](../promise-check.md)
 
 ## Version 2 of the protocol
 
-Rows marked 0.2.1 used `release` builds from shortly before it, on one busy machine. Otherwise, one run of each, with [the method of the benchmarks](../../docs/internals/performance.md#method), at the commit that it names or at 0dac84f or before. Every rule that is
+Rows marked 0.2.1 used `release` builds from shortly before it, on one busy machine. Otherwise, one run of each, with [the method of the benchmarks](version-2-figures.md#method), at the commit that it names or at 0dac84f or before. Every rule that is
 not named held, in the checker of that commit. Users without an entry online, 5% in the evening, do not count against any rule. No run delivered
 wrong or partial content, showed a foreign result, or crashed a node.
 

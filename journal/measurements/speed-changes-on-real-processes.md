@@ -63,3 +63,5 @@ node had 43.3 MB. The checker found no violation.
   found names with the dates `2001-03-18` and `22.03.2001`, which is [the documented behaviour](../../docs/internals/search.md). The generator uses `march` as a topic,
   and the checker does not accept it as a month. The other 125 of each run were not read, and the checker is unchanged.
   That scenario has one query with `march` and a year, and 148 online files with such a date, which would explain all of them.
+
+[Later runs of the news alone](release-comparison.md#the-suspected-regression) did not reproduce the halving.
