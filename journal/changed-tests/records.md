@@ -40,3 +40,7 @@ The rule is in [download-record.md](../download-record.md). `deletion_model` che
 ## Scripts that showed the bugs of fb2d487
 
 `kill-before-rename-loses-download` watches the size of `restrictions.vesna` to time its kills. It passes when it watches the modification time of `state.vesna` instead.
+
+## One transaction for a deletion
+
+The two tests of `vesna-store` that call `remove_download` now also call `commit_removals`, as the node does. Their assertions are unchanged.

@@ -89,6 +89,12 @@ impl<T: Cause> From<T> for Error {
 
 impl From<vesna_store::Error> for Error {
     fn from(error: vesna_store::Error) -> Self {
+        Self::from(&error)
+    }
+}
+
+impl From<&vesna_store::Error> for Error {
+    fn from(error: &vesna_store::Error) -> Self {
         use vesna_store::ErrorKind as StoreKind;
         let kind = match error.kind() {
             StoreKind::InvalidInput => ErrorKind::InvalidInput,
@@ -97,11 +103,11 @@ impl From<vesna_store::Error> for Error {
             StoreKind::Passphrase => ErrorKind::Passphrase,
             StoreKind::DiskFull | StoreKind::Corrupt | StoreKind::Io => ErrorKind::Io,
         };
-        match &error {
+        match error {
             vesna_store::Error::Io { path, cause, .. } => {
                 Self::new(kind, &FileError::new(path, cause), error.to_string())
             }
-            _ => Self::new(kind, &error, error.to_string()),
+            _ => Self::new(kind, error, error.to_string()),
         }
     }
 }

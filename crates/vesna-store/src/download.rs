@@ -9,6 +9,7 @@ mod operations;
 mod partial;
 mod publish;
 mod records;
+mod removal;
 mod renames;
 mod space;
 mod stream;
@@ -19,7 +20,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use vesna_downloads::{Deletion, SavedFile, SignedDirectory, Target};
+use vesna_downloads::{SignedDirectory, Target};
 use vesna_proto::{ContentHash, WriteError, WriteStatus};
 
 pub use self::collection::expects_collection;
@@ -35,6 +36,7 @@ pub use self::records::{
     DownloadOrigin, DownloadRecord, DownloadRecords, DownloadStat, InventoryFile, SeriesContent,
     StoredPath, Tombstone, TombstoneLocation,
 };
+use self::removal::RemovalBatch;
 pub use self::stream::StreamBlock;
 use crate::chunk_io::ChunkWriter;
 use crate::directory::{PARTIAL_DIRECTORY, list_content_files};
@@ -64,6 +66,8 @@ pub(crate) struct DownloadStore {
     /// When a check has last searched for all missing downloads.
     searched_at: Option<Instant>,
     jobs: Arc<JobQueue<ContentHash>>,
+    /// The batch that the next removal joins.
+    open_removals: Option<Arc<RemovalBatch>>,
     flusher: Flusher,
 }
 
@@ -96,6 +100,7 @@ impl DownloadStore {
             renames: JobQueue::new("rename", MAX_THREAD_COUNT),
             searched_at: None,
             jobs: JobQueue::new("download", MAX_THREAD_COUNT).into(),
+            open_removals: None,
             flusher,
         })
     }
@@ -243,26 +248,6 @@ impl DownloadStore {
 
     pub(crate) fn release_directory(&self, path: &Path) {
         self.operations.directories.release_directory(path);
-    }
-
-    pub(crate) fn remove(
-        &mut self,
-        id: u64,
-        hash: ContentHash,
-        file: Option<SavedFile>,
-        deletion: Option<Deletion>,
-    ) {
-        let operations = self.operations.clone();
-        self.jobs.submit(hash, move || {
-            let result = match (file, deletion) {
-                (None, _) => Ok(()),
-                (Some(file), None) => operations.records.end_offer(&file.path, &hash),
-                (Some(file), Some(deletion)) => {
-                    operations.records.delete_file(&file.path, &hash, deletion)
-                }
-            };
-            operations.report(DownloadEvent::Removed { id, result });
-        });
     }
 
     pub(crate) fn discard(&mut self, hash: ContentHash) {

@@ -125,8 +125,8 @@ pub enum DownloadEvent {
     Removed {
         /// The request.
         id: u64,
-        /// Whether everything was erased.
-        result: Result<(), Error>,
+        /// Whether everything was erased. The removals of one transaction share its error.
+        result: Result<(), Arc<Error>>,
     },
 }
 

@@ -340,7 +340,7 @@ impl Store {
     }
 
     /// Deletes `file` and its records, or ends its offer, after all earlier operations on `hash`.
-    /// Answers with [`crate::DownloadEvent::Removed`].
+    /// Answers with [`crate::DownloadEvent::Removed`], after [`Self::commit_removals`].
     pub fn remove_download(
         &mut self,
         id: u64,
@@ -349,6 +349,11 @@ impl Store {
         deletion: Option<Deletion>,
     ) {
         self.downloads.remove(id, hash, file, deletion);
+    }
+
+    /// Stores all removals since the last call in one transaction, when the last has taken effect.
+    pub fn commit_removals(&mut self) {
+        self.downloads.commit_removals();
     }
 
     /// Returns how many of the bytes that the download of `hash` has written a power loss may undo.

@@ -14,6 +14,7 @@ impl DownloadDriver {
         while let Some(action) = self.machine.poll_action() {
             self.run_action(context, action);
         }
+        context.protocol.storage_mut().commit_removals();
     }
 
     fn run_action(&mut self, context: &mut Context, action: Action) {
@@ -122,7 +123,7 @@ impl DownloadDriver {
                 self.machine.handle_files_renamed(context.time, id, conflicts);
             }
             DownloadEvent::Removed { id, result } => {
-                self.handle_removed(context, id, result.map_err(Error::from));
+                self.handle_removed(context, id, result.map_err(|error| Error::from(&*error)));
             }
         }
         self.run_actions(context);

@@ -23,12 +23,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::UNIX_EPOCH;
 
-use parking_lot::{Mutex, MutexGuard, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
 use vesna_downloads::Presence;
 use vesna_proto::ContentHash;
 
 pub use self::check::CheckScope;
+pub(super) use self::deletion::UnstoredRemoval;
 pub use self::download_stat::DownloadStat;
 use self::download_stat::ObservedFile;
 pub use self::inventory::{DownloadInventory, InventoryFile};
@@ -74,8 +75,9 @@ pub struct DownloadRecords {
     events: Arc<EventQueue>,
     /// It is never locked during I/O.
     state: RwLock<State>,
-    /// Held from reading `state` until the resulting edits are applied.
-    writer: Mutex<()>,
+    /// Held from reading `state` until the resulting edits are applied. Deletions share it, since an
+    /// unlink can wait for the disk, and those of one hash never run concurrently.
+    writer: RwLock<()>,
     /// Held during a check, so that two never report one change.
     checker: Mutex<()>,
     /// The hashes of files under signed names that no record describes.
@@ -104,7 +106,7 @@ impl DownloadRecords {
             state.key = tombstone.key;
             state.apply_edit(Edit::PutTombstone(tombstone, age));
         })?;
-        let (state, writer, checker) = (state.into(), Mutex::new(()), Mutex::new(()));
+        let (state, writer, checker) = (state.into(), RwLock::new(()), Mutex::new(()));
         let (cached_hashes, is_stopping) = Default::default();
         let records = Arc::new(Self {
             directory,
@@ -204,7 +206,11 @@ impl DownloadRecords {
     }
 
     /// Durably applies `edits`. After a failure, nothing has changed.
-    fn commit_edits(&self, _writer: &MutexGuard<'_, ()>, edits: Vec<Edit>) -> Result<(), Error> {
+    fn commit_edits(
+        &self,
+        _writer: &RwLockWriteGuard<'_, ()>,
+        edits: Vec<Edit>,
+    ) -> Result<(), Error> {
         let mut changes = Changeset::default();
         for edit in &edits {
             edit.add_changes(&self.directory, &mut changes);

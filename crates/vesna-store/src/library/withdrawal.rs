@@ -2,7 +2,7 @@
 
 mod changes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -378,28 +378,38 @@ impl Library {
         removal
     }
 
-    /// Erases all that names the deleted file at the canonical `path`: its entry, a share of only
-    /// that file, and the shares above it that were deleted with it. It excludes nothing.
-    pub fn erase_deleted_file(&self, path: &Path) -> Result<(), Error> {
-        let mut transaction = self.begin_transaction();
-        let key: Arc<OsStr> = path.as_os_str().into();
-        let entry = self.table.read().find_by_path(&key).and_then(|slot| slot.facts.entry);
-        if let Some(entry) = entry {
-            transaction.entries.push((key.clone(), None));
-            transaction.effect.replaced.push(entry.hash);
-        }
-        let is_obsolete = |root: &Path| {
-            let mut other_entries =
-                self.iter_slots(Some(root), |slot| slot.facts.entry.filter(|_| slot.path != key));
-            path.starts_with(root) && !root.exists() && other_entries.next().is_none()
-        };
-        let roots = transaction.rules.iter_enclosing_shares(path).map(|share| share.path.clone());
-        let roots: Vec<PathBuf> = roots.filter(|root| is_obsolete(root)).collect();
-        transaction.rules.remove_shares(|share| roots.contains(&share.path));
-        transaction.changed_roots = roots;
-        transaction.commit()?;
+    /// Records in memory that the file at the canonical `path` is deleted.
+    pub(crate) fn report_deleted_file(&self, path: &Path) {
+        let key = path.as_os_str().into();
         self.table.write().update_slot(&key, |facts| facts.observation = Observation::Absent);
         self.release_file(path);
+    }
+
+    /// Erases all that names the deleted files at the canonical `paths`: their entries, the shares of
+    /// only one of them, and the shares above them that were deleted with them. It excludes nothing.
+    pub(crate) fn erase_deleted_entries(&self, paths: &HashSet<&Path>) -> Result<(), Error> {
+        let mut transaction = self.begin_transaction();
+        let mut roots = BTreeSet::new();
+        for &path in paths {
+            let key: Arc<OsStr> = path.as_os_str().into();
+            let entry = self.table.read().find_by_path(&key).and_then(|slot| slot.facts.entry);
+            if let Some(entry) = entry {
+                transaction.entries.push((key, None));
+                transaction.effect.replaced.push(entry.hash);
+            }
+            let shares = transaction.rules.iter_enclosing_shares(path);
+            roots.extend(shares.map(|share| share.path.clone()));
+        }
+        roots.retain(|root| {
+            let mut other_entries = self.iter_slots(Some(root), |slot| {
+                slot.facts.entry.filter(|_| !paths.contains(Path::new(&slot.path)))
+            });
+            !root.exists() && other_entries.next().is_none()
+        });
+        transaction.rules.remove_shares(|share| roots.contains(&share.path));
+        transaction.changed_roots = Vec::from_iter(roots);
+        transaction.commit()?;
+        self.request_purge();
         Ok(())
     }
 }

@@ -68,6 +68,7 @@ fn directory_from_a_source_enters_no_link_or_data_directory() {
         assert_eq!(file.path, fixture.get_path(expected).join("01.mp3"));
 
         fixture.store.remove_download(1, recording.info.hash, Some(file), Some(Deletion::Checked));
+        fixture.store.commit_removals();
         fixture
             .wait_for_event(|event| match event {
                 Event::Download(DownloadEvent::Removed { result, .. }) => Some(result),

@@ -428,6 +428,7 @@ fn download_can_be_withdrawn_and_erased() {
         Some(file),
         Some(vesna_downloads::Deletion::Checked),
     );
+    fixture.store.commit_removals();
     fixture.wait_for_event(|event| matches!(event, Event::Download(_)).then_some(()));
     fixture.restart(|root| {
         for path in crate::fixture::list_files(&root.join("data")) {

@@ -386,3 +386,44 @@ fn file_that_is_deleted_right_after_its_completion_does_not_return_after_a_kill(
         node.wait_for_friends();
     }
 }
+
+/// Returns the file change counter of the state database, which each transaction increments.
+fn count_transactions(node: &TestNode) -> u32 {
+    u32::from_be_bytes(node.read_file("data/state.vesna")[24..28].try_into().unwrap())
+}
+
+#[test]
+fn number_of_transactions_of_a_deletion_does_not_grow_with_its_files() {
+    const FILE_COUNT: u32 = 100;
+    let [downloader, source] = start_line();
+    for index in 0..FILE_COUNT {
+        source.write_file(&format!("series/{}/{index}.mp3", index % 3), &index.to_be_bytes());
+    }
+    source.expect_success(&["share", "add", "series"]);
+    let link = source.expect_success(&["collection", "create", "series", "--title", "Samizdat"]);
+    let directory = downloader.expect_success(&["get", link.trim(), "--output", "usb/"]);
+    downloader.expect_success(&["share", "add", directory.trim(), "--downloads"]);
+    assert_eq!(downloader.query_json(&["share", "files"]).len(), FILE_COUNT as usize);
+
+    let initial_count = count_transactions(&downloader);
+    downloader.expect_success(&["download", "delete", "1"]);
+    let transaction_count = count_transactions(&downloader) - initial_count;
+    assert!(transaction_count < FILE_COUNT / 2, "{transaction_count} transactions");
+    assert_eq!(fs::read_dir(downloader.resolve_path("usb")).unwrap().count(), 0);
+    assert!(!has_trace(&downloader.resolve_path("data"), "Samizdat"));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn deletion_that_cannot_be_stored_is_repeated_without_leaving_a_record() {
+    let mut node = download_two_files();
+    node.stop_process();
+    node.run_with_faulty_disk();
+    node.set_writes_failing(true);
+    assert_eq!(run_command(&node, &["download", "delete", "1", "2"]).0, Some(1));
+    node.set_writes_failing(false);
+    node.expect_success(&["download", "delete", "1", "2"]);
+    node.kill();
+    assert_eq!(fs::read_dir(node.resolve_path("usb")).unwrap().count(), 0);
+    assert!(!["a.mp3", "b.mp3"].iter().any(|name| has_trace(&node.resolve_path("data"), name)));
+}

@@ -120,7 +120,7 @@ impl DownloadRecords {
         mut updates: Vec<(PathBuf, TrackedRecord, TrackedRecord)>,
         changes: &mut Changes,
     ) {
-        let writer = self.writer.lock();
+        let writer = self.writer.write();
         updates.retain(|(path, old, _)| self.get_entry(path).as_ref() == Some(old));
         let mut edits = Vec::new();
         for (path, _, new) in &updates {
@@ -190,7 +190,7 @@ impl DownloadRecords {
         });
         let assigned_tombstones = assign_tombstones(&files);
 
-        let writer = self.writer.lock();
+        let writer = self.writer.write();
         let (mut removals, mut insertions, mut moves) = (Vec::new(), Vec::new(), Vec::new());
         for (file, tombstone) in files.into_iter().zip(assigned_tombstones) {
             let tombstone = tombstone.filter(|found| self.state.read().has_tombstone(found));
@@ -258,7 +258,7 @@ impl DownloadRecords {
 
     /// Ages the tombstones and the records on absent disks, and erases what has expired.
     fn expire_records(&self, changes: &mut Changes) {
-        let writer = self.writer.lock();
+        let writer = self.writer.write();
         let state = self.state.read();
         let (mut edits, mut expired) = (Vec::new(), Vec::new());
         for (tombstone, age) in state.iter_tombstones() {
@@ -302,7 +302,7 @@ impl DownloadRecords {
     /// Completes each record that a crash has left pending if its file has a name, and erases it
     /// otherwise. One on an absent disk waits for a later call. No file must be being saved.
     pub(super) fn resolve_pending_records(&self) {
-        let writer = self.writer.lock();
+        let writer = self.writer.write();
         let mut edits = Vec::new();
         let entries = Vec::from_iter(
             (self.state.read().iter_entries())

@@ -1,8 +1,13 @@
 //! Deletes the file of a download, for Delete and for the wipe.
+//!
+//! Delete unlinks each file directly after checking it, and then erases its record in memory. Its
+//! rows stay until [`DownloadRecords::commit_removals`] has flushed the directories of the whole command.
 
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use vesna_downloads::{Deletion, Presence, RETRACTED_SUFFIX};
 use vesna_proto::ContentHash;
@@ -12,6 +17,16 @@ use super::state::{Edit, TrackedRecord};
 use super::{DayCount, DownloadOrigin, DownloadRecord, DownloadRecords, Tombstone};
 use crate::error::IoResultExt;
 use crate::{Error, platform};
+
+/// A deletion or the end of an offer that is in effect, and is not yet stored.
+#[derive(Default)]
+pub(in crate::download) struct UnstoredRemoval {
+    edits: Vec<Edit>,
+    /// The path whose directory is flushed first, and the entry that is restored after a failure.
+    erased: Option<(PathBuf, TrackedRecord)>,
+    /// The canonical paths whose entries the library must erase.
+    library_paths: Vec<PathBuf>,
+}
 
 impl DownloadRecord {
     /// Returns whether `deletion` unlinks a file at `path`, or fails if it must leave one.
@@ -50,15 +65,29 @@ impl DownloadRecord {
 
     /// Durably removes those directories above `path` that came with the download, and are empty.
     pub(super) fn remove_empty_directories(&self, path: &Path) -> Result<(), Error> {
+        self.remove_directories(path);
+        self.flush_deletion(path, flush_directory)
+    }
+
+    fn remove_directories(&self, path: &Path) {
+        if self.origin != DownloadOrigin::Found {
+            let mut directories = path.ancestors().skip(1).take(self.directory_count);
+            let _ = directories.try_for_each(|path| fs::remove_dir(path).allow_missing().map(drop));
+        }
+    }
+
+    /// Calls `flush` for the directories above `path`, until one exists. Another deletion may have
+    /// removed the others, and need not have flushed that yet.
+    fn flush_deletion<'a, E>(
+        &self,
+        path: &'a Path,
+        flush: impl FnMut(&'a Path) -> Result<Option<()>, E>,
+    ) -> Result<(), E> {
         if self.origin == DownloadOrigin::Found {
             return Ok(());
         }
-        let directories = path.ancestors().skip(1).take(self.directory_count);
-        let is_removed = |directory: &&Path| fs::remove_dir(directory).allow_missing().is_ok();
-        let topmost = directories.take_while(is_removed).last();
-        // Another deletion may have removed the parent, and flushes that itself.
-        let result = platform::sync_parent(topmost.unwrap_or(path));
-        result.allow_missing().map(drop).add_context("delete", path)
+        let directories = path.ancestors().skip(1).take(self.directory_count + 1);
+        directories.map(flush).find_map(Result::transpose).unwrap_or(Ok(()))
     }
 }
 
@@ -70,9 +99,9 @@ impl DownloadRecords {
         path: &Path,
         hash: &ContentHash,
         deletion: Deletion,
-    ) -> Result<(), Error> {
+    ) -> Result<UnstoredRemoval, Error> {
         let Some(entry) = self.get_entry(path).filter(|entry| entry.record.hash == *hash) else {
-            return Ok(());
+            return Ok(UnstoredRemoval::default());
         };
         let record = &entry.record;
         // Another file may have taken the path of one that is gone.
@@ -85,26 +114,74 @@ impl DownloadRecords {
                 },
             )?;
         let canonical_path = record.canonical_path.clone().unwrap_or_else(|| resolve_parent(path));
-        let former_paths = self.list_former_paths(path);
-        let writer = self.writer.lock();
+        let mut library_paths = self.list_former_paths(path);
+        let _writer = self.writer.read();
         if self.get_entry(path).is_none_or(|current| current.record.hash != *hash) {
-            return Ok(());
+            return Ok(UnstoredRemoval::default());
         }
         if has_file {
             fs::remove_file(path).allow_missing().add_context("delete", path)?;
         }
-        record.remove_empty_directories(path)?;
-        self.commit_edits(&writer, self.list_erasures(path, &canonical_path, &entry))?;
+        record.remove_directories(path);
+        let edits = self.list_erasures(path, &canonical_path, &entry);
+        self.apply_edits(edits.clone());
         self.update_held_file(Some((path, &entry)), None);
+        library_paths.retain(|former_path| is_absent(former_path));
+        library_paths.extend((record.origin != DownloadOrigin::Found).then_some(canonical_path));
+        library_paths.iter().for_each(|path| self.library.report_deleted_file(path));
         self.library.delete_tree_if_unused(hash);
+        let erased = Some((path.to_owned(), entry));
+        Ok(UnstoredRemoval { edits, erased, library_paths })
+    }
+
+    /// Flushes each directory of `removals` once, stores them in one transaction, and returns the
+    /// result of each. One that fails gets its record back, so that the user can repeat it.
+    pub(in crate::download) fn commit_removals(
+        &self,
+        removals: Vec<UnstoredRemoval>,
+    ) -> Vec<Result<(), Arc<Error>>> {
+        let mut flush_results = HashMap::new();
+        let mut results = Vec::from_iter(removals.iter().map(|removal| {
+            let Some((path, entry)) = &removal.erased else { return Ok(()) };
+            entry.record.flush_deletion(path, |directory| {
+                let flush = || flush_directory(directory).map_err(Arc::new);
+                flush_results.entry(directory).or_insert_with(flush).clone()
+            })
+        }));
+        let writer = self.writer.write();
+        let state = self.state.read();
+        let flushed = removals.iter().zip(&results).filter(|(_, result)| result.is_ok());
+        let edits = flushed.flat_map(|(removal, _)| &removal.edits);
+        // Another download may have taken a path since its deletion, and has stored its own row.
+        let edits = Vec::from_iter(edits.filter(|edit| !state.is_superseded(edit)).cloned());
+        drop(state);
+        let commit_result = self.commit_edits(&writer, edits).map_err(Arc::new);
+        let mut library_paths = HashSet::new();
+        for (removal, result) in removals.iter().zip(&mut results) {
+            if result.is_ok() && !removal.edits.is_empty() {
+                *result = commit_result.clone();
+            }
+            if result.is_ok() {
+                library_paths.extend(removal.library_paths.iter().map(PathBuf::as_path));
+            } else if let Some((path, entry)) = &removal.erased
+                && self.get_entry(path).is_none()
+            {
+                self.apply_edits([Edit::Put(path.clone(), entry.clone())]);
+                self.update_held_file(None, Some((path, entry)));
+            }
+        }
+        library_paths.retain(|path| !self.state.read().has_record(path) || is_absent(path));
         drop(writer);
-        if record.origin == DownloadOrigin::Found {
-            return Ok(());
+        if !library_paths.is_empty()
+            && let Err(error) = self.library.erase_deleted_entries(&library_paths).map_err(Arc::new)
+        {
+            for (removal, result) in removals.iter().zip(&mut results) {
+                if result.is_ok() && !removal.library_paths.is_empty() {
+                    *result = Err(error.clone());
+                }
+            }
         }
-        for former_path in former_paths.iter().filter(|former_path| is_absent(former_path)) {
-            self.library.erase_deleted_file(former_path)?;
-        }
-        self.library.erase_deleted_file(&canonical_path)
+        results
     }
 
     /// Returns the canonical paths under which the library lists the download at `path`, and that
@@ -159,20 +236,27 @@ impl DownloadRecords {
         edits
     }
 
-    /// Durably ends the offer of the download of `hash` at `path`. Its record stays.
+    /// Ends the offer of the download of `hash` at `path`. Its record stays.
     pub(in crate::download) fn end_offer(
         &self,
         path: &Path,
         hash: &ContentHash,
-    ) -> Result<(), Error> {
-        let writer = self.writer.lock();
+    ) -> UnstoredRemoval {
+        let _writer = self.writer.write();
         let is_offered =
             |entry: &TrackedRecord| entry.record.hash == *hash && entry.offer_end_unix_s.is_some();
-        let Some(entry) = self.get_entry(path).filter(is_offered) else { return Ok(()) };
+        let Some(entry) = self.get_entry(path).filter(is_offered) else {
+            return UnstoredRemoval::default();
+        };
         // The offer ends even if that cannot be stored.
         self.library.hold_file(entry.record.canonical_path.as_deref().unwrap_or(path), *hash, None);
-        self.commit_edits(&writer, vec![Edit::EndOffer(path.to_owned())])
+        UnstoredRemoval { edits: vec![Edit::EndOffer(path.to_owned())], ..Default::default() }
     }
+}
+
+/// Returns `None` if `directory` does not exist.
+fn flush_directory(directory: &Path) -> Result<Option<()>, Error> {
+    platform::sync_directory(directory).allow_missing().add_context("delete in", directory)
 }
 
 fn is_absent(path: &Path) -> bool {

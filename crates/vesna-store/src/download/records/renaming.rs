@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use parking_lot::MutexGuard;
+use parking_lot::RwLockWriteGuard;
 use vesna_downloads::{Deletion, Presence, SeriesId};
 use vesna_proto::ContentHash;
 
@@ -44,7 +44,7 @@ impl DownloadRecords {
         else {
             return Ok(false);
         };
-        let writer = self.writer.lock();
+        let writer = self.writer.write();
         // The destination's record is pending if another thread is saving a file there.
         if self.get_entry(old_path).as_ref() != Some(&entry)
             || self.get_entry(path).is_some_and(|other| other.record.is_pending())
@@ -83,7 +83,7 @@ impl DownloadRecords {
 
     /// Finishes or drops each rename that a kill has interrupted. One on an absent disk waits.
     pub(super) fn resolve_renames(&self) {
-        let writer = self.writer.lock();
+        let writer = self.writer.write();
         let entries = Vec::from_iter(
             (self.state.read().iter_entries())
                 .filter(|(_, entry)| entry.record.rename.is_some())
@@ -102,7 +102,7 @@ impl DownloadRecords {
     /// Moves the record `old` to its file's new path. `state` is that of a verified file.
     fn finish_rename(
         &self,
-        writer: &MutexGuard<'_, ()>,
+        writer: &RwLockWriteGuard<'_, ()>,
         old_path: &Path,
         old: TrackedRecord,
         state: Option<ObservedFile>,
@@ -131,7 +131,7 @@ impl DownloadRecords {
     }
 
     /// Applies `edits` even if their commit fails. The next start then resolves the stored rename.
-    fn store_edits(&self, writer: &MutexGuard<'_, ()>, edits: Vec<Edit>) {
+    fn store_edits(&self, writer: &RwLockWriteGuard<'_, ()>, edits: Vec<Edit>) {
         if self.commit_edits(writer, edits.clone()).is_err() {
             self.apply_edits(edits);
         }

@@ -54,7 +54,7 @@ impl DownloadRecords {
         };
         let is_offered = new.allows_offer && self.library.shares_downloads();
         let offer_end_unix_s = is_offered.then(|| self.sample_offer_end().ok()).flatten();
-        let writer = self.writer.lock();
+        let writer = self.writer.write();
         let previous = self.get_entry(path);
         // Another thread has saved a file there in the meantime.
         if previous.is_some() && path.symlink_metadata().is_ok() {
@@ -101,7 +101,7 @@ impl DownloadRecords {
         let state = read_regular_file(&file.path)?;
         let canonical_path = resolve_parent(&file.path);
         let path = self.find_recorded_path(&canonical_path, &hash).unwrap_or(file.path.clone());
-        let writer = self.writer.lock();
+        let writer = self.writer.write();
         let previous = self.get_entry(&path);
         let (mut entry, mut edits) = match previous.clone() {
             Some(entry) if entry.record.hash == hash && entry.erased_at.is_none() => (

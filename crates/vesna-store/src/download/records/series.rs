@@ -105,7 +105,7 @@ impl DownloadRecords {
     fn erase_missing_records(&self, directory: &Path, hash: &ContentHash) -> Result<(), Error> {
         let paths = self.state.read().list_paths(hash);
         for path in paths.iter().filter(|path| path.starts_with(directory) && !path.exists()) {
-            let writer = self.writer.lock();
+            let writer = self.writer.write();
             let Some(entry) = self.get_entry(path) else { continue };
             let edits = self.create_tombstone(path, &entry).into_iter();
             self.commit_edits(&writer, edits.chain([Edit::Remove(path.to_path_buf())]).collect())?;

@@ -204,6 +204,16 @@ impl State {
         })
     }
 
+    /// Returns whether a later edit has undone `edit`, which was applied as part of a deletion.
+    pub(super) fn is_superseded(&self, edit: &Edit) -> bool {
+        match edit {
+            Edit::Remove(path) => self.get_entry(path).is_some(),
+            Edit::PutTombstone(tombstone, _) => !self.has_tombstone(tombstone),
+            Edit::RemoveTombstone(tombstone) => self.has_tombstone(tombstone),
+            Edit::Put(..) | Edit::EndOffer(_) | Edit::PutCompletion { .. } => false,
+        }
+    }
+
     pub(super) fn apply_edit(&mut self, edit: Edit) {
         match edit {
             Edit::Put(path, entry) => {
