@@ -16,8 +16,8 @@ the test network's flooder and overload presets issue.
 a list that is ordered, its series' name is stored only if it differs, and a collection's claim is boxed.
 
 **What remains.** Searches now [share a budget](../search-memory.md). Continued ones may take 24 MB of it, and each search gets 400 results
-beyond it, so a user can still exceed the bound. Six continued lists of 2,600 added 20.8 MB in one run of a debug build, where a busy relay has 8 MB left
-(`known_issue_continued_searches_exceed_the_memory_bound_of_a_busy_relay`). No budget can hold both that and the whole lists; a result would have to shrink to 500 bytes.
+beyond it, so a user can still exceed the bound. Six continued lists of 2,600 added 20.8 MB in one run of a debug build, where a busy relay has 8 MB left.
+`known_issue_continued_searches_exceed_the_memory_bound_of_a_busy_relay` computes what the budget admits for them, 15.6 MB. No budget can hold both that and the whole lists; a result would have to shrink to 500 bytes.
 
 **Related.** The tag parser [can panic](../library-index.md#the-tag-parser-can-panic) on a damaged file, which is caught. A failed allocation
 in it could not be caught. No file that causes one is known, so it has no test.

@@ -15,5 +15,4 @@ whoever made the browser open a `vesna:` link chose the time of a query that mar
 
 ## Ignored tests
 
-`measure_copy_store` is the bench target `copy_store`, and `print_network_figures`, which asserted nothing, is deleted. The body of
-`concurrent_long_searches_do_not_truncate_each_other` moved unchanged into a function, which a known issue's test shares.
+`measure_copy_store` is the bench target `copy_store`, and `print_network_figures`, which asserted nothing, is deleted.

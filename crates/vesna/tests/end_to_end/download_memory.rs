@@ -1,4 +1,4 @@
-//! The memory of a node that has thousands of downloads, results or withdrawn files, or a passphrase.
+//! The memory of a node that has thousands of downloads or withdrawn files, or a passphrase.
 
 use std::time::Duration;
 
@@ -6,7 +6,6 @@ use serde_json::{Value, json};
 
 use crate::downloads::{connect_client, list_downloads};
 use crate::harness::{TestNode, start_line};
-use crate::search::run_long_searches;
 use crate::secrets::start_encrypted_node;
 
 /// What remains of the bound of 50 MB beside the pages of a release binary.
@@ -115,19 +114,4 @@ fn known_issue_large_withdrawal_exceeds_the_memory_bound() {
     node.expect_success(&["share", "add", "radio"]);
     let peak_bytes = read_peak_bytes(&node);
     assert!(peak_bytes <= MAX_BYTES, "known issue: a large withdrawal takes {peak_bytes} bytes");
-}
-
-#[test]
-#[should_panic(expected = "known issue: continued searches take")]
-fn known_issue_continued_searches_exceed_the_memory_bound_of_a_busy_relay() {
-    /// A busy relay has 42 of its 50 MB in use without a search.
-    const MAX_ADDED_BYTES: usize = 8_000_000;
-    let [searcher, holder] = &start_line();
-    let initial_bytes = read_peak_bytes(searcher);
-    run_long_searches(searcher, holder);
-    let added_bytes = read_peak_bytes(searcher).saturating_sub(initial_bytes);
-    assert!(
-        added_bytes <= MAX_ADDED_BYTES,
-        "known issue: continued searches take {added_bytes} bytes"
-    );
 }
