@@ -366,3 +366,19 @@ test_wiped_files_stay_deleted_after_a_power_loss() {
     discard_unflushed_writes wiped
     [[ ! -e wiped/data ]] || fail "the wipe has left: $(ls -A wiped/data)"
 }
+
+test_downloads_of_one_deletion_stay_deleted_on_each_disk_after_a_power_loss() {
+    local disk
+    create_downloader spread
+    for disk in first second; do
+        mount_image $disk 128M
+        run_quietly spread get "$hash" --output "$root/$disk/"
+        sync --file-system $disk
+    done
+    run_quietly spread download delete 1 2
+    kill_node spread
+    for disk in first second; do
+        discard_unflushed_writes $disk
+        [[ -z $(find $disk -type f) ]] || fail "the download on the $disk disk has returned"
+    done
+}
