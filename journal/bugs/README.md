@@ -25,7 +25,6 @@ Bugs of the features of 0.3.0 are in the [trials and reviews](../README.md#trial
 | [Thousands of downloads exceeded the bound on memory](waiting-downloads-exceed-memory-limit.md) | `pausing_a_long_list_exceeds_the_memory_bound` |
 | [Withdrawing 40,000 files exceeds the memory bound](large-withdrawal-exceeds-memory-bound.md) | `large_withdrawal_exceeds_the_memory_bound` |
 | [Many open searches exceed the memory bound](open-searches-exceed-memory-bound.md) | `continued_searches_exceed_the_memory_bound_of_a_busy_relay` |
-| [A word that is searched every 4 s gets incomplete lists](page-queries-make-a-word-common.md) | None |
 | [The full peak and some platforms were never run](untested-load-and-platforms.md) | None |
 
 ## Limits of the design
@@ -121,6 +120,7 @@ makes the observed result the documented one: an edited file is pending, and a r
 - [An original that replaced a download before the upgrade was deleted](original-that-replaced-a-download-before-the-upgrade-is-deleted.md)
 - [Copying a shared file over a download unshares it](own-file-copied-over-a-download-is-unshared.md)
 - [An own file that an earlier release had found was deleted](own-file-found-by-earlier-release-is-deleted.md)
+- [A word that was searched every 4 s got incomplete lists](page-queries-make-a-word-common.md)
 - [A restore in the page deleted friends' deposits and a newer publishing key](page-restore-deletes-deposits.md)
 - [A past clock error stopped releases for 30 days](past-clock-error-stops-releases.md)
 - [Punctuation cut or extended a stable link's title](punctuation-cuts-or-extends-a-stable-link.md)

@@ -120,6 +120,17 @@ fn list_of_a_common_word_is_whole_or_incomplete() {
     });
 }
 
+#[test]
+fn page_queries_of_other_searches_do_not_make_a_word_common() {
+    check_seeds(8, |rng| {
+        let mut scenario = build_star(rng);
+        (2..=4).for_each(|holder| add_files(&mut scenario, holder, "interview", 20));
+        add_searches(&mut scenario, 0, &["interview"], 40, 1.0);
+        let counts = count_lists(rng, &scenario, 60);
+        assert_eq!(counts.whole, 40, "{counts:?}");
+    });
+}
+
 /// Returns searches that ask node 2 for about twice the hits that its line carries.
 fn build_saturated_holder(rng: &mut StdRng) -> Scenario {
     let mut scenario = build_star(rng);

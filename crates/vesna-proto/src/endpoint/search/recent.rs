@@ -4,35 +4,62 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::Time;
-use crate::wire::Target;
+use crate::wire::{Scope, Target};
 
 const MAX_LEN: usize = 128;
 const LIFETIME: Duration = Duration::from_secs(2);
 
+/// The repeats within 2 s that make a target common. Every holder counts the same ones.
+const COMMON_COUNT: u32 = 6;
+
 #[derive(Default)]
-pub(super) struct RecentTargets(VecDeque<(Time, Target, u32)>);
+pub(super) struct RecentTargets(VecDeque<(Time, Target, Repeats)>);
+
+/// How often the terms of a target were recorded in the last 1 to 2 s.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Repeats {
+    pub(super) query_count: u32,
+    /// The queries that start a search, and so are not for a page.
+    pub(super) sample_count: u32,
+}
+
+impl Repeats {
+    /// Returns whether a query with `scope` is common. The pages of a few searches make only further
+    /// pages common, since a common sample ends its search.
+    pub(super) fn is_common(self, scope: Scope) -> bool {
+        COMMON_COUNT <= if scope == Scope::SAMPLE { self.sample_count } else { self.query_count }
+    }
+
+    fn merge(self, other: Self) -> Self {
+        Self {
+            query_count: self.query_count + other.query_count,
+            sample_count: self.sample_count + other.sample_count,
+        }
+    }
+}
 
 impl RecentTargets {
-    /// Records `target`, and returns its new [`Self::count_repeats`].
-    pub(super) fn record_target(&mut self, now: Time, target: Target) -> u32 {
+    /// Records a query with `scope` for `target`, and returns its new [`Self::count_repeats`].
+    pub(super) fn record_target(&mut self, now: Time, scope: Scope, target: Target) -> Repeats {
         let target = target.normalize();
+        let repeat = Repeats { query_count: 1, sample_count: (scope == Scope::SAMPLE).into() };
         match self.0.iter_mut().rfind(|(at, other, _)| *other == target && now - *at < LIFETIME / 2)
         {
-            Some((.., count)) => *count += 1,
+            Some((.., repeats)) => *repeats = repeats.merge(repeat),
             None => {
                 if self.0.len() == MAX_LEN {
                     self.0.pop_front();
                 }
-                self.0.push_back((now, target, 1));
+                self.0.push_back((now, target, repeat));
             }
         }
         self.count_repeats(target)
     }
 
-    /// Returns how often the terms of `target` were recorded in the last 1 to 2 s.
-    pub(super) fn count_repeats(&self, target: Target) -> u32 {
+    pub(super) fn count_repeats(&self, target: Target) -> Repeats {
         let target = target.normalize();
-        self.0.iter().filter(|(_, other, _)| *other == target).map(|&(.., count)| count).sum()
+        let entries = self.0.iter().filter(|(_, other, _)| *other == target);
+        entries.map(|&(.., repeats)| repeats).fold(Repeats::default(), Repeats::merge)
     }
 
     pub(super) fn remove_expired(&mut self, now: Time) {

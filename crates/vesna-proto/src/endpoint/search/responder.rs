@@ -40,9 +40,6 @@ const MAX_BROAD_HIT_RATE: f64 = 30.0;
 /// The least burst of each budget, in hits. Otherwise a burst is one second of its rate.
 const MIN_HIT_BURST: f64 = 60.0;
 
-/// The repeats within 2 s that make a target common. Every holder counts the same ones.
-const COMMON_COUNT: u32 = 6;
-
 pub(crate) struct Responder {
     narrow_budget: AnswerBudget,
     /// For the narrow hits of retries, which precede the others in the endpoint's queue.
@@ -96,31 +93,31 @@ impl Responder {
         if scope == Scope::LOCATOR || match_count == 0 {
             return match_count > 0;
         }
-        let repeat_count = self.recent_targets.record_target(context.now, target);
-        let budget = if is_common_word(target, repeat_count) {
+        let repeats = self.recent_targets.record_target(context.now, scope, target);
+        let budget = if repeats.is_common(scope) && target.to_terms().len() == 1 {
             &mut self.broad_budget
         } else {
             &mut self.truncated_sample_budget
         };
         scope == Scope::PAGE
             || match_count <= MAX_SAMPLE_LEN
-            || budget.try_take(context.now, 1, repeat_count)
+            || budget.try_take(context.now, 1, repeats.query_count)
     }
 
     /// Sends the hits for a query that was requested from the entry `link`.
     pub(crate) fn handle_query(&mut self, context: &mut Context<'_>, link: LinkId, query: &Query) {
         let (now, scope, target) = (context.now, query.body.scope, query.body.target);
-        let repeat_count = self.recent_targets.count_repeats(target);
-        let is_common = repeat_count >= COMMON_COUNT;
+        let repeats = self.recent_targets.count_repeats(target);
+        let (repeat_count, is_common) = (repeats.query_count, repeats.is_common(scope));
         let terms = target.to_terms();
+        let is_common_word = is_common && terms.len() == 1;
         let Replies { mut replies, is_truncated } = match scope {
             Scope::LOCATOR => {
                 let files = Vec::from_iter(context.storage.find_by_locator(&Locator(target.0)));
                 Replies::from_matches(context, Matches { files, is_truncated: false })
             }
             Scope::SAMPLE | Scope::PAGE if !terms.is_empty() => {
-                let allows_lists = !is_common_word(target, repeat_count);
-                self.finder.find_sample(context, &terms, allows_lists)
+                self.finder.find_sample(context, &terms, !is_common_word)
             }
             _ => return,
         };
@@ -162,7 +159,7 @@ impl Responder {
         }
         let class = match (is_truncated, is_common) {
             // A common word has few matches in a small library, and is broad all the same.
-            (false, _) if is_common_word(target, repeat_count) => HitClass::Background,
+            (false, _) if is_common_word => HitClass::Background,
             (false, _) if scope == Scope::PAGE => HitClass::Page,
             (false, _) => HitClass::Narrow,
             // It has been charged above.
@@ -236,11 +233,6 @@ impl AnswerBudget {
         self.bucket.take(if is_allowed { amount } else { 0.0 });
         is_allowed
     }
-}
-
-/// Returns whether `target` is a single term with at least [`COMMON_COUNT`] repeats.
-fn is_common_word(target: Target, repeat_count: u32) -> bool {
-    repeat_count >= COMMON_COUNT && target.to_terms().len() == 1
 }
 
 /// Returns the number of matches, up to one more than [`MAX_SAMPLE_LEN`].
