@@ -52,3 +52,5 @@ broad search, at 48.1 MB, would almost reach the bound with one.
 | Also a cache of 2.5 MB | 5.7 and 8.7 MB, but 4,000 downloads no longer started without a locator, which a test requires. |
 | Dropping suspended searches for a new one (not built) | That is the earlier bug: a search fails right after `can_continue`. |
 | Charging a list when its hit names it (not built) | A few forged hits for long lists would spend the budget. So lists are charged when they arrive, and can exceed it by their allowance. |
+
+In [the second run of 40,000 nodes](relay-outage.md#result), with this fix, the largest node used 49.1 MB.
