@@ -341,6 +341,27 @@ test_deleted_download_leaves_no_name_after_a_power_loss() {
     [[ -z $(find seized -name "$hash*") ]] || fail "a file has the hash as its name"
 }
 
+test_deleted_download_leaves_no_name_on_a_full_disk() {
+    mount_image packed 128M
+    # Deleting a file on another disk frees no space for the rewrite of the cache.
+    mount_image external 128M
+    create_downloader packed
+    mkdir recordings && seq 10000 | split --lines 1 --additional-suffix .ogg - recordings/
+    run_quietly packed share add recordings
+    run_quietly packed get "$hash" --output "$root/external/"
+    wait_until grep --quiet recording.ogg packed/data/index.vesna
+    sync --file-system packed
+    fill_disk packed
+    run_quietly packed download delete 1 || fail "Delete has failed: $(<"$root/output")"
+    kill_node packed
+    discard_unflushed_writes packed
+    ! grep --recursive --files-with-matches recording.ogg packed || fail "the name remains"
+    rm packed/filler
+    start_node packed
+    wait_until has_file_count packed 10000
+    kill_node packed
+}
+
 test_deleted_partial_download_stays_deleted_after_a_power_loss() {
     create_downloader split
     kill_node split

@@ -58,10 +58,12 @@ impl Library {
     }
 
     /// Returns when no power loss would leave the name or the tree of a deleted download in the
-    /// cache. Its time grows with the library.
+    /// cache. Its time grows with the library. A cache that cannot be rewritten, as on a full disk,
+    /// is deleted, and written again when there is space.
     pub fn erase_deleted_files(&self) -> Result<(), Error> {
         let path = self.directory.path();
         self.compact_cache(true)
+            .or_else(|_| self.cache.log.lock().delete_file())
             .and_then(|()| platform::sync_directory(&path.join(TREE_DIRECTORY)).allow_missing())
             .map(drop)
             .add_context("write in", path)

@@ -1,6 +1,6 @@
 //! An append-only file of sealed batches of records.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::time::{Duration, Instant};
 
@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 
 use crate::DataDirectory;
 use crate::cipher::Cipher;
+use crate::error::IoResultExt;
 
 /// The most records in a batch, which bounds a buffer and the time that the file table is locked.
 pub(super) const MAX_BATCH_LEN: usize = 256;
@@ -84,6 +85,14 @@ impl Log {
     /// Makes a rewrite due, because the file lacks a record.
     pub(super) fn invalidate(&mut self) {
         self.extent = None;
+    }
+
+    /// Durably deletes the file, which needs no free space, and makes a rewrite due.
+    pub(super) fn delete_file(&mut self) -> io::Result<()> {
+        self.invalidate();
+        let path = self.directory.get_file_path(self.name);
+        fs::remove_file(&path).allow_missing()?;
+        crate::platform::sync_parent(&path)
     }
 
     fn encode_batch<R: Serialize>(&self, records: &[R]) -> io::Result<Vec<u8>> {
