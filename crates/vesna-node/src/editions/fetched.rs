@@ -38,7 +38,8 @@ impl FetchedCollections {
     ) {
         let announcement = self.announcements.remove(&ContentHash::from_content(&content));
         self.submit_job(context, move |library| {
-            library.keep_fetched_collection(&directory, &content, announcement.as_ref())
+            library.keep_fetched_collection(&directory, &content, announcement.as_ref())?;
+            library.complete_follows()
         });
     }
 

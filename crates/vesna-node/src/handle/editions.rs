@@ -231,15 +231,9 @@ impl Handle {
     pub(super) fn poll_follow(&self, link: &StableLink) -> Result<(), Error> {
         let resolved = self.resolve_link(link.clone()).wait()?;
         if !resolved.is_online && resolved.resolution.find_revoked_key().is_none() {
-            let Resolution { link, edition, .. } = resolved.resolution;
-            (self.query_library(move |library| {
-                let Some(edition) = edition else { return Ok(()) };
-                let Some(content) = library.read_fetched_collection(&edition.hash) else {
-                    return Ok(());
-                };
-                Ok(library.store_followed_edition(&link, &edition, &parse_collection(&content)?)?)
-            }))
-            .wait()?;
+            let resolution = resolved.resolution;
+            self.query_library(move |library| Ok(library.store_downloaded_edition(&resolution)?))
+                .wait()?;
             return Err(EditionError::EditionOffline.into());
         }
         let (edition, link) = (resolved.require_collection()?.clone(), link.clone());

@@ -4,7 +4,7 @@ use serde_json::Value;
 use vesna::api::Client;
 use vesna_node::{Config, DownloadState, Node};
 
-use crate::editions::{get_stable_link, publish_episode};
+use crate::editions::{get_stable_link, publish_episode, stop_node};
 use crate::harness::{TestNode, allocate_port, start_line, wait_until};
 
 /// Returns the status and the body of a `GET`, or `None` if there is no response.
@@ -47,6 +47,25 @@ fn list_prefetched_names(node: &TestNode) -> Vec<Value> {
     let prefetched =
         downloads.filter(|own| own["is_prefetched"] == true && own["member_of"].is_object());
     prefetched.map(|download| download["name"].clone()).collect()
+}
+
+#[test]
+fn feed_of_a_link_that_no_poll_has_found_lists_the_downloaded_edition() {
+    let [listener, mut publisher] = start_line();
+    let link = get_stable_link(&publish_episode(&publisher, "a.mp3"));
+    stop_node(&mut publisher);
+    assert_eq!(listener.query_json(&["follow", "add", &link])[0]["file_count"], 0);
+    let url = add_feed(&listener, "app", &link);
+    assert_eq!(fetch_url(&url).unwrap().0, 404);
+
+    publisher.run(&[]);
+    publisher.wait_for_indexing();
+    publisher.wait_for_friends();
+    listener.wait_for_friends();
+    listener.expect_success(&["get", &link]);
+    wait_until(|| fetch_url(&url).unwrap().1.matches("<item>").count() == 1);
+    let episode_url = format!("{url}/{}.mp3", blake3::hash(b"a.mp3"));
+    assert_eq!(fetch_url(&episode_url), Some((200, "a.mp3".to_owned())));
 }
 
 #[test]

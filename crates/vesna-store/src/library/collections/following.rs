@@ -266,6 +266,24 @@ impl Library {
         self.set_followed_edition(link, edition, Some(collection), false)
     }
 
+    /// Like [`Self::store_followed_edition`], for the edition of `resolution` if that is downloaded.
+    pub fn store_downloaded_edition(&self, resolution: &Resolution) -> Result<(), Error> {
+        let Some(edition) = &resolution.edition else { return Ok(()) };
+        let Some(content) = self.read_fetched_collection(&edition.hash) else { return Ok(()) };
+        self.store_followed_edition(&resolution.link, edition, &Collection::parse(&content)?)
+    }
+
+    /// Gives each followed link that no poll has found its downloaded edition. An own edition is
+    /// left out, since its custodian may not have released it.
+    pub fn complete_follows(&self) -> Result<(), Error> {
+        for follow in self.list_follows().iter().filter(|follow| follow.edition.is_none()) {
+            let mut resolution = self.get_resolution(follow.link.clone());
+            resolution.edition.take_if(|edition| self.is_own_collection(&edition.hash));
+            self.store_downloaded_edition(&resolution)?;
+        }
+        Ok(())
+    }
+
     fn set_followed_edition(
         &self,
         link: &StableLink,
