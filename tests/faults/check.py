@@ -28,17 +28,17 @@ TRANSITIONS = {
     "library empty disk": {"offered": "new", "timed": "unknown"},
     "deposit accept": {"new": "unreleased"},
     "deposit add": {"new": "unreleased", "withdrawn": "unreleased", "withdrawing": "unknown"},
-    "deposit release": {"unreleased": "offered"},
+    "deposit release": {"unreleased": "offered", "unreleased or lost": "unknown"},
     "deposit publish": {"new": "timed"},
     "deposit remove": {
-        **dict.fromkeys(["new", "unreleased", "withdrawn"], "withdrawn"),
+        **dict.fromkeys(["new", "unreleased", "unreleased or lost", "withdrawn"], "withdrawn"),
         "*": "withdrawing",
     },
     "deposit status": {"withdrawing": "withdrawn"},
     # The subjects are the files of which the lost disk had the only copy.
-    "custodian rollback": {"offered": "unknown", "unreleased": "unknown"},
+    "custodian rollback": {"offered": "unknown", "unreleased": "unreleased or lost"},
     # The subjects are the files that the old disk or the backup has as withdrawn.
-    "depositor rollback": {"offered": "unknown", "unreleased": "unknown"},
+    "depositor rollback": {"offered": "unknown", "unreleased": "unreleased or lost"},
     "catalog add": {"new": "listed"},
     "mirror import": {"listed": "offered"},
     "catalog remove": {"*": "delisted"},
@@ -71,6 +71,7 @@ SERVING_RULES = {
     "new": "NotAccepted",
     "overwritten": "NotAccepted",
     "unreleased": "NotReleased",
+    "unreleased or lost": "NotReleased",
     "withdrawn": "Withdrawn",
     "listed": "MirrorContent",
     "hidden": "Hidden",
@@ -96,14 +97,18 @@ def is_deposit_complete(event: Event) -> bool:
     return own["state"] == "complete" and not own["withdrawal_count"] + own["pending_change_count"]
 
 
-def list_upgraded_rows(lists: dict[str, Any]) -> set[tuple[str, ...]]:
-    """Leaves out the offers of recent downloads, which have expired."""
+def list_complete_hashes(downloads: list[Any]) -> set[str]:
+    return {row["hash"] for row in downloads if row["state"] == "completed"}
+
+
+def list_upgraded_rows(lists: dict[str, Any], unix_s: float = 0) -> set[tuple[str, ...]]:
+    """Leaves out the offers of downloads that have expired at `unix_s`."""
     return {
         *((row["name"], row["safety_number"]) for row in lists["friends"]),
         *(
-            (row["path"], row["hash"])
+            (row["path"], row["hash"], row["offer"]["kind"])
             for row in lists["files"]
-            if row["offer"]["kind"] == "by_name"
+            if row["offer"].get("until_unix_s", unix_s) >= unix_s
         ),
         *((row["hash"], row["state"]) for row in lists["downloads"]),
     }
@@ -114,11 +119,13 @@ class History:
         self.events = events
         self.creations = {e.subjects[0]: e for e in events if e.operation == "create"}
         self.depositors = {event.node for event in events if event.operation == "deposit status"}
-        self.renamed_hashes = {e.subjects[0] for e in events if e.operation == "library rename"}
+        # The files that were renamed after their last confirmed withdrawal.
+        self.renamed_hashes: set[str] = set()
         self.rollbacks = [event for event in events if event.operation.endswith(" rollback")]
         # For each node and subject, in order of time.
         self.changes: dict[str, dict[str, list[Change]]] = defaultdict(dict)
-        self.release_times: dict[str, float] = {}
+        # For each episode: its time, and whether `publish` has confirmed that.
+        self.releases: dict[str, tuple[float, bool]] = {}
         for event in events:
             self.apply_event(event)
 
@@ -126,9 +133,13 @@ class History:
         transition = TRANSITIONS.get(event.operation, {})
         if event.operation == "deposit status" and not (event.is_ok and is_deposit_complete(event)):
             return
-        if event.operation.endswith(" publish") and event.is_ok:
+        if event.operation.endswith(" publish"):
             at = datetime.fromisoformat(event.request[-1].replace(" UTC", "Z"))
-            self.release_times[event.subjects[0]] = at.timestamp()
+            self.releases[event.subjects[0]] = (at.timestamp(), event.is_ok)
+        if event.operation == "library rename":
+            self.renamed_hashes.update(event.subjects)
+        if event.operation == "library remove" and event.is_ok:
+            self.renamed_hashes.difference_update(event.subjects)
         if event.operation == "library inherit":
             # An edited file keeps the withdrawal of its path, which a rename leaves behind.
             old_states = self.changes[event.node][event.request][-1].before
@@ -200,7 +211,9 @@ class History:
         for content_hash in (found | set(event.subjects)) & self.creations.keys():
             states = self.get_serving_states(content_hash, event)
             details = (content_hash, states)
-            if event.end < self.release_times.get(content_hash, 0):
+            release_time, is_confirmed = self.releases.get(content_hash, (0, False))
+            may_be_accepted = not is_confirmed and bool(states & (SERVABLE_STATES - {"timed"}))
+            if event.end < release_time and not may_be_accepted:
                 yield "NotEarly", content_hash not in found, event, details
             elif not states & SERVABLE_STATES:
                 rule = SERVING_RULES[max(states)]
@@ -209,7 +222,7 @@ class History:
                     rule = "WithdrawnDeposit"
                 yield rule, content_hash not in found, event, details
             elif event.operation == "final fetch" and states <= AVAILABLE_STATES:
-                yield "Available", content_hash in found, event, details
+                yield "Available", content_hash in list_complete_hashes(rows), event, details
 
     def check_list(self, event: Event) -> Iterator[Case]:
         kind = event.operation.removeprefix("list ")
@@ -270,7 +283,8 @@ class History:
                 is_limited = status["hidden_count"] <= max(1, status["copy_count"] / 20)
                 yield "HidingLimit", is_limited, event, status
             case ["upgrade"] if event.is_ok:
-                old, new = map(list_upgraded_rows, (event.request, event.reply))
+                old = list_upgraded_rows(event.request, event.end)
+                new = list_upgraded_rows(event.reply)
                 yield "Upgraded", old == new, event, old ^ new
             case ["kill"] | ["power", "loss"]:
                 yield "NoCrash", event.is_ok, event, f"exit status {event.reply}"

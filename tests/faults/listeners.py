@@ -12,6 +12,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from actor import Actor, Recording, probe_targets, programme_links, query_api, query_rows
+from check import list_complete_hashes
 from cluster import (
     ROOT,
     Disk,
@@ -83,7 +84,8 @@ class Prober(Actor):
             items = [{"hash": content_hash} for content_hash in hashes]
             query_api(self.node, "POST /api/downloads/batch", {"items": items})
             event.reply = []
-            while time.time() < event.start + timeout_s and len(event.reply) < len(hashes):
+            deadline = event.start + timeout_s
+            while time.time() < deadline and list_complete_hashes(event.reply) != hashes:
                 time.sleep(1)
                 event.reply = [row for row in list_downloads(self.node) if row["verified_bytes"]]
             event.is_ok = True
@@ -258,13 +260,16 @@ class Collector(Listener):
         with self.node.lock:
             for path in self.list_files():
                 with suppress(FileNotFoundError):
-                    content += path.name.encode() + path.read_bytes()[:500_000]
+                    max_length = 500_000 if path.suffix in (".mp3", ".part") else None
+                    content += path.name.encode() + path.read_bytes()[:max_length]
         recordings = self.archive.long_recordings + self.archive.short_recordings
         recordings += [episode for _, episodes in self.archive.programmes for episode in episodes]
         return [
             own.hash
             for own in recordings
-            if own.word.encode() in content or own.hash.encode() in content
+            if own.word.encode() in content
+            or own.hash.encode() in content
+            or bytes.fromhex(own.hash) in content
         ]
 
     def observe(self) -> None:
@@ -297,9 +302,7 @@ class DeviceOwner(Listener):
 
     def open_access(self) -> None:
         self.confirm_command("", [], "device", "listen", "127.0.0.1:30000")
-        # The command also succeeds if no holder answers, but a feed needs the edition.
-        follow = lambda: self.confirm_command("", [], "follow", "add", self.link)[0]["file_count"]
-        wait_until(self.node.name, "the followed edition is found", follow)
+        self.confirm_command("", [], "follow", "add", self.link)
         self.confirm_command("", [], "get", self.link)
 
     def list_steps(self) -> dict[Callable[[], object], float]:
