@@ -58,7 +58,8 @@ All three are fixed in 0ab6342b, each with a test in `tests/disk/cases/downloads
 
 The first guess was wrong: the trace looked like a partial download's, but on one disk the database's commit flushes that deletion too.
 
-One thing is no violation, and stays. If no holder answers during `follow add`, the link's feed replies `edition_not_found` until the next lookup, even after `get` has fetched the edition.
+If no holder answered during `follow add`, the link's feed replied `edition_not_found` until the next lookup, even after `get` had fetched the edition.
+[The review](changed-tests/durability-check.md) fixed that and a fourth leak, and tightened seven rules.
 
 ## Runs
 
@@ -73,7 +74,7 @@ Debug builds, but for a `dist` build in seed 3, on a 32-core machine at a load a
 | 5 | With the fixes | 180 | The driver did not repeat a `backup import` that it had killed twice. Repeated after that was corrected: passed. |
 | 6, 7 | With the fixes | 240 | Passed, with the checker's second correction below |
 | 8 to 14 | 0ab6342b | 240 to 300 | Passed |
-| 15, 16 | b7cc18c8 | 300 | Void, since a stray signal on the machine reached their shells. Seed 15 had no violation. Seed 16 violated `Granted` with the feed above, so the driver now waits for the edition. |
+| 15, 16 | b7cc18c8 | 300 | Void, since a stray signal on the machine reached their shells. Seed 15 had no violation. Seed 16 violated `Granted` with the feed above, so the driver waited for the edition until that was fixed. |
 | 15 to 18 | b7cc18c8 | 300 | Passed |
 
 The checker was wrong three times. Each time it was corrected from the manual, and judged the same history again.
