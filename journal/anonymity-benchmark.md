@@ -52,7 +52,7 @@ weak / strong link.
 ## The runs for release 0.3.0
 
 A model that wrote none of the code checked the threat model, and repeated its figures on an overloaded machine. That left about 200 CPU-minutes, so most runs are on smaller networks.
-The protocol is that of c8959d03, which holds every locator for more speed, or of ed617076 just before it. Of the later commits, only 3ffcd858 changes its behaviour, in the deferral of downloads.
+The protocol is that of c8959d03, which holds every locator for more speed, or of ed617076 just before it. Of the later commits, by their subjects, only 3ffcd858 changes its behaviour, in the deferral of downloads.
 
 ### Where each figure came from
 
@@ -65,7 +65,7 @@ A commit is the one that published the figure. The run was shortly before it.
 | Pings on real processes | 59093c4b | 2 | Repeated |
 | Switches of the entry | 59093c4b | 2 | Repeated, with the same four figures |
 | Online times | c50ba785 | No protocol | Repeated, with the same figures |
-| The cost of virtual hops and holds | c50ba785 | 2 | Not repeated |
+| The cost of virtual hops and holds | c50ba785 | 2 | Repeated on 1,000 nodes: 5.02 against 6.15 Mbit/s |
 | A depositing publisher, 10,000 nodes | acf85f38 | 2 | Not repeated |
 | A granted entry names 12 to 15% of the holders, on 13 seeds | before 8010efae | 2 | Not repeated. The page now has three seeds of smaller networks. |
 | Searchers, 10,000 and 22,000 nodes | 16913fb8, f5e81345 | 3 | Repeated |
@@ -78,10 +78,10 @@ A commit is the one that published the figure. The run was shortly before it.
 
 | The page said | Measured | Cause |
 | --- | --- | --- |
-| A friend of both the user and the entry names 1 holder in 5, and 1 downloader in 7. | 38 to 58% of the holders, and 16 to 30% of the downloaders in the evening | It quoted the mean over all friends, of which only 25 to 30% know the entry. The benchmark now scores those apart. |
+| A friend of both the user and the entry names 1 holder in 5, and 1 downloader in 7. | 38 to 58% of the holders, and 16 to 30% of the downloaders in the evening | It quoted the mean over all friends, of which only about a quarter know the entry. The benchmark now scores those apart. |
 | Strangers do not learn who you are. | In the evening, one who is the entry's friend names 2 to 16% of the users. | Their guesses were only in the collusion columns. |
 | The tests of a line concern whoever serves a file. | [They flag a downloader too.](bugs/friend-confirms-a-download.md) | No experiment had one. |
-| With deposits, no test flags publishers more than controls. | `shared-line` flags 129 of 360, against 100. | Seeds 1 to 3 gave 38 against 25 of 90, so nine more were run, all of which count. Version 2 has 87 against 54 of 240, so it is no regression. The cause was not found. |
+| With deposits, no test flags publishers more than controls. | `shared-line` flags 129 of 360, against 100. | Seeds 1 to 3 gave 38 against 25 of 90, so nine more were run, all of which count. Version 2 has 129 against 96 on the same seeds, so it is no regression. The cause was not found. |
 | Releases at fixed times do not show a publisher's hours. | Daily releases without a backlog name 87% after 14 days. | The model's table was only in the journal. |
 
 ### Against the published figures
@@ -109,6 +109,8 @@ Each is `vesna-sim anonymity --experiment` with these arguments. A cell has the 
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `circuits --nodes 1000` | 1 | c8959d03 | Downloader: all | 806 of 1697 (374) | 0 of 8471 (0) | 0 of 2325 (0) | 2 of 1398 (1) |
 | `circuits --nodes 1000` | 1 | c8959d03 | Source: all | 897 of 1760 (451) | 49 of 8449 (0) | 48 of 2363 (0) | 5 of 1441 (0) |
+| `circuits --nodes 1000 --undefended` | 1 | c8959d03 | Downloader: all | 1722 of 1722 (0) | 13 of 8471 (4) | 13 of 2325 (2) | 5 of 1411 (1) |
+| `circuits --nodes 1000 --undefended` | 1 | c8959d03 | Source: all | 1755 of 1755 (0) | 124 of 8449 (13) | 106 of 2363 (8) | 13 of 1437 (2) |
 | `circuits --nodes 1000` | 1 | ed617076 | Downloader: all | 725 of 1713 (283) | 0 of 8471 (0) |  |  |
 | `circuits --nodes 1000` | 1 | ed617076 | Source: all | 900 of 1768 (447) | 48 of 8449 (2) |  |  |
 | `circuits --nodes 1000` | 2 | c8959d03 | Downloader: all | 690 of 1782 (269) | 0 of 8522 (0) | 0 of 2423 (0) | 0 of 1447 (0) |
@@ -182,12 +184,12 @@ The tests of a line give `seed: flagged users, flagged controls`. † is ed61707
 | `pings --nodes 600` with deposits | 3 | 1†: 1/30, 5/30; 2: 3/30, 1/30; 3: 1/30, 3/30 |
 | `shared-line --nodes 1300 --evening`  | 3 | 1: 24/29, 8/29; 2: 24/31, 7/30; 3: 25/29, 11/29 |
 | `shared-line --nodes 1300 --evening` with deposits | 3 | 1: 12/29, 7/29; 2: 12/31, 10/30; 3: 6/29, 12/29 |
-| `shared-line --nodes 600`  | 2 | 1: 30/30, 6/30; 2: 25/30, 3/30; 3: 25/30, 4/30; 4: 21/30, 4/30; 5: 28/30, 9/30; 7: 25/30, 6/30; 8: 27/30, 7/30; 9: 24/30, 8/30; 10: 26/30, 3/30; 11: 27/30, 8/30 |
-| `shared-line --nodes 600` with deposits | 2 | 1: 13/30, 9/30; 2: 12/30, 4/30; 3: 13/30, 5/30; 4: 10/30, 9/30; 7: 9/30, 5/30; 8: 7/30, 7/30; 9: 11/30, 9/30; 10: 12/30, 6/30; 11: 7/30, 8/30 |
+| `shared-line --nodes 600`  | 2 | 1: 30/30, 6/30; 2: 25/30, 3/30; 3: 25/30, 4/30; 4: 21/30, 4/30; 5: 28/30, 9/30; 6: 24/30, 5/30; 7: 25/30, 6/30; 8: 27/30, 7/30; 9: 24/30, 8/30; 10: 26/30, 3/30; 11: 27/30, 8/30; 12: 26/30, 10/30 |
+| `shared-line --nodes 600` with deposits | 2 | 1: 13/30, 9/30; 2: 12/30, 4/30; 3: 13/30, 5/30; 4: 10/30, 9/30; 5: 11/30, 10/30; 6: 10/30, 12/30; 7: 9/30, 5/30; 8: 7/30, 7/30; 9: 11/30, 9/30; 10: 12/30, 6/30; 11: 7/30, 8/30; 12: 14/30, 12/30 |
 | `shared-line --nodes 600`  | 3 | 1: 28/30, 5/30; 2: 27/30, 4/30; 3: 25/30, 5/30; 4: 23/30, 5/30; 5: 30/30, 8/30; 6: 27/30, 5/30; 7: 24/30, 7/30; 8: 26/30, 6/30; 9: 25/30, 11/30; 10: 24/30, 3/30; 11: 28/30, 8/30; 12: 25/30, 11/30 |
 | `shared-line --nodes 600` with deposits | 3 | 1: 14/30, 13/30; 2: 12/30, 7/30; 3: 12/30, 5/30; 4: 12/30, 10/30; 5: 9/30, 11/30; 6: 7/30, 9/30; 7: 10/30, 7/30; 8: 8/30, 7/30; 9: 12/30, 8/30; 10: 12/30, 6/30; 11: 8/30, 8/30; 12: 13/30, 9/30 |
 
 `switches` ran on 10,000 nodes and on the evening of 22,000, and `online-times` with 200 trials. `bench/pings.py` ran on ed617076 with seven trials of one role at a time; the page has every run.
 
-These gave no result. `pings`, `file-pairs`, `shared-line` and `holders` on 10,000 nodes were stopped for lack of memory or CPU, as were the halves with deposits of version 2's `file-pairs`.
-A stray signal ended 14 runs, which were started again with the same seeds.
+These gave no result. `pings`, `file-pairs`, `shared-line`, `holders` and `depositors` on 10,000 nodes were stopped for lack of memory or CPU, as were the halves with deposits of version 2's `file-pairs`.
+A stray signal ended 14 runs. Those results are void, and the runs were started again with the same seeds.
