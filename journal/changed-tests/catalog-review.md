@@ -16,3 +16,21 @@ whoever made the browser open a `vesna:` link chose the time of a query that mar
 ## Ignored tests
 
 `measure_copy_store` is the bench target `copy_store`, and `print_network_figures`, which asserted nothing, is deleted.
+
+`measure_copy_store` is the bench target `copy_store`, and `print_network_figures`, which asserted nothing, is deleted. The body of
+`concurrent_long_searches_do_not_truncate_each_other` moved unchanged into a function, which a known issue's test shares.
+
+## Review
+
+A model that wrote none of these changes compared each with its diff.
+
+| Change | Verdict |
+| --- | --- |
+| The retitled collection | Stricter: it compares the whole listing, and the files are under the new title. |
+| The replaced known issue of `share remove` | Stricter: it checks the status, the end of the offer, the mirror's copy before and after, and Browse. |
+| `expect_undecided` | Right, and as strict: status 1 is the rule's answer, and the advice is printed only after the withdrawal has succeeded. The later assertions are unchanged. |
+| The restore without a shard | Weaker, since it ignored the exit status. It now requires 1. |
+| The read-only mirror | Weaker, since any failure passed. It now requires the advice of the review. |
+| The links in the page | Stricter in `editions.test.js`, which asserts that no lookup precedes the press. The same in `replaced-edition.test.js`. |
+| `measure_copy_store`, the long searches | The same. |
+| `print_network_figures` | No check is lost. But it was the only way to compute the table in `docs/internals/beacons.md`, which now names an earlier commit for that. Accepted while the schedule stays as it was there; whoever changes it has to restore the printer. |

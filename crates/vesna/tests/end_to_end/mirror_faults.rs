@@ -423,6 +423,7 @@ fn restore_without_the_shard_of_an_offline_mirror_hides_only_withdrawn_files() {
     maintainer.wait_for_friends();
     let output = maintainer.build_command(&["share", "remove", "radio"]).output().unwrap();
     let stderr = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(1), "{stderr}");
     assert!(stderr.starts_with("Stopped offering 2 files.\nerror: cannot compare"), "{stderr}");
     let restored = maintainer.query_json(&["catalog", "restore", &link, "--drop-missing"]);
     assert_eq!(restored[0]["file_count"], 0);
