@@ -202,6 +202,6 @@ These are model-run. In a trial, a model that had not written a feature used it 
 | Protocol | | [Version 2](reviews/version-2.md), [version 3](reviews/version-3.md), [routes and weights](reviews/routes-and-weights.md) |
 | Connections | [Filters](trials/filters.md), [a shutdown](trials/shutdown.md) | |
 | Sharing and deposits | [Sharing](trials/sharing.md), [deposits](trials/deposits.md) | [Deposits](reviews/deposits.md), [their limits](reviews/deposit-limits.md) |
-| Mirrors | [Mirrors](trials/mirrors.md), [browsing](trials/browsing.md) | [Catalogs](reviews/catalogs.md), [the model test](reviews/mirror-model.md) |
+| Mirrors | [Mirrors](trials/mirrors.md), [browsing](trials/browsing.md), [outdated entries](trials/catalog-review.md) | [Catalogs](reviews/catalogs.md), [the model test](reviews/mirror-model.md) |
 | Listening | [Downloads](trials/downloads.md), [the player](trials/listening.md), [devices](trials/devices.md) | |
 | The application | [Upgrades](trials/upgrade.md), [restores and the box](trials/restores-and-box.md) | [Release 0.2.0](reviews/the-application.md), [destructive operations](reviews/destructive-operations.md), [tests of known faults](reviews/known-faults.md) |

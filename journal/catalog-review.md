@@ -33,11 +33,13 @@ exits with status 1, `status` and the page warn, and a custodian releases no edi
 - A file that is added again has its name in the library, and no longer that with which it was removed.
 - A rename changes the entry in its shard. Removing and adding it would move it to mirrors that lack it.
 
+[A later trial](trials/catalog-review.md) found entries without a row, and changed when one is stored.
+
 ## Limits
 
 - A collection that was listed and replaced before its row existed is not known to be the user's.
 - Applying unlists the editions that name a withdrawn file, and does not list their successor, which may have files that the user has not named.
-- The review reads every shard after each change of the catalog or of the exclusions.
+- The review reads every shard after each change of the catalog or of the library.
 - With a custodian, a kept file that was withdrawn withholds each later version of its shard, as it did before.
 
 ## Trial

@@ -135,7 +135,7 @@ pub(crate) struct ManifestEntry {
     /// A keyed hash of a recording's visible directory, or 0. One ticket opens the files that share it.
     pub(crate) directory_tag: u64,
     /// For an edition, zero unless a file has left the path that it lists, which holds back its
-    /// release. While the library does not know a collection, each rename toggles a digest in it.
+    /// release. While the library does not know the edition, each rename toggles a digest in it.
     pub(crate) rename_digest: u64,
 }
 

@@ -12,7 +12,7 @@ mod review;
 mod saved;
 mod session;
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -218,12 +218,14 @@ impl Catalogs {
     /// With `drops_missing`, the catalog loses the shards that do not arrive, and mirrors keep their files.
     /// With `is_rollback`, mirrors remove the files that only this node's current edition lists,
     /// unless a shard does not arrive. That edition's withdrawals stay, unless `body` lists their files.
+    /// `deposited` has the user's files at the custodian, which the library may lack as yet.
     pub fn restore_catalog(
         &self,
         title: &str,
         body: &[u8],
         drops_missing: bool,
         is_rollback: bool,
+        deposited: &BTreeSet<ContentHash>,
         mut fetch_shards: impl FnMut(&[ContentHash]) -> Vec<Option<Vec<u8>>>,
     ) -> Result<OwnCatalog, Error> {
         let _guard = self.session.lock();
@@ -258,6 +260,7 @@ impl Catalogs {
         }
         // Mirrors delete replaced nodes at once, and a seized key may have forged the others.
         self.finish_session(shards, &mut session, &Catalog::default())?;
+        self.restore_origins(title, session.editor.catalog(), deposited)?;
         self.publish_session(title, &session)
     }
 

@@ -30,7 +30,7 @@ pub(crate) fn build_entry(keys: &ManifestKeys, file: LibraryFile, order: u64) ->
 }
 
 impl Replica {
-    /// Applies the library's state of `hashes`, and of the collections that this affects.
+    /// Applies the library's state of `hashes`, and of the editions that this affects.
     pub(super) fn update_files(&mut self, storage: &impl DepositorStorage, hashes: &[ContentHash]) {
         let mut keys = BTreeSet::new();
         let mut changed_keys = BTreeSet::new();
@@ -46,6 +46,12 @@ impl Replica {
         self.update_collections_naming(storage, &changed_keys, |_| true);
         // A member may have moved.
         self.update_collections_naming(storage, &keys, |slot| !slot.record.was_released);
+        let catalogs = self.iter_catalogs().filter(|(slot, _)| !slot.record.was_released);
+        for (key, hash) in
+            Vec::from_iter(catalogs.map(|(slot, it)| (slot.record.key(), it.file.hash)))
+        {
+            self.update_file(storage, key, &hash);
+        }
     }
 
     /// Applies the library's state of every entry, and of every file that it offers.

@@ -49,8 +49,7 @@ impl Replica {
             self.put_tombstone(key, cause);
         }
         self.remove_predecessors();
-        let catalogs = self.iter_editions().filter(|(_, entry)| entry.kind == FileKind::Catalog);
-        let catalogs = Vec::from_iter(catalogs.map(|(_, catalog)| &catalog.members));
+        let catalogs = Vec::from_iter(self.iter_catalogs().map(|(_, catalog)| &catalog.members));
         // An adopted catalog has no known members, and may name any shard.
         let is_named =
             |key| catalogs.iter().any(|it| it.is_empty() || it.binary_search(key).is_ok());
@@ -95,6 +94,10 @@ impl Replica {
                 storage.is_successor((&new.file, &new_location), (&old.file, &old_location))
             }
         })
+    }
+
+    pub(super) fn iter_catalogs(&self) -> impl Iterator<Item = (&Slot, &ManifestEntry)> {
+        self.iter_editions().filter(|(_, entry)| entry.kind == FileKind::Catalog)
     }
 
     pub(super) fn iter_collections_naming(
@@ -188,22 +191,23 @@ impl Replica {
             && collection.members.iter().all(was_released)
     }
 
-    /// Holds back the unreleased collections that name a recording and are unknown to the library, if
-    /// `old` and `new` differ in its path. More or fewer leading directories are no rename.
+    /// Holds back the unreleased editions that may name a recording and are unknown to the library, if
+    /// `old` and `new` differ in its path. For a collection, which has its own root, more or fewer
+    /// leading directories are no rename.
     pub(super) fn record_rename(&mut self, old: &FileInfo, new: &FileInfo) {
-        let [old_directory, new_directory] = [old, new].map(|file| Path::new(&file.directory));
-        let is_same_directory =
-            old_directory.ends_with(new_directory) || new_directory.ends_with(old_directory);
-        if old.name == new.name && is_same_directory {
+        if (&old.directory, &old.name) == (&new.directory, &new.name) {
             return;
         }
+        let [old_directory, new_directory] = [old, new].map(|file| Path::new(&file.directory));
+        let has_same_suffix = old.name == new.name
+            && (old_directory.ends_with(new_directory) || new_directory.ends_with(old_directory));
         let digest = compute_path_digest(old) ^ compute_path_digest(new);
         let keys = BTreeSet::from([self.keys.compute_row_key(&old.hash)]);
-        let collections = self
-            .iter_collections_naming(&keys)
+        let editions = (self.iter_collections_naming(&keys).filter(|_| !has_same_suffix))
+            .chain(self.iter_catalogs())
             .filter(|(slot, _)| slot.presence == Presence::Absent && !slot.record.was_released);
-        for key in Vec::from_iter(collections.map(|(slot, _)| slot.record.key())) {
-            self.modify_entry(key, |collection| collection.rename_digest ^= digest);
+        for key in Vec::from_iter(editions.map(|(slot, _)| slot.record.key())) {
+            self.modify_entry(key, |edition| edition.rename_digest ^= digest);
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use vesna_store::{CatalogChange, CatalogError};
 
-use crate::{ContentHash, Handle, OutdatedEntry, Reply};
+use crate::{Handle, OutdatedEntry, Reply};
 
 /// What becomes of an [`OutdatedEntry`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,22 +23,21 @@ impl Handle {
         self.run_procedure(|handle| Ok(handle.get_catalogs()?.list_outdated_entries()?))
     }
 
-    /// Carries out `decision` for the outdated entries `hashes`, in each catalog that has them.
+    /// Carries out `decision` for the `entries` that the user has seen, unless one has changed since.
     /// Returns the sum of [`crate::CatalogUpdate::postponed_count`].
     pub fn decide_entries(
         &self,
         decision: Decision,
-        hashes: BTreeSet<ContentHash>,
+        entries: BTreeSet<OutdatedEntry>,
     ) -> Reply<usize> {
         self.run_procedure(move |handle| {
             let catalogs = handle.get_catalogs()?;
-            let mut entries = catalogs.list_outdated_entries()?;
-            entries.retain(|entry| hashes.contains(&entry.hash));
-            let outdated_hashes = entries.iter().map(|entry| entry.hash).collect();
-            if let Some(&hash) = hashes.difference(&outdated_hashes).next() {
+            let outdated = BTreeSet::from_iter(catalogs.list_outdated_entries()?);
+            if let Some(&OutdatedEntry { hash, .. }) = entries.difference(&outdated).next() {
                 let error = CatalogError::CatalogEntryNotOutdated { hash };
                 return Err(vesna_store::Error::from(error).into());
             }
+            let entries = Vec::from_iter(entries);
             if decision == Decision::Keep {
                 catalogs.keep_entries(&entries)?;
                 return Ok(0);

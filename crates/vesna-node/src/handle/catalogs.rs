@@ -99,11 +99,19 @@ impl Handle {
             {
                 handle.resolve_link(own_link).wait()?;
             }
-            let catalog =
-                catalogs.restore_catalog(&title, body, drops_missing, !is_resolved, |hashes| {
+            let files = handle.list_deposited_files(0, usize::MAX).wait()?.files;
+            let own_hashes = files.into_iter().map(|deposited| deposited.file.hash).collect();
+            let catalog = catalogs.restore_catalog(
+                &title,
+                body,
+                drops_missing,
+                !is_resolved,
+                &own_hashes,
+                |hashes| {
                     let replies = hashes.iter().copied().take(MAX_PARALLEL_COUNT).map(fetch_part);
                     Vec::from_iter(replies).into_iter().map(|reply| reply.wait().ok()).collect()
-                })?;
+                },
+            )?;
             if !is_resolved {
                 handle.remove_waiting_catalogs(catalog.title.clone()).wait()?;
             }

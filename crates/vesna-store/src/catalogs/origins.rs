@@ -1,12 +1,12 @@
-//! The entries of a catalog that have their names from the user's library, and so can become outdated.
+//! What the entries of a catalog have from the user's library, and so can become outdated.
 //!
-//! A maintainer also lists files that the library never had, or has under other names. Those have
-//! no [`Origin`]. A file that is only missing from its disk is not outdated either.
+//! A maintainer also lists files that the library never had. Those have no [`Origin`]. A file that
+//! is only missing from its disk is not outdated either.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use vesna_proto::{ContentHash, FileInfo};
+use vesna_proto::{ContentHash, FileInfo, FileKind};
 
 use crate::collection::is_forbidden_in_path;
 use crate::library::{EntryState, LibraryEntry};
@@ -22,23 +22,36 @@ const ORIGINS: Table<OriginKey, Origin> = Table::new("catalog_origins");
 pub(super) struct Origin {
     /// The title of the collection, or of the one that is the recording's first directory.
     pub(super) title: Option<String>,
-    /// Each file that it names, and the digest of that path below `title`.
-    files: Vec<(ContentHash, u64)>,
+    files: Vec<(ContentHash, SourcePath)>,
+    /// The digest of a recording's listed path, which a restore can replace.
+    listed_digest: Option<u64>,
+}
+
+/// The path that the library must give a file for its entry to be current.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+enum SourcePath {
+    /// One that ends with the path that has this digest.
+    Digest(u64),
+    /// Any, since the maintainer has chosen the listed one.
+    Any,
+    /// This listed one, without any title of the user's. The library may have had it at an earlier
+    /// time, and need not have the file yet.
+    Unverified(String),
 }
 
 impl Origin {
-    /// Returns the origin of the listed recording `file`, if a restore has undone this one's rename.
-    pub(super) fn find_restored(&self, file: &FileInfo) -> Option<Self> {
-        let is_listed = Self::from_file(file, self.title.as_ref()).as_ref() == Some(self);
-        Self::from_file(file, None).filter(|_| !is_listed)
+    pub(super) fn iter_hashes(&self) -> impl Iterator<Item = ContentHash> {
+        self.files.iter().map(|(hash, _)| *hash)
     }
 
-    /// Returns the origin of the recording `file`, if that is listed below `title`.
-    fn from_file(file: &FileInfo, title: Option<&String>) -> Option<Self> {
-        let directory =
-            title.map_or(Some(&*file.directory), |it| strip_title(&file.directory, it))?;
-        let digest = compute_digest(&join_path(directory, &file.name));
-        Some(Self { title: title.cloned(), files: vec![(file.hash, digest)] })
+    fn from_recording(file: &FileInfo, title: Option<&String>, path: SourcePath) -> Self {
+        let listed_digest = Some(compute_digest(&join_path(&file.directory, &file.name)));
+        Self { title: title.cloned(), files: vec![(file.hash, path)], listed_digest }
+    }
+
+    /// Returns the origin of the recording `file`, whose path the maintainer has chosen.
+    pub(super) fn from_chosen_path(file: &FileInfo) -> Self {
+        Self::from_recording(file, None, SourcePath::Any)
     }
 }
 
@@ -82,9 +95,29 @@ impl<'a> LibraryNames<'a> {
 
     /// Returns the origin of the listed recording `file`, if the library gives it that path.
     pub(super) fn find_origin(&self, file: &FileInfo) -> Option<Origin> {
-        self.library.find_entry(&file.hash)?;
-        let titles = [None].into_iter().chain(self.titles.iter().map(Some));
-        titles.filter_map(|title| Origin::from_file(file, title)).find(|it| self.is_current(it))
+        let (title, digest) =
+            self.match_path(&file.hash, &join_path(&file.directory, &file.name))?;
+        Some(Origin::from_recording(file, title, SourcePath::Digest(digest)))
+    }
+
+    /// Returns what replaces the origin `old` of the listed recording `file`, if that is absent,
+    /// unverified or of another listed path. If the file `may_be_own`, so may any path of it.
+    pub(super) fn find_new_origin(
+        &self,
+        file: &FileInfo,
+        old: Option<&Origin>,
+        may_be_own: bool,
+    ) -> Option<Origin> {
+        if old.is_none() && !may_be_own {
+            return self.library.find_entry(&file.hash).and_then(|_| self.find_origin(file));
+        }
+        let path = join_path(&file.directory, &file.name);
+        let unverified = Origin::from_recording(file, None, SourcePath::Unverified(path));
+        match old.filter(|old| old.listed_digest == unverified.listed_digest) {
+            Some(old) if *old == unverified => self.find_origin(file),
+            Some(_) => None,
+            None => self.find_origin(file).or(Some(unverified)),
+        }
     }
 
     /// Returns the origin of each edition of the user's collections that `is_selected`.
@@ -96,9 +129,11 @@ impl<'a> LibraryNames<'a> {
         lists.retain(|list| !list.members.is_empty() && is_selected(&list.file.hash));
         let origins = lists.into_iter().filter_map(|list| {
             let Collection { title, members, .. } = Collection::parse(&list.content).ok()?;
-            let files = members.iter().map(|member| (member.hash, compute_digest(&member.path)));
-            let files = files.filter(|file| self.is_current_file(file)).collect();
-            Some((list.file.hash, Origin { title: Some(title), files }))
+            let files = (members.iter())
+                .filter(|member| self.library.find_entry(&member.hash).is_some())
+                .map(|member| (member.hash, SourcePath::Digest(compute_digest(&member.path))))
+                .collect();
+            Some((list.file.hash, Origin { title: Some(title), files, listed_digest: None }))
         });
         origins.collect()
     }
@@ -112,36 +147,74 @@ impl<'a> LibraryNames<'a> {
         origin.title.as_ref().is_some_and(|title| !self.titles.contains(title))
     }
 
-    /// Returns the other files of the outdated `origin` of the entry `hash`, if it has current ones.
-    pub(super) fn remove_outdated_names(
-        &self,
-        hash: &ContentHash,
-        mut origin: Origin,
-    ) -> Option<Origin> {
+    /// Returns the outdated `origin` after a decision to keep its entry, so that only a further
+    /// change of the library outdates that again.
+    pub(super) fn acknowledge_changes(&self, mut origin: Origin) -> Origin {
         origin.title.take_if(|title| !self.titles.contains(title));
-        origin.files.retain(|file| file.0 != *hash && self.is_current_file(file));
-        (!origin.files.is_empty()).then_some(origin)
+        origin.files.retain_mut(|file| {
+            let Some(LibraryEntry { file: own, .. }) = self.library.find_entry(&file.0) else {
+                return false;
+            };
+            if !self.is_current_file(file) {
+                file.1 = SourcePath::Digest(compute_digest(&join_path(&own.directory, &own.name)));
+            }
+            true
+        });
+        origin
     }
 
-    /// Returns the listed recording `file` under its current path, unless the library has no entry for it.
+    /// Returns the listed recording `file` under its current path, unless it has to be unlisted.
     pub(super) fn rename_file(&self, file: &FileInfo, origin: &Origin) -> Option<FileInfo> {
-        let entry = self.library.find_entry(&file.hash)?;
-        let mut paths = self.library.list_member_paths(&entry);
+        if FileKind::from_name(&file.name) == FileKind::Collection
+            || self.library.needs_unlisting(&file.hash)
+        {
+            return None;
+        }
         let has_title = |title: &str| strip_title(&file.directory, title).is_some();
-        paths.retain(|(title, _)| origin.title.is_some() || has_title(title));
-        let path = match paths.iter().max_by_key(|(title, _)| has_title(title)) {
-            Some((title, path)) => join_path(title, path),
-            None => join_path(&entry.file.directory, &entry.file.name),
+        let path = match self.library.find_entry(&file.hash) {
+            // A withdrawn copy may have a name that was never public.
+            Some(entry) if entry.state != EntryState::Withdrawn => {
+                let mut paths = self.library.list_member_paths(&entry);
+                paths.retain(|(title, _)| origin.title.is_some() || has_title(title));
+                match paths.iter().max_by_key(|(title, _)| has_title(title)) {
+                    Some((title, path)) => join_path(title, path),
+                    None => join_path(&entry.file.directory, &entry.file.name),
+                }
+            }
+            // The user has kept this file, and only its title is outdated.
+            _ if origin.files.iter().all(|it| self.is_current_file(it)) => {
+                join_path(strip_title(&file.directory, origin.title.as_ref()?)?, &file.name)
+            }
+            _ => return None,
         };
         let (directory, name) = path.rsplit_once('/').unwrap_or(("", &path));
         Some(FileInfo { directory: directory.to_owned(), name: name.to_owned(), ..file.clone() })
     }
 
-    fn is_current_file(&self, (hash, digest): &(ContentHash, u64)) -> bool {
+    fn is_current_file(&self, (hash, path): &(ContentHash, SourcePath)) -> bool {
+        match path {
+            SourcePath::Digest(digest) => self.has_current_path(hash, *digest),
+            SourcePath::Any => self.library.find_entry(hash).is_some(),
+            SourcePath::Unverified(path) => {
+                self.library.find_entry(hash).is_none() || self.match_path(hash, path).is_some()
+            }
+        }
+    }
+
+    /// Returns the title with which the listed `path` starts, if it needs one, and the digest of the
+    /// rest, if the library gives the file `hash` that path.
+    fn match_path(&self, hash: &ContentHash, path: &str) -> Option<(Option<&String>, u64)> {
+        let rests = self.titles.iter().filter_map(|it| Some((Some(it), strip_title(path, it)?)));
+        ([(None, path)].into_iter().chain(rests))
+            .map(|(title, rest)| (title, compute_digest(rest)))
+            .find(|(_, digest)| self.has_current_path(hash, *digest))
+    }
+
+    fn has_current_path(&self, hash: &ContentHash, digest: u64) -> bool {
         let entries = self.library.list_entries(hash);
         let is_missing = |entry: &LibraryEntry| entry.state == EntryState::Missing;
         let is_only_missing = entries.iter().all(is_missing);
-        (entries.iter()).any(|it| has_path(it, *digest) && (is_only_missing || !is_missing(it)))
+        (entries.iter()).any(|it| has_path(it, digest) && (is_only_missing || !is_missing(it)))
     }
 }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use vesna_proto::mirror::ShardSource;
+use vesna_proto::mirror::{Catalog, ShardSource};
 use vesna_proto::{ContentHash, FileInfo, FileKind};
 
 use super::origins::{LibraryNames, Origin, OriginKey, join_path};
@@ -15,7 +15,7 @@ use super::{CatalogChange, Catalogs, decode_catalog};
 use crate::Error;
 
 /// An entry of a catalog that the library has withdrawn, replaced or renamed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct OutdatedEntry {
     /// The title of the catalog.
     pub catalog: String,
@@ -30,10 +30,8 @@ pub struct OutdatedEntry {
 /// The last review, which reads every shard.
 #[derive(Default)]
 pub(super) struct CachedReview {
-    /// The revisions of the library's rules and of its lists, and the origins that were outdated.
-    inputs: Option<([u64; 2], Vec<OriginKey>)>,
-    /// The revision of the library's files.
-    files_revision: u64,
+    /// The revisions of the library's rules, lists and files.
+    revisions: Option<[u64; 3]>,
     entries: Vec<OutdatedEntry>,
 }
 
@@ -45,13 +43,13 @@ impl Catalogs {
         }
         let (_guard, mut cached) = (self.session.lock(), self.review.lock());
         let library = &self.library;
-        let revisions = [library.get_rules_revision(), library.get_collections_revision()];
-        let (files_revision, keys) = (library.get_revision(), self.list_outdated_origins());
-        // A second rename changes only the new path.
-        let may_be_renamed = !keys.is_empty() && cached.files_revision != files_revision;
-        let inputs = Some((revisions, keys));
-        if cached.inputs != inputs || may_be_renamed {
-            *cached = CachedReview { inputs, files_revision, entries: self.review_shards()? };
+        let revisions = Some([
+            library.get_rules_revision(),
+            library.get_collections_revision(),
+            library.get_revision(),
+        ]);
+        if cached.revisions != revisions {
+            *cached = CachedReview { revisions, entries: self.review_shards()? };
         }
         Ok(cached.entries.clone())
     }
@@ -64,7 +62,7 @@ impl Catalogs {
         let rows = entries.iter().filter_map(|entry| {
             let key = (entry.catalog.clone(), entry.hash);
             let origin = origins.0.get(&key)?.clone();
-            Some((key, names.remove_outdated_names(&entry.hash, origin)))
+            Some((key, Some(names.acknowledge_changes(origin))))
         });
         let rows = rows.collect();
         origins.commit_rows(&self.directory, rows)?;
@@ -103,8 +101,8 @@ impl Catalogs {
         Ok(files)
     }
 
-    /// Returns the rows for those of `files` that the library names so, and for the user's
-    /// collections that `session` lists and that have no row.
+    /// Returns the rows for the library's newly listed `files`, and for the user's collections that
+    /// `session` lists and that have no row.
     pub(super) fn find_origins<'a>(
         &self,
         title: &str,
@@ -116,8 +114,37 @@ impl Catalogs {
         let collections = names.list_collection_origins(|&hash| {
             session.editor.is_listed(&hash) && !origins.0.contains_key(&to_key(hash))
         });
-        let recordings = files.filter_map(|file| Some((file.hash, names.find_origin(file)?)));
+        // A collection has the paths of the time at which it was created.
+        let members = BTreeSet::from_iter(collections.iter().flat_map(|(_, it)| it.iter_hashes()));
+        let recordings = files.map(|file| {
+            let origin = names.find_new_origin(file, None, members.contains(&file.hash));
+            (file.hash, origin.unwrap_or_else(|| Origin::from_chosen_path(file)))
+        });
         recordings.chain(collections).map(|(hash, origin)| (to_key(hash), Some(origin))).collect()
+    }
+
+    /// Stores a row for each file of the restored `catalog` that is in the library or `deposited`.
+    /// The disk that knew where its path came from may be lost.
+    pub(super) fn restore_origins(
+        &self,
+        title: &str,
+        catalog: &Catalog,
+        deposited: &BTreeSet<ContentHash>,
+    ) -> Result<(), Error> {
+        let (shards, names) = (self.open_shards()?, LibraryNames::new(&self.library));
+        let (origins, mut rows) = (self.origins.lock().0.clone(), Vec::new());
+        for shard_hash in catalog.iter_file_shards() {
+            for file in convert_result(shards.read_shard(&shard_hash), shards)?.files() {
+                let key = (title.to_owned(), file.hash);
+                if FileKind::from_name(&file.name) == FileKind::Recording {
+                    let is_own = deposited.contains(&file.hash)
+                        || self.library.find_entry(&file.hash).is_some();
+                    let origin = names.find_new_origin(file, origins.get(&key), is_own);
+                    rows.extend(origin.map(|it| (key, Some(it))));
+                }
+            }
+        }
+        self.origins.lock().commit_rows(&self.directory, rows)
     }
 
     /// Replaces the rows of the `renamed` files, and erases those that `session` does not list.
@@ -140,12 +167,6 @@ impl Catalogs {
         Ok(())
     }
 
-    fn list_outdated_origins(&self) -> Vec<OriginKey> {
-        let (names, origins) = (LibraryNames::new(&self.library), self.origins.lock());
-        let outdated = origins.0.iter().filter(|(_, origin)| !names.is_current(origin));
-        outdated.map(|(key, _)| key.clone()).collect()
-    }
-
     /// It also makes the origins agree with the shards, as after a restore or an upgrade.
     fn review_shards(&self) -> Result<Vec<OutdatedEntry>, Error> {
         let (shards, names) = (self.open_shards()?, LibraryNames::new(&self.library));
@@ -161,11 +182,8 @@ impl Catalogs {
                     let old_origin = unlisted.remove(&key);
                     let new_origin = match (&old_origin, FileKind::from_name(&file.name)) {
                         (Some(_), FileKind::Collection) => None,
-                        (None, FileKind::Collection) => {
-                            collections.get(&file.hash).filter(|it| names.is_current(it)).cloned()
-                        }
-                        (Some(old), _) => old.find_restored(file),
-                        (None, _) => names.find_origin(file),
+                        (None, FileKind::Collection) => collections.get(&file.hash).cloned(),
+                        (old, _) => names.find_new_origin(file, old.as_ref(), false),
                     };
                     rows.extend(new_origin.clone().map(|it| (key, Some(it))));
                     let origin = new_origin.or(old_origin);

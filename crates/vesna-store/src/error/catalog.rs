@@ -32,7 +32,7 @@ pub enum CatalogError {
         "the catalog would list {total_size} bytes, and its planned size is {planned_bytes}; check the claimed sizes, or raise it with `vesna catalog create TITLE --planned-gb GB`"
     )]
     CatalogOverPlannedSize { total_size: u64, planned_bytes: u64 },
-    #[error("{hash} is not an outdated entry of your catalogs; `vesna catalog review` lists those")]
+    #[error("the entry {hash} has changed since it was shown; repeat `vesna catalog review`")]
     CatalogEntryNotOutdated { hash: ContentHash },
     #[error("the catalog does not list the file {hash}")]
     CatalogLacksFile { hash: ContentHash },

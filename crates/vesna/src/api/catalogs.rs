@@ -61,7 +61,7 @@ pub struct CatalogReview {
 #[serde(deny_unknown_fields)]
 pub struct CatalogDecision {
     pub decision: Decision,
-    pub hashes: BTreeSet<ContentHash>,
+    pub entries: BTreeSet<OutdatedEntry>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -135,10 +135,10 @@ async fn get_review(app: App) -> JsonResult<CatalogReview> {
 
 async fn decide_entries(
     app: App,
-    Input(CatalogDecision { decision, hashes }): Input<CatalogDecision>,
+    Input(CatalogDecision { decision, entries }): Input<CatalogDecision>,
 ) -> JsonResult<DecisionResponse> {
-    let decided_count = hashes.len();
-    let postponed_count = app.node.decide_entries(decision, hashes).await?;
+    let decided_count = entries.len();
+    let postponed_count = app.node.decide_entries(decision, entries).await?;
     Ok(Json(DecisionResponse { decided_count, postponed_count }))
 }
 

@@ -13,7 +13,7 @@ pub(crate) struct Response {
     status: u16,
     /// The status line and the headers, in lower case.
     head: String,
-    body: String,
+    pub(crate) body: String,
 }
 
 impl Response {

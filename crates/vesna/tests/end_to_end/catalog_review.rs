@@ -2,10 +2,12 @@
 
 use std::fs;
 
+use crate::api::send_as_owner;
 use crate::browse::list_names;
 use crate::catalog_releases::{release_catalog, release_files};
 use crate::catalogs::{create_catalog, get_text, start_mirror, wait_for_mirror};
-use crate::deposits::get_status;
+use crate::deposit_withdrawals::{restore_backup, wait_until_complete};
+use crate::deposits::{get_status, start_deposit, wait_for_deposit};
 use crate::harness::{TestNode, start_line, wait_until};
 use crate::mirror::get_mirror_status;
 
@@ -201,4 +203,149 @@ fn restored_edition_with_a_withdrawn_file_and_a_replaced_name_needs_a_decision()
     publisher.expect_success(&["catalog", "review", "--apply"]);
     publisher.expect_success(&["catalog", "restore", &get_text(&update, "hash")]);
     assert_eq!(list_outdated_paths(publisher), ["Ivanov.mp3 > Anonymous.mp3", "witness.mp3"]);
+}
+
+fn sign_collection(node: &TestNode, title: &str) -> String {
+    let arguments = ["collection", "create", "radio/News", "--sign", "--title", title];
+    get_text(&node.query_json(&arguments)[0], "stable_link")
+}
+
+#[test]
+fn withdrawn_file_is_unlisted_and_not_renamed_to_its_copy() {
+    let (node, _) = list_own_files();
+    node.share_file("Private/Ivanov.mp3", b"1");
+    expect_undecided(&node, &["share", "remove", "radio/News/1.mp3"]);
+    assert_eq!(list_outdated_paths(&node), ["News/1.mp3"]);
+    node.expect_success(&["catalog", "review", "--apply"]);
+    assert_eq!(count_listed_files(&node), 1);
+}
+
+#[test]
+fn collection_that_is_added_after_a_rename_releases_no_replaced_name() {
+    let [publisher, custodian, listener] = &start_line();
+    let [link, programme_link, _] = release_catalog(publisher, custodian);
+    publisher.share_file("News/Ivanov.mp3", b"testimony");
+    sign_collection(publisher, "News");
+    rename_file(publisher, "radio/News/Ivanov.mp3", "radio/News/Anonymous.mp3");
+    publisher.expect_success(&["catalog", "add", &programme_link]);
+    let expected = ["News.vesna-collection", "News/Ivanov.mp3 > News/Anonymous.mp3"];
+    assert_eq!(list_outdated_paths(publisher), expected);
+    sign_collection(publisher, "News");
+    publisher.expect_success(&["catalog", "review", "--apply"]);
+    release_files(publisher, 0);
+    assert_eq!(list_names(listener, &[&link, "News"]), ["1.mp3", "Anonymous.mp3"]);
+}
+
+/// Returns the nodes and the link of a catalog whose maintainer has restored a backup, and has not
+/// shared anything since. An edition with `Trial/Ivanov.mp3` waits at the custodian.
+fn restore_with_waiting_edition() -> ([TestNode; 3], String) {
+    let [mut publisher, custodian, listener] = start_line();
+    let link = create_catalog(&publisher);
+    publisher.expect_success(&["catalog", "add", &publisher.share_file("witness.mp3", b"witness")]);
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 4, 0]);
+    let hash = publisher.share_file("Trial/Ivanov.mp3", b"testimony");
+    publisher.expect_success(&["catalog", "add", &hash]);
+    wait_until_complete(&publisher);
+    restore_backup(&mut publisher);
+    wait_until(|| get_status(&publisher)["own"]["state"] == "complete");
+    publisher.write_file("radio/witness.mp3", b"witness");
+    ([publisher, custodian, listener], link)
+}
+
+#[test]
+fn restored_catalog_releases_no_name_that_the_library_replaces_later() {
+    let ([publisher, _custodian, listener], link) = &restore_with_waiting_edition();
+    publisher.expect_success(&["catalog", "restore", link]);
+    assert!(list_outdated_paths(publisher).is_empty());
+    publisher.share_file("Trial/Anonymous.mp3", b"testimony");
+    assert_eq!(list_outdated_paths(publisher), ["Trial/Ivanov.mp3 > Trial/Anonymous.mp3"]);
+    release_files(publisher, 0);
+    assert_eq!(list_names(listener, &[link]), ["witness.mp3"]);
+}
+
+#[test]
+fn edition_from_before_a_restore_releases_no_directory_name_that_is_hidden_later() {
+    let ([publisher, _custodian, listener], link) = &restore_with_waiting_edition();
+    publisher.write_file("radio/Trial/Ivanov.mp3", b"testimony");
+    publisher.expect_success(&["share", "add", "radio", "--no-directory-names"]);
+    release_files(publisher, 0);
+    assert_eq!(list_names(listener, &[link]), ["witness.mp3"]);
+}
+
+#[test]
+fn kept_entry_is_outdated_again_by_a_further_change() {
+    let (node, _) = list_own_files();
+    rename_file(&node, "radio/News", "radio/Evening");
+    node.expect_success(&["catalog", "review", "--keep"]);
+    assert!(list_outdated_paths(&node).is_empty());
+    rename_file(&node, "radio/Evening/1.mp3", "radio/Evening/one.mp3");
+    node.share_file("Evening/2.mp3", b"redacted");
+    assert_eq!(list_outdated_paths(&node), ["News/1.mp3 > Evening/one.mp3", "News/2.mp3"]);
+}
+
+#[test]
+fn removed_title_leaves_the_path_of_a_kept_file() {
+    let node = TestNode::start();
+    for name in ["1", "2"] {
+        node.share_file(&format!("News/{name}.mp3"), name.as_bytes());
+    }
+    create_catalog(&node);
+    node.expect_success(&["catalog", "add", &sign_collection(&node, "Ivanov")]);
+    expect_undecided(&node, &["share", "remove", "radio/News/2.mp3"]);
+    node.expect_success(&["catalog", "review", "--keep"]);
+    expect_undecided(&node, &["collection", "remove", "radio/News"]);
+    let expected = ["Ivanov.vesna-collection", "Ivanov/1.mp3 > News/1.mp3", "Ivanov/2.mp3 > 2.mp3"];
+    assert_eq!(list_outdated_paths(&node), expected);
+    node.expect_success(&["catalog", "review", "--apply"]);
+    assert!(list_outdated_paths(&node).is_empty());
+    assert_eq!(count_listed_files(&node), 2);
+}
+
+#[test]
+fn edit_of_a_file_with_a_chosen_name_and_rename_of_one_that_was_shared_later_are_outdated() {
+    let node = TestNode::start();
+    node.share_file("1.mp3", b"1");
+    create_catalog(&node);
+    let lines = [("1", "chosen.mp3"), ("2", "2.mp3")].map(|(content, name)| {
+        let hash = blake3::hash(content.as_bytes()).to_string();
+        serde_json::json!({ "hash": hash, "name": name, "size": 1 }).to_string()
+    });
+    node.write_file("files.jsonl", lines.join("\n").as_bytes());
+    node.expect_success(&["catalog", "add", "--files", "files.jsonl"]);
+    assert!(list_outdated_paths(&node).is_empty());
+    node.write_file("radio/2.mp3", b"2");
+    node.expect_success(&["share", "accept", "radio/2.mp3"]);
+    rename_file(&node, "radio/2.mp3", "radio/two.mp3");
+    node.share_file("1.mp3", b"redacted");
+    assert_eq!(list_outdated_paths(&node), ["2.mp3 > two.mp3", "chosen.mp3"]);
+}
+
+#[test]
+fn decision_for_a_shown_rename_does_not_unlist_the_file() {
+    let (node, _) = list_own_files();
+    rename_file(&node, "radio/News/1.mp3", "radio/News/one.mp3");
+    let entries = node.query_json(&["catalog", "review"]);
+    node.share_file("News/one.mp3", b"edited");
+    let body = serde_json::json!({ "decision": "apply", "entries": entries }).to_string();
+    let response = send_as_owner(&node, "POST /api/catalogs/review", &[], &body);
+    assert!(response.body.contains("catalog_entry_not_outdated"), "{}", response.body);
+    assert_eq!(count_listed_files(&node), 2);
+}
+
+#[test]
+fn question_shows_an_unlisting_before_many_renames() {
+    let node = TestNode::start();
+    for index in 0..21 {
+        node.write_file(&format!("radio/News/{index}.mp3"), index.to_string().as_bytes());
+    }
+    node.share_file("witness.mp3", b"witness");
+    create_catalog(&node);
+    for file in node.query_json(&["share", "files"]) {
+        node.expect_success(&["catalog", "add", &get_text(&file, "hash")]);
+    }
+    rename_file(&node, "radio/News", "radio/Evening");
+    let output = node.build_command(&["share", "remove", "radio/witness.mp3"]).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(stderr.contains("unlist witness.mp3"), "{stderr}");
 }

@@ -40,6 +40,8 @@ export async function openCatalogReview() {
     throw error;
   });
   if (entries.length === 0) return outdatedEntries.refresh();
+  // Renames must not push a deletion out of the shown entries.
+  entries.sort((left, right) => Number(left.new_path !== null) - Number(right.new_path !== null));
   const dialog = new Dialog(translate("review.title"));
   const list = createElement("ul", { className: "preview-list", tabIndex: 0 });
   list.append(...entries.slice(0, MAX_SHOWN_COUNT).map(createEntryRow));
@@ -63,8 +65,8 @@ export async function openCatalogReview() {
       ],
       submitLabel: "review.submit",
       async onSubmit() {
-        const [decision, hashes] = [select.value, entries.map(({ hash }) => hash)];
-        const { postponed_count: count } = await sendRequest("POST", PATH, { decision, hashes });
+        const decision = select.value;
+        const { postponed_count: count } = await sendRequest("POST", PATH, { decision, entries });
         refreshLibrary();
         if (decision === "keep") return dialog.close();
         dialog.show(

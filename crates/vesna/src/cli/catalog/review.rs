@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
 use clap::Args;
-use vesna_node::{ContentHash, ContentLink, Decision, OutdatedEntry};
+use vesna_node::{ContentLink, Decision, OutdatedEntry};
 
 use crate::api::Client;
 use crate::api::types::{CatalogDecision, DecisionResponse};
@@ -47,18 +47,24 @@ pub(super) fn run_review(
     ReviewArguments { apply, keep, files }: ReviewArguments,
     format: Format,
 ) -> Result<()> {
-    let entries = list_entries(client)?;
+    let mut entries = list_entries(client)?;
     if !apply && !keep {
         if entries.is_empty() {
             print_notice("No entry of your catalogs is outdated.");
         }
         return entries.iter().try_for_each(|it| format.print_result(it, describe_entry(it)));
     }
-    let hashes = match files.is_empty() {
-        true => entries.iter().map(|entry| entry.hash).collect(),
-        false => files.iter().map(|file| file.hash).collect(),
-    };
-    send_decision(client, if apply { Decision::Apply } else { Decision::Keep }, hashes, format)
+    if !files.is_empty() {
+        let hashes = BTreeSet::from_iter(files.iter().map(|file| file.hash));
+        entries.retain(|entry| hashes.contains(&entry.hash));
+        let outdated_hashes = entries.iter().map(|entry| entry.hash).collect();
+        if let Some(hash) = hashes.difference(&outdated_hashes).next() {
+            bail!(
+                "{hash} is not an outdated entry of your catalogs; `vesna catalog review` lists those"
+            );
+        }
+    }
+    send_decision(client, if apply { Decision::Apply } else { Decision::Keep }, entries, format)
 }
 
 /// Shows the outdated entries, if there are any. In a terminal, it asks for the decision.
@@ -76,10 +82,12 @@ pub(in crate::cli) fn check_catalogs(
 }
 
 fn request_decision(client: &Client, format: Format) -> Result<()> {
-    let entries = list_entries(client)?;
+    let mut entries = list_entries(client)?;
     if entries.is_empty() {
         return Ok(());
     }
+    // Renames must not push a deletion out of the shown entries.
+    entries.sort_by_key(|entry| entry.new_path.is_some());
     print_notice("Your catalog does not follow your library by itself. It would change so:");
     for entry in entries.iter().take(MAX_SHOWN_COUNT) {
         print_notice(format_args!("  {}", describe_entry(entry)));
@@ -96,17 +104,19 @@ fn request_decision(client: &Client, format: Format) -> Result<()> {
         Some(false) => Decision::Keep,
         None => bail!("{}; {ADVICE}", describe_count(&entries)),
     };
-    send_decision(client, decision, entries.iter().map(|entry| entry.hash).collect(), format)
+    send_decision(client, decision, entries, format)
 }
 
 fn send_decision(
     client: &Client,
     decision: Decision,
-    hashes: BTreeSet<ContentHash>,
+    entries: Vec<OutdatedEntry>,
     format: Format,
 ) -> Result<()> {
-    let response: DecisionResponse =
-        client.post("catalogs/review", &CatalogDecision { decision, hashes })?;
+    let response: DecisionResponse = client.post(
+        "catalogs/review",
+        &CatalogDecision { decision, entries: entries.into_iter().collect() },
+    )?;
     let files = format_count(response.decided_count as u64, "file");
     match decision {
         Decision::Keep => format.print_outcome(&response, format_args!("Kept {files} listed."))?,
