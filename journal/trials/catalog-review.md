@@ -1,6 +1,6 @@
 # Trial of a catalog's review
 
-A model ran these tests, and had not written [the code](../catalog-review.md). It ran 30 scenarios on one to three real nodes on loopback, five of them with a
+A model ran these tests, and had not written [the code](../catalog-review.md). It ran 32 scenarios on one to three real nodes on loopback, five of them with a
 pseudo-terminal, and one in Chromium, in English and at 360 px in Russian. Expectations came from the manual.
 
 ## What broke
@@ -15,6 +15,7 @@ pseudo-terminal, and one in Chromium, in English and at 360 px in Russian. Expec
 | Leak | An edit of a file that `--files` named; a rename of one that was accepted after its listing | No question | Every own file has a row, and a change of the library ends the cached review. |
 | Loss | An edit while the question shows a rename, and `y` | The file was unlisted. | A decision carries the shown entries, and is refused if one differs. |
 | Loss | A withdrawal beside 20 undecided renames | The question hid the unlisting, and `y` applied it. This was found in the source, and seen in its test. | Unlistings come first. |
+| Wrong answer | A listed directory of over 255 bytes | A shard cuts it, so the entry was outdated from the start. | The row has the digest of the cut path. |
 | Manual | `--recordings-only`, `--no-directory-names` | They exit with 1, and the changelog omitted them. | It names them. |
 
 Most had one cause: an entry without a row counted as somebody else's. The rejected rule was to question every listed path that differs from the library's.

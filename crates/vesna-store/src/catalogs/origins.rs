@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use vesna_proto::terms::cut_text;
 use vesna_proto::{ContentHash, FileInfo, FileKind};
 
 use crate::collection::is_forbidden_in_path;
@@ -45,7 +46,9 @@ impl Origin {
     }
 
     fn from_recording(file: &FileInfo, title: Option<&String>, path: SourcePath) -> Self {
-        let listed_digest = Some(compute_digest(&join_path(&file.directory, &file.name)));
+        // A shard cuts a longer directory.
+        let directory = cut_text(&file.directory, u8::MAX.into());
+        let listed_digest = Some(compute_digest(&join_path(&directory, &file.name)));
         Self { title: title.cloned(), files: vec![(file.hash, path)], listed_digest }
     }
 

@@ -349,3 +349,17 @@ fn question_shows_an_unlisting_before_many_renames() {
     let stderr = String::from_utf8(output.stderr).unwrap();
     assert!(stderr.contains("unlist witness.mp3"), "{stderr}");
 }
+
+#[test]
+fn directory_that_a_shard_cuts_is_outdated_only_by_a_rename() {
+    let node = TestNode::start();
+    let directory = format!("{0}/{0}", "я".repeat(70));
+    let hash = node.share_file(&format!("{directory}/1.mp3"), b"1");
+    create_catalog(&node);
+    node.expect_success(&["catalog", "add", &hash]);
+    assert!(list_outdated_paths(&node).is_empty());
+    rename_file(&node, &format!("radio/{directory}/1.mp3"), &format!("radio/{directory}/2.mp3"));
+    assert_eq!(list_outdated_paths(&node).len(), 1);
+    node.expect_success(&["catalog", "review", "--apply"]);
+    assert!(list_outdated_paths(&node).is_empty());
+}
