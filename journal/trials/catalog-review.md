@@ -41,3 +41,4 @@ The first fix of the restore was incomplete: it held the restored edition, and t
 - `catalog restore HASH` lists an edited file's old version again without a question, unless that was withdrawn.
 - If a new file takes the name of a listed one whose own new name is still pending, the review proposes to unlist that one. Accepting it makes that a rename.
 - `catalog review --apply` without hashes applies whatever is outdated then, which may be more than an earlier command showed.
+- A restored catalog asks once about each own file whose directory a shard has cut.

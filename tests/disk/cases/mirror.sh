@@ -26,7 +26,7 @@ test_mirror_on_a_read_only_disk_offers_nothing_until_it_can_write() {
     wait_until has_friend_field replica '"online":true'
     wait_until has_mirror_field replica '"write_failure":"cannot write'
     if run_quietly maintainer share remove maintainer/share; then fail "the catalog needs no decision"; fi
-    grep -qF "vesna catalog review --apply" "$root/output" || fail "share remove has another error"
+    grep -qF "vesna catalog review --apply" output || fail "share remove has another error"
     run_quietly maintainer catalog review --keep
     if run_command maintainer search withdrawn --json | grep -qF "$withdrawn_hash"; then fail "the copy is offered"; fi
     mount -o remount,bind,rw replica/data/mirror
