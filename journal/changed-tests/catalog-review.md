@@ -17,9 +17,6 @@ whoever made the browser open a `vesna:` link chose the time of a query that mar
 
 `measure_copy_store` is the bench target `copy_store`, and `print_network_figures`, which asserted nothing, is deleted.
 
-`measure_copy_store` is the bench target `copy_store`, and `print_network_figures`, which asserted nothing, is deleted. The body of
-`concurrent_long_searches_do_not_truncate_each_other` moved unchanged into a function, which a known issue's test shares.
-
 ## Review
 
 A model that wrote none of these changes compared each with its diff.
@@ -32,5 +29,5 @@ A model that wrote none of these changes compared each with its diff.
 | The restore without a shard | Weaker, since it ignored the exit status. It now requires 1. |
 | The read-only mirror | Weaker, since any failure passed. It now requires the advice of the review. |
 | The links in the page | Stricter in `editions.test.js`, which asserts that no lookup precedes the press. The same in `replaced-edition.test.js`. |
-| `measure_copy_store`, the long searches | The same. |
+| `measure_copy_store` | The same. |
 | `print_network_figures` | No check is lost. But it was the only way to compute the table in `docs/internals/beacons.md`, which now names an earlier commit for that. Accepted while the schedule stays as it was there; whoever changes it has to restore the printer. |
