@@ -83,6 +83,8 @@ mod streams;
 #[cfg(target_os = "linux")]
 mod terminal;
 mod upgrade;
+#[cfg(target_os = "linux")]
+mod upgrade_0_3_0;
 mod upgrade_12702c6;
 mod upgrade_fb2d487;
 #[cfg(unix)]
