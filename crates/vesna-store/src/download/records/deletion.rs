@@ -16,14 +16,14 @@ use super::record::resolve_parent;
 use super::state::{Edit, TrackedRecord};
 use super::{DayCount, DownloadOrigin, DownloadRecord, DownloadRecords, Tombstone};
 use crate::error::IoResultExt;
-use crate::{Error, platform};
+use crate::{Changeset, Error, platform};
 
 /// A deletion or the end of an offer that is in effect, and is not yet stored.
 #[derive(Default)]
 pub(in crate::download) struct UnstoredRemoval {
-    edits: Vec<Edit>,
+    edits: Box<[Edit]>,
     /// The path whose directory is flushed first, and the entry that is restored after a failure.
-    erased: Option<(PathBuf, TrackedRecord)>,
+    erased: Option<(PathBuf, Box<TrackedRecord>)>,
     /// The canonical paths whose entries the library must erase.
     library_paths: Vec<PathBuf>,
 }
@@ -130,8 +130,8 @@ impl DownloadRecords {
         library_paths.extend((record.origin != DownloadOrigin::Found).then_some(canonical_path));
         library_paths.iter().for_each(|path| self.library.report_deleted_file(path));
         self.library.delete_tree_if_unused(hash);
-        let erased = Some((path.to_owned(), entry));
-        Ok(UnstoredRemoval { edits, erased, library_paths })
+        let erased = Some((path.to_owned(), Box::new(entry)));
+        Ok(UnstoredRemoval { edits: edits.into(), erased, library_paths })
     }
 
     /// Flushes each directory of `removals` once, stores them in one transaction, and returns the
@@ -153,20 +153,26 @@ impl DownloadRecords {
         let flushed = removals.iter().zip(&results).filter(|(_, result)| result.is_ok());
         let edits = flushed.flat_map(|(removal, _)| &removal.edits);
         // Another download may have taken a path since its deletion, and has stored its own row.
-        let edits = Vec::from_iter(edits.filter(|edit| !state.is_superseded(edit)).cloned());
+        let mut changes = Changeset::default();
+        for edit in edits.filter(|edit| !state.is_superseded(edit)) {
+            edit.add_changes(&self.directory, &mut changes);
+        }
         drop(state);
-        let commit_result = self.commit_edits(&writer, edits).map_err(Arc::new);
+        let commit_result = self.directory.commit(changes).map_err(Arc::new);
         let mut library_paths = HashSet::new();
         for (removal, result) in removals.iter().zip(&mut results) {
             if result.is_ok() && !removal.edits.is_empty() {
                 *result = commit_result.clone();
             }
             if result.is_ok() {
+                let ended_offers =
+                    removal.edits.iter().filter(|edit| matches!(edit, Edit::EndOffer(_)));
+                self.apply_edits(ended_offers.cloned());
                 library_paths.extend(removal.library_paths.iter().map(PathBuf::as_path));
             } else if let Some((path, entry)) = &removal.erased
                 && self.get_entry(path).is_none()
             {
-                self.apply_edits([Edit::Put(path.clone(), entry.clone())]);
+                self.apply_edits([Edit::Put(path.clone(), TrackedRecord::clone(entry))]);
                 self.update_held_file(None, Some((path, entry)));
             }
         }
@@ -250,7 +256,7 @@ impl DownloadRecords {
         };
         // The offer ends even if that cannot be stored.
         self.library.hold_file(entry.record.canonical_path.as_deref().unwrap_or(path), *hash, None);
-        UnstoredRemoval { edits: vec![Edit::EndOffer(path.to_owned())], ..Default::default() }
+        UnstoredRemoval { edits: [Edit::EndOffer(path.to_owned())].into(), ..Default::default() }
     }
 }
 
