@@ -68,6 +68,26 @@ after a completion, a check could erase the record before the request's row was 
 ends only when the requests are stored. A kill within that second could still repeat the download of a file that was gone, until the completion joined the
 record's transaction (`edition-renames.md`).
 
+## Deleting many files
+
+Each file had its own flush of the directory and its own commit, under the records' lock: 34 s for 5,000, where 0.2.1 took 2.9 s. Now a file is still unlinked directly after its check,
+and its record leaves the memory at once, so that no periodic check reports it as missing. The last job of the command flushes each directory and commits all rows. After a failure, the records
+return, and the user repeats the command. After a kill, more files than before can be gone with their records still stored. They are missing downloads, and Delete was not confirmed.
+
+`bench/downloads.py --count 5000 --size 20000`, debug builds, old and new alternately, on an ext4 disk with `discard`:
+
+| Version | Time, s | Load average | Memory afterwards, MB |
+| --- | --- | --- | --- |
+| One commit for each file | 102, 215, 218 | 106 to 170 | 71 to 76 |
+| One commit for all | 19.7, 32.9, 22.9 | 116 to 149 | 80 |
+| One commit for each file | 171, 176, 102 | 66 to 95 | 73 |
+| One commit, and unlinks on four threads | 7.4, 3.7, 3.8 | 66 to 97 | 86 to 89 |
+| The same, with fewer copies of the records | 3.3 | about 100 | 83 |
+
+I expected the commits to be all of it. But an unlink waits for the disk too, and the lock had serialized them: bare unlinks of such files took 17 and 20 s for 5,000 on one thread, and 4.0 and 5.9 s on four.
+So deletions share the lock. Checking all files before unlinking any was not built, since hashing large files would leave minutes in which the user can replace a checked one.
+The cost is the memory of one large transaction. A partial download still has its own flush.
+
 ## Wrong guesses
 
 - I planned to serve downloads and store their trees outside the library. That would have repeated its reader, its cache and its handling of a passphrase. The library holds

@@ -11,7 +11,8 @@ examined, 6 to 11 searches for the word were open. In the simulator, with one se
 **Fix.** Only samples make a sample common, and all 40 lists are whole on each seed. All queries still make a page common, and still count for the holder's budgets.
 Counting only samples there too was not tried: a flood of page queries would then keep the class of an honest series.
 
-**Cost.** A word that is searched up to about three times a second is now paged by each of its searches, within the limits of a busy network. The wire is unchanged. Every holder still counts
+**Cost.** A word that is searched up to about three times a second is now paged by each of its searches, within the limits of a busy network. `searches-only --nodes 150 --broad-share 0.1` had the same
+traffic before and after on two seeds, but it sends no page query. The wire is unchanged. Every holder still counts
 the same queries, so the flag tells no holders apart, and anyone could already set it with six samples. The anonymity benchmark was not run again.
 
 **Test.** `page_queries_of_other_searches_do_not_make_a_word_common`.
