@@ -31,6 +31,8 @@ Apart from those of [the catalog's review](catalog-review.md), from their diffs:
 | [`MatchingResults`](checker-months.md) | It accepts only what the manual documents. Its 13 negative cases include another month, year and field. |
 | The transfers' `Testbed` | It marks a delay of zero unless a test sets one. No assertion changed. |
 | `relay_that_discards_cells_in_one_direction_is_reported` | Its interceptor moved out of the function, unchanged. |
+| [Two tests of `remove_download`](records.md#one-transaction-for-a-deletion) | As strict: one more call, which the node makes too. |
+| [The known issue of continued searches](memory.md#continued-searches) | Weaker than its first version of the same day: it computes the budget, and would miss a result that grows beyond `RESULT_BYTES`. It is expected to fail, and so guards no promise. |
 
 ## The fixes
 
