@@ -188,6 +188,7 @@ Besides the decisions, there are [measurements](#measurements), [trials and revi
 | Subject | Files |
 | --- | --- |
 | 40,000 nodes | [The full peak](full-peak.md); [losing its busiest relays](relay-outage.md); [the first steps from 200 to 40,000](measurements/scale.md) |
+| 100,000 nodes | [The harder target and the evening of 40,000, in the simulator](hundred-thousand.md) |
 | What limits a fetch | [Bottlenecks and rooflines](measurements/fetch-bottlenecks.md); [under more load](measurements/limits-of-a-fetch.md); [a relay's core](measurements/relay-throughput.md) |
 | What limits a search | [Traffic against its targets](measurements/search-traffic.md); [bytes and seconds](measurements/search-limits.md); [a series at peak](measurements/series-at-peak.md) |
 | Versions on real processes | [The baseline](measurements/baseline.md); [version 1](measurements/version-1-figures.md); [version 2](measurements/version-2-at-peak.md) and [its figures](measurements/version-2-figures.md); [version 3](measurements/version-3-on-real-processes.md); [its later changes](measurements/speed-changes-on-real-processes.md); [0.3.0 against both releases](measurements/release-comparison.md) |
