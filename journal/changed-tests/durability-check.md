@@ -42,4 +42,5 @@ Apart from those of [the catalog's review](catalog-review.md), from their diffs:
 | The hold of locators, c8959d03 | None was found by reading. A timeout has no hold, but its deadline counts from a cell that the relay has seen, so it shows no round trip. |
 | Stalled downloads, 3ffcd858 | A stalled download that is being played still defers all other slow ones until it breaks. That costs only time, and stays: four more downloads would compete with the stream. |
 | Delete in one transaction | None was found by reading. Every removal passes the one place that commits the batch, and a row is erased only after its directory's flush. |
+| [Page queries and common words](../bugs/page-queries-make-a-word-common.md), 3a11c38f | By reading, it gives a prober nothing new: six samples set the same flag and class before, page queries can now do less to a sample, and both counts are of public floods. No guesser of the anonymity benchmark times that flag, before or after. |
 | The feed that replied `edition_not_found` | A downloaded edition is now stored for a followed link that has none, without a query. An own edition is not, since it may be unreleased. A link that has a list still changes only by a poll or an import. `feed_of_a_link_that_no_poll_has_found_lists_the_downloaded_edition` fails without it. |
