@@ -7,6 +7,7 @@
 | Those that call `expect_undecided` outside `catalog_review.rs` | A withdrawal of a listed file must exit with status 1 and name `catalog review`. It had to succeed. | That is [the new rule](../catalog-review.md). |
 | `restore_without_the_shard_of_an_offline_mirror_hides_only_withdrawn_files` | Its `share remove` must stop the offer, and then say that the catalog cannot be compared. | The test has deleted the shards. |
 | The read-only mirror in `tests/disk/cases/mirror.sh` | Its `share remove` must fail, and `catalog review --keep` follows. | The new rule |
+| The podcast apps in `tests/browser/devices.test.js` | Its `share remove` must exit with status 1 and name `catalog review`. The later assertions are unchanged. The review below does not cover it. | The new rule: the publisher has a catalog. |
 
 ## A link from another program
 

@@ -360,11 +360,11 @@ test("gpodder and mpv get the downloaded episodes of a feed, and nothing else", 
     assert.equal((await fetchUrl(refusedUrl)).status, expected, refusedUrl);
   }
 
-  await publisher.runCommand(
-    "share",
-    "remove",
-    join(publisher.homeDirectory, "Recordings", FIRST_NAME),
-  );
+  const withdrawnPath = join(publisher.homeDirectory, "Recordings", FIRST_NAME);
+  await assert.rejects(publisher.runCommand("share", "remove", withdrawnPath), {
+    code: 1,
+    stderr: /run `vesna catalog review --apply` or `--keep`\n$/,
+  });
   await owner.runCommand("follow", "refresh");
   assert.equal((await fetchUrl(url)).text.match(/<item>/g).length, 1);
   assert.equal((await fetchUrl(`${url}/${hash}.wav`)).status, 404);

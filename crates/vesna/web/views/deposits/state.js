@@ -2,6 +2,7 @@
 
 import { sendRequest } from "../../lib/api.js";
 import { Resource, status } from "../../lib/resources.js";
+import { outdatedEntries } from "../library/state.js";
 
 /**
  * @typedef {"not_entry" | "offline" | "outdated" | "unanswered" | "sending" | "complete"
@@ -77,5 +78,6 @@ export const deposits = new Resource(
 export async function changeDeposits(method, path, body) {
   await sendRequest(method, `/api/deposits/${path}`, body);
   deposits.refresh();
+  outdatedEntries.refresh();
   status.refresh();
 }

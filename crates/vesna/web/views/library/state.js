@@ -49,13 +49,17 @@ import { Resource, downloads, status } from "../../lib/resources.js";
 /** @typedef {{ catalog: string, hash: string, path: string, new_path: string | null }} OutdatedEntry */
 
 const POLL_INTERVAL_MS = 2000;
-const REVIEW_INTERVAL_MS = 15_000;
+const UNDECIDED_INTERVAL_MS = 15_000;
+const DECIDED_INTERVAL_MS = 3_600_000;
 
-/** What the user's catalogs still list although the library has taken it back. */
+/**
+ * What the user's catalogs still list although the library has taken it back. Each action that can
+ * add an entry refreshes it, and a command reports its own.
+ */
 export const outdatedEntries = new Resource(
   /** @returns {Promise<OutdatedEntry[]>} */
   async () => (await sendRequest("GET", "/api/catalogs/review")).entries,
-  () => REVIEW_INTERVAL_MS,
+  ({ length }) => (length > 0 ? UNDECIDED_INTERVAL_MS : DECIDED_INTERVAL_MS),
 );
 
 /** `revision` changes whenever the list of files does. */
