@@ -64,14 +64,31 @@ All have seed 1, and `--sparse 64`.
 | Evening | `bench-evening --nodes 40000 --mirrors placed --steady-rate-mbit 3 --measure-from-s 40 --duration-s 140` | Real | 140; 40 to 120 | 180; 18 |
 | Mirrors on | The same with `--steady-rate-mbit 6.5 --fetch-load 0.52` | Stand-ins | 140; 40 to 120 | 69; 10 |
 | 100,000 | `bench-copies --nodes 100000 --load 2.5 --measure-from-s 30 --duration-s 70` | Stand-ins | Stopped at 60; 30 to 40 | 232; 36 |
+| Its baseline | The same with `--nodes 40000`, and without `--load` | Stand-ins | The same | 85; 13 |
+| Its evening | `bench-evening --nodes 100000 --load 2.5 --mirrors placed --steady-rate-mbit 3 --measure-from-s 30 --duration-s 80` | Stand-ins | The same | 89; 23 |
+| Its evening | The same | Real | **No result:** it reached its limit of 48 GiB after 10 s | 44; 50 |
 
 `--mirrors-stay-online` keeps all mirrors on. For half of them, every second one of the 4,531 that it adds was made online in the scenario file, so three quarters of the mirrors are online.
 
 [Scale](../docs/internals/scale.md#in-the-simulator) has the results.
 
+The baseline's 10.1 / 5.17 is close to the 10.6 / 5.1 of [real processes](relay-outage.md), whose load and length differ a little.
+
 ## What limits growth
 
-- **100,000 nodes deliver less than is asked of them.** 550 fetches a second ask for about 190 Gbit/s, and 150 were stored. The running count rose from 21,000 to 23,700 in 30 s.
+| | 40,000 | 100,000 | The evening of 40,000 | The evening of 100,000 |
+| --- | --- | --- | --- | --- |
+| Rate of the fetches of 30 to 40 s, at 60 s | 10.12 / 5.17 | 8.20 / 4.85 | 4.56 / 1.57 | 3.07 / 0.95 |
+| Links that a data cell crosses, mean | 9.2 | 10.3 | 12.2 | 13.6 |
+| Upload of a mean node, Mbit/s: data; searches | 17.8; 0.8 | 17.4; 1.6 | 9.6; 0.8 | 8.8; 2.0 |
+| Gbit/s: requested by new fetches; stored | 73; 69 | 189; 150 | 13; 14 | 32; 29 |
+
+- **Route length limits the rate at peak.** A node sends as much data at either size, but each byte crosses 12% more links, and 13% less is delivered for each node. That is a fifth less than the new fetches
+  request, so the running count rises, and a longer run would miss the 90% by more. The report calls the count level, because its thirds differ by only 8%.
+- **In the evening, searches take the weak relays' lines too.** At 1,000 a second they take 0.9 Mbit/s of a mean mobile line, from 0.44, and up to 78% of an uplink. The run does not separate that from the longer routes.
+  It alone had broken circuits: 49 at downloaders, of which 47 were `congested`.
+- **The room for 20 relays is used up in the evening of 100,000.** 3.3% of the hits that arrive have crossed more, and 0.52% are lost by it. [Idle lines](route-length.md) had 0.1% and 0.005%, so the holds of busy relays add much.
+  Copies hide the loss, and recall is 99.96%. A file with one holder would be at about the target of 99.5% for one query; that was not run.
 - **The duplicate filter** was replaced in these runs, so its fill is calculated: 1,120 queries a second, with locators and pages, for 56 s are 63,000 of about 280,000.
 
 ## Wrong guesses
@@ -79,6 +96,7 @@ All have seed 1, and `--sparse 64`.
 - **That the flood was nearly all of the cost.** With the flood modelled, the run of 3,000 nodes still took 60% of its time. Cells cost about 10 µs a hop, and at 1,000 searches a second, hits cross twice as many links as data.
 - **That a load could stand in for the background queries alone.** At 100,000 nodes, 550 of the 1,000 searches belong to fetches, which need their routes.
 - **That cache misses were the rest.** Prefetching gained under a tenth. No function then had over 6% of the profile.
+- **That the evening of 100,000 would fit with the real flood.** It took over 1 MB for each online node. So no run has the real flood at that size and rate.
 - **That 14 threads give 14 cores.** Each window of 6 ms waits for its slowest thread. Beside other work, they used 5 to 10.
 
 The first run of 100,000 was killed by accident at 37 s, with two smaller ones. They left no results, and were repeated.
