@@ -38,3 +38,42 @@ Each row includes other commits, so the steps are not the gain of one change.
 - At a load average above 120, unshaped Tor with the `Vanilla` scheduler measured 88 Mbit/s and Vesna 123, which looked like a win.
   At a load of 20 to 50, Tor reached 228 and Vesna 114. Tor was short of CPU, while Vesna is limited by its round trip. Only the second pair is
   published.
+
+## The earlier figures
+
+Vesna ran at a load average of 1 to 3, and Tor at another time, at 10 to 70. The first table has home links, and the second unshaped ones.
+
+| File | System | Runs | Time, s | Rate, Mbit/s | CPU s per relayed GB | RSS, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 MB | Vesna | 3 | 3.8 (3.6–5.6) | 10.6 (7.2–11.0) | 18 (18–22) | 16 |
+| | Tor | 5 | 13.5 (11.5–21.2) | 3.0 (1.9–3.5) | 126 (109–147) | 76 |
+| 20 MB | Vesna | 3 | 10.4 (10.3–10.8) | 15.4 (14.8–15.5) | 15.5 (15.5–16.0) | 16 |
+| | Tor | 4 | 42 (37–45) | 3.8 (3.6–4.4) | 95 (92–98) | 79 |
+| 200 MB | Vesna | 3 | 91.3 (90.1–91.4) | 17.5 (17.5–17.8) | 14.1 (14.0–14.2) | 17 |
+| | Tor | 3 | 527 (505–562) | 3.0 (2.8–3.2) | 123 (123–123) | 101 |
+
+| File | System | Runs | Rate, Mbit/s | CPU s per relayed GB | RSS, MB |
+| --- | --- | --- | --- | --- | --- |
+| 5 MB | Vesna | 3 | 22 (19–24) | 9 (8–10) | 20 |
+| 20 MB | Vesna | 3 | 56 (54–56) | 6.0 (5.8–7.0) | 21 |
+| 200 MB | Vesna | 3 | 209 (202–222) | 5.0 (5.0–5.1) | 22 |
+| | Tor | 3 | 33 (30–38) | 41 (35–43) | 111 |
+| | Tor with `Schedulers Vanilla` | 5 | 228 (148–286) | 24 (23–26) | 101 |
+
+## The runs of 0.3.0
+
+A `dist` build of ed61707 and Tor ran in turn, in three rounds, at a raised priority beside other work. Each cell is one new network, with the rates of its downloads in Mbit/s, then
+the median relay's CPU s per GB. An accidental signal to the machine's processes voided one run of `idle-hops`, which was repeated. It had 11.2, 15.9 and 17.9.
+
+| Links, file | System | Round 1, load 28 to 97 | Round 2, load 68 to 179 | Round 3, load 66 to 147 |
+| --- | --- | --- | --- | --- |
+| Home, 5 MB | Vesna | 7.4, 10.9; 14, 10 | 10.5, 11.2; 11, 10 | 10.4, 11.4; 14, 14 |
+| | Tor | 3.5, 3.9; 65, 46 | 3.9, 3.0; 40, 54 | 4.3, 2.8; 43, 61 |
+| Home, 20 MB | Vesna | 15.1, 15.5; 10, 9.5 | 15.1, 15.2; 9.5, 9.5 | 14.0, 15.6; 13.5, 12 |
+| | Tor | 3.4, 3.5; 61, 69 | 3.0, 3.0; 55, 64 | 3.6, 5.0; 60, 54 |
+| Unshaped, 200 MB | Vesna | 152, 205; 4.5, 4.4 | 172, 151; 4.0, 4.1 | 102, 128; 5.0, 5.1 |
+| | Tor | 40; 21.6 | 38; 18.8 | 38; 21.9 |
+| | Tor with `Vanilla` | 263, 293; 16.2, 15.1 | 75, 76; 14.4, 13.9 | 71, 69; 16.6, 16.3 |
+| `idle-hops`: 5, 20 and 200 MB, from the hit | Vesna | 11.1, 15.9, 17.8 | 10.6, 15.4, 17.9 | 10.6, 15.9, 17.9 |
+
+Tor's CPU time on home links is about half of its earlier figure, and Vesna's two thirds, so only figures of one series compare. Tor did not fetch 200 MB on home links again.
