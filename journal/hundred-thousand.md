@@ -81,7 +81,9 @@ The baseline's 10.1 / 5.17 is close to the 10.6 / 5.1 of [real processes](relay-
 | Rate of the fetches of 30 to 40 s, at 60 s | 10.12 / 5.17 | 8.20 / 4.85 | 4.56 / 1.57 | 3.07 / 0.95 |
 | Links that a data cell crosses, mean | 9.2 | 10.3 | 12.2 | 13.6 |
 | Upload of a mean node, Mbit/s: data; searches | 17.8; 0.8 | 17.4; 1.6 | 9.6; 0.8 | 8.8; 2.0 |
-| Gbit/s: requested by new fetches; stored | 73; 69 | 189; 150 | 13; 14 | 32; 29 |
+| Gbit/s: requested by new fetches; stored | 73; 69 | 189; 150 | 15; 14 | 32; 29 |
+
+Below its first row, the evening of 40,000 has the means of its whole run. Requests are those of 20 to 70 s.
 
 - **Route length limits the rate at peak.** A node sends as much data at either size, but each byte crosses 12% more links, and 13% less is delivered for each node. That is a fifth less than the new fetches
   request, so the running count rises, and a longer run would miss the 90% by more. The report calls the count level, because its thirds differ by only 8%.
