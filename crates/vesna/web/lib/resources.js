@@ -8,6 +8,8 @@ import { ApiError, renewLoginCode, sendRequest } from "./api.js";
 const ACTIVE_INTERVAL_MS = 1000;
 /** A change of the status's counters refreshes the other resources. */
 const STATUS_INTERVAL_MS = 3000;
+/** Each response has the last two minutes, so the graph loses no sample. */
+const TRAFFIC_INTERVAL_MS = 4000;
 /** Catches the changes that no counter shows, such as the reason why a friend is offline. */
 const IDLE_INTERVAL_MS = 15_000;
 
@@ -86,7 +88,7 @@ export const status = new Resource(fetchStatus, () => STATUS_INTERVAL_MS);
 export const traffic = new Resource(
   /** @returns {Promise<TrafficSample[]>} */
   async () => (await sendRequest("GET", "/api/traffic")).samples,
-  () => STATUS_INTERVAL_MS,
+  () => TRAFFIC_INTERVAL_MS,
 );
 
 export const downloads = new Resource(
