@@ -11,6 +11,7 @@ Bugs of the features of 0.3.0 are in the [trials and reviews](../README.md#trial
 | Bug | Test of what remains |
 | --- | --- |
 | [A friend can confirm that a node downloads a file](friend-confirms-a-download.md) | `friend_confirms_that_a_node_downloads_a_file` |
+| [A restored catalog keeps the name of a file that is renamed before it is shared again](restored-catalog-misses-a-rename.md) | `review_misses_a_rename_between_a_restore_and_the_first_share` |
 | [Searches miss files on slow lines](slow-lines-lose-results.md) | `slow_holder_misses_searches_at_the_peak` |
 | [In a busy network, a holder that returned was found after up to 45 minutes](returned-holder-is-found-late.md) | `many_waiting_downloads_find_a_returned_holder_late` |
 | [A policed line moved to TCP that kept failing](policed-line-moves-to-failing-tcp.md) | `trial_of_tcp_interrupts_a_policed_link` |

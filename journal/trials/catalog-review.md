@@ -36,9 +36,34 @@ The first fix of the restore was incomplete: it held the restored edition, and t
 ## Limits
 
 - After a restore and `share add`, the review proposes to take a collection's title out of the paths, until that collection is created again.
-- Without a custodian, a file that is renamed between a lost disk's `catalog restore` and its first `share add` keeps its old, already public name without a question.
-  So does one that `--auto` accepts after its listing, and that is renamed before any review.
-- `catalog restore HASH` lists an edited file's old version again without a question, unless that was withdrawn.
-- If a new file takes the name of a listed one whose own new name is still pending, the review proposes to unlist that one. Accepting it makes that a rename.
-- `catalog review --apply` without hashes applies whatever is outdated then, which may be more than an earlier command showed.
 - A restored catalog asks once about each own file whose directory a shard has cut.
+
+## A second trial
+
+Another model reproduced the cases that the first had left open, and looked for more of their kind.
+
+| Steps | Result | Verdict |
+| --- | --- | --- |
+| `catalog restore` with an empty library, and `share add` of a listed file under a new name | The old name stays without a question. | [An open defect](../bugs/restored-catalog-misses-a-rename.md) |
+| `--files` lists a file that `--auto` accepts later; a rename before any review | The same | The rule: the path was not from the library. |
+| An edit, `--apply`, and `catalog restore HASH` of the edition before it | The old version is listed again without a question. | The command's meaning: it has to undo a seized key's removals. The manual now warns of it. |
+| A new file takes a listed one's name, whose own new name is pending | The review proposes to unlist it, and to rename it once it is accepted. | The rule: a pending name must not be published. The manual now says so. |
+| Another edit between `catalog review` and `--apply` without hashes | The command decides whatever is outdated by then. | Its documented default. The manual now says so. |
+| `catalog remove`, a rename, deletion of the local file, and `catalog add HASH` | The old name was listed again without a question. | **A leak, fixed:** the path of a missing file now outranks the one with which it was removed. |
+| `collection create`, an edit and a rename, and `catalog add` | The old version is listed without a question. A custodian withheld the catalog, and `deposit status` named the file. | A limit, now in the manual: the library no longer knows that content. |
+
+### Times
+
+A catalog of 100,000 entries, of which 1,000 or 20,000 are own files. These are three runs with each, of a development build without friends, with its data in memory, on 32 cores at a load average of 115.
+
+| Command | Time |
+| --- | --- |
+| `status` without a change | 0.01 to 0.04 s |
+| The first `status` after a change through the API | 0.51 to 0.64 s |
+| `share remove` of one listed file, with its review | 0.51 to 0.64 s; 0.02 s without a catalog |
+
+### Requests of an idle page
+
+The page sent up to 45 requests in the minute that `privacy.test.js` counts, which is its limit: 20 for the status, 20 for the traffic graph, 4 for the downloads and one for the mirror.
+A first response that arrives after the simulated clock's first step removes one request of its kind, so six runs counted 41 to 45. With the graph polled every 4 s, six runs counted 36 to 40.
+Two of each six were paused at random times.

@@ -34,6 +34,7 @@ use crate::cipher::generate_bytes;
 use crate::collection::normalize_title;
 use crate::directory::{CATALOG_DIRECTORY, SharedDocument};
 use crate::error::{CatalogError, IoResultExt};
+use crate::library::EntryState;
 use crate::list_members::list_catalog_members;
 use crate::{
     Announcement, COLLECTION_SUFFIX, CopyDescription, CopyStore, DataDirectory, Edition,
@@ -190,8 +191,12 @@ impl Catalogs {
     /// Returns the description of the file `hash` that is known without asking the network.
     pub fn find_own_description(&self, hash: &ContentHash) -> Option<FileInfo> {
         let document = self.document.get_snapshot();
-        let removed = document.removed.iter().rfind(|file| file.hash == *hash).cloned();
-        // The file may have been removed for its name.
+        let mut removed = document.removed.iter().rfind(|file| file.hash == *hash).cloned();
+        // The file may have been removed for its name. A missing one has a path, but no tags.
+        let entry = self.library.find_entry(hash).filter(|it| it.state != EntryState::Withdrawn);
+        if let Some((removed, entry)) = removed.as_mut().zip(entry) {
+            (removed.directory, removed.name) = (entry.file.directory, entry.file.name);
+        }
         let own = self.library.find_by_locator(&hash.to_locator());
         own.into_iter().chain(removed).find(Shard::can_list)
     }

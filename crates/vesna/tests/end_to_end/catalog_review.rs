@@ -363,3 +363,32 @@ fn directory_that_a_shard_cuts_is_outdated_only_by_a_rename() {
     node.expect_success(&["catalog", "review", "--apply"]);
     assert!(list_outdated_paths(&node).is_empty());
 }
+
+#[test]
+#[should_panic(expected = "known issue: the review omits")]
+fn known_issue_review_misses_a_rename_between_a_restore_and_the_first_share() {
+    let [publisher, restored] = &start_line();
+    let link = create_catalog(publisher);
+    publisher.expect_success(&["catalog", "add", &publisher.share_file("Ivanov.mp3", b"1")]);
+    restored.expect_success(&["catalog", "restore", &link]);
+    restored.share_file("Anonymous.mp3", b"1");
+    let paths = list_outdated_paths(restored);
+    restored.expect_success(&["catalog", "restore", &link]);
+    assert_eq!(list_outdated_paths(restored), ["Ivanov.mp3 > Anonymous.mp3"]);
+    assert!(!paths.is_empty(), "known issue: the review omits the rename of Ivanov.mp3");
+}
+
+#[test]
+fn removed_file_that_is_added_again_has_its_new_name_while_it_is_missing() {
+    let [publisher, listener] = &start_line();
+    let hash = publisher.share_file("Ivanov.mp3", b"testimony");
+    publisher.share_file("other.mp3", b"other");
+    let link = create_catalog(publisher);
+    publisher.expect_success(&["catalog", "add", &hash]);
+    publisher.expect_success(&["catalog", "remove", &hash]);
+    rename_file(publisher, "radio/Ivanov.mp3", "radio/Anonymous.mp3");
+    fs::remove_file(publisher.resolve_path("radio/Anonymous.mp3")).unwrap();
+    publisher.expect_success(&["share", "add", "radio"]);
+    publisher.expect_success(&["catalog", "add", &hash]);
+    assert_eq!(list_names(listener, &[&link]), ["Anonymous.mp3"]);
+}
