@@ -193,3 +193,5 @@ The tests of a line give `seed: flagged users, flagged controls`. † is ed61707
 
 These gave no result. `pings`, `file-pairs`, `shared-line`, `holders` and `depositors` on 10,000 nodes were stopped for lack of memory or CPU, as were the halves with deposits of version 2's `file-pairs`.
 A stray signal ended 14 runs. Those results are void, and the runs were started again with the same seeds.
+
+On da4c025f, after the fixes of deferral and of page queries, `searches --nodes 1000` gave the same counts as on c8959d03 for seeds 1 to 3. So that workload probably does not reach those fixes.

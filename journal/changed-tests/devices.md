@@ -25,3 +25,8 @@ both answers differed from that for an unreachable catalog, which the test did n
 
 Reviewed against 054b79e5 by a model that did not write them: all three are as strict. Each of the five removed assertions has a successor that compares the answer with that
 for an absent file, and those of the three lookups also require the exact reason. The helpers moved unchanged. No test had a followed own link, which [leaked](../trials/devices.md#leaks).
+
+## A race with the phone's reload
+
+`removal ends a device's access, and no other's` sent the phone a visibility event to hasten its next request. The phone polls by itself, and reloads when it is refused, which once destroyed
+the script that sent the event. The event is gone. The same assertion now requires that the phone notices the removal without it.

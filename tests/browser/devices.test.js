@@ -15,7 +15,6 @@ import {
   findRow,
   openView,
   scanQrCode,
-  setHidden,
   submitSearch,
   useBrowser,
 } from "./support/browser.js";
@@ -382,7 +381,6 @@ test("removal ends a device's access, and no other's", async () => {
   await clickButton(findRow(ownerPage, "<i>Phone"), "End access");
   await clickButton(ownerPage.getByRole("dialog"), "End access");
   await ownerPage.getByRole("dialog").waitFor({ state: "detached" });
-  await setHidden(phone, false);
   await phone.getByText("This device is not paired").waitFor();
   await Promise.all([phone.close(), ownerPage.close()]);
 });
