@@ -30,3 +30,6 @@ for an absent file, and those of the three lookups also require the exact reason
 
 `removal ends a device's access, and no other's` sent the phone a visibility event to hasten its next request. The phone polls by itself, and reloads when it is refused, which once destroyed
 the script that sent the event. The event is gone. The same assertion now requires that the phone notices the removal without it.
+
+Reviewed from the diff by a model that did not write it: as strict. The assertion and its timeout are unchanged, and the phone was never hidden, so the event only hastened a poll.
+The feed's test in that file now expects `share remove` to exit with status 1, by [the catalog's new rule](catalog-review.md). It still requires that the feed drops the episode.
