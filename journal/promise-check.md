@@ -59,7 +59,7 @@ were among their node's four newest, and none had a break. They were [deferred](
 | A shorter pause | | Not built: 28 deferred downloads already take most of a line of 256 kbit/s. |
 | A download that is silent behind a short queue is not slow | 93.7 | The relay's queue is long. |
 | A stalled download is not slow | 99.6 | One that was already deferred then stayed so, which the new test showed. |
-| **A stalled download does not count among the four** | **99.9** | Chosen. It has not run on real processes. |
+| **A stalled download does not count among the four** | **99.9** | Chosen. [The repeat](#the-repeat-after-the-last-fixes) ran it on real processes. |
 
 `downloads_that_get_no_answer_defer_no_other` fails on all four seeds without the change, and passes on 40 with it.
 `downloads_behind_one_bottleneck_finish_one_after_another` fails on 1 of 40 seeds, as before. A source of several of a user's downloads can now end a deferral by withholding cells; it could already do so by breaking a circuit.
@@ -106,6 +106,45 @@ Nine errors that were planted in a record were each reported. No bug was planted
 - The old routes first had eight relays whose disks grew. A restart creates `reserve.vesna`, of a fixed 256 KiB. The scan of memory also made the driver late, after the last timed request.
 - A trial with a debug build ended with a stray SIGHUP, and the first storm on seed 2 with a race in the driver. Neither had a wrong file. The storm was repeated.
 - A run of the tree on seed 3, at c8959d03, is void: a stray signal from other work ended processes on the machine. It violated only the driver's punctuality, and was repeated.
+
+## The repeat after the last fixes
+
+A model that wrote neither the node nor these checkers ran each of these once on the `dist` build of da4c025f, with the options and seeds above. It had made
+[two small fixes](changed-tests/durability-check.md#the-fixes) of that build. Only the page and the name that `catalog add` gives a missing file (698b4fd0) changed afterwards.
+The presets ran one after another, beside the drivers and CI.
+
+| Preset | CPU, % | Completed files | Recall, % | Slowest report, s | Largest node, MB | Violated |
+| --- | --- | --- | --- | --- | --- | --- |
+| `faults`, seed 1 | 72 | 221 | 99.68 | 8.2 | 45.5 | none |
+| Seed 2 | 73 | 207 | 99.63 | 8.9 | 44.3 | none |
+| Seed 3 | 86 | 220 | 99.44 | 13.7 | 45.6 | none |
+| Seed 4 | 100 | 222 | 99.63 | 12.3 | 49.4 | none |
+| Seed 5 | 99 | 196 | 99.32 | 7.8 | 43.2 | none |
+| `line-faults` | 96 | 23 | 100 | 11.7 | 26.7 | none |
+| `busy-relay` | 81 | 0 | 100 | | 42.1 | none; 99.95% of 1,869 downloads advanced within 10 s |
+
+| The driver, seed 1 | Faults | Files | Certain reports; the slowest, s | Longest stall, s | Recall on a working path | Violated |
+| --- | --- | --- | --- | --- | --- | --- |
+| Tree | 39 | 220 | 48; 8.5 | 18.1 | 6,299 of 6,299 | **`CompleteRecord`** |
+| Tree, with bursts | 39 | 207 | 50; 8.6 | 12.8 | 19,795 of 19,795 | **`CompleteRecord`, `BoundedMemory`** |
+| Mesh | 40 | 355 | | 12.1 | 10,778 of 10,778 | **`CompleteRecord`** |
+| Storm | 508 | 1,319 | | 14.4 | 671 of 671 | **`CompleteRecord`** |
+| Old routes | 19, and 532 rotations | 9 | | 2.1 | 8,057 of 8,057 | **`CompleteRecord`** |
+
+**`CompleteRecord`:** the driver was late nine times, by 1.03 to 2.16 s for a limit of 1 s. Each was within 10 s of the start of a preset's 400 nodes, which had a higher
+priority. Running both at once was the mistake. Those runs say less about time limits, and were not repeated.
+
+**`BoundedMemory`:** all nine searching nodes peaked at 50.3 to 54.6 MB, where the first run stayed under 45. Relays and holders stayed under 31 MB. The starved driver fell behind its schedule,
+and then caught up with up to 807 searches a second instead of 400. So each of those nodes had 885 to 956 searches open at once. The five peaks that were read before that were 41 MB at most.
+That fits [the known issue](bugs/open-searches-exceed-memory-bound.md) of a thousand open searches, which add 16 to 21 MB. A fifth of a burst's searches are for a common word, so a part may come from
+[the fix of page queries](bugs/page-queries-make-a-word-common.md). No run separated the two, and it is not fixed.
+
+| `tests/faults/run SEED 300`, with [the stricter rules](changed-tests/durability-check.md#the-check) | Events | Kills | Power losses | Rollbacks | Violated |
+| --- | --- | --- | --- | --- | --- |
+| Seed 21 | 33,817 | 154 | 726 | 18 | none |
+| Seed 22 | 32,662 | 123 | 599 | 8 | none |
+
+`DepositStays` had no case in either.
 
 ## Review of eedf619
 
