@@ -135,7 +135,7 @@ The presets ran one after another, beside the drivers and CI.
 priority. Running both at once was the mistake. Those runs say less about time limits, and were not repeated.
 
 **`BoundedMemory`:** all nine searching nodes peaked at 50.3 to 54.6 MB, where the first run stayed under 45. Relays and holders stayed under 31 MB. The starved driver fell behind its schedule,
-and then caught up with up to 807 searches a second instead of 400. So each of those nodes had 885 to 956 searches open at once. The five peaks that were read before that were 41 MB at most.
+and then caught up with up to 807 searches a second instead of 400. So each of those nodes had 885 to 956 searches open at once. The six peaks that were read before that were 41 MB at most.
 That fits [the known issue](bugs/open-searches-exceed-memory-bound.md) of a thousand open searches, which add 16 to 21 MB. A fifth of a burst's searches are for a common word, so a part may come from
 [the fix of page queries](bugs/page-queries-make-a-word-common.md). No run separated the two, and it is not fixed.
 
