@@ -135,6 +135,27 @@ These are the first runs on version 3, all of 09b72b9. The earlier releases were
 Fetches also arrive at the nodes that are cut off, and the checker's `NoFailure` excused all 52 failures. Seed 1 has 59 violations of `MatchingResults`, of which only the first was kept.
 There, `march 1992` found a name with `1992-03-21`, as documented. The checker accepts that since 64fc0c6, but did not see this history again.
 
+## The last fixes
+
+da4c025 has 3ffcd85 and 3a11c38 too. It ran alone, with its own checker, on a third machine whose host was busy. *Wait* is the virtual CPUs' total wait for that host, in seconds.
+No measured fetch stalled or failed, and no circuit broke.
+
+| Preset, seed | Rate | From the warm-up | Completed | Recall, % | Search | Memory | CPU | Wait | Violated |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Slow lines, 1 | 0.66 / 0.282 | 0.73 / 0.115 | 7 of 32 | 99.95 | 2.67 | 29.0; 37.2 | 2.4; 74 | 2,155 | **`PunctualHarness`, `NoFailure`, `Recall`** |
+| 2 | 2.13 / 0.322 | 0.99 / 0.248 | 11 of 31 | 100.00 | 2.45 | 28.3; 34.8 | 2.1; 50 | 638 | none |
+| 3 | 1.65 / 0.312 | 1.12 / 0.270 | 9 of 32 | 100.00 | 2.49 | 28.4; 35.0 | 2.1; 46 | 396 | none |
+| Pooled | 1.32 / 0.293 | 0.95 / 0.174 | 27 of 95 | 99.98 | 2.53 | 28.5; 37.2 | 2.2 | | |
+| The evening, 1 | 5.76 / 0.597 | 3.47 / 0.091 | 58 of 134 | 100.00 | 2.35 | 28.6; 38.7 | 2.0; 51 | | none |
+| 2 | 5.86 / 0.881 | 3.07 / 0.052 | 78 of 157 | 99.98 | 2.30 | 29.0; 41.7 | 2.1; 54 | | none |
+| 3 | 5.58 / 0.663 | 3.44 / 0.339 | 70 of 170 | 100.00 | 2.21 | 28.7; 42.6 | 2.2; 57 | | none |
+| Pooled | 5.81 / 0.751 | 3.27 / 0.092 | 206 of 461 | 99.99 | 2.29 | 28.8; 42.6 | 2.1 | 42 | |
+
+On seed 1 of the slow lines, the host withheld over a third of the CPU time, and the harness issued 14,031 operations late. The checker counts 48 failures and a recall of 95.25%,
+with the warm-up. The first failure, at 17 s, says `the node is not running`. The load is the likely cause, but the history was not kept and the seed was not repeated.
+
+The pooled rates are within 7% of those above. The evening's slowest 5% is 3 to 17% lower on each seed, which these runs cannot separate from the difference between the machines.
+
 ## One node
 
 `searches-only` ran once on the second machine, with b7cc18c: 1.8% of a core, 26.9 and 34.8 MB, an upload of 0.82 and a recall of 100.00%. The others ran with ed61707, beside other work.
