@@ -137,7 +137,11 @@ priority. Running both at once was the mistake. Those runs say less about time l
 **`BoundedMemory`:** all nine searching nodes peaked at 50.3 to 54.6 MB, where the first run stayed under 45. Relays and holders stayed under 31 MB. The starved driver fell behind its schedule,
 and then caught up with up to 807 searches a second instead of 400. So each of those nodes had 885 to 956 searches open at once. The six peaks that were read before that were 41 MB at most.
 That fits [the known issue](bugs/open-searches-exceed-memory-bound.md) of a thousand open searches, which add 16 to 21 MB. A fifth of a burst's searches are for a common word, so a part may come from
-[the fix of page queries](bugs/page-queries-make-a-word-common.md). No run separated the two, and it is not fixed.
+[the fix of page queries](bugs/page-queries-make-a-word-common.md). It is not fixed.
+
+To separate the two, that mode ran once more on an almost idle machine, on da4c025f and on c8959d03, which lacks that fix, side by side. The driver was punctual in both. **Each still broke `BoundedMemory`,**
+on one and the same node: 51.2 MB with the fix, and 50.8 without it. So the fix is not the cause, and the late driver explains only part of the excess. Why ed617076 stayed under 45 MB is not known.
+No other rule was violated.
 
 | `tests/faults/run SEED 300`, with [the stricter rules](changed-tests/durability-check.md#the-check) | Events | Kills | Power losses | Rollbacks | Violated |
 | --- | --- | --- | --- | --- | --- |

@@ -133,7 +133,7 @@ These are the first runs on version 3, all of 09b72b9. The earlier releases were
 | Pooled | 3.72 / 0.231 | 3.43 / 0 | 8.96 / 0.427 | 261 of 375 | 0; 52 | 0.208, 0.274 | 100, 98.20, 96.37, 100 | 31.8; 44.9 | 2.4 | 2,135 | |
 
 Fetches also arrive at the nodes that are cut off, and the checker's `NoFailure` excused all 52 failures. Seed 1 has 59 violations of `MatchingResults`, of which only the first was kept.
-There, `march 1992` found a name with `1992-03-21`, as documented. The checker accepts that since 64fc0c6, but did not see this history again.
+There, `march 1992` found a name with `1992-03-21`, as documented. The checker accepts that since 64fc0c6, but did not see this history again. A new run of that seed on da4c025 had no violation among 365,243 results.
 
 ## The last fixes
 
@@ -152,7 +152,8 @@ No measured fetch stalled or failed, and no circuit broke.
 | Pooled | 5.81 / 0.751 | 3.27 / 0.092 | 206 of 461 | 99.99 | 2.29 | 28.8; 42.6 | 2.1 | 42 | |
 
 On seed 1 of the slow lines, the host withheld over a third of the CPU time, and the harness issued 14,031 operations late. The checker counts 48 failures and a recall of 95.25%,
-with the warm-up. The first failure, at 17 s, says `the node is not running`. The load is the likely cause, but the history was not kept and the seed was not repeated.
+with the warm-up. The first failure, at 17 s, says `the node is not running`. The load is the likely cause, but the history was not kept.
+On an idle machine, at 37% CPU, the same build and seed had a rate of 0.93 / 0.23, a recall of 100% and no violation.
 
 The pooled rates are within 7% of those above. The evening's slowest 5% is 3 to 17% lower on each seed, which these runs cannot separate from the difference between the machines.
 
