@@ -39,6 +39,15 @@ impl<T> Reply<T> {
     pub fn wait(self) -> Result<T, Error> {
         self.receiver.recv().unwrap_or_else(|_| (self.get_fallback)())
     }
+
+    /// Like [`Self::wait`], but returns `None` after `timeout`.
+    pub fn wait_timeout(self, timeout: Duration) -> Option<Result<T, Error>> {
+        match self.receiver.recv_timeout(timeout) {
+            Ok(result) => Some(result),
+            Err(flume::RecvTimeoutError::Disconnected) => Some((self.get_fallback)()),
+            Err(flume::RecvTimeoutError::Timeout) => None,
+        }
+    }
 }
 
 impl<T> Unpin for Reply<T> {}

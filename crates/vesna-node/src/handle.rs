@@ -21,11 +21,12 @@ mod searches;
 
 pub use self::browse::{CatalogDirectory, DirectoryRequest};
 pub use self::catalog_review::Decision;
-pub use self::editions::FetchedCollection;
+pub use self::editions::{FetchedCollection, MAX_LOOKUP_COUNT};
 pub use self::exports::{CopyUpdate, ImportSummary};
 pub use self::playback::ContentStream;
 pub use self::publications::{PublishReport, PublishResult};
 use std::sync::Arc;
+use std::time::Duration;
 
 use vesna_store::PassphraseVerifier;
 
@@ -33,6 +34,7 @@ use crate::channel::{Responder, create_reply, create_subscription};
 use crate::command::{Call, Command, CommandSender};
 use crate::context::Context;
 use crate::documents::Document;
+use crate::lifetime::Lifetime;
 use crate::{Config, Error, Event, Reply, Status, Subscription, TrafficSample};
 
 /// Sends commands to a running node from any thread or task.
@@ -41,8 +43,7 @@ use crate::{Config, Error, Event, Reply, Status, Subscription, TrafficSample};
 #[derive(Clone)]
 pub struct Handle {
     commands: CommandSender,
-    /// Disconnects when the loop has ended and released the data directory.
-    exit_receiver: flume::Receiver<Result<(), Error>>,
+    lifetime: Lifetime,
     passphrase_verifier: Arc<PassphraseVerifier>,
     /// See [`Self::restrict_to_network`].
     is_network_only: bool,
@@ -51,11 +52,11 @@ pub struct Handle {
 impl Handle {
     pub(crate) fn new(
         commands: CommandSender,
-        exit_receiver: flume::Receiver<Result<(), Error>>,
+        lifetime: Lifetime,
         passphrase_verifier: PassphraseVerifier,
     ) -> Self {
         let passphrase_verifier = passphrase_verifier.into();
-        Self { commands, exit_receiver, passphrase_verifier, is_network_only: false }
+        Self { commands, lifetime, passphrase_verifier, is_network_only: false }
     }
 
     /// Returns what checks a passphrase against the key that the node runs with.
@@ -109,7 +110,8 @@ impl Handle {
         self.request(Command::RotateKey)
     }
 
-    /// Closes the links, saves the state and ends the loop.
+    /// Closes the links, saves the state and ends the loop. It resolves like
+    /// [`Self::wait_until_stopped`].
     pub fn shut_down(&self) -> Reply<()> {
         self.commands.send(Command::ShutDown);
         self.wait_until_stopped()
@@ -120,14 +122,44 @@ impl Handle {
         self.commands.send(Command::Drain);
     }
 
-    /// Resolves when the loop has ended, for any reason.
+    /// Like [`Self::shut_down`], but releases the data directory after `timeout` even if the node
+    /// hangs. Call it only after [`vesna_store::destroy_keys`], which keeps that node from saving.
+    pub fn shut_down_for_wipe(&self, timeout: Duration) {
+        if self.shut_down().wait_timeout(timeout).is_none() {
+            self.lifetime.abandon_directory();
+        }
+    }
+
+    /// Resolves when the node has stopped, for any reason. Its data directory can then be opened,
+    /// whichever commands were running.
     pub fn wait_until_stopped(&self) -> Reply<()> {
-        Reply::new(self.exit_receiver.clone(), || Ok(()))
+        self.lifetime.wait_until_closed()
     }
 
     /// Blocks for `timeout` or until the loop has ended, and returns whether it has.
-    pub(crate) fn wait_for_stop(&self, timeout: std::time::Duration) -> bool {
-        !matches!(self.exit_receiver.recv_timeout(timeout), Err(flume::RecvTimeoutError::Timeout))
+    pub(crate) fn wait_for_stop(&self, timeout: Duration) -> bool {
+        self.lifetime.wait_for_loop(timeout)
+    }
+
+    /// Runs `procedure`, which waits for other commands, on a thread of its own.
+    fn run_procedure<T: Send>(
+        &self,
+        procedure: impl FnOnce(&Self) -> Result<T, Error> + Send + 'static,
+    ) -> Reply<T> {
+        let (responder, reply) = create_reply();
+        self.spawn_procedure(move |handle| responder.send(procedure(handle)));
+        reply
+    }
+
+    /// Runs `procedure` on a thread for which a shutdown waits, or drops it if the node has stopped.
+    /// It must return soon after the loop has ended, and never wait for a client.
+    fn spawn_procedure(&self, procedure: impl FnOnce(&Self) + Send + 'static) {
+        let Some(guard) = self.lifetime.register_procedure() else { return };
+        let handle = self.clone();
+        std::thread::spawn(move || {
+            let _guard = guard;
+            procedure(&handle);
+        });
     }
 
     /// Sends the command that `create_command` builds around the responder of the reply.

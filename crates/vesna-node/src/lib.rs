@@ -27,6 +27,7 @@ pub mod gigabytes;
 mod handle;
 mod interfaces;
 mod library;
+mod lifetime;
 mod local_network;
 mod mirror;
 mod node;
@@ -55,7 +56,7 @@ pub use friend_status::{ConnectionProblem, EntryList, Friend, FriendSummary, Pro
 pub use friends::{DiscoveryState, FriendName, Invite, ProxyRequest, find_named_friend};
 pub use handle::{
     CatalogDirectory, ContentStream, CopyUpdate, Decision, DirectoryRequest, FetchedCollection,
-    Handle, ImportSummary, PublishReport, PublishResult,
+    Handle, ImportSummary, MAX_LOOKUP_COUNT, PublishReport, PublishResult,
 };
 pub use library::ShareProgress;
 pub use local_network::LocalNetwork;

@@ -13,6 +13,7 @@ use crate::command::CommandSender;
 use crate::context::create_rng;
 use crate::error::system::SystemError;
 use crate::event_loop::EventLoop;
+use crate::lifetime::Lifetime;
 use crate::{Config, Error, Handle};
 
 /// Creates a data directory with a new identity, encrypted if there is a `passphrase`.
@@ -110,16 +111,16 @@ impl Node {
         raise_descriptor_limit();
         let waker = socket.create_waker();
         let commands = EventQueue::from_waker(waker.clone());
-        let (exit_sender, exit_receiver) = flume::bounded(0);
+        let (lifetime, lifetime_guard) = Lifetime::new(&directory);
         let handle = Handle::new(
             CommandSender::new(&commands),
-            exit_receiver,
+            lifetime,
             PassphraseVerifier::new(&directory),
         );
         let starts_discovery = config.lan_discovery;
         let (responder, start_reply) = create_reply();
         let run_loop = move || {
-            let _exit_sender = exit_sender;
+            let _lifetime_guard = lifetime_guard;
             let listen = socket.get_local_address();
             let event_loop = EventLoop::load(directory, config, listen, waker, commands);
             responder.send(event_loop.as_ref().map(drop).map_err(Error::clone));

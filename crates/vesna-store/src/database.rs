@@ -19,6 +19,7 @@ use self::row::Row;
 pub use self::snapshot::{SealedSnapshot, Snapshot};
 use crate::directory::STATE;
 use crate::directory::database_file::SealedTable;
+use crate::error::IoResultExt;
 use crate::{DataDirectory, Error};
 
 impl DataDirectory {
@@ -51,6 +52,7 @@ impl DataDirectory {
         if self.has_wipe_mark() {
             return Ok(());
         }
+        self.check_open().add_context("write in", self.path())?;
         reserve::write_with_reserve(self.path(), || database.write_transaction(build_batches()))
     }
 

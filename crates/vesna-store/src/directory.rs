@@ -3,6 +3,7 @@
 //! A directory counts as initialized from the moment at which it has an [`IDENTITY`], until a
 //! [`wipe()`] begins.
 
+mod closer;
 pub(crate) mod database_file;
 mod detached_files;
 mod document;
@@ -26,6 +27,7 @@ use parking_lot::{Mutex, MutexGuard};
 use vesna_proto::ContentHash;
 use zeroize::Zeroizing;
 
+pub use self::closer::DirectoryCloser;
 use self::database_file::DatabaseFile;
 pub use self::detached_files::{DetachedFiles, SealedFiles};
 pub(crate) use self::document::build_label;
@@ -113,7 +115,8 @@ const SUBDIRECTORIES: [&str; 5] =
 /// The extension of the files that this crate creates directly in the data directory.
 const EXTENSION: &str = "vesna";
 
-/// An open data directory. No other process can open it until every clone is dropped.
+/// An open data directory. No other process can open it until every clone is dropped, or a
+/// [`DirectoryCloser`] closes it.
 #[derive(Clone)]
 pub struct DataDirectory(Arc<Inner>);
 
@@ -213,6 +216,7 @@ impl DataDirectory {
         if self.has_wipe_mark() {
             return Ok(());
         }
+        self.check_open()?;
         replace_file_with(self.path(), name, is_durable, write_content)
     }
 

@@ -57,12 +57,12 @@ pub use deposit::{
     tables as deposit_tables,
 };
 pub use directory::{
-    DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DetachedFiles, DocumentFormat, FRIENDS,
-    IDENTITY, IDENTITY_FORMAT, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS, SHARES,
-    SealedFiles, WipeMarkers, change_passphrase, check_passphrase, create_recorded_file,
-    destroy_keys, has_old_file, has_passphrase, has_unrecorded_downloads, is_initialized,
-    list_covered_directories, list_unreachable_paths, may_have_only_copies, remove_empty_directory,
-    seal_archive, unseal_archive, wipe,
+    DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DetachedFiles, DirectoryCloser,
+    DocumentFormat, FRIENDS, IDENTITY, IDENTITY_FORMAT, MIRROR_CATALOG, Migration,
+    PassphraseVerifier, REQUESTS, SHARES, SealedFiles, WipeMarkers, change_passphrase,
+    check_passphrase, create_recorded_file, destroy_keys, has_old_file, has_passphrase,
+    has_unrecorded_downloads, is_initialized, list_covered_directories, list_unreachable_paths,
+    may_have_only_copies, remove_empty_directory, seal_archive, unseal_archive, wipe,
 };
 pub use download::{
     CheckScope, DOWNLOAD_OFFERS, DOWNLOAD_TOMBSTONES, DOWNLOADS, DayCount, DownloadInventory,

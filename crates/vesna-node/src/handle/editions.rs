@@ -5,7 +5,7 @@
 
 use vesna_store::{Collection, PublisherError};
 
-use crate::channel::{Responder, create_reply};
+use crate::channel::Responder;
 use crate::command::Command;
 use crate::context::Context;
 use crate::editions::{EditionError, Editions};
@@ -14,6 +14,9 @@ use crate::{
     ContentHash, EditionListing, Error, ErrorKind, FollowStatus, Handle, Link, Reply, Resolution,
     Resolved, StableLink,
 };
+
+/// The most stable links that one command looks up at once. Each lookup has a thread and a search.
+pub const MAX_LOOKUP_COUNT: usize = 64;
 
 /// A collection that was fetched into memory.
 #[derive(Clone, Debug)]
@@ -167,9 +170,13 @@ impl Handle {
             let start_poll = |follow: FollowStatus| {
                 handle.run_procedure(move |handle| handle.poll_follow(&follow.link))
             };
-            let polls =
-                Vec::from_iter(handle.select_follows(link.as_ref())?.into_iter().map(start_poll));
-            for result in Vec::from_iter(polls.into_iter().map(Reply::wait)) {
+            let follows = handle.select_follows(link.as_ref())?;
+            let mut results = Vec::new();
+            for follows in follows.chunks(MAX_LOOKUP_COUNT) {
+                let polls = Vec::from_iter(follows.iter().cloned().map(start_poll));
+                results.extend(polls.into_iter().map(Reply::wait));
+            }
+            for result in results {
                 // The states show the other failures: an old check, or a revocation.
                 result.or_else(|error| {
                     if error.kind == ErrorKind::Io || is_offline(&error) {
@@ -279,16 +286,6 @@ impl Handle {
         self.request(|responder| {
             Command::Editions(Box::new(|editions, context| method(editions, context, responder)))
         })
-    }
-
-    /// Runs `procedure`, which waits for other commands, on a thread of its own.
-    pub(super) fn run_procedure<T: Send>(
-        &self,
-        procedure: impl FnOnce(&Self) -> Result<T, Error> + Send + 'static,
-    ) -> Reply<T> {
-        let (handle, (responder, reply)) = (self.clone(), create_reply());
-        std::thread::spawn(move || responder.send(procedure(&handle)));
-        reply
     }
 }
 

@@ -200,11 +200,11 @@ impl Handle {
         &self,
         procedure: impl FnOnce(&Self, ProgressListener) -> Result<T, Error> + Send + 'static,
     ) -> Reply<Subscription<CopyUpdate<T>>> {
-        let (handle, (responder, reply)) = (self.clone(), create_reply());
-        thread::spawn(move || {
+        let (responder, reply) = create_reply();
+        self.spawn_procedure(move |handle| {
             let (sender, subscription) = create_subscription();
             let (mut unsent, mut report_time) = (Some((responder, subscription)), Instant::now());
-            let result = procedure(&handle, &mut |progress| {
+            let result = procedure(handle, &mut |progress| {
                 if let Some((responder, subscription)) = unsent.take() {
                     responder.send(Ok(subscription));
                 }
@@ -212,7 +212,7 @@ impl Handle {
                     report_time = Instant::now() + PROGRESS_INTERVAL;
                     let _ = sender.send(CopyUpdate::Running(progress));
                 }
-                if sender.is_disconnected() || handle.exit_receiver.is_disconnected() {
+                if sender.is_disconnected() || handle.wait_for_stop(Duration::ZERO) {
                     ControlFlow::Break(())
                 } else {
                     ControlFlow::Continue(())

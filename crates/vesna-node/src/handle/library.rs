@@ -51,7 +51,7 @@ impl Handle {
         accept: AcceptFunction,
     ) -> Reply<Subscription<ShareProgress>> {
         let (library, (responder, reply)) = (self.get_library(), create_reply());
-        std::thread::spawn(move || {
+        self.spawn_procedure(move |_| {
             match check_absolute_path(&path, "share").and_then(|()| library.wait()) {
                 Ok(library) => run_acceptance(path.clone(), responder, |client| {
                     accept(&library, &path, options, client)

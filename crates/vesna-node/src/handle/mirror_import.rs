@@ -53,8 +53,8 @@ impl Handle {
                 context.protocol.request_mirror_review();
                 Ok(mirror.import.insert(Arc::default()).clone())
             });
-            let (handle, import) = (handle.clone(), import.wait()?);
-            thread::spawn(move || {
+            let import = import.wait()?;
+            handle.spawn_procedure(move |handle| {
                 let result = handle.run_import(&import, directory.as_deref());
                 let review_result = handle.run_review();
                 let result = result.and_then(|state| review_result.map(|()| state));

@@ -6,6 +6,7 @@
 use std::fs::{File, TryLockError};
 use std::io;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use positioned_io::ReadAt;
 
@@ -15,27 +16,43 @@ use crate::{Error, platform};
 /// The file's name. It also marks a data directory, so that no scan enters one.
 pub(crate) const LOCK_FILE: &str = "vesna.lock";
 
-pub(super) struct LockFile(File);
+pub(super) struct LockFile {
+    file: File,
+    is_released: AtomicBool,
+}
 
 impl LockFile {
     pub(super) fn acquire(directory: &Path) -> Result<Self, Error> {
         let path = directory.join(LOCK_FILE);
         let file = platform::build_private_options().open(&path).add_context("open", &path)?;
         match file.try_lock() {
-            Ok(()) => Ok(Self(file)),
+            Ok(()) => Ok(Self { file, is_released: AtomicBool::new(false) }),
             Err(TryLockError::WouldBlock) => Err(Error::Locked { path: directory.to_owned() }),
             Err(TryLockError::Error(cause)) => Err(cause).add_context("lock", &path),
         }
     }
 
     pub(super) fn has_wipe_mark(&self) -> bool {
-        is_wipe_mark(&self.0)
+        is_wipe_mark(&self.file)
     }
 
     pub(super) fn clear_wipe_mark(&self) -> io::Result<()> {
         if self.has_wipe_mark() {
-            self.0.set_len(0)?;
-            self.0.sync_all()?;
+            self.file.set_len(0)?;
+            self.file.sync_all()?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn release(&self) {
+        self.is_released.store(true, Ordering::SeqCst);
+        let _ = self.file.unlock();
+    }
+
+    /// Fails once the lock is released, since the directory may then have another owner.
+    pub(super) fn check_held(&self) -> io::Result<()> {
+        if self.is_released.load(Ordering::SeqCst) {
+            return Err(io::Error::other("the node has stopped"));
         }
         Ok(())
     }
@@ -44,7 +61,7 @@ impl LockFile {
 /// Unlocks explicitly, because a child process holds a copy of the descriptor until it executes.
 impl Drop for LockFile {
     fn drop(&mut self) {
-        let _ = self.0.unlock();
+        self.release();
     }
 }
 

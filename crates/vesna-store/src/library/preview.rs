@@ -91,11 +91,16 @@ impl Library {
 }
 
 impl Preview {
-    /// Reads the tags of every file, and passes the items to `visit` until that breaks.
+    /// Reads the tags of every file, and passes the items to `visit` until that breaks, the
+    /// library stops, or `is_cancelled` returns true.
     pub fn visit_items(
         &self,
+        is_cancelled: impl Fn() -> bool,
         mut visit: impl FnMut(PreviewItem) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
+        let is_cancelled = || self.library.schedule.is_stopping() || is_cancelled();
+        // A cancelled hash leaves the later items wrong, so none of them is passed on.
+        let mut visit = |item| if is_cancelled() { ControlFlow::Break(()) } else { visit(item) };
         let SharePlan { id, root, share, .. } = &self.plan;
         visit(PreviewItem::Start {
             preview_id: *id,
@@ -114,7 +119,7 @@ impl Preview {
             }
             visit(item)
         })?;
-        for group in copies::group_copies(files) {
+        for group in copies::group_copies(files, &is_cancelled) {
             let paths = group.iter().map(|path| decode_path(path).to_string_lossy().into_owned());
             visit(PreviewItem::Copies { paths: paths.collect() })?;
         }

@@ -46,14 +46,17 @@ impl Fixture {
     fn preview_paths(&self, path: &str, options: ShareOptions) -> (u64, Vec<PathBuf>) {
         let (mut id, mut paths) = (0, Vec::new());
         let preview = self.library().preview_share(&self.get_path(path), options).unwrap();
-        let _ = preview.visit_items(|item| {
-            match item {
-                PreviewItem::Start { preview_id, .. } => id = preview_id,
-                PreviewItem::File(file) => paths.push(file.path),
-                _ => {}
-            }
-            ControlFlow::Continue(())
-        });
+        let _ = preview.visit_items(
+            || false,
+            |item| {
+                match item {
+                    PreviewItem::Start { preview_id, .. } => id = preview_id,
+                    PreviewItem::File(file) => paths.push(file.path),
+                    _ => {}
+                }
+                ControlFlow::Continue(())
+            },
+        );
         paths.sort();
         (id, paths)
     }

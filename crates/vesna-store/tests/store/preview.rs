@@ -17,14 +17,17 @@ fn preview_share(
 ) -> (Vec<PreviewFile>, Vec<Omission>) {
     let (mut files, mut omissions) = (Vec::new(), Vec::new());
     let preview = fixture.library().preview_share(&fixture.get_path(path), options).unwrap();
-    let _ = preview.visit_items(|item| {
-        match item {
-            PreviewItem::File(file) => files.push(file),
-            PreviewItem::Omission { omission, .. } => omissions.push(omission),
-            PreviewItem::Start { .. } | PreviewItem::Copies { .. } | PreviewItem::End => {}
-        }
-        ControlFlow::Continue(())
-    });
+    let _ = preview.visit_items(
+        || false,
+        |item| {
+            match item {
+                PreviewItem::File(file) => files.push(file),
+                PreviewItem::Omission { omission, .. } => omissions.push(omission),
+                PreviewItem::Start { .. } | PreviewItem::Copies { .. } | PreviewItem::End => {}
+            }
+            ControlFlow::Continue(())
+        },
+    );
     files.sort_by(|left, right| left.path.cmp(&right.path));
     omissions.sort();
     (files, omissions)

@@ -291,19 +291,23 @@ pub(super) async fn resolve_stable_links(
     app: &App,
     items: &mut [DownloadItem],
 ) -> Result<(), ApiError> {
-    let mut resolutions = Vec::new();
+    let mut linked_items = Vec::new();
     for item in items {
         if let Link::Stable(link) = item.hash.parse()? {
             item.stable_link = Some(link.to_string());
-            resolutions.push((item, app.node.resolve_link(link)));
+            linked_items.push((item, link));
         }
     }
-    for (item, resolution) in resolutions {
-        let file = resolution.await?.require_checked_collection()?.to_file_info();
-        item.hash = file.hash.to_string();
-        item.name = Some(file.name);
-        // A script may repeat the link every night, and must not hash all of its files each time.
-        item.members.get_or_insert(vesna_node::Selection::Added);
+    for batch in linked_items.chunks_mut(vesna_node::MAX_LOOKUP_COUNT) {
+        let replies =
+            Vec::from_iter(batch.iter().map(|(_, link)| app.node.resolve_link(link.clone())));
+        for ((item, _), reply) in batch.iter_mut().zip(replies) {
+            let file = reply.await?.require_checked_collection()?.to_file_info();
+            item.hash = file.hash.to_string();
+            item.name = Some(file.name);
+            // A script may repeat the link every night, and must not hash all of its files each time.
+            item.members.get_or_insert(vesna_node::Selection::Added);
+        }
     }
     Ok(())
 }

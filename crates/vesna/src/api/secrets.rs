@@ -118,9 +118,13 @@ async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<W
     .await
 }
 
-/// Runs `job` on another thread, where a client that disconnects does not interrupt it.
+/// Runs `job` on a thread of its own, where it waits for no other request, and a client that
+/// disconnects does not interrupt it.
 pub(super) async fn run_to_completion<T: Send + 'static>(
     job: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
 ) -> JsonResult<T> {
-    tokio::task::spawn_blocking(job).await.map_err(ApiError::io)?.map(Json)
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    let builder = std::thread::Builder::new().name("request".into());
+    builder.spawn(move || _ = sender.send(job())).map_err(ApiError::io)?;
+    receiver.await.map_err(ApiError::io)?.map(Json)
 }

@@ -103,11 +103,13 @@ async fn preview_share(
     let (path, options) = request.resolve_paths()?;
     let preview = app.node.preview_share(path, options).await?;
     let (sender, mut receiver) = tokio::sync::mpsc::channel(PREVIEW_BUFFER_LEN);
-    tokio::task::spawn_blocking(move || {
-        preview.visit_items(|item| {
-            sender.blocking_send(item).map_or(ControlFlow::Break(()), ControlFlow::Continue)
-        })
-    });
+    // It waits for its client, so it must not take a thread of the pool.
+    let send_items = move || {
+        let send_item =
+            |item| sender.blocking_send(item).map_or(ControlFlow::Break(()), ControlFlow::Continue);
+        preview.visit_items(|| sender.is_closed(), send_item)
+    };
+    std::thread::Builder::new().name("preview".into()).spawn(send_items).map_err(ApiError::io)?;
     Ok(stream_lines(futures_util::stream::poll_fn(move |context| receiver.poll_recv(context))))
 }
 

@@ -13,10 +13,19 @@ const SAMPLE_LEN: u64 = 4096;
 
 /// Returns each set of two or more `files` with one content. A file is read whole only if it has
 /// the size, the start, the middle and the end of another.
-pub(super) fn group_copies(files: Vec<(u64, PathBuf)>) -> impl Iterator<Item = Vec<PathBuf>> {
+pub(super) fn group_copies(
+    files: Vec<(u64, PathBuf)>,
+    is_cancelled: &impl Fn() -> bool,
+) -> impl Iterator<Item = Vec<PathBuf>> {
+    let sample_file = move |(size, path): &(u64, PathBuf)| {
+        if is_cancelled() { None } else { digest_samples(path, *size) }
+    };
+    let hash_file = move |(_, path): &(u64, PathBuf)| {
+        if is_cancelled() { None } else { compute_file_hash(path, is_cancelled).ok() }
+    };
     split_group(files, |&(size, _)| Some(size))
-        .flat_map(|files| split_group(files, |(size, path)| digest_samples(path, *size)))
-        .flat_map(|files| split_group(files, |(_, path)| compute_file_hash(path, || false).ok()))
+        .flat_map(move |files| split_group(files, sample_file))
+        .flat_map(move |files| split_group(files, hash_file))
         .map(|files| files.into_iter().map(|(_, path)| path).collect())
 }
 
