@@ -1,9 +1,14 @@
 //! A future time, as people type it in English or Russian.
 //!
-//! A doubt gives an error or the later time, since nothing may become public earlier than was meant.
+//! Nothing may become public earlier than was meant, so a text with no reading, or with two, is an
+//! error. The grammar is short, and a word is recognized only whole:
+//!
+//! ```text
+//! now  |  in DURATION  |  [DAY] CLOCK [ZONE]  |  an RFC 3339 timestamp
+//! ```
 
 use jiff::civil::{Date, Time};
-use jiff::tz::{Offset, TimeZone};
+use jiff::tz::{Offset, TimeZone, TimeZoneDatabase};
 use jiff::{SignedDuration, Timestamp, ToSpan, Zoned};
 use serde::Serialize;
 use vesna_node::{Cause, ErrorKind};
@@ -16,29 +21,22 @@ const LATE_LIMIT: SignedDuration = SignedDuration::from_hours(3);
 
 const MAX_DELAY: SignedDuration = SignedDuration::from_hours(366 * 24);
 
-/// The first three letters of each name. "мая" is the genitive of "май".
-const MONTHS: [&[&str]; 12] = [
-    &["jan", "янв"],
-    &["feb", "фев"],
-    &["mar", "мар"],
-    &["apr", "апр"],
-    &["may", "май", "мая"],
-    &["jun", "июн"],
-    &["jul", "июл"],
-    &["aug", "авг"],
-    &["sep", "сен"],
-    &["oct", "окт"],
-    &["nov", "ноя"],
-    &["dec", "дек"],
-];
 const WEEKDAYS: [&[&str]; 7] = [
-    &["mon", "пон", "пн"],
-    &["tue", "вто", "вт"],
-    &["wed", "сре", "ср"],
-    &["thu", "чет", "чт"],
-    &["fri", "пят", "пт"],
-    &["sat", "суб", "сб"],
-    &["sun", "вос", "вс"],
+    &["mon", "monday", "пн", "понедельник"],
+    &["tue", "tuesday", "вт", "вторник"],
+    &["wed", "wednesday", "ср", "среда", "среду"],
+    &["thu", "thursday", "чт", "четверг"],
+    &["fri", "friday", "пт", "пятница", "пятницу"],
+    &["sat", "saturday", "сб", "суббота", "субботу"],
+    &["sun", "sunday", "вс", "воскресенье"],
+];
+
+/// The units of a duration in seconds, from the longest.
+const UNITS: [(i64, &[&str]); 4] = [
+    (24 * 3600, &["d", "day", "days", "день", "дня", "дней"]),
+    (3600, &["h", "hour", "hours", "ч", "час", "часа", "часов"]),
+    (60, &["m", "min", "minute", "minutes", "мин", "минут", "минуту", "минуты"]),
+    (1, &["s", "sec", "second", "seconds", "с", "сек", "секунд", "секунды"]),
 ];
 
 /// Why a text is not a time for a publication.
@@ -46,9 +44,17 @@ const WEEKDAYS: [&[&str]; 7] = [
 #[serde(tag = "reason", rename_all = "snake_case")]
 pub(crate) enum TimeError {
     #[error(
-        "{text:?} is not a time, such as 18:00, \"tomorrow 6pm\", \"2027-01-31 18:00 UTC\", \"in 2h\" or now"
+        "{text:?} is not a time, such as 18:00, \"tomorrow 6pm\", \"31.01 18:00\", \"2027-01-31 18:00 UTC\", \"in 90 min\" or now"
     )]
     InvalidTime { text: String },
+    #[error(
+        "{text:?} has two readings, or is in an hour that the clocks skip; give a date, a time and an offset, such as \"2027-01-31 18:00 +03:00\""
+    )]
+    AmbiguousTime { text: String },
+    #[error(
+        "the local time zone is unknown; add one to {text:?}, such as UTC, +03:00 or Europe/Moscow"
+    )]
+    UnknownTimeZone { text: String },
     #[error("{time} has passed; give a later day, or now")]
     TimeHasPassed { time: String },
     #[error("{time} is more than a year ahead")]
@@ -59,6 +65,13 @@ impl Cause for TimeError {
     fn kind(&self) -> ErrorKind {
         ErrorKind::InvalidInput
     }
+}
+
+/// A [`TimeError`] about the form of a text, without that text.
+enum ReadError {
+    Invalid,
+    Ambiguous,
+    UnknownZone,
 }
 
 #[derive(Clone, Copy)]
@@ -73,8 +86,11 @@ enum Day {
 
 /// Returns the time that `text` names. It is in the zone of `now`, unless `text` has another.
 pub(crate) fn parse_time(text: &str, now: &Zoned) -> Result<Zoned, TimeError> {
-    let time = read_time(text.trim(), now)
-        .ok_or_else(|| TimeError::InvalidTime { text: text.to_owned() })?;
+    let time = read_time(text.trim(), now).map_err(|error| match error {
+        ReadError::Invalid => TimeError::InvalidTime { text: text.to_owned() },
+        ReadError::Ambiguous => TimeError::AmbiguousTime { text: text.to_owned() },
+        ReadError::UnknownZone => TimeError::UnknownTimeZone { text: text.to_owned() },
+    })?;
     match time.duration_since(now) {
         delay if delay <= -PAST_TOLERANCE => {
             Err(TimeError::TimeHasPassed { time: format_time(&time) })
@@ -94,281 +110,178 @@ pub(crate) fn format_time(time: &Zoned) -> String {
     }
 }
 
-fn read_time(text: &str, now: &Zoned) -> Option<Zoned> {
-    if let Ok(timestamp) = text.parse::<Timestamp>() {
-        return Some(timestamp.to_zoned(now.time_zone().clone()));
-    }
-    let text = text.to_lowercase().replace(',', " ");
-    let mut words = Vec::from_iter(
-        text.split_whitespace()
-            .filter(|word| !["at", "on", "в", "во", "по", "г.", "года"].contains(word)),
-    );
-    match words[..] {
-        ["now" | "сейчас"] => return Some(now.clone()),
-        ["in" | "через", ref rest @ ..] => {
-            return now.checked_add(read_duration(&rest.concat())?).ok();
-        }
-        [word] if word.starts_with('+') => return now.checked_add(read_duration(&word[1..])?).ok(),
-        _ => {}
-    }
-    let mut now = now.clone();
-    if let Some(zone) = read_zone(words.last()?) {
-        now = now.with_time_zone(zone);
-        words.pop();
-    }
-    if let [word] = words[..]
-        && let Some((date, time)) = word.split_once('t')
-    {
-        words = vec![date, time];
-    }
-    // The time of day is the last word or two, or else the first.
-    let (time, day) = (1..=words.len().min(2)).find_map(|count| {
-        [words.split_at(words.len() - count), (&words[count..], &words[..count])]
-            .into_iter()
-            .find_map(|(day, time)| {
-                let day = if day.is_empty() { None } else { Some(read_day(day)?) };
-                let has_suffix = count == 1 || time[1].starts_with(char::is_alphabetic);
-                Some((read_time_of_day(&time.concat()).filter(|_| has_suffix)?, day))
-            })
-    })?;
-    select_date(day, time, &now)
+/// Returns the zone with the IANA `name`.
+///
+/// The system's database has the newest rules. The bundled one also has the former names, which
+/// browsers report and some systems leave out.
+pub(crate) fn find_zone(name: &str) -> Option<TimeZone> {
+    TimeZone::get(name).or_else(|_| TimeZoneDatabase::bundled().get(name)).ok()
 }
 
-fn select_date(day: Option<Day>, time: Time, now: &Zoned) -> Option<Zoned> {
-    let to_zoned =
-        |date: Date| now.time_zone().to_ambiguous_zoned(date.to_datetime(time)).later().ok();
-    let add_days = |count: i8| to_zoned(now.date().checked_add(count.days()).ok()?);
-    let select_next = |first: Zoned, second: Option<Zoned>| {
-        if now.duration_since(&first) < LATE_LIMIT { Some(first) } else { second }
+fn read_time(text: &str, now: &Zoned) -> Result<Zoned, ReadError> {
+    if let Ok(timestamp) = text.parse::<Timestamp>() {
+        return Ok(timestamp.to_zoned(now.time_zone().clone()));
+    }
+    let text = text.to_lowercase();
+    // A comma inside a word may be a decimal one.
+    let mut words = Vec::from_iter(text.split_whitespace().map(|word| word.trim_end_matches(',')));
+    match words[..] {
+        ["now" | "сейчас"] => return Ok(now.clone()),
+        ["in" | "через", ref rest @ ..] => {
+            let time = read_duration(rest).and_then(|duration| now.checked_add(duration).ok());
+            return time.ok_or(ReadError::Invalid);
+        }
+        _ => {}
+    }
+    let zone = words.last().and_then(|word| read_zone(word));
+    if zone.is_some() {
+        words.pop();
+        words.pop_if(|word| *word == "по");
+    }
+    let (day, clock_words) = split_day(&words);
+    let time = read_clock(clock_words, day)?;
+    let zoned_now = zone.map_or_else(|| now.clone(), |zone| now.with_time_zone(zone));
+    if zoned_now.time_zone().is_unknown() {
+        return Err(ReadError::UnknownZone);
+    }
+    // Tomorrow may be that of the user or that of the zone.
+    if matches!(day, Some(Day::Relative(_)))
+        && (zoned_now.date() != now.date() || now.time_zone().is_unknown())
+    {
+        return Err(ReadError::Ambiguous);
+    }
+    select_date(day, time, &zoned_now)
+}
+
+fn select_date(day: Option<Day>, time: Time, now: &Zoned) -> Result<Zoned, ReadError> {
+    let add_days = |count: i8| now.date().saturating_add(count.days());
+    let select_next = |count: i8, period: i8| {
+        let age = now.datetime().duration_since(add_days(count).to_datetime(time));
+        add_days(if age < LATE_LIMIT { count } else { count + period })
     };
-    match day {
-        None => select_next(add_days(0)?, add_days(1)),
+    let date = match day {
+        None => select_next(0, 1),
         Some(Day::Relative(count)) => add_days(count),
         Some(Day::Weekday(index)) => {
-            let count = (index as i8 - now.weekday().to_monday_zero_offset()).rem_euclid(7);
-            select_next(add_days(count)?, add_days(count + 7))
+            select_next((index as i8 - now.weekday().to_monday_zero_offset()).rem_euclid(7), 7)
         }
         Some(Day::Calendar(year, month, day)) => {
             // In December, January is the next year's. Yesterday's date is a mistake.
             let default_year = now.year() + i16::from(month + 1 < now.month());
-            to_zoned(Date::new(year.unwrap_or(default_year), month, day).ok()?)
+            Date::new(year.unwrap_or(default_year), month, day).map_err(|_| ReadError::Invalid)?
         }
+    };
+    let time = now.time_zone().to_ambiguous_zoned(date.to_datetime(time));
+    time.unambiguous().map_err(|_| ReadError::Ambiguous)
+}
+
+/// Returns the day with which `words` start, if they do, and the words after it.
+fn split_day<'a>(words: &'a [&'a str]) -> (Option<Day>, &'a [&'a str]) {
+    let start = usize::from(matches!(words, ["on" | "в" | "во", ..]));
+    match words.get(start).and_then(|word| read_day(word)) {
+        Some(day) => (Some(day), &words[start + 1..]),
+        None => (None, words),
     }
 }
 
-/// Reads `18:00`, `18.00`, `18:00:30`, `18h`, `6pm`, `6:30p.m.` or `6вечера`.
-fn read_time_of_day(text: &str) -> Option<Time> {
-    let (digits, suffix) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
-    let parts = Vec::from_iter(digits.split([':', '.']));
-    let numbers = parts.iter().map(|part| part.parse::<u8>().ok().filter(|_| part.len() <= 2));
-    let numbers = Vec::from_iter(
-        numbers.collect::<Option<Vec<u8>>>()?.into_iter().map(|number| number as i8),
-    );
-    let is_complete = parts.len() <= 3
-        && parts[1..].iter().all(|part| part.len() == 2)
-        && !(parts.len() == 3 && digits.contains('.'));
-    let hour = match (&*suffix.replace('.', ""), numbers[0]) {
-        ("", hour) if parts.len() > 1 => hour,
-        ("h" | "ч" | "часов", hour) => hour,
-        ("am" | "утра" | "ночи", hour @ 1..=12) if suffix != "ночи" || !(6..12).contains(&hour) => {
-            hour % 12
-        }
-        ("pm" | "дня" | "вечера", hour @ 1..=12) if suffix != "вечера" || hour != 12 => {
-            hour % 12 + 12
-        }
-        _ => return None,
+/// A date with slashes or a short year is refused, since its order depends on the country.
+fn read_day(word: &str) -> Option<Day> {
+    let read_date = |year: Option<&str>, month: &str, day: &str| {
+        let year = year.map_or(Some(None), |year| read_digits(year, 4, 4).map(Some))?;
+        Some(Day::Calendar(year, read_digits(month, 2, 2)?, read_digits(day, 1, 2)?))
     };
-    let get_number = |index: usize| numbers.get(index).copied().unwrap_or(0);
-    Time::new(hour, get_number(1), get_number(2), 0).ok().filter(|_| is_complete)
-}
-
-/// A date with slashes is refused, since its order depends on the country.
-fn read_day(words: &[&str]) -> Option<Day> {
-    let find_name = |names: &[&[&str]], word: &str| {
-        let prefix = String::from_iter(word.trim_end_matches('.').chars().take(3));
-        names.iter().position(|spellings| spellings.contains(&&*prefix))
-    };
-    let read_year = |text: &str| {
-        text.parse::<i16>().ok().map(|year| if year < 100 { year + 2000 } else { year })
-    };
-    let read_date = |year: Option<&str>, month: i8, day: &str| {
-        let day = day.trim_end_matches(['s', 't', 'n', 'd', 'r', 'h']).parse().ok()?;
-        Some(Day::Calendar(year.map_or(Some(None), |year| read_year(year).map(Some))?, month, day))
-    };
-    match *words {
-        ["today" | "tonight" | "сегодня"] => Some(Day::Relative(0)),
+    match Vec::from_iter(word.split(['-', '.']))[..] {
+        ["today" | "сегодня"] => Some(Day::Relative(0)),
         ["tomorrow" | "завтра"] => Some(Day::Relative(1)),
         ["послезавтра"] => Some(Day::Relative(2)),
-        [word] => {
-            match (&Vec::from_iter(word.split('-'))[..], &Vec::from_iter(word.split('.'))[..]) {
-                (&[year, month, day], _) if year.len() == 4 => {
-                    read_date(Some(year), month.parse().ok()?, day)
-                }
-                (_, &[day, month, year]) => read_date(Some(year), month.parse().ok()?, day),
-                (_, &[day, month]) => read_date(None, month.parse().ok()?, day),
-                _ => find_name(&WEEKDAYS, word).map(Day::Weekday),
-            }
-        }
-        [first, second, ref year @ ..] if year.len() <= 1 => {
-            let find_month = |word| find_name(&MONTHS, word).map(|index| index as i8 + 1);
-            let (month, day) =
-                find_month(first).zip(Some(second)).or(find_month(second).zip(Some(first)))?;
-            read_date(year.first().copied(), month, day)
-        }
+        [name] => WEEKDAYS.iter().position(|names| names.contains(&name)).map(Day::Weekday),
+        [year, month, day] if !word.contains('.') => read_date(Some(year), month, day),
+        [day, month, year] if !word.contains('-') => read_date(Some(year), month, day),
+        [day, month] if !word.contains('-') => read_date(None, month, day),
         _ => None,
     }
 }
 
-/// Reads `utc`, `msk`, `utc+3`, `+03:00` or `europe/moscow`. Other abbreviations name several zones.
+/// Reads `18:00`, `18:00:30`, `6pm`, `6:30 p.m.` or `в 6 вечера`. A dot never separates the
+/// minutes, since `15.01` is also a date.
+fn read_clock(words: &[&str], day: Option<Day>) -> Result<Time, ReadError> {
+    let has_preposition = matches!(words, ["at" | "в", ..]);
+    let (digits, suffix) = match words[usize::from(has_preposition)..] {
+        [word] => word.split_at(word.find(char::is_alphabetic).unwrap_or(word.len())),
+        [digits, suffix] => (digits, suffix),
+        _ => return Err(ReadError::Invalid),
+    };
+    let mut parts = digits.split(':');
+    let hour: i8 = parts.next().and_then(|hour| read_digits(hour, 1, 2)).ok_or(ReadError::Invalid)?;
+    let rest: Option<Vec<i8>> = parts.map(|part| read_digits(part, 2, 2)).collect();
+    let rest = rest.filter(|rest| rest.len() <= 2).ok_or(ReadError::Invalid)?;
+    let hour = match (suffix, hour) {
+        ("", _) if !rest.is_empty() => hour,
+        // A day has a midnight and a night at each of its ends.
+        ("am" | "a.m." | "ночи", 12) | ("ночи", 1..=5) if day.is_some() => {
+            return Err(ReadError::Ambiguous);
+        }
+        ("am" | "a.m.", 1..=12) | ("утра", 1..=11) | ("ночи", 1..=5 | 12) => hour % 12,
+        ("pm" | "p.m.", 1..=12) | ("вечера", 4..=11) => hour % 12 + 12,
+        // By itself, `3 дня` also means three days.
+        ("дня", 1..=6 | 12) if has_preposition => hour % 12 + 12,
+        _ => return Err(ReadError::Invalid),
+    };
+    let get_part = |index: usize| rest.get(index).copied().unwrap_or(0);
+    Time::new(hour, get_part(0), get_part(1), 0).map_err(|_| ReadError::Invalid)
+}
+
+/// Reads `utc`, `msk`, `utc+3`, `+03:00` or `europe/moscow`. Other abbreviations name several
+/// zones, and the sign of `etc/gmt+3` is the opposite of that of `gmt+3`.
 fn read_zone(word: &str) -> Option<TimeZone> {
     let offset = word.strip_prefix("utc").or(word.strip_prefix("gmt")).unwrap_or(word);
     match (word, offset.split_at_checked(1)) {
-        ("utc" | "gmt" | "z", _) => Some(TimeZone::UTC),
-        ("msk" | "мск" | "москве", _) => {
-            TimeZone::get("Europe/Moscow").ok().or(Some(TimeZone::fixed(Offset::constant(3))))
-        }
+        ("utc" | "gmt", _) => Some(TimeZone::UTC),
+        ("msk" | "мск" | "москве", _) => find_zone("Europe/Moscow"),
         (_, Some((sign @ ("+" | "-"), rest))) => {
-            let (hours, minutes) = rest
-                .split_once(':')
-                .or(rest.split_at_checked(2).filter(|_| rest.len() == 4))
-                .unwrap_or((rest, "0"));
-            let hours = hours.parse::<u8>().ok().filter(|&hours| hours <= 14)?;
-            let minutes = minutes.parse::<u8>().ok().filter(|&minutes| minutes < 60)?;
-            let seconds =
-                (i32::from(hours) * 60 + i32::from(minutes)) * if sign == "-" { -60 } else { 60 };
+            let (hours, minutes) = rest.split_once(':').unwrap_or((rest, "00"));
+            let hours: i32 = read_digits(hours, 1, 2).filter(|&hours| hours <= 14)?;
+            let minutes: i32 = read_digits(minutes, 2, 2).filter(|&minutes| minutes < 60)?;
+            let seconds = (hours * 60 + minutes) * if sign == "-" { -60 } else { 60 };
             Offset::from_seconds(seconds).ok().map(TimeZone::fixed)
         }
-        _ => TimeZone::get(word).ok().filter(|_| word.contains('/')),
+        _ if word.contains('/') && !word.starts_with("etc/gmt") => find_zone(word),
+        _ => None,
     }
 }
 
-/// Reads `2h`, `1h30m`, `90minutes`, `2часа` or `час`, which have no spaces.
-fn read_duration(text: &str) -> Option<SignedDuration> {
-    let (mut rest, mut total) = (text, SignedDuration::ZERO);
-    while !rest.is_empty() {
-        let (digits, tail) = rest.split_at(rest.find(|digit: char| !digit.is_ascii_digit())?);
-        let (unit, tail) =
-            tail.split_at(tail.find(|digit: char| digit.is_ascii_digit()).unwrap_or(tail.len()));
-        let unit_s = match unit {
-            "s" | "sec" | "second" | "seconds" | "с" | "сек" | "секунд" | "секунды" => {
-                1
-            }
-            "m" | "min" | "minute" | "minutes" | "мин" | "минут" | "минуту" | "минуты" => {
-                60
-            }
-            "h" | "hour" | "hours" | "anhour" | "ч" | "час" | "часа" | "часов" => 3600,
-            "d" | "day" | "days" | "день" | "дня" | "дней" => 24 * 3600,
-            _ => return None,
-        };
-        let count = if digits.is_empty() { 1 } else { digits.parse::<u32>().ok()? };
-        (rest, total) =
-            (tail, total.checked_add(SignedDuration::from_secs(i64::from(count) * unit_s))?);
+/// Reads `2h`, `1h30m`, `1 hour 30 minutes` or `час`: whole numbers of ever shorter units.
+fn read_duration(words: &[&str]) -> Option<SignedDuration> {
+    let mut tokens = Vec::new();
+    for mut word in words.iter().copied() {
+        while let Some(is_digit) = word.chars().next().map(|first| first.is_ascii_digit()) {
+            let len = word.find(|next: char| next.is_ascii_digit() != is_digit);
+            let (token, rest) = word.split_at(len.unwrap_or(word.len()));
+            tokens.push(token);
+            word = rest;
+        }
     }
-    (!text.is_empty()).then_some(total)
+    match tokens[..] {
+        ["час"] | ["an", "hour"] => return Some(SignedDuration::from_hours(1)),
+        // Unless it follows a longer unit, `m` also means months.
+        [] | [_, "m", ..] => return None,
+        _ => {}
+    }
+    let mut units = UNITS.iter();
+    let read_term = |term: &[&str]| {
+        let [count, name] = *term else { return None };
+        let (unit_s, _) = units.find(|(_, names)| names.contains(&name))?;
+        Some(read_digits::<i64>(count, 1, 9)? * unit_s)
+    };
+    tokens.chunks(2).map(read_term).sum::<Option<i64>>().map(SignedDuration::from_secs)
+}
+
+/// Reads a number of `min_len` to `max_len` digits, without a sign.
+fn read_digits<T: std::str::FromStr>(text: &str, min_len: usize, max_len: usize) -> Option<T> {
+    let is_valid =
+        (min_len..=max_len).contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_digit());
+    text.parse().ok().filter(|_| is_valid)
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// It is Sunday, at 17:20 in Berlin.
-    fn parse(text: &str) -> Result<String, TimeError> {
-        let zone = TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap();
-        let now = "2027-01-10T16:20:30Z".parse::<Timestamp>().unwrap().to_zoned(zone);
-        parse_time(text, &now).map(|time| time.timestamp().strftime("%F %R").to_string())
-    }
-
-    #[test]
-    fn times_are_read_as_people_type_them() {
-        for (texts, expected_utc) in [
-            (
-                &[
-                    "18:00",
-                    " 18.00 ",
-                    "18h",
-                    "6pm",
-                    "6 PM",
-                    "6:00 p.m.",
-                    "в 6 вечера",
-                    "today at 18:00",
-                    "sunday 18:00",
-                ][..],
-                "2027-01-10 17:00",
-            ),
-            (
-                &[
-                    "17:00 UTC",
-                    "20:00 MSK",
-                    "20:00 по Москве",
-                    "20:00 utc+3",
-                    "22:30 +05:30",
-                    "12:00 -0500",
-                    "2027-01-10T17:00:00Z",
-                    "2027-01-10T20:00+03:00",
-                ],
-                "2027-01-10 17:00",
-            ),
-            (
-                &[
-                    "7:05",
-                    "tomorrow 7:05am",
-                    "Завтра в 07:05",
-                    "7:05 tomorrow",
-                    "Mon 7:05",
-                    "в понедельник в 7.05",
-                    "2027-01-11 07:05",
-                    "2027-01-11T07:05",
-                    "11.01.2027 7:05",
-                    "11.01.27 7:05",
-                    "11.01 07:05",
-                    "11 января 7:05",
-                    "Jan 11th, 2027 7:05 am",
-                ],
-                "2027-01-11 06:05",
-            ),
-            (&["12am", "0:00", "12 ночи"], "2027-01-10 23:00"),
-            (&["sunday 9:00"], "2027-01-17 08:00"),
-            (&["now", "сейчас", "17:20"], "2027-01-10 16:20"),
-            (&["in 90 minutes", "+1h30m", "через 1 час 30 минут"], "2027-01-10 17:50"),
-            (&["in an hour", "через час"], "2027-01-10 17:20"),
-            // The clocks skip the first, and show the second twice.
-            (&["28 March 02:30"], "2027-03-28 01:30"),
-            (&["31.10 02:30"], "2027-10-31 01:30"),
-        ] {
-            for text in texts {
-                assert_eq!(parse(text).as_deref(), Ok(expected_utc), "{text:?}");
-            }
-        }
-    }
-
-    #[test]
-    fn doubtful_and_past_times_are_refused() {
-        for text in [
-            "",
-            "6",
-            "1800",
-            "18:0",
-            "25:00",
-            "13pm",
-            "tomorrow",
-            "2027-01-11",
-            "11.01.27",
-            "01/11/2027 18:00",
-            "30.02 18:00",
-            "18:00 EST",
-            "18:00 +99",
-            "in",
-            "in 2",
-            "in -2h",
-            "t",
-            "утра",
-            "11 ночи",
-        ] {
-            assert_eq!(parse(text), Err(TimeError::InvalidTime { text: text.into() }));
-        }
-        for text in ["17:00", "today 9:00", "09.01 18:00", "2026-01-11 18:00", "16:00 UTC"] {
-            assert!(matches!(parse(text), Err(TimeError::TimeHasPassed { .. })), "{text:?}");
-        }
-        assert!(matches!(parse("2072-01-11 18:00"), Err(TimeError::TimeTooFar { .. })));
-    }
-}
+mod tests;

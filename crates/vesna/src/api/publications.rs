@@ -10,9 +10,8 @@ use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 use vesna_node::{ContentHash, PublicationStatus, PublishOptions, PublishResult};
 
-use super::error::ApiError;
 use super::handler::{App, AppRouter, Input, JsonResult, resolve_path};
-use crate::typed_time::parse_time;
+use crate::typed_time::{find_zone, parse_time};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -47,7 +46,7 @@ async fn publish_file(
     let PublishRequest { path, at, time_zone, title, accepts_flagged, reviewed_hash } = request;
     let mut now = Zoned::now();
     if let Some(name) = time_zone {
-        now = now.with_time_zone(TimeZone::get(&name).map_err(ApiError::invalid_input)?);
+        now = now.with_time_zone(find_zone(&name).unwrap_or_else(TimeZone::unknown));
     }
     let time = at.map(|text| parse_time(&text, &now)).transpose()?;
     let release_unix_s = time.map(|time| time.timestamp().as_second().unsigned_abs());

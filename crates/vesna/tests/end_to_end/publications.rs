@@ -55,6 +55,32 @@ fn create_tagged_episode(number: u8, comment: &str, picture: &[u8]) -> Vec<u8> {
 }
 
 #[test]
+fn time_is_read_in_the_users_zone_or_refused() {
+    let [publisher, _friend] = start_line();
+    publish_episode(&publisher, "1.mp3");
+    publisher.write_file(SECOND_PATH, b"second");
+    for (time, zone, expected) in [
+        ("tomorrow 18:00", "No/Such_Zone", "the local time zone is unknown"),
+        ("15.01", "UTC", "is not a time"),
+        ("tonight 9:30", "UTC", "is not a time"),
+        ("через 1,5 часа", "UTC", "is not a time"),
+    ] {
+        let mut command = publisher.build_command(&["publish", SECOND_PATH, "--at", time]);
+        let stderr = String::from_utf8(command.env("TZ", zone).output().unwrap().stderr).unwrap();
+        assert!(stderr.contains(expected), "{time}: {stderr}");
+    }
+    assert!(list_stages(&publisher).is_empty());
+
+    // This database has one zone, as a system may lack the former names of some.
+    publisher.write_file("zones/UTC", &fs::read("/usr/share/zoneinfo/UTC").unwrap());
+    let mut command =
+        publisher.build_command(&["publish", SECOND_PATH, "--at", "23:00 Europe/Kiev"]);
+    let output = command.env("TZDIR", publisher.resolve_path("zones")).output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(text.contains(" 23:00 Europe/Kiev (UTC+0"), "{text}");
+}
+
+#[test]
 fn no_command_offers_a_file_before_its_time() {
     let [mut publisher, mut listener] = start_line();
     let link = get_stable_link(&publish_episode(&publisher, "1.mp3"));

@@ -50,6 +50,10 @@ export const PUBLISH = {
   "error.publication_not_due":
     "“{path}” is not to be public yet. Wait for its time, or withdraw it.",
   "error.invalid_time": "“{text}” is not a time, such as 18:00 or tomorrow 6pm.",
+  "error.ambiguous_time":
+    "“{text}” has two readings, or is in an hour that the clocks skip. Give a date, a time and an offset, such as 2027-01-31 18:00 +03:00.",
+  "error.unknown_time_zone":
+    "Your time zone is unknown. Add one to “{text}”, such as UTC or +03:00.",
   "error.time_has_passed": "{time} has passed. Give a later day, or “now”.",
   "error.time_too_far": "{time} is more than a year ahead.",
 };
