@@ -41,5 +41,5 @@ pub use machine::{
 };
 pub use plan::{Choices, ListedFile, Listing, Pending, SeriesId};
 pub use record::{FileRecord, SavedFile};
-pub use request::{EditionRank, Label, NewRequest, Request, has_file_extension};
+pub use request::{COLLECTION_SUFFIX, EditionRank, Label, NewRequest, Request, has_file_extension};
 pub use selection::Selection;

@@ -7,6 +7,9 @@ use vesna_proto::{ContentHash, Tags};
 
 use crate::Selection;
 
+/// The end of the name under which a collection is offered.
+pub const COLLECTION_SUFFIX: &str = ".vesna-collection";
+
 /// The longest ending, without its dot, that makes a name that of a file and not a title.
 const MAX_EXTENSION_LEN: usize = 5;
 

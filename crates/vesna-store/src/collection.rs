@@ -32,6 +32,7 @@ use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
+pub use vesna_downloads::COLLECTION_SUFFIX;
 use vesna_proto::terms::cut_text;
 use vesna_proto::wire::Reader;
 use vesna_proto::{ContentHash, MAX_FILE_SIZE, Tags};
@@ -50,9 +51,6 @@ use crate::publisher_key::{PublisherKey, SIGNATURE_LEN};
 
 /// The first bytes of every collection, of any version.
 pub const COLLECTION_MAGIC: &[u8; 16] = b"vesna-collection";
-
-/// The end of the name under which a collection is offered.
-pub const COLLECTION_SUFFIX: &str = ".vesna-collection";
 
 /// The size of the largest collection, in bytes.
 pub const MAX_COLLECTION_SIZE: u64 = vesna_proto::MAX_FETCHED_SIZE;

@@ -10,6 +10,8 @@ use infer::MatcherType;
 use unicode_normalization::UnicodeNormalization;
 use vesna_proto::ContentHash;
 
+use crate::directory::LOCK_FILE;
+
 /// The longest name on common file systems, in bytes.
 const MAX_NAME_LEN: usize = 255;
 
@@ -70,7 +72,11 @@ pub(crate) fn sanitize_name(name: &str) -> String {
     match trim_name(&name) {
         "" => FALLBACK_NAME.to_owned(),
         // A leading hyphen would make the name an option in a shell command.
-        name if name.starts_with('-') || is_device_name(name) => {
+        // The name of the lock file would make its directory a data directory, which no scan enters.
+        name if name.starts_with('-')
+            || is_device_name(name)
+            || name.eq_ignore_ascii_case(LOCK_FILE) =>
+        {
             insert_suffix(&format!("_{name}"), "", NameLimit::COMMON)
         }
         name => insert_suffix(name, "", NameLimit::COMMON),
@@ -184,6 +190,7 @@ mod tests {
             ("COM¹", "_COM¹"),
             ("comedy.mp3", "comedy.mp3"),
             ("-rf", "_-rf"),
+            ("Vesna.lock.", "_Vesna.lock"),
             ("a\u{202e}3pm.exe", "a3pm.exe"),
             ("line\nbreak\0.mp3", "line break .mp3"),
             ("и\u{306}.mp3", "й.mp3"),

@@ -86,7 +86,8 @@ pub use library::{
     OwnCollection, Page, Prefetch, Preview, PreviewFile, PreviewItem, PublicationStage,
     PublicationStatus, PublishOptions, PublishOutcome, RECORDING_EXTENSIONS, Share, ShareOptions,
     ShareRemoval, ShareRule, Suspension, Totals, Visibility, is_hidden, is_recording,
-    provision_shares, state as library_state, write_scan_cache,
+    isolate_tag_parsers, provision_shares, serve_tag_requests, state as library_state,
+    write_scan_cache,
 };
 pub use link_text::{decode_link_text, encode_link_text};
 pub use mirror::{

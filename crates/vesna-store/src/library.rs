@@ -109,7 +109,7 @@ use self::stat_checker::StatChecker;
 pub use self::state::ShareRule;
 pub use self::status::{EntryState, Visibility};
 pub use self::suspension::Suspension;
-pub use self::tags::{Disclosure, DisclosureKind};
+pub use self::tags::{Disclosure, DisclosureKind, isolate_tag_parsers, serve_tag_requests};
 use self::transaction::Journal;
 pub use self::transaction::{CommandEffect, CommandListener};
 pub use self::withdrawal::ShareRemoval;

@@ -1,7 +1,7 @@
 //! Confines the panics of third-party parsers, which read files that strangers have made.
 //!
-//! A binary that uses this crate must not be built with `panic = "abort"`: one malformed file in a
-//! share would then end the node at every start.
+//! The parsers run in a child process, but one that panics must not cost the others' results. So a
+//! binary that uses this crate must not be built with `panic = "abort"`.
 
 use std::cell::Cell;
 use std::panic::{self, UnwindSafe};

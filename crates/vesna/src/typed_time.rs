@@ -212,7 +212,8 @@ fn read_clock(words: &[&str], day: Option<Day>) -> Result<Time, ReadError> {
         _ => return Err(ReadError::Invalid),
     };
     let mut parts = digits.split(':');
-    let hour: i8 = parts.next().and_then(|hour| read_digits(hour, 1, 2)).ok_or(ReadError::Invalid)?;
+    let hour: i8 =
+        parts.next().and_then(|hour| read_digits(hour, 1, 2)).ok_or(ReadError::Invalid)?;
     let rest: Option<Vec<i8>> = parts.map(|part| read_digits(part, 2, 2)).collect();
     let rest = rest.filter(|rest| rest.len() <= 2).ok_or(ReadError::Invalid)?;
     let hour = match (suffix, hour) {

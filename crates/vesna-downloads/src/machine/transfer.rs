@@ -285,7 +285,13 @@ impl Downloads {
     }
 
     /// Names the requests for `hash` that have no name yet.
+    ///
+    /// A label with the suffix of a collection is the user's expectation of one. A holder's name
+    /// must not state that, so such a request stays unnamed, and its content decides.
     fn set_default_label(&mut self, hash: ContentHash, name: &str, directory: &str) {
+        if name.ends_with(crate::COLLECTION_SUFFIX) {
+            return;
+        }
         let is_unnamed = |entry: &DownloadEntry| entry.label.name.is_empty();
         for id in self.entries.list_ids(hash, is_unnamed) {
             self.entries.update(id, |entry| {

@@ -20,7 +20,7 @@ use super::omission::is_transient;
 use super::reader::OpenFile;
 use super::state::AcceptedFile;
 use super::status::Observation;
-use super::tags::{self, Disclosure};
+use super::tags::{AudioSearch, Disclosure, TagReader};
 use super::writers::list_paths_open_for_writing;
 use super::{Library, OmissionReason};
 use crate::IndexProgress;
@@ -159,6 +159,7 @@ impl Library {
         progress: &Progress<'_>,
     ) {
         let mut buffer = Vec::new();
+        let mut tag_reader = TagReader::default();
         let mut batch = Vec::new();
         let mut committed_at = Instant::now();
         for path in paths.take_while(|_| !self.schedule.is_stopping()) {
@@ -166,7 +167,7 @@ impl Library {
             let result = if job.previous.is_none() && open_paths.contains(&*path) {
                 Err(io::ErrorKind::ResourceBusy.into())
             } else {
-                self.run_job(&job, &mut buffer, progress)
+                self.run_job(&job, &mut buffer, &mut tag_reader, progress)
             };
             progress.update(|progress| progress.indexed_file_count += u64::from(result.is_ok()));
             let result = result.map_err(|error| self.classify_error(job.path(), &error));
@@ -224,6 +225,7 @@ impl Library {
         &self,
         job: &Job,
         buffer: &mut Vec<u8>,
+        tag_reader: &mut TagReader,
         progress: &Progress<'_>,
     ) -> io::Result<JobResult> {
         let content = open_regular_file(job.path())?;
@@ -248,7 +250,10 @@ impl Library {
             entry.is_none() && (!job.is_shared || self.is_download(job.path(), Some(&file.hash())));
         // The tag parser reads a stranger's file only once the user has accepted it.
         if !is_download && !file.has_current_tags() {
-            let (tags, disclosures) = tags::read_metadata(&content, job.path(), entry.is_none());
+            let search = if entry.is_none() { AudioSearch::Whole } else { AudioSearch::Trailer };
+            let is_stopping = || self.schedule.is_stopping();
+            let (tags, disclosures) =
+                tag_reader.read_metadata(job.path(), job.stat, search, is_stopping)?;
             file.tags = tags;
             file.needs_review = disclosures.iter().any(Disclosure::needs_review);
             file.description_version = DESCRIPTION_VERSION;

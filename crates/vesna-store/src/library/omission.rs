@@ -79,9 +79,9 @@ pub struct OmissionPage {
 
 /// Returns whether `error` may pass without any change in the share, which a watcher would report.
 pub(super) fn is_transient(error: &io::Error) -> bool {
-    let is_out_of_descriptors = cfg_select! {
-        unix => matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE)),
+    let is_out_of_resources = cfg_select! {
+        unix => matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::AGAIN | Errno::NOMEM)),
         _ => false,
     };
-    is_out_of_descriptors || crate::error::is_disk_full(error)
+    is_out_of_resources || crate::error::is_disk_full(error)
 }

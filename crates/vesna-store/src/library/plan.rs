@@ -16,9 +16,10 @@ use super::paths::resolve_path;
 use super::request::{Candidate, Request, RequestKind};
 use super::rules::Rules;
 use super::state::ShareRule;
+use super::tags::{AudioSearch, TagReader};
 use super::walk::{Item, walk_tree};
 use super::{
-    Disclosure, Library, OmissionReason, ShareOptions, Visibility, compute_file_hash, names, tags,
+    Disclosure, Library, OmissionReason, ShareOptions, Visibility, compute_file_hash, names,
 };
 use crate::Error;
 use crate::cipher::generate_bytes;
@@ -139,24 +140,28 @@ impl Library {
         let mut named_contents = self.list_contents(&plan.request.named_paths);
         let is_requested =
             |path: &Path| plan.request.named_paths.contains(path) || self.is_requested_file(path);
+        let mut tag_reader = TagReader::default();
         for item in walk_tree(&plan.rules, &plan.root, &is_requested) {
             let (path, reason, file) = match item {
-                Item::File(path, stat) => match self.read_planned_content(plan, &path, stat) {
-                    Some(mut file) => {
-                        let result = self.check_planned_file(
-                            plan,
-                            &path,
-                            &mut file,
-                            &mut excluded_contents,
-                            &mut named_contents,
-                        );
-                        (path, result.err(), Some(file))
+                Item::File(path, stat) => {
+                    match self.read_planned_content(plan, &path, stat, &mut tag_reader) {
+                        Some(mut file) => {
+                            let result = self.check_planned_file(
+                                plan,
+                                &path,
+                                &mut file,
+                                &mut excluded_contents,
+                                &mut named_contents,
+                            );
+                            (path, result.err(), Some(file))
+                        }
+                        None => (path, Some(OmissionReason::Unreadable), None),
                     }
-                    None => (path, Some(OmissionReason::Unreadable), None),
-                },
+                }
                 Item::Omitted(path, OmissionReason::Withdrawn) => {
-                    let file = FileStat::read(&path)
-                        .and_then(|stat| self.read_planned_content(plan, &path, stat));
+                    let file = FileStat::read(&path).and_then(|stat| {
+                        self.read_planned_content(plan, &path, stat, &mut tag_reader)
+                    });
                     (path, Some(OmissionReason::Withdrawn), file)
                 }
                 Item::Omitted(path, reason) => (path, Some(reason), None),
@@ -189,8 +194,18 @@ impl Library {
         plan: &SharePlan,
         path: &Path,
         stat: FileStat,
+        tag_reader: &mut TagReader,
     ) -> Option<PlannedContent> {
-        let (tags, disclosures) = tags::read_metadata(&open_regular_file(path).ok()?, path, true);
+        // A preview may be of a whole library, so it reads little audio. Hashing reads the rest
+        // before anything is accepted, and the next preview shows what that has flagged.
+        let is_flagged = (self.table.read().find_by_path(path.as_os_str()))
+            .is_some_and(|slot| slot.facts.scanned.as_ref().is_some_and(|file| file.needs_review));
+        let search = match is_flagged || plan.request.named_paths.contains(path) {
+            true => AudioSearch::Whole,
+            false => AudioSearch::Unannounced,
+        };
+        let is_stopping = || self.schedule.is_stopping();
+        let (tags, disclosures) = tag_reader.read_metadata(path, stat, search, is_stopping).ok()?;
         let depth = plan.rules.get_directory_depth(path);
         let mut info = describe_path(path, depth, ContentHash([0; 32]), stat.size);
         info.tags = tags.map(|tags| *tags).unwrap_or_default();

@@ -3,17 +3,22 @@
 mod containers;
 mod disclosure_kind;
 mod disclosures;
+mod harmless;
 mod libraries;
+mod reader;
 mod shadowed;
 
 use std::fs::File;
 use std::path::Path;
 
 use positioned_io::ReadAt;
+use serde::{Deserialize, Serialize};
 use vesna_proto::Tags;
 
 pub use self::disclosure_kind::DisclosureKind;
 pub use self::disclosures::Disclosure;
+pub(super) use self::reader::TagReader;
+pub use self::reader::{isolate_tag_parsers, serve_tag_requests};
 use crate::legacy_text::{RUSSIAN_ENCODINGS, detect_encoding, has_russian_syllable};
 use crate::panic::catch_panic;
 
@@ -33,6 +38,22 @@ enum Field {
     /// The `DDMM` that ID3v2.3 keeps apart from the year.
     DayAndMonth,
     Disclosure(DisclosureKind),
+    /// Any other text. It is a disclosure of this kind unless searchers are shown its words.
+    Other(DisclosureKind),
+}
+
+/// The field of a chapter's or a track's title, and of a text under an unknown key.
+const OTHER_TEXT: Field = Field::Other(DisclosureKind::Comment);
+
+/// How much of the audio is searched for the tags of a joined recording.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum AudioSearch {
+    /// Only what follows the audio that a header announces.
+    Trailer,
+    /// Also all of an MP3 file that has no Xing header.
+    Unannounced,
+    /// All of it, since a program that joins recordings may write a header for their sum.
+    Whole,
 }
 
 /// The field of an embedded object that is not parsed.
@@ -48,7 +69,8 @@ struct RawTags {
 }
 
 impl Field {
-    /// Recognizes the keys of ID3, Vorbis comments, APE, Matroska, ASF, RIFF and MP4.
+    /// Recognizes the keys of ID3, Vorbis comments, APE, Matroska, ASF, RIFF and MP4. Only a key
+    /// that is known to be harmless has no field.
     fn from_key(key: &str) -> Option<Self> {
         match key.to_ascii_uppercase().replace(['_', ' '], "").trim_start_matches("WM/") {
             "TITLE" | "TIT2" | "TT2" | "INAM" | "©NAM" | "TITL" => Some(Self::Title),
@@ -58,21 +80,23 @@ impl Field {
                 Some(Self::Album)
             }
             "DATE" | "DATERECORDED" | "YEAR" | "TDRC" | "TYER" | "TYE" | "ICRD" => Some(Self::Date),
+            "©DAY" => Some(Self::Date),
+            "PERFORMER" | "TOPE" | "TPE3" | "TPE4" | "TEXT" | "TSOP" | "TSO2" | "ARTISTSORT"
+            | "ALBUMARTISTSORT" | "SOAR" | "SOAA" => Some(Self::Other(DisclosureKind::Owner)),
             "COM.APPLE.QUICKTIME.TITLE" => Some(Self::Title),
             "COM.APPLE.QUICKTIME.ARTIST" => Some(Self::Artist),
             "TDAT" | "TDA" => Some(Self::DayAndMonth),
-            key => DisclosureKind::from_key(key).map(Self::Disclosure),
+            key if harmless::is_harmless_key(key) => None,
+            key => Some(DisclosureKind::from_key(key).map_or(OTHER_TEXT, Self::Disclosure)),
         }
     }
 }
 
 /// Returns the tags of `file`, if it is in a known audio format and has any, and its disclosures.
-///
-/// With `searches_audio`, it reads all of an MP3 file that has no Xing header.
-pub(crate) fn read_metadata(
+fn read_metadata(
     file: &File,
     path: &Path,
-    searches_audio: bool,
+    audio_search: AudioSearch,
 ) -> (Option<Box<Tags>>, Vec<Disclosure>) {
     let mut raw_tags = read_raw_tags(file, path);
     if let Some(raw_tags) = &mut raw_tags
@@ -82,7 +106,7 @@ pub(crate) fn read_metadata(
     }
     let tags = raw_tags.as_ref().and_then(|raw_tags| decode_tags(file, raw_tags));
     let disclosures =
-        disclosures::read_disclosures(file, path, raw_tags, tags.as_deref(), searches_audio);
+        disclosures::read_disclosures(file, path, raw_tags, tags.as_deref(), audio_search);
     (tags, disclosures)
 }
 

@@ -103,6 +103,9 @@ pub(super) enum Command {
     /// Run one node of the demo in a temporary directory, until stdin closes
     #[command(hide = true)]
     DemoNode,
+    /// Read tags for the node that is the parent of this process
+    #[command(hide = true)]
+    ReadTags,
     /// Print a completion script for a shell
     Completions {
         /// The shell

@@ -80,6 +80,7 @@ pub fn run_command_line() -> ExitCode {
 
 fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result<()> {
     process::forbid_memory_dumps().context("cannot disable core dumps")?;
+    vesna_store::isolate_tag_parsers("read-tags");
     let format = if json { Format::Json } else { Format::Text };
     let find_directory = || find_data_directory(data_directory.as_deref());
     let find_existing_directory = || {
@@ -152,6 +153,7 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         Command::RotateKey => Ok(connect()?.post("rotate-key", &())?),
         Command::Demo => demo::run_demo(),
         Command::DemoNode => demo::run_node_process(),
+        Command::ReadTags => Ok(vesna_store::serve_tag_requests()?),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "vesna", &mut script);

@@ -86,7 +86,9 @@ fn doubtful_and_past_times_are_refused() {
         assert_eq!(parse(text), Err(TimeError::InvalidTime { text: text.into() }));
     }
     // The clocks skip the first, and show the second twice.
-    for text in ["28.03 02:30", "31.10 02:30", "tomorrow 12am", "завтра в 2 ночи", "tomorrow 9:00 +09:00"] {
+    for text in
+        ["28.03 02:30", "31.10 02:30", "tomorrow 12am", "завтра в 2 ночи", "tomorrow 9:00 +09:00"]
+    {
         assert_eq!(parse(text), Err(TimeError::AmbiguousTime { text: text.into() }));
     }
     for text in ["17:00", "today 9:00", "09.01 18:00", "2026-01-11 18:00", "16:00 UTC"] {
@@ -110,7 +112,8 @@ fn unknown_local_zone_refuses_only_the_times_that_need_it() {
 fn list_notations(time: &Zoned, now: &Zoned) -> Vec<String> {
     let format = |pattern: &str| time.strftime(pattern).to_string();
     let day_count = now.date().until(time.date()).unwrap().get_days();
-    let mut days = Vec::from(["%F", "%d.%m", "%d.%m.%Y", "%d.%m.%y", "%d/%m", "%b %-d"].map(format));
+    let mut days =
+        Vec::from(["%F", "%d.%m", "%d.%m.%Y", "%d.%m.%y", "%d/%m", "%b %-d"].map(format));
     match (day_count, time.hour()) {
         (0, 18..) => days.extend(["tonight".into(), "сегодня вечером".into()]),
         (1, 0..=2) => days.extend(["tonight".into(), "сегодня ночью".into()]),
@@ -128,7 +131,9 @@ fn list_notations(time: &Zoned, now: &Zoned) -> Vec<String> {
     }
     let mut texts = Vec::new();
     for day in &days {
-        texts.extend(clocks.iter().flat_map(|clock| [format!("{day} {clock}"), format!("{clock} {day}")]));
+        texts.extend(
+            clocks.iter().flat_map(|clock| [format!("{day} {clock}"), format!("{clock} {day}")]),
+        );
         // A day alone says at least that the release is not before that day.
         texts.extend(Some(day.clone()).filter(|_| time.time() == Time::midnight()));
         texts.extend(day.starts_with("tonight").then(|| format("tonight %-I:%M")));
@@ -139,7 +144,9 @@ fn list_notations(time: &Zoned, now: &Zoned) -> Vec<String> {
     }
     let previous_day = time.yesterday().unwrap();
     if time.time() == Time::midnight() {
-        texts.extend(["%F 12am", "%d.%m в 12 ночи"].map(|own| previous_day.strftime(own).to_string()));
+        texts.extend(
+            ["%F 12am", "%d.%m в 12 ночи"].map(|own| previous_day.strftime(own).to_string()),
+        );
     }
     texts
 }
@@ -148,7 +155,9 @@ fn list_notations(time: &Zoned, now: &Zoned) -> Vec<String> {
 fn time_in_any_notation_is_read_as_it_was_meant_or_refused() {
     let mut accepted_count = 0;
     for zone_name in ["Europe/Moscow", "Europe/Berlin", "America/New_York"] {
-        for now_text in ["2027-01-10T02:00", "2027-03-27T07:00", "2027-10-30T17:00", "2027-12-31T23:00"] {
+        for now_text in
+            ["2027-01-10T02:00", "2027-03-27T07:00", "2027-10-30T17:00", "2027-12-31T23:00"]
+        {
             let now = now_text.parse::<jiff::civil::DateTime>().unwrap();
             let now = now.to_zoned(find_zone(zone_name).unwrap()).unwrap();
             for step_count in (1..100).chain((100..2000).step_by(11)) {

@@ -79,6 +79,7 @@ mod settings;
 mod shared_editions;
 mod sharing;
 mod signed_directory;
+mod strangers_files;
 mod streams;
 #[cfg(target_os = "linux")]
 mod terminal;

@@ -8,7 +8,8 @@ use crate::error::{IoResultExt, PublicationError};
 use crate::library::file_stat::FileStat;
 use crate::library::keyed_hash::KeyedHash;
 use crate::library::state::ACCEPTED_VALUES;
-use crate::library::{Disclosure, Library, compute_file_hash, tags};
+use crate::library::tags::{AudioSearch, TagReader};
+use crate::library::{Disclosure, Library, compute_file_hash};
 use crate::regular_file::open_regular_file;
 use crate::{Changeset, Error};
 
@@ -28,16 +29,15 @@ pub(super) struct Review {
 impl Library {
     /// Reads the hash and the metadata of one version of `path`, an episode in `directory`.
     pub(super) fn review_file(&self, path: &Path, directory: &Path) -> Result<Review, Error> {
-        let stat = FileStat::read(path).filter(|stat| stat.size > 0);
-        let file = open_regular_file(path).add_context("read", path)?;
-        let (_, mut disclosures) = tags::read_metadata(&file, path, true);
-        let hash =
-            compute_file_hash(path, || self.schedule.is_stopping()).add_context("read", path)?;
-        if stat.is_none()
-            || stat.map(|old| old.state()) != FileStat::read(path).map(|new| new.state())
-        {
+        let metadata = open_regular_file(path).and_then(|file| file.metadata());
+        let stat = FileStat::new(&metadata.add_context("read", path)?);
+        let is_stopping = || self.schedule.is_stopping();
+        let tags = TagReader::default().read_metadata(path, stat, AudioSearch::Whole, is_stopping);
+        let hash = compute_file_hash(path, is_stopping).add_context("read", path)?;
+        if stat.size == 0 || Some(stat.state()) != FileStat::read(path).map(|new| new.state()) {
             return Err(PublicationError::PublicationChanged { path: path.to_owned() }.into());
         }
+        let (_, mut disclosures) = tags.add_context("read", path)?;
         let key = self.get_rules().key;
         let programme = key.hash_path(directory);
         let accepted = self.directory.get_row(ACCEPTED_VALUES, &programme)?.unwrap_or_default();

@@ -6,6 +6,7 @@
 mod duration;
 mod id3;
 mod mpeg;
+mod objects;
 mod offsets;
 mod streams;
 mod truncation;
@@ -21,10 +22,11 @@ pub(super) use self::id3::{
     find_unread_id3_part, has_ape_header_at_id3v1, has_too_many_id3_frames, list_id3_chunks,
     read_id3v1_tag,
 };
+pub(super) use self::objects::list_embedded_objects;
 use self::offsets::{find_ape_start, read_array};
 pub(super) use self::streams::list_extra_streams;
 pub(super) use self::vorbis::read_vorbis_comments;
-use super::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED};
+use super::{DisclosureKind, Field, OTHER_TEXT, RawTags, TagSet, UNCHECKED};
 
 /// The first bytes of a file. Those of ASF begin a GUID, as do the IDs of its objects.
 pub(super) const ASF_SIGNATURE: &[u8; 4] = b"\x30\x26\xb2\x75";
@@ -60,13 +62,20 @@ const MATROSKA_TAG: u64 = 0x7373;
 const MATROSKA_SIMPLE_TAG: u64 = 0x67c8;
 const MATROSKA_TAG_NAME: u64 = 0x45a3;
 const MATROSKA_TAG_STRING: u64 = 0x4487;
+const MATROSKA_TRACKS: u64 = 0x1654_ae6b;
+const MATROSKA_TRACK: u64 = 0xae;
+const MATROSKA_TRACK_NAME: u64 = 0x536e;
+const MATROSKA_CHAPTERS: u64 = 0x1043_a770;
+const MATROSKA_CHAPTER_TITLE: u64 = 0x85;
+
+/// An edition, a chapter and its display, which enclose a chapter's title.
+const MATROSKA_CHAPTER_PARENTS: &[u64] = &[0x45b9, 0xb6, 0x80];
+
+const FLAC_LAST_BLOCK_FLAG: u64 = 0x80;
 
 const RIFF_HEADER_LEN: u64 = 12;
 const RIFF_BROADCAST: u64 = u32::from_le_bytes(*b"bext") as u64;
 const RIFF_LIST: u64 = u32::from_le_bytes(*b"LIST") as u64;
-
-/// The distance from the end marker of a Lyrics3 block to the end of the ID3v1 tag after it.
-const LYRICS3_MARKER_DISTANCE: u64 = 9 + 128;
 
 /// A record of ID, length and body, which all these containers are lists of.
 #[derive(Clone, Copy)]
@@ -111,6 +120,28 @@ impl<'a> Element<'a> {
 
     fn skip_bytes(self, len: u64) -> Self {
         Self { start: self.start + len, ..self }
+    }
+
+    /// Returns the children of a `meta` box. QuickTime omits the version that ISO puts before them.
+    fn skip_version(self) -> Self {
+        if self.iter_boxes(b"hdlr").next().is_some() { self } else { self.skip_bytes(4) }
+    }
+
+    /// Returns the children of this element, and at any depth those of the ones in `parent_ids`.
+    fn iter_matroska_descendants(self, parent_ids: &[u64]) -> impl Iterator<Item = Self> {
+        let mut stack = vec![self.iter_children(parse_matroska_header)];
+        std::iter::from_fn(move || {
+            loop {
+                let Some(child) = stack.last_mut()?.next() else {
+                    stack.pop();
+                    continue;
+                };
+                if parent_ids.contains(&child.id) {
+                    stack.push(child.iter_children(parse_matroska_header));
+                }
+                return Some(child);
+            }
+        })
     }
 
     fn read_body(self) -> Option<Vec<u8>> {
@@ -169,6 +200,9 @@ pub(super) fn read_ape_tag(file: &File) -> Option<RawTags> {
     let body = Element { file, id: 0, start: find_ape_start(file, end)?, end }.read_body()?;
     let mut rest = &body[..];
     let read_item = || {
+        if rest.starts_with(b"APETAGEX") {
+            return None;
+        }
         let (len, _flags) = (take_integer(&mut rest, 4)?, take_integer(&mut rest, 4)?);
         let key = std::ffi::CStr::from_bytes_until_nul(rest).ok()?.to_bytes();
         rest = &rest[key.len() + 1..];
@@ -193,7 +227,7 @@ fn iter_asf_objects(file: &File) -> impl Iterator<Item = Element<'_>> {
 
 /// Reads the attributes that exceed 64 KiB, are repeated, or belong to one stream or language.
 fn read_asf_extension(file: &File) -> Option<TagSet> {
-    // The ID holds the length of the name, and above that the type. Type 0 is text.
+    // The ID holds the length of the name, and above that the type.
     let parse_header: ParseHeader = |bytes| {
         let id = take_integer(bytes, 8)? >> 32;
         Some((id, (id & 0xffff) + take_integer(bytes, 4)?))
@@ -201,9 +235,7 @@ fn read_asf_extension(file: &File) -> Option<TagSet> {
     let read_attribute = |attribute: Element<'_>| {
         let value = attribute.skip_bytes(attribute.id & 0xffff);
         let name = Element { end: value.start, ..attribute }.read_body()?;
-        let field = Field::from_key(&decode_utf16(&name))?;
-        let bytes = if attribute.id >> 16 == 0 { value.read_body()? } else { Vec::new() };
-        Some((field, decode_utf16(&bytes)))
+        convert_asf_attribute(&name, attribute.id >> 16, &value.read_body()?)
     };
     let extension = iter_asf_objects(file).find(|object| object.id == ASF_HEADER_EXTENSION)?;
     let attributes = (extension.skip_bytes(22).iter_children(parse_asf_header))
@@ -230,26 +262,35 @@ pub(super) fn read_asf(file: &File) -> Option<RawTags> {
 /// The object has the lengths of five texts, and then the texts.
 fn append_asf_description(mut body: &[u8], set: &mut TagSet) -> Option<()> {
     let mut lengths = body.split_off(..10)?;
-    for key in ["TITLE", "AUTHOR", "COPYRIGHT", "DESCRIPTION"] {
+    for key in ["TITLE", "AUTHOR", "COPYRIGHT", "DESCRIPTION", "RATING"] {
         let text = decode_utf16(body.split_off(..take_integer(&mut lengths, 2)? as usize)?);
         set.extend(Field::from_key(key).map(|field| (field, text)));
     }
     Some(())
 }
 
-/// The object has a count, and for each attribute a name, a type and a value. Type 0 is text.
+/// The object has a count, and for each attribute a name, a type and a value.
 fn append_asf_attributes(mut body: &[u8], set: &mut TagSet) -> Option<()> {
     fn take_value<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
         let len = take_integer(bytes, 2)?;
         bytes.split_off(..len as usize)
     }
     for _ in 0..take_integer(&mut body, 2)? {
-        let field = Field::from_key(&decode_utf16(take_value(&mut body)?));
+        let name = take_value(&mut body)?;
         let (value_type, value) = (take_integer(&mut body, 2)?, take_value(&mut body)?);
-        let text = if value_type == 0 { decode_utf16(value) } else { String::new() };
-        set.extend(field.map(|field| (field, text)));
+        set.extend(convert_asf_attribute(name, value_type, value));
     }
     Some(())
+}
+
+/// Type 0 is text, type 1 is bytes, and the others are numbers.
+fn convert_asf_attribute(name: &[u8], value_type: u64, value: &[u8]) -> Option<(Field, String)> {
+    let name = decode_utf16(name);
+    Some(match (Field::from_key(&name)?, value_type) {
+        (field, 0) => (field, decode_utf16(value)),
+        (OTHER_TEXT, 1) => (UNCHECKED, name),
+        (field, _) => (field, String::new()),
+    })
 }
 
 pub(super) fn read_matroska(file: &File) -> Option<RawTags> {
@@ -262,8 +303,18 @@ pub(super) fn read_matroska(file: &File) -> Option<RawTags> {
     };
     let tags = (segment.iter_matroska_children(MATROSKA_TAGS))
         .flat_map(|tags| tags.iter_matroska_children(MATROSKA_TAG))
-        .flat_map(|tag| tag.iter_matroska_children(MATROSKA_SIMPLE_TAG));
-    let values = collect_fields("Matroska", tags, read_value);
+        .flat_map(|tag| tag.iter_matroska_descendants(&[MATROSKA_SIMPLE_TAG]))
+        .filter(|tag| tag.id == MATROSKA_SIMPLE_TAG);
+    let mut values = collect_fields("Matroska", tags, read_value);
+    let track_names = (segment.iter_matroska_children(MATROSKA_TRACKS))
+        .flat_map(|tracks| tracks.iter_matroska_descendants(&[MATROSKA_TRACK]))
+        .filter(|child| child.id == MATROSKA_TRACK_NAME);
+    let chapter_titles = (segment.iter_matroska_children(MATROSKA_CHAPTERS))
+        .flat_map(|chapters| chapters.iter_matroska_descendants(MATROSKA_CHAPTER_PARENTS))
+        .filter(|child| child.id == MATROSKA_CHAPTER_TITLE);
+    values.extend(collect_fields("Matroska", track_names.chain(chapter_titles), |title| {
+        Some((OTHER_TEXT, convert_text(&title.read_body()?)))
+    }));
     let title = read_text(info, MATROSKA_TITLE).map(|title| (Field::Title, title));
     let encoder = read_text(info, MATROSKA_WRITING_APP)
         .map(|name| (Field::Disclosure(DisclosureKind::Encoder), name));
@@ -314,53 +365,33 @@ pub(super) fn read_riff_info(file: &File) -> Option<RawTags> {
     Some(RawTags { sets, duration_s: 0.0 })
 }
 
-/// The highest bit of the ID marks the last block of metadata.
-fn parse_flac_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
-    Some((take_integer(bytes, 1)?, parse_big_endian(bytes.split_off(..3)?)))
+/// Returns the blocks of metadata of a FLAC stream, if one is at `start`.
+fn iter_flac_blocks(file: &File, start: u64) -> impl Iterator<Item = Element<'_>> {
+    let parse_header: ParseHeader =
+        |bytes| Some((take_integer(bytes, 1)?, parse_big_endian(bytes.split_off(..3)?)));
+    let mut has_ended = read_array(file, start) != Some(*b"fLaC");
+    (Element::from_file(file, start + 4).iter_children(parse_header))
+        .take_while(move |block| {
+            !std::mem::replace(&mut has_ended, block.id & FLAC_LAST_BLOCK_FLAG != 0)
+        })
+        .map(|block| Element { id: block.id & !FLAC_LAST_BLOCK_FLAG, ..block })
 }
 
 fn parse_riff_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
     Some((take_integer(bytes, 4)?, take_integer(bytes, 4)?.next_multiple_of(2)))
 }
 
-/// Reads the description and the originator that field recorders write into WAV files.
+/// Reads the description, the originator and its reference, which field recorders write into WAV files.
 pub(super) fn read_broadcast_extension(file: &File) -> Option<RawTags> {
     let mut chunks = Element::from_file(file, RIFF_HEADER_LEN).iter_children(parse_riff_header);
     let body = chunks.find(|chunk| chunk.id == RIFF_BROADCAST)?.read_body()?;
-    let fields =
-        [(DisclosureKind::Comment, body.get(..256)?), (DisclosureKind::Owner, body.get(256..288)?)];
+    let fields = [
+        (DisclosureKind::Comment, body.get(..256)?),
+        (DisclosureKind::Owner, body.get(256..288)?),
+        (DisclosureKind::Owner, body.get(288..320)?),
+    ];
     let set = fields.map(|(kind, bytes)| (Field::Disclosure(kind), convert_bytes(bytes)));
     Some(RawTags { sets: vec![set.into()], duration_s: 0.0 })
-}
-
-/// Names the objects outside the tags in which editors and recorders store XMP, iXML or lyrics.
-pub(super) fn list_embedded_objects(file: &File) -> Option<RawTags> {
-    let read_bytes = |start| Element { file, id: 0, start, end: start + 8 }.read_body();
-    let list_names = |start, parse_header: ParseHeader, ids: &[(u64, &'static str)]| {
-        let children = Element::from_file(file, start).iter_children(parse_header);
-        children.filter_map(|child| Some(ids.iter().find(|pair| pair.0 == child.id)?.1)).collect()
-    };
-    let parse_riff_id = |id: &[u8; 4]| u32::from_le_bytes(*id).into();
-    let names: Vec<&str> = match read_bytes(0)?.split_at(4) {
-        (b"RIFF", _) => {
-            let ids = [(b"_PMX", "XMP"), (b"iXML", "iXML"), (b"axml", "aXML")];
-            list_names(
-                RIFF_HEADER_LEN,
-                parse_riff_header,
-                &ids.map(|(id, name)| (parse_riff_id(id), name)),
-            )
-        }
-        (b"FORM", _) => {
-            list_names(RIFF_HEADER_LEN, parse_aiff_header, &[(parse_big_endian(b"APPL"), "APPL")])
-        }
-        (_, b"ftyp") => list_names(0, parse_box_header, &[(parse_big_endian(b"uuid"), "uuid")]),
-        _ => {
-            let offset = file.metadata().ok()?.len().checked_sub(LYRICS3_MARKER_DISTANCE)?;
-            Vec::from_iter(read_bytes(offset)?.starts_with(b"LYRICS").then_some("Lyrics3"))
-        }
-    };
-    let set: TagSet = names.into_iter().map(|name| (UNCHECKED, name.into())).collect();
-    RawTags::from_set(set)
 }
 
 fn parse_aiff_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
@@ -378,25 +409,39 @@ pub(super) fn read_mp4_user_data(file: &File) -> Option<(RawTags, RawTags)> {
             Field::Disclosure(DisclosureKind::Location),
             parse_location(&child.read_body()?)?,
         )),
+        b"meta" | b"free" | b"skip" => None,
+        b"name" => Some((OTHER_TEXT, convert_text(&child.read_body()?))),
         name => {
             // A language follows QuickTime's length, or 3GPP's version and flags.
             let header_len = if name[0] == 0xa9 { 4 } else { 6 };
             let field = Field::from_key(&convert_bytes(name))?;
+            if field == OTHER_TEXT && name[0] != 0xa9 {
+                return Some((UNCHECKED, convert_bytes(name)));
+            }
             Some((field, convert_bytes(child.read_body()?.get(header_len..)?)))
         }
     };
+    // A handler has a version, a type, reserved bytes and a name, which QuickTime starts with its length.
+    let read_handler_name = |track: Element<'_>| {
+        let handler = track.iter_boxes(b"mdia").next()?.iter_boxes(b"hdlr").next()?;
+        let name = convert_text(&handler.skip_bytes(24).read_body()?);
+        Some((OTHER_TEXT, name.trim_matches(char::is_control).to_owned()))
+    };
+    let handler_names = owners().filter_map(read_handler_name).collect();
     let boxes = user_data().flat_map(|data| data.iter_children(parse_box_header));
     let lists = owners().chain(user_data()).flat_map(|owner| owner.iter_boxes(b"meta").take(1));
     Some((
         RawTags { sets: lists.filter_map(read_mp4_item_list).collect(), duration_s: 0.0 },
-        RawTags { sets: vec![collect_fields("MPEG-4", boxes, read_field)], duration_s: 0.0 },
+        RawTags {
+            sets: vec![collect_fields("MPEG-4", boxes, read_field), handler_names],
+            duration_s: 0.0,
+        },
     ))
 }
 
 /// An item is named by its type, which may be an index from 1 into a list of keys, or by a child.
 fn read_mp4_item_list(meta: Element<'_>) -> Option<TagSet> {
-    // QuickTime omits the version that ISO puts before the children.
-    let meta = if meta.iter_boxes(b"hdlr").next().is_some() { meta } else { meta.skip_bytes(4) };
+    let meta = meta.skip_version();
     let keys = meta
         .iter_boxes(b"keys")
         .take(1)

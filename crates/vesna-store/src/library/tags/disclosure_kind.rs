@@ -13,7 +13,7 @@ pub(super) const PICTURE_PREFIX: &str = "\0blake3 ";
 pub enum DisclosureKind {
     /// Coordinates, or the name of a place.
     Location,
-    /// A comment, a description or lyrics.
+    /// A comment, a description, lyrics, or any text of unknown purpose.
     Comment,
     /// The name of whoever recorded, composed, encoded, owns or bought it.
     Owner,
@@ -41,8 +41,10 @@ impl DisclosureKind {
             "TCOP" | "TCR" | "CPRT" | "©CPY" | "ICOP" | "AUTH" => Self::Owner,
             "TCOM" | "TCM" | "©WRT" | "©COM" | "IMUS" => Self::Owner,
             "GEOB" | "GEO" | "SYLT" | "SLT" | "XMP" => Self::Unchecked,
-            "COVR" => Self::Picture,
-            "TSSE" | "TSS" | "©TOO" | "©SWR" | "©MAK" | "©MOD" | "ISFT" => Self::Encoder,
+            "COVR" | "APIC" | "PIC" => Self::Picture,
+            "TSSE" | "TSS" | "CODINGHISTORY" | "©TOO" | "©SWR" | "©MAK" | "©MOD" | "ISFT" => {
+                Self::Encoder
+            }
             _ if contains_any(&["LOCATION", "GPS", "LATITUDE", "LONGITUDE", "COORDINATE"]) => {
                 Self::Location
             }
@@ -64,6 +66,7 @@ impl DisclosureKind {
                 "ENCOD",
                 "SOFTWARE",
                 "TOOLNAME",
+                "TOOLVERSION",
                 ".MAKE",
                 ".MODEL",
                 "MANUFACTURER",

@@ -12,7 +12,7 @@ use vesna_proto::{ContentHash, Tags};
 
 use super::disclosure_kind::{DisclosureKind, PICTURE_PREFIX};
 use super::shadowed::ShownText;
-use super::{Field, RawTags, UNCHECKED, containers, is_blank, libraries};
+use super::{AudioSearch, Field, RawTags, UNCHECKED, containers, is_blank, libraries};
 use crate::library::names;
 use crate::panic::catch_panic;
 
@@ -49,6 +49,14 @@ const UNPARSED_FORMATS: &[Format] = &[
     (0, b"riff\x2e\x91", "Wave64"),
     (0, b"caff\0", "CAF"),
     (0, b".RMF", "RealMedia"),
+    (0, b".ra\xfd", "RealAudio"),
+    (0, b".snd", "AU"),
+    (0, b"GIF8", "GIF"),
+    (0, b"Rar!", "RAR"),
+    (0, b"7z\xbc\xaf", "7z"),
+    (4, b"moov", "QuickTime"),
+    (4, b"mdat", "QuickTime"),
+    (4, b"wide", "QuickTime"),
 ];
 
 /// MPEG audio, and the other streams that have only a tag at their end.
@@ -81,19 +89,21 @@ pub(super) fn read_disclosures(
     path: &Path,
     raw_tags: Option<RawTags>,
     tags: Option<&Tags>,
-    searches_audio: bool,
+    audio_search: AudioSearch,
 ) -> Vec<Disclosure> {
     use DisclosureKind::*;
 
     let shown_text = ShownText::new(raw_tags.as_ref(), tags);
-    let Some(mut raw_tags) = add_skipped_fields(file, raw_tags, searches_audio)
+    let Some(mut raw_tags) = add_skipped_fields(file, raw_tags, audio_search)
         .filter(|raw_tags| names::is_recording(path) && is_format_known(file, raw_tags))
     else {
-        return vec![Disclosure {
-            kind: Unchecked,
-            text: find_format(file).unwrap_or_default().into(),
-            digest: None,
-        }];
+        // A tagger may append these two tags to a file of any format.
+        let has_text = |tag: &RawTags| tag.sets.iter().flatten().any(|pair| !is_blank(&pair.1));
+        let name = (find_format(file))
+            .or_else(|| containers::read_ape_tag(file).filter(has_text).map(|_| "APE"))
+            .or_else(|| containers::read_id3v1_tag(file).filter(has_text).map(|_| "ID3"));
+        let text = name.unwrap_or_default().into();
+        return vec![Disclosure { kind: Unchecked, text, digest: None }];
     };
     shown_text.flag_other_values(&mut raw_tags);
     let describe_kind = |kind| {
@@ -170,7 +180,7 @@ fn read_header(file: &File) -> Option<[u8; 8]> {
 fn add_skipped_fields(
     file: &File,
     raw_tags: Option<RawTags>,
-    searches_audio: bool,
+    audio_search: AudioSearch,
 ) -> Option<RawTags> {
     let unnamed_fields = match &read_header(file)? {
         [.., b'f', b't', b'y', b'p'] => {
@@ -196,7 +206,7 @@ fn add_skipped_fields(
         containers::read_id3v1_tag(file),
         containers::read_vorbis_comments(file),
         containers::find_unread_id3_part(file),
-        containers::list_extra_streams(file, searches_audio),
+        containers::list_extra_streams(file, audio_search),
     ];
     Some(others.into_iter().flatten().fold(raw_tags, RawTags::merge))
 }

@@ -5,14 +5,14 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
 use lofty::config::{ParseOptions, ParsingMode};
 use lofty::file::{AudioFile, TaggedFile, TaggedFileExt};
-use lofty::id3::v2::{Frame, Id3v2Tag};
+use lofty::id3::v2::{Frame, FrameList, Id3v2Tag};
 use lofty::probe::Probe;
 use lofty::tag::{ItemKey, TagItem, TagType};
 use symphonia::core::io::MediaSourceStream;
 use symphonia::core::meta::{MetadataRevision, RawValue, Tag};
 
 use super::disclosure_kind::describe_picture;
-use super::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED, containers};
+use super::{DisclosureKind, Field, OTHER_TEXT, RawTags, TagSet, UNCHECKED, containers};
 
 /// The most seeks that parsing one file may make, which take about a millisecond from the page
 /// cache. The parser would otherwise search all of a damaged file for audio frames, at 100 MB/s.
@@ -53,25 +53,32 @@ pub(super) fn read_with_symphonia(file: &File) -> Option<RawTags> {
 
 fn convert_symphonia_tag(tag: &Tag) -> TagSet {
     // The frame for fields that ID3 does not define has the field's name as its description.
-    let mut names = tag.raw.sub_fields.iter().flatten().filter(|_| tag.raw.key.starts_with("TXX"));
-    let find_user_field = || {
-        names.find_map(|name| {
-            let name = name.value.to_string().to_ascii_uppercase();
-            Field::from_key(&name).filter(|field| match field {
-                Field::Artist => name.starts_with("ALBUM"),
-                field => matches!(field, Field::Disclosure(_)),
-            })
-        })
+    let description =
+        tag.raw.sub_fields.iter().flatten().next().filter(|_| tag.raw.key.starts_with("TXX"));
+    let field = match description {
+        Some(name) => get_user_field(&name.value.to_string()),
+        None => Field::from_key(&tag.raw.key),
     };
-    let Some(field) = Field::from_key(&tag.raw.key).or_else(find_user_field) else {
-        return Vec::new();
-    };
+    let Some(field) = field else { return Vec::new() };
     match &tag.raw.value {
         _ if field == UNCHECKED => vec![(field, tag.raw.key.clone())],
         RawValue::StringList(texts) => texts.iter().map(|text| (field, text.clone())).collect(),
         RawValue::Binary(_) => Vec::new(),
+        RawValue::String(text) => vec![(field, text.to_string())],
+        _ if field == OTHER_TEXT => Vec::new(),
         value => vec![(field, value.to_string())],
     }
+}
+
+/// Of the user-defined fields of ID3, searchers are shown only the album's artist.
+fn get_user_field(name: &str) -> Option<Field> {
+    Field::from_key(name).and_then(|field| match field {
+        Field::Artist if name.to_ascii_uppercase().starts_with("ALBUM") => Some(field),
+        Field::Artist => Some(Field::Other(DisclosureKind::Owner)),
+        Field::Title | Field::Album => Some(OTHER_TEXT),
+        Field::Date | Field::DayAndMonth => None,
+        field => Some(field),
+    })
 }
 
 /// Reads any other common format. The duration of raw AAC is left to
@@ -114,8 +121,8 @@ fn convert_lofty_item(item: &TagItem) -> Option<(Field, String)> {
     Some((field, item.value().text()?.to_owned()))
 }
 
-/// Returns one value for each embedded picture, and the user-defined fields and embedded
-/// objects of ID3, which Symphonia does not read from AAC, WAV or AIFF.
+/// Returns one value for each embedded picture, and the frames of ID3 that lofty has no name for.
+/// Symphonia reads no chapter's frames, and none from AAC, WAV or AIFF.
 pub(super) fn read_skipped_fields(file: &File) -> Option<RawTags> {
     if containers::has_too_many_id3_frames(file) {
         return None;
@@ -127,19 +134,45 @@ pub(super) fn read_skipped_fields(file: &File) -> Option<RawTags> {
         .map(|picture| describe_picture(picture.data(), picture.description().unwrap_or_default()))
         .collect();
     let frames = audio.remove(TagType::Id3v2).into_iter().flat_map(Id3v2Tag::from);
-    set.extend(frames.filter_map(|frame| {
-        match frame {
-            Frame::UserText(text) => {
-                Some((Field::from_key(&text.description)?, text.content.into()))
-            }
-            Frame::Private(frame) if frame.private_data.len() > MAX_IGNORED_PRIVATE_LEN => {
-                Some((UNCHECKED, format!("PRIV {}", frame.owner)))
-            }
-            frame => (Field::from_key(frame.id_str()) == Some(UNCHECKED))
-                .then(|| (UNCHECKED, frame.id_str().into())),
-        }
-    }));
+    set.extend(frames.flat_map(convert_lofty_frame));
     Some(RawTags { sets: vec![set], duration_s: 0.0 })
+}
+
+fn convert_lofty_frame(frame: Frame<'_>) -> TagSet {
+    let field = Field::from_key(frame.id_str());
+    let convert_children = |children: FrameList<'_>| {
+        let values = children.into_iter().flat_map(|child| match child {
+            Frame::Text(text) => vec![(OTHER_TEXT, text.value.into())],
+            child => convert_lofty_frame(child),
+        });
+        values.collect()
+    };
+    let text = match frame {
+        Frame::Chapter(chapter) => return convert_children(chapter.children),
+        Frame::TableOfContents(table) => return convert_children(table.children),
+        Frame::UserText(text) => {
+            return Vec::from_iter(
+                get_user_field(&text.description).zip(Some(text.content.into())),
+            );
+        }
+        Frame::Private(frame) if frame.private_data.len() > MAX_IGNORED_PRIVATE_LEN => {
+            return vec![(UNCHECKED, format!("PRIV {}", frame.owner))];
+        }
+        // A player signs a rating with its own name, or with its user's address.
+        Frame::Popularimeter(rating) if rating.email.contains('@') => rating.email.into(),
+        Frame::Private(_) | Frame::Popularimeter(_) | Frame::Timestamp(_) => return Vec::new(),
+        _ if field != Some(UNCHECKED) && !matches!(field, Some(Field::Other(_))) => {
+            return Vec::new();
+        }
+        Frame::Text(text) => text.value.into(),
+        Frame::Url(link) => link.url().into(),
+        Frame::UserUrl(link) => link.content.into(),
+        Frame::KeyValue(list) => {
+            Vec::from_iter(list.key_value_pairs.iter().map(|pair| &*pair.1)).join("; ")
+        }
+        frame => return vec![(UNCHECKED, frame.id_str().into())],
+    };
+    Vec::from_iter(field.zip(Some(text)))
 }
 
 fn parse_audio(mut file: &File, options: ParseOptions) -> Option<TaggedFile> {

@@ -6,6 +6,7 @@ use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 use vesna_proto::Tags;
 
+use super::harmless::is_generic_text;
 use super::{DisclosureKind, Field, RawTags, decode_value, to_bytes};
 
 /// These two bound the time for a stranger's file.
@@ -34,6 +35,7 @@ impl ShownText {
             let kind = match field {
                 Field::Artist => DisclosureKind::Owner,
                 Field::Title | Field::Album => DisclosureKind::Comment,
+                Field::Other(kind) if !is_generic_text(value) => *kind,
                 _ => continue,
             };
             if !self.contains_value(truncate_value(value)) {

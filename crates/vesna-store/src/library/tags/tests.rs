@@ -15,7 +15,7 @@ const SAMPLES: [&[u8]; 3] = [
 fn parse_tags(content: &[u8]) -> Tags {
     let mut file = tempfile::tempfile().unwrap();
     file.write_all(content).unwrap();
-    read_metadata(&file, Path::new("a"), true).0.map(|tags| *tags).unwrap_or_default()
+    read_metadata(&file, Path::new("a"), AudioSearch::Whole).0.map(|tags| *tags).unwrap_or_default()
 }
 
 /// Returns an ID3v2.3 tag, and 3 s of 128 kbit/s frames. Each body starts with its encoding.
@@ -156,7 +156,10 @@ fn id3v1_text_that_is_cut_inside_a_utf_8_letter_is_read() {
 fn needs_review(content: &[u8]) -> bool {
     let mut file = tempfile::tempfile().unwrap();
     file.write_all(content).unwrap();
-    read_metadata(&file, Path::new("a.mp3"), true).1.iter().any(Disclosure::needs_review)
+    read_metadata(&file, Path::new("a.mp3"), AudioSearch::Whole)
+        .1
+        .iter()
+        .any(Disclosure::needs_review)
 }
 
 fn build_wav(id: &[u8; 4], body: &[u8]) -> Vec<u8> {
@@ -208,7 +211,7 @@ fn xmp_and_lyrics_outside_the_tags_need_a_review() {
 fn list_flags(content: &[u8]) -> Vec<(DisclosureKind, String)> {
     let mut file = tempfile::tempfile().unwrap();
     file.write_all(content).unwrap();
-    let disclosures = read_metadata(&file, Path::new("a.mp3"), true).1.into_iter();
+    let disclosures = read_metadata(&file, Path::new("a.mp3"), AudioSearch::Whole).1.into_iter();
     let flags = disclosures.filter(|disclosure| disclosure.kind != DisclosureKind::Encoder);
     flags.map(|Disclosure { kind, text, .. }| (kind, text)).collect()
 }
@@ -476,7 +479,7 @@ fn id3v1_title_that_is_cut_at_any_byte_of_utf_8_is_not_flagged() {
 
 #[test]
 fn tag_with_too_many_frames_is_unchecked() {
-    let bodies = Vec::from_iter((0..16_000).map(|index| format!("\0title {index}\0a")));
+    let bodies = Vec::from_iter((0..16_000).map(|index| format!("\0replaygain {index}\0a")));
     let frames = Vec::from_iter(bodies.iter().map(|body| ("TXXX", body.as_bytes())));
     check_flag(&build_mp3(&frames), DisclosureKind::Unchecked, "ID3");
 }
@@ -494,7 +497,7 @@ fn aac_file_is_read_a_bounded_number_of_times() {
     let mut file = tempfile::tempfile().unwrap();
     file.write_all(&content).unwrap();
     let start_bytes = get_read_bytes();
-    let tags = read_metadata(&file, Path::new("a.aac"), true).0.unwrap();
+    let tags = read_metadata(&file, Path::new("a.aac"), AudioSearch::Whole).0.unwrap();
     let read_bytes = get_read_bytes() - start_bytes;
     assert_eq!(tags.duration_s, 200);
     assert!(read_bytes < 4 * content.len(), "{read_bytes} bytes read of {}", content.len());
@@ -537,7 +540,7 @@ fn duration_with_an_unusual_header_is_true_or_absent() {
     let cases = [("chain.opus", 0), ("stream.opus", 8), ("fragments.m4a", 0), ("variable.aac", 8)];
     let found = cases.map(|(name, _)| {
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/durations").join(name);
-        let tags = read_metadata(&File::open(&path).unwrap(), &path, true).0;
+        let tags = read_metadata(&File::open(&path).unwrap(), &path, AudioSearch::Whole).0;
         (name, tags.map_or(0, |tags| tags.duration_s))
     });
     assert_eq!(found, cases);
@@ -555,4 +558,55 @@ fn truncated_file_shows_no_duration() {
         (extension, variants.map(|variant| parse_tags(variant).duration_s))
     });
     assert_eq!(found, extensions.map(|extension| (extension, [4, 4, 0])));
+}
+
+#[test]
+fn text_under_any_key_is_flagged_unless_it_is_shown_or_harmless() {
+    let title = ("TIT2", &b"\0Interview"[..]);
+    let chapter = [&b"ch0\0"[..], &[0; 16], b"TIT2\0\0\0\x07\0\0\0Ivanov"].concat();
+    for frame in [
+        ("TPUB", &b"\0Ivanov"[..]),
+        ("TSOP", b"\0Ivanov"),
+        ("TXXX", b"\0Phone\0+7 916 123 45 67"),
+        ("WOAR", b"http://ivanov.example"),
+        ("WXXX", b"\0\0http://ivanov.example"),
+        ("IPLS", b"\0mix\0Ivanov\0"),
+        ("POPM", b"ivanov@example.org\0\x01\0\0\0\0"),
+        ("UFID", b"owner\0Ivanov"),
+        ("XYZ1", b"Ivanov"),
+        ("CHAP", &chapter),
+    ] {
+        let mp3 = build_mp3(&[title, frame]);
+        let wav = build_wav(b"id3 ", &mp3[..10 + usize::from(mp3[9])]);
+        assert_eq!([mp3, wav].map(|content| needs_review(&content)), [true; 2], "{frame:?}");
+    }
+    let harmless = [
+        title,
+        ("TSOT", b"\0interview"),
+        ("TRCK", b"\x003/12"),
+        ("TCON", b"\0Speech"),
+        ("TXXX", b"\0replaygain_track_gain\0-3.2 dB"),
+        ("POPM", b"Windows Media Player 9 Series\0\x01\0\0\0\0"),
+    ];
+    assert_eq!(list_flags(&build_mp3(&harmless)), []);
+    check_flag(&build_wav(b"cart", b"Ivanov"), DisclosureKind::Unchecked, "cart");
+    check_flag(&build_wav(b"LIST", b"adtl"), DisclosureKind::Unchecked, "LIST adtl");
+    let with_ape_tag = [build_mp3(&[title]), build_ape_tag("Phone", "5551234")].concat();
+    check_flag(&with_ape_tag, DisclosureKind::Comment, "5551234");
+}
+
+#[test]
+fn joined_part_is_unchecked_wherever_it_is() {
+    let tagged = build_mp3(&[("COMM", b"\0eng\0Ivan Petrov")]);
+    let mut first = build_frames(9, 384, 100);
+    let len = (first.len() + tagged.len()) as u32;
+    first[21..37].copy_from_slice(&[&b"Xing\0\0\0\x03\0\0\0\xe1"[..], &len.to_be_bytes()].concat());
+    check_flag(&[first, tagged].concat(), DisclosureKind::Unchecked, "ID3");
+
+    // The pages before and after the second stream hide it from the start, the middle and the end.
+    let last_index = SAMPLES[2].windows(4).rposition(|window| window == b"OggS").unwrap();
+    let page = &SAMPLES[2][last_index..];
+    let opus = include_bytes!("../../../tests/samples/disclosures/full.opus");
+    let chain = [SAMPLES[2], &page.repeat(100), opus, &page.repeat(2000)].concat();
+    check_flag(&chain, DisclosureKind::Unchecked, "Ogg");
 }

@@ -4,13 +4,12 @@ use std::fs::File;
 
 use super::offsets::{find_id3_end, read_array};
 use super::{
-    Element, MAX_ELEMENT_LEN, collect_fields, convert_bytes, convert_text, iter_ogg_pages,
-    parse_flac_header, take_integer,
+    Element, MAX_ELEMENT_LEN, collect_fields, convert_bytes, convert_text, iter_flac_blocks,
+    iter_ogg_pages, take_integer,
 };
 use crate::library::tags::{Field, RawTags, TagSet};
 
 const FLAC_COMMENT_BLOCK: u64 = 4;
-const FLAC_LAST_BLOCK_FLAG: u64 = 0x80;
 
 /// The most comment blocks of FLAC, or parallel streams of Ogg, that are read.
 const MAX_LIST_COUNT: usize = 16;
@@ -18,17 +17,10 @@ const MAX_LIST_COUNT: usize = 16;
 pub(in crate::library::tags) fn read_vorbis_comments(file: &File) -> Option<RawTags> {
     let start = find_id3_end(file).unwrap_or(0);
     let lists: Vec<Vec<u8>> = match &read_array(file, start)? {
-        b"fLaC" => {
-            let mut is_last = false;
-            (Element::from_file(file, start + 4).iter_children(parse_flac_header))
-                .take_while(|block| {
-                    !std::mem::replace(&mut is_last, block.id & FLAC_LAST_BLOCK_FLAG != 0)
-                })
-                .filter(|block| block.id & !FLAC_LAST_BLOCK_FLAG == FLAC_COMMENT_BLOCK)
-                .take(MAX_LIST_COUNT)
-                .filter_map(Element::read_body)
-                .collect()
-        }
+        b"fLaC" => (iter_flac_blocks(file, start).filter(|block| block.id == FLAC_COMMENT_BLOCK))
+            .take(MAX_LIST_COUNT)
+            .filter_map(Element::read_body)
+            .collect(),
         b"OggS" => (iter_ogg_pages(file, start).take_while(|page| page.is_first))
             .take(MAX_LIST_COUNT)
             .filter_map(|page| read_ogg_comments(page.body, page.serial))
