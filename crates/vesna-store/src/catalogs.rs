@@ -63,9 +63,11 @@ pub struct Catalogs {
     library: Arc<Library>,
     document: SharedDocument<Document>,
     shards: OnceLock<Arc<CopyStore>>,
+    /// Held while `shards` is loaded. The deposit's thread takes it, so no change does.
+    load_lock: Mutex<()>,
     /// The shards of the catalogs in the deposit: see [`retention`].
     deposited_shards: Mutex<HashSet<ContentHash>>,
-    /// Held for each change. It caches the catalog that was last changed.
+    /// Held for each change, but never across a wait for the network. It caches the catalog that was last changed.
     session: Mutex<Option<EditingSession>>,
     /// Changed only while `session` is held.
     origins: Mutex<Origins>,
@@ -103,6 +105,7 @@ impl Catalogs {
             directory,
             library,
             shards: OnceLock::new(),
+            load_lock: Mutex::default(),
             deposited_shards: Mutex::default(),
             session: Mutex::new(None),
             is_stopping: AtomicBool::new(false),
@@ -233,7 +236,7 @@ impl Catalogs {
         deposited: &BTreeSet<ContentHash>,
         mut fetch_shards: impl FnMut(&[ContentHash]) -> Vec<Option<Vec<u8>>>,
     ) -> Result<OwnCatalog, Error> {
-        let _guard = self.session.lock();
+        let editions = self.list_editions();
         let replaced =
             self.check_title(title)?.and_then(|edition| decode_catalog(edition.body()).ok());
         let (mut catalog, shards) = (decode_catalog(body)?, self.open_shards()?);
@@ -244,6 +247,11 @@ impl Catalogs {
             let results = fetch_shards(remaining);
             remaining = &remaining[results.len()..];
             self.store_shards(shards, &Vec::from_iter(results.into_iter().flatten()))?;
+        }
+        let _guard = self.session.lock();
+        // The restore would undo that change, which has also deleted the shards that had arrived.
+        if self.list_editions() != editions {
+            return Err(CatalogError::CatalogChangedDuringRestore.into());
         }
         let has_all_shards = catalog.iter_shard_hashes().all(|hash| self.has_part(&hash));
         if drops_missing {
@@ -271,7 +279,6 @@ impl Catalogs {
 
     /// Loads the shards, if there are any, so that they are offered.
     pub(crate) fn load_shards(&self) {
-        let _guard = self.session.lock();
         if self.is_loading() && self.open_shards().is_err() {
             tracing::warn!("cannot load the shards of the catalogs");
         }
@@ -310,8 +317,8 @@ impl Catalogs {
         Some(list_catalog_members(self.shards()?, edition.map_or(&[], Edition::body)))
     }
 
-    /// The caller holds `session`.
     fn open_shards(&self) -> Result<&CopyStore, Error> {
+        let _guard = self.load_lock.lock();
         if let Some(shards) = self.shards() {
             return Ok(shards);
         }

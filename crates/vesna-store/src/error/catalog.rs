@@ -24,6 +24,8 @@ pub enum CatalogError {
         "{count} of the catalog's shards were not found; repeat the command later, or give up their files with --drop-missing"
     )]
     CatalogShardsNotFound { count: usize },
+    #[error("a catalog was changed while the restore fetched its shards; repeat the restore")]
+    CatalogChangedDuringRestore,
     #[error("the catalog is damaged, or needs a newer version of Vesna")]
     CatalogMalformed,
     #[error("the file {hash} has no name, or an impossible size")]
@@ -56,6 +58,7 @@ impl CatalogError {
             | Self::CatalogLacksFile { .. } => ErrorKind::NotFound,
             Self::CatalogTitleTaken { .. }
             | Self::CatalogIncomplete
+            | Self::CatalogChangedDuringRestore
             | Self::MirrorKeyLost { .. }
             | Self::CatalogOverPlannedSize { .. } => ErrorKind::Conflict,
             _ => ErrorKind::InvalidInput,

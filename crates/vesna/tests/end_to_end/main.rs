@@ -7,6 +7,7 @@ mod browse;
 mod catalog_health;
 mod catalog_integrity;
 mod catalog_releases;
+mod catalog_restore;
 mod catalog_review;
 mod catalog_rollback;
 mod catalogs;
