@@ -3,6 +3,7 @@
 //! It replaces only the manifest, and deletes only its own temporary files, since the disk may have
 //! the last copy of a recording. A file gets its name when it is verified and flushed.
 
+use std::cmp::Ordering;
 use std::collections::HashSet;
 use std::fs::{self, File, FileTimes};
 use std::io::{self, Write};
@@ -18,7 +19,7 @@ use super::{CopyStage, MAX_NAMED_COUNT, Manifest, ProgressListener, split_member
 use crate::cipher::generate_bytes;
 use crate::error::{ExportError, IoResultExt};
 use crate::file_name::NameLimit;
-use crate::{CollectionMember, Error, StableLink, file_name, platform};
+use crate::{CollectionMember, Error, Resolution, StableLink, file_name, platform};
 
 const TEMPORARY_PREFIX: &str = ".vesna-export-";
 
@@ -68,7 +69,7 @@ impl ExportPlan {
     /// Writes the export into a directory in `parent`, which is named after the title.
     pub fn write(self, parent: &Path, listener: ProgressListener) -> Result<ExportSummary, Error> {
         let parent = parent.canonicalize().add_context("write in", parent)?;
-        let (directory, has_manifest) = self.select_directory(&parent)?;
+        let (directory, has_manifest) = self.select_directory(&parent, listener)?;
         let Self { mut manifest, sources, is_superseded } = self;
         let members = manifest.collection.members.clone();
         let mut scan = scan_directory(&directory, members.iter(), listener)?;
@@ -122,24 +123,56 @@ impl ExportPlan {
         })
     }
 
-    /// Returns the first directory in `parent` that is unused or has an export of the same key and
-    /// title, and whether it has one. If `parent` has one itself, that is the result.
-    fn select_directory(&self, parent: &Path) -> Result<(PathBuf, bool), Error> {
+    /// Returns the first directory in `parent` that is unused or has an export of the same programme,
+    /// and whether it has a valid manifest. If `parent` has such an export itself, that is the result.
+    fn select_directory(
+        &self,
+        parent: &Path,
+        listener: ProgressListener,
+    ) -> Result<(PathBuf, bool), Error> {
         let collection = &self.manifest.collection;
         let title = file_name::sanitize_name(&collection.title);
         let names = file_name::iter_directory_candidates(title, NameLimit::probe(parent));
         for path in [parent.to_owned()].into_iter().chain(names.map(|name| parent.join(name))) {
             match Manifest::read(&path) {
-                Ok(old) if old.collection.to_stable_link() != collection.to_stable_link() => {}
-                Ok(old) if old.collection.serial > collection.serial => {
-                    return Err(ExportError::ExportIsNewer { path }.into());
+                Ok(old) => match self.compare_editions(&old) {
+                    None => {}
+                    Some(Ordering::Less) => return Err(ExportError::ExportIsNewer { path }.into()),
+                    Some(_) => return Ok((path, true)),
+                },
+                // Only its files tell whose export a directory with a damaged manifest is.
+                Err(Error::Export(ExportError::ExportDamaged { .. })) => {
+                    let scan = scan_directory(&path, collection.members.iter(), listener)?;
+                    if collection.members.iter().any(|member| scan.paths.contains_key(&member.hash))
+                    {
+                        return Ok((path, false));
+                    }
                 }
-                Ok(_) => return Ok((path, true)),
                 Err(_) if path != parent && is_unused(&path) => return Ok((path, false)),
                 Err(_) => {}
             }
         }
         Err(Error::DestinationExists { path: parent.to_owned() })
+    }
+
+    /// Orders this edition after or before that of `old`, if both are of one programme: they have one
+    /// title, and one key or keys that redirects connect.
+    fn compare_editions(&self, old: &Manifest) -> Option<Ordering> {
+        let new = &self.manifest;
+        let (link, old_link) = (new.collection.to_stable_link()?, old.collection.to_stable_link()?);
+        if link == old_link {
+            return Some(new.collection.serial.cmp(&old.collection.serial));
+        }
+        let old_keys = old.resolution.list_keys();
+        let common_key = new.resolution.list_keys().into_iter().find(|key| old_keys.contains(key));
+        let key = common_key.filter(|_| link.title == old_link.title)?;
+        let mut resolution = Resolution::new(StableLink { key, title: link.title });
+        resolution.merge(old.resolution.statements.iter().chain(&new.resolution.statements));
+        Some(if resolution.get_last_key() == old_link.key {
+            Ordering::Less
+        } else {
+            Ordering::Greater
+        })
     }
 }
 

@@ -223,3 +223,38 @@ fn path_of_the_manifest_names_its_export() {
     let path = export_link(&publisher, &link, "stick").join(MANIFEST_NAME);
     assert_eq!(import_directory(&listener, &path)["file_count"], 1);
 }
+
+#[test]
+fn export_after_a_redirect_updates_the_directory_and_the_retired_key_does_not() {
+    let (publisher, courier) = (TestNode::start(), TestNode::start());
+    let link = get_stable_link(&publish_episode(&publisher, "1.mp3"));
+    let directory = export_link(&publisher, &link, "stick");
+    import_directory(&courier, &directory);
+    publisher.write_file("secret", b"a passphrase for the key");
+    publisher.expect_success(&["publisher", "export", "key", "--key-passphrase-file", "secret"]);
+    publisher.expect_success(&["publisher", "redirect"]);
+    publish_episode(&publisher, "2.mp3");
+    assert_eq!(export_link(&publisher, &link, "stick"), directory);
+
+    let stick = publisher.resolve_path("stick");
+    courier.expect_failure(&["collection", "export", &link, stick.to_str().unwrap()], "newer");
+    let summary = import_directory(&TestNode::start(), &stick);
+    assert_eq!(summary["stable_link"], link);
+    assert_eq!(list_names(&directory), ["1.mp3", "2.mp3", MANIFEST_NAME]);
+}
+
+#[test]
+fn repeated_export_repairs_a_damaged_manifest_but_not_that_of_other_files() {
+    let publisher = TestNode::start();
+    let link = get_stable_link(&publish_episode(&publisher, "1.mp3"));
+    let directory = export_link(&publisher, &link, "stick");
+    let files = read_tree(&directory);
+    fs::write(directory.join(MANIFEST_NAME), b"").unwrap();
+    assert_eq!(export_link(&publisher, &link, "stick"), directory);
+    assert_eq!(read_tree(&directory), files);
+    import_directory(&TestNode::start(), &publisher.resolve_path("stick"));
+
+    fs::write(directory.join(MANIFEST_NAME), b"").unwrap();
+    fs::write(directory.join("1.mp3"), b"the episode of another programme").unwrap();
+    assert_ne!(export_link(&publisher, &link, "stick"), directory);
+}
