@@ -40,6 +40,9 @@ pub struct MirrorStatus {
     pub capacity_bytes: u64,
     /// The space that the copies take, in bytes.
     pub used_bytes: u64,
+    /// Whether the disk has too little free space for any further copy of a file.
+    #[serde(default)]
+    pub is_disk_full: bool,
     /// Whether the stored copies are still being loaded. The space and the counts are then zero.
     pub is_loading: bool,
     /// Why they cannot be loaded, in English.
@@ -212,6 +215,7 @@ impl Mirror {
             quota_bytes: store.mirror_quota(),
             capacity_bytes: space.capacity_bytes,
             used_bytes: space.used_bytes,
+            is_disk_full: space.is_disk_full(),
             is_loading: store.mirror_quota() > 0 && policy.is_none(),
             load_failure: store.get_mirror_load_failure(),
             write_failure: store.get_mirror_write_failure(),

@@ -260,7 +260,12 @@ impl Testbed {
             contents,
             states: vec![None; file_count as usize],
             parts: BTreeMap::new(),
-            space: Space { quota_bytes, capacity_bytes: quota_bytes, used_bytes: 0 },
+            space: Space {
+                quota_bytes,
+                allotted_bytes: quota_bytes,
+                capacity_bytes: quota_bytes,
+                used_bytes: 0,
+            },
             file_count: 0,
             state: None,
             tasks: VecDeque::new(),

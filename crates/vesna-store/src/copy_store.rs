@@ -40,7 +40,6 @@ use self::records::CompleteCopy;
 pub(crate) use self::staging::StagedCopy;
 use self::verification::Verification;
 use crate::cipher::Cipher;
-use crate::directory::list_content_files;
 use crate::error::{IoResultExt, is_damage};
 use crate::lru::Lru;
 use crate::platform;
@@ -88,8 +87,6 @@ pub struct CopyUsage {
     pub used_bytes: u64,
     /// The number of complete copies that have a name, or are legacy ones.
     pub file_count: usize,
-    /// The content of the complete copies that are not legacy ones, in bytes.
-    pub evictable_bytes: u64,
 }
 
 /// The copies in one directory, under one key.
@@ -344,10 +341,12 @@ impl CopyStore {
     }
 
     /// Deletes every copy in the directory at `path` durably, and the directory unless it has
-    /// other files.
+    /// other files. Only a name that a store generates makes a file a copy.
     pub fn delete_directory(path: &Path) -> io::Result<()> {
         if fs::read_dir(path).allow_missing()?.is_some() {
-            list_content_files(path).try_for_each(fs::remove_file)?;
+            for id in loading::list_copy_ids(path)? {
+                fs::remove_file(path.join(id.to_file_name()))?;
+            }
             platform::sync_directory(path)?;
             let _ = fs::remove_dir(path);
         }

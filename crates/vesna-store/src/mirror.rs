@@ -12,7 +12,6 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use vesna_proto::mirror::{
@@ -48,10 +47,7 @@ pub const MIRROR_PURGES: &str = "mirror-purges";
 /// The documents with the key of the copies, some of which may be the only ones.
 const KEY_DOCUMENTS: [&str; 2] = [MIRROR_KEY, "mirror-key-copy"];
 
-/// The time for which space stays free for a refused deposit, whose publisher retries sooner.
-const SPACE_REQUEST_DURATION: Duration = Duration::from_mins(5);
-
-/// The space, in bytes, that a mirror leaves free for its user. It deletes copies to restore it.
+/// The free space, in bytes, below which a mirror starts no copy of a file.
 const RESERVED_SPACE: u64 = 1 << 30;
 
 /// Returns whether the data directory at `path` has a mirror that was never turned off.
@@ -98,10 +94,10 @@ pub(crate) struct SharedMirror {
     /// The jobs that have not ended, apart from those that write chunks.
     job_count: AtomicUsize,
     failed_write_count: AtomicU64,
+    /// The external changes of the stores that were unloaded, and one for each of those.
+    earlier_change_count: AtomicU64,
     is_stopping: AtomicBool,
     cache: Mutex<Cache>,
-    /// When a deposit was last refused for lack of space, and the free bytes that it needs.
-    space_request: Mutex<Option<(Instant, u64)>>,
 }
 
 /// What the jobs have read from the disk.
@@ -111,6 +107,8 @@ struct Cache {
     copies: Option<Arc<CopyStore>>,
     /// The space that the copies have or can have on the disk. `None` until they are loaded.
     disk_bytes: Option<u64>,
+    /// The device and the inode of the directory from which the copies were loaded.
+    directory_id: Option<(u64, u64)>,
     state: Option<MirrorState>,
     /// The newest state, while its write has not succeeded.
     unsaved_state: Option<MirrorState>,
@@ -135,9 +133,9 @@ impl Mirror {
             directory,
             job_count: AtomicUsize::new(0),
             failed_write_count: AtomicU64::new(0),
+            earlier_change_count: AtomicU64::new(0),
             is_stopping: AtomicBool::new(false),
             cache: Mutex::default(),
-            space_request: Mutex::default(),
         });
         let (mut writer, catalogs) = (ChunkWriter::new(shared.clone()), own_catalogs.clone());
         // This precedes the loading of the copies, so the first copy of an own shard finds it.
@@ -259,18 +257,6 @@ impl SharedMirror {
         self.cache.lock().copies.clone()
     }
 
-    /// Lets the copies give way until the disk of `directory` has `free_bytes`, unless all of them
-    /// are too few, or they are on another file system.
-    pub(crate) fn request_space(&self, directory: &Path, free_bytes: u64) {
-        if !platform::is_same_device(directory, &self.directory.path().join(MIRROR_DIRECTORY)) {
-            return;
-        }
-        let evictable_bytes = self.get_copies().map_or(0, |it| it.get_usage().evictable_bytes);
-        if self.measure_free_space().saturating_add(evictable_bytes) >= free_bytes {
-            *self.space_request.lock() = Some((Instant::now(), free_bytes));
-        }
-    }
-
     fn update_copies(
         &self,
         update: impl FnOnce(&CopyStore) -> io::Result<()>,
@@ -305,6 +291,7 @@ impl SharedMirror {
 
     fn load_copies(&self) -> Result<(), Error> {
         let path = self.directory.path().join(MIRROR_DIRECTORY);
+        self.check_mount(&path)?;
         if self.cache.lock().disk_bytes.is_none() {
             let mut copies = CopyStore::new(path.clone(), &*self.load_key(&path)?);
             // A file that was fetched again while its disk was absent keeps its generation.
@@ -334,16 +321,32 @@ impl SharedMirror {
                 ..Cache::default()
             };
             copies.load(&self.is_stopping).add_context("read", &path)?;
+            self.cache.lock().directory_id = read_directory_id(&path);
             self.check_writes();
         }
         // This can load the copies of a disk that was absent, which the capacity must include.
         self.get_copies().inspect(|copies| copies.verify_next_copies());
         let written_bytes = self.get_copies().map_or(0, |copies| copies.sum_written_bytes());
         let disk_bytes = self.measure_free_space().saturating_add(written_bytes);
-        let request =
-            self.space_request.lock().filter(|(time, _)| time.elapsed() < SPACE_REQUEST_DURATION);
-        let reserved_bytes = RESERVED_SPACE.max(request.map_or(0, |(_, free_bytes)| free_bytes));
-        self.cache.lock().disk_bytes = Some(disk_bytes.saturating_sub(reserved_bytes));
+        self.cache.lock().disk_bytes = Some(disk_bytes.saturating_sub(RESERVED_SPACE));
+        Ok(())
+    }
+
+    /// Unloads the copies if a disk was mounted at `path` or unmounted, so that the quota never counts
+    /// files that are out of reach. Fails while that disk is absent.
+    fn check_mount(&self, path: &Path) -> Result<(), Error> {
+        let loaded_id = self.cache.lock().directory_id;
+        if loaded_id.is_some() && loaded_id != read_directory_id(path) {
+            log_failure(self.write_state());
+            let change_count = self.get_copies().map_or(0, |it| it.get_external_change_count());
+            self.earlier_change_count.fetch_add(change_count + 1, Ordering::Relaxed);
+            *self.cache.lock() = Cache::default();
+        }
+        if self.directory.is_disk_unmounted(MIRROR_DIRECTORY) {
+            let message = "its disk is not mounted; if that disk is gone for good, delete the file \
+                `mirror.mounted.vesna` beside it";
+            return Err(io::Error::other(message)).add_context("read", path);
+        }
         Ok(())
     }
 
@@ -416,6 +419,12 @@ impl SharedMirror {
 
     fn destroy_copies(&self) -> Result<(), Error> {
         *self.cache.lock() = Cache::default();
+        // A data directory without a mirror has written none of the copies on a disk that is linked
+        // into it. The state is destroyed last, so an interrupted call is finished.
+        let mut names = KEY_DOCUMENTS.iter().chain(&STATE_DOCUMENTS);
+        if !names.any(|name| self.directory.get_file_path(name).exists()) {
+            return Ok(());
+        }
         KEY_DOCUMENTS.iter().try_for_each(|name| self.directory.destroy_document(name))?;
         let path = self.directory.path().join(MIRROR_DIRECTORY);
         CopyStore::delete_directory(&path).add_context("delete", &path)?;
@@ -459,10 +468,11 @@ impl MirrorStorage for Mirror {
     fn get_space(&self) -> Option<Space> {
         let quota_bytes = Some(self.quota_bytes).filter(|&quota_bytes| quota_bytes > 0)?;
         let cache = self.shared.cache.lock();
-        let capacity_bytes = quota_bytes.saturating_sub(self.reserved_bytes).min(cache.disk_bytes?);
+        let allotted_bytes = quota_bytes.saturating_sub(self.reserved_bytes);
         Some(Space {
             quota_bytes,
-            capacity_bytes,
+            allotted_bytes,
+            capacity_bytes: allotted_bytes.min(cache.disk_bytes?),
             used_bytes: cache.copies.as_ref()?.get_usage().used_bytes,
         })
     }
@@ -472,7 +482,8 @@ impl MirrorStorage for Mirror {
     }
 
     fn get_external_change_count(&self) -> u64 {
-        self.shared.get_copies().map_or(0, |copies| copies.get_external_change_count())
+        self.shared.earlier_change_count.load(Ordering::Relaxed)
+            + self.shared.get_copies().map_or(0, |copies| copies.get_external_change_count())
     }
 
     fn get_failed_write_count(&self) -> u64 {
@@ -579,6 +590,10 @@ fn describe_copy(
         .filter(|copy| copy.state != CopyState::Partial || copy.is_damaged);
     let owner_data = complete.map_or(generation, |copy| copy.owner_data);
     CopyDescription { owner_data, ..CopyDescription::new(file, state) }
+}
+
+fn read_directory_id(path: &Path) -> Option<(u64, u64)> {
+    path.metadata().ok().map(|metadata| platform::get_device_and_inode(&metadata))
 }
 
 fn to_stored_copy(description: CopyDescription) -> StoredCopy {

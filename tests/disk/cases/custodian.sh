@@ -24,6 +24,7 @@ create_mirror() {
 
 has_one_deposit() { [[ $(run_command "$1" deposit status --json | grep -o '"id"' | wc -l) == 1 ]]; }
 has_mirror_field() { run_command "$1" mirror status --json | grep -qF "$2"; }
+has_deposited_copy() { compgen -G "$1/data/deposits/*/*" >/dev/null; }
 has_released() { has_deposit_field "$1" "\"released\":{\"file_count\":$2,"; }
 
 # Usage: mirror_library MIRROR FILE_COUNT SHARER. Lets MIRROR copy the library of its friend SHARER.
@@ -96,7 +97,7 @@ test_deposit_outlasts_its_absent_disk() {
     kill_node unplugged
 }
 
-test_mirror_gives_way_to_a_large_deposited_file() {
+test_deposited_file_that_exceeds_the_disk_evicts_no_copy() {
     # The copies leave just over 1 GiB free.
     mkdir yielding large-share && mount -t tmpfs -o size=1134M tmpfs yielding
     for number in 1 2 3 4; do head --bytes 24000000 /dev/urandom >"large-share/$number.ogg"; done
@@ -108,7 +109,12 @@ test_mirror_gives_way_to_a_large_deposited_file() {
     run_quietly large share add large-share
     run_quietly large deposit request yielding
     wait_until run_quietly yielding deposit accept large --quota-gb 1
-    wait_until compgen -G 'yielding/data/deposits/*/*' >/dev/null
+    wait_until has_deposit_field large '"state":"disk_full"'
+    # The mirror measures its disk every few seconds.
+    sleep 20
+    has_mirror_field yielding '"copy_count":4,' || fail "a copy was evicted"
+    mount -o remount,size=1300M yielding
+    wait_until has_deposited_copy yielding
     kill_node large
     kill_node yielding
     umount yielding

@@ -57,8 +57,10 @@ test_mirror_import_survives_a_full_disk() {
     run_quietly archive mirror import first
     has_mirror_field archive '"copy_count":1,' || fail "the first file was not imported"
     fill_disk archive/data/mirror
-    # The mirror then deletes its copies and its shard.
-    wait_until has_mirror_field archive '"copy_count":0,'
+    wait_until has_mirror_field archive '"is_disk_full":true'
+    # The mirror compares its copies with its space every few seconds.
+    sleep 10
+    has_mirror_field archive '"copy_count":1,' || fail "a full disk has evicted the copy"
     if run_quietly archive mirror import seed; then fail "the import has succeeded on a full disk"; fi
     rm archive/data/mirror/filler
     run_quietly archive mirror import seed || fail "the import fails on the freed disk: $(<output)"
@@ -79,4 +81,26 @@ test_traffic_count_survives_a_restart_on_a_full_disk() {
     start_node metered
     (($(run_command metered status --json | grep -oP '"month_bytes":\K\d+') > 4000000)) || fail "the count fell"
     kill_node metered
+}
+
+test_mirror_waits_for_its_disk_and_counts_no_covered_copy() {
+    mkdir -p covering-share mirror-disk && echo tape >covering-share/tape.ogg
+    run_quietly covered init --listen 127.0.0.1:0 --mirror-quota-gb 2
+    mkdir -p covered/data/mirror && mount --bind mirror-disk covered/data/mirror
+    start_node covered
+    create_sharer covering covered
+    mirror_library covered 1 covering
+    kill_node covered
+    umount covered/data/mirror
+    start_node covered
+    wait_until has_mirror_field covered 'its disk is not mounted'
+    [[ -z $(ls covered/data/mirror) ]] || fail "the mirror writes below its mount point"
+    # The user gives up the disk, which then returns over other copies.
+    rm covered/data/mirror.mounted.vesna
+    wait_until has_mirror_field covered '"copy_count":1,'
+    kill_node covering
+    find mirror-disk -type f -delete
+    mount --bind mirror-disk covered/data/mirror
+    wait_until has_mirror_field covered '"copy_count":0,'
+    kill_node covered
 }

@@ -115,6 +115,8 @@ impl Replica {
     }
 
     /// Records that the custodian has no deposit. A closed one then needs no entries.
+    ///
+    /// An open one keeps `was_stored`: the custodian may have lost only its state, and not the copies.
     pub(super) fn record_deletion(&mut self) {
         if self.header.standing != Standing::Requested || self.is_closed() {
             self.header.standing = Standing::Deleted;
@@ -128,10 +130,7 @@ impl Replica {
             if self.is_closed() && !self.slots[&key].record.is_tombstone() {
                 self.put_tombstone(key, Cause::Ended);
             }
-            self.modify_record(key, |record| {
-                record.remote = None;
-                record.was_stored = false;
-            });
+            self.modify_record(key, |record| record.remote = None);
         }
         self.repeat_releases();
     }

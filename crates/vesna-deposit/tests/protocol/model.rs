@@ -42,6 +42,14 @@ fn random_commands_and_faults_keep_the_rule() {
     }
 }
 
+#[test]
+fn custodian_that_loses_its_account_keeps_the_rule() {
+    for seed in RUN_COUNT..RUN_COUNT + 300 {
+        let mut model = Model { may_lose_account: true, ..Model::new(seed) };
+        (0..ROUND_COUNT).for_each(|_| model.run_round());
+    }
+}
+
 /// What the user expects of one recording.
 #[derive(Default)]
 struct Expectation {
@@ -105,6 +113,9 @@ struct Model {
     has_passed_release_time: bool,
     clock_jump_count: usize,
     state_fault: StateFault,
+    missing_hashes: BTreeSet<ContentHash>,
+    may_lose_account: bool,
+    lacks_account: [bool; 3],
     unsaved_withdrawals: Vec<ContentHash>,
     old_depositor_states: Vec<DepositorState>,
     old_custodian_disks: Vec<(usize, CustodianState, BTreeMap<ContentHash, StoredCopy>)>,
@@ -130,6 +141,9 @@ impl Model {
             has_passed_release_time: false,
             clock_jump_count: 0,
             state_fault: StateFault::None,
+            missing_hashes: BTreeSet::new(),
+            may_lose_account: false,
+            lacks_account: [false; 3],
             unsaved_withdrawals: Vec::new(),
             old_depositor_states: Vec::new(),
             old_custodian_disks: Vec::new(),
@@ -403,6 +417,7 @@ impl Model {
         // A former custodian has deleted its state, so both sides would have forgotten its copies.
         self.old_custodian_disks.retain(|image| Some(image.0) == self.custodian);
         self.network.library_mut().depositor = state;
+        self.missing_hashes.clear();
         self.network.restart_node(DEPOSITOR);
         self.read_library_state();
     }
@@ -432,6 +447,12 @@ impl Model {
         }
         if has_state {
             disk.custodian = state;
+            // Without its account, the custodian refuses the deposit until the end of the round.
+            if self.may_lose_account && !has_copies {
+                self.history.push("    without an account".into());
+                self.lacks_account[custodian] = true;
+                disk.custodian = CustodianState::default();
+            }
             // The old state may find a release time overdue.
             self.allow_batch(custodian);
             self.network.restart_node(custodian);
@@ -474,6 +495,24 @@ impl Model {
             }
         }
         self.check_confirmed_hidings();
+        self.check_missing_files();
+    }
+
+    /// A file that was listed as missing stays listed until it returns, or a command names it.
+    fn check_missing_files(&mut self) {
+        let hashes = BTreeSet::from_iter(self.network.depositor().list_missing_hashes());
+        for hash in self.missing_hashes.difference(&hashes) {
+            let is_missing =
+                self.network.library().look_up_file(hash, &[]) == LibraryState::Missing;
+            let is_unnamed = self.recordings.get(hash).is_some_and(|it| !it.was_named);
+            self.check(!is_missing || !is_unnamed, hash, "may be an only copy, but is forgotten");
+        }
+        // A former custodian's list and an unsaved one do not outlast a restart.
+        let is_durable = self.custodian.is_some_and(|it| !self.has_been_former[3 - it])
+            && self.state_fault != StateFault::Depositor
+            && !self.network.library().is_full
+            && !self.network.library().is_share_absent;
+        self.missing_hashes = if is_durable { hashes } else { BTreeSet::new() };
     }
 
     /// A copy is deleted only by a command, or at a former custodian while the local one is intact.
@@ -550,6 +589,11 @@ impl Model {
             self.network.set_connected(custodian, true);
         }
         self.run_for(70.0);
+        for custodian in CUSTODIANS {
+            if std::mem::take(&mut self.lacks_account[custodian]) {
+                self.network.accept_deposit(custodian, u64::MAX);
+            }
+        }
         if let Some(custodian) = self.custodian {
             self.network.accept_deposit(custodian, u64::MAX);
         }

@@ -12,10 +12,20 @@ pub(super) const RESERVE_DIVISOR: u64 = 128;
 pub struct Space {
     /// The space that the user has agreed to.
     pub quota_bytes: u64,
-    /// `quota_bytes`, or less if the disk cannot spare it.
+    /// The part of `quota_bytes` that the accepted deposits leave. Only commands lower its bound.
+    pub allotted_bytes: u64,
+    /// `allotted_bytes`, or less if the disk cannot spare it. It limits new copies, and deletes no
+    /// file, since a deletion need not free any space.
     pub capacity_bytes: u64,
     /// The footprint of the copies. A partial one counts as if it were complete.
     pub used_bytes: u64,
+}
+
+impl Space {
+    /// Returns whether the disk, and not the quota, has less space than the copies take.
+    pub fn is_disk_full(self) -> bool {
+        self.capacity_bytes < self.allotted_bytes && self.capacity_bytes <= self.used_bytes
+    }
 }
 
 /// A copy, and the description under which it is stored.

@@ -134,7 +134,8 @@ impl MirrorStorage for MemoryMirror {
     fn get_space(&self) -> Option<Space> {
         let Self { quota_bytes, used_bytes, .. } = *self;
         let capacity_bytes = quota_bytes.saturating_sub(self.shortfall_bytes);
-        (quota_bytes > 0).then_some(Space { quota_bytes, capacity_bytes, used_bytes })
+        let space = Space { quota_bytes, allotted_bytes: quota_bytes, capacity_bytes, used_bytes };
+        (quota_bytes > 0).then_some(space)
     }
 
     fn is_busy(&self) -> bool {

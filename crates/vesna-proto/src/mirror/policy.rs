@@ -102,7 +102,7 @@ pub struct Policy {
     /// Empty while there is a `running_review`.
     workspace: Workspace,
     running_review: Option<RunningReview>,
-    /// The space at the last review, with the greatest capacity since.
+    /// The space at the last review, with the greatest `allotted_bytes` since.
     space: Space,
     /// The storage's count of lost and found copies at the last review.
     external_change_count: u64,
@@ -308,8 +308,8 @@ impl Policy {
         self.finish_review(environment);
         let is_busy = self.running_review.is_some() || environment.storage.is_busy();
         let Some(space) = environment.storage.get_space().filter(|_| !is_busy) else { return };
-        self.space.capacity_bytes = self.space.capacity_bytes.max(space.capacity_bytes);
-        let has_shrunk = space.capacity_bytes < self.space.capacity_bytes.min(space.used_bytes);
+        self.space.allotted_bytes = self.space.allotted_bytes.max(space.allotted_bytes);
+        let has_shrunk = space.allotted_bytes < self.space.allotted_bytes.min(space.used_bytes);
         let has_changed = self.workspace.queue.has_new_listing
             || (self.retry_at <= now && self.has_failed_io(environment.storage))
             || environment.storage.get_external_change_count() != self.external_change_count;

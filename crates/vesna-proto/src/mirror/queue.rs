@@ -480,12 +480,13 @@ pub(super) fn compute_file_limit(space: Space) -> u64 {
     space.capacity_bytes - space.capacity_bytes / RESERVE_DIVISOR
 }
 
-/// A catalog always has space, or one that has filled the mirror could never be replaced.
+/// A catalog always has space, or one that has filled the mirror could never be replaced. Its
+/// shards bring the withdrawals, so a full disk does not stop them.
 fn has_space(environment: &Environment<'_>, job: &Job) -> bool {
     let space = environment.storage.get_space().unwrap_or_default();
     let limit_bytes = match job.kind {
         CopyClass::Catalog => u64::MAX,
-        CopyClass::HiddenShard | CopyClass::Shard => space.capacity_bytes,
+        CopyClass::HiddenShard | CopyClass::Shard => space.allotted_bytes,
         _ => compute_file_limit(space),
     };
     environment.storage.get_state(&job.file.hash).is_some()

@@ -257,8 +257,10 @@ pub(super) fn select_replaced_nodes(
 
 /// Returns the copies to delete so that the rest fit into `space`, the least useful first.
 ///
-/// No copy starts unless it fits, so only the user and the disk can cause a file's eviction. No
-/// complete copy goes for a partial one, whose size is still a claim.
+/// No copy starts unless it fits, so only a command that lowers the allotted space evicts a file,
+/// which may be the last copy. A full disk evicts only the partial copies that were never complete,
+/// and the replaced editions and shards. No complete copy goes for a partial one, whose size is
+/// still a claim.
 ///
 /// `arrivals` has the editions and the shards in the order in which they were stored, and is updated.
 /// The latest go first, so that those of a seized key cannot displace the last good ones.
@@ -302,8 +304,13 @@ pub(super) fn select_evicted(
         let limit_bytes = match copy.state {
             // It may be the last copy of its file, and no catalog would bring it back.
             CopyState::Legacy => space.quota_bytes,
-            _ if copy.is_signed_file() || copy.is_damaged || listing.contains(copy) => {
+            CopyState::Partial
+                if !copy.is_damaged && listing.find_rank(&copy.file.hash).is_some() =>
+            {
                 space.capacity_bytes
+            }
+            _ if copy.is_signed_file() || copy.is_damaged || listing.contains(copy) => {
+                space.allotted_bytes
             }
             _ => space.capacity_bytes - space.capacity_bytes / RESERVE_DIVISOR / 2,
         };

@@ -162,7 +162,7 @@ fn collect_unsettled(
     space: Space,
 ) -> (Copies, SettledBytes) {
     let evictable_rank =
-        listing.find_evictable_rank(space.used_bytes.saturating_sub(space.capacity_bytes));
+        listing.find_evictable_rank(space.used_bytes.saturating_sub(space.allotted_bytes));
     let tracked: BTreeSet<_> = state.removal.iter_hashes().chain(state.announced_edition).collect();
     let (mut copies, mut settled_bytes) = (Copies::new(), SettledBytes::new());
     storage.visit_copies(&mut |copy| {

@@ -427,18 +427,6 @@ fn every_mirror_offers_a_revocation_but_not_the_redirect_to_the_revoked_key() {
 }
 
 #[test]
-fn disk_that_fills_again_before_the_next_review_is_noticed() {
-    let mut testbed = Testbed::new(100, 100);
-    testbed.storage.shortfall_bytes = 90 * FOOTPRINT;
-    testbed.add_files(0..50);
-    for (shortfall_count, expected_counts) in [(90, 1..10), (0, 50..51), (70, 20..30)] {
-        testbed.storage.shortfall_bytes = shortfall_count * FOOTPRINT;
-        testbed.run_for(if shortfall_count == 0 { HOUR } else { MINUTE });
-        assert!(expected_counts.contains(&testbed.count_stored(0..50)), "{shortfall_count}");
-    }
-}
-
-#[test]
 fn editions_of_a_seized_key_do_not_displace_the_last_good_one() {
     let mut testbed = Testbed::new(1000, 1000);
     testbed.add_files(0..20);

@@ -38,8 +38,14 @@ impl CopyId {
         generate_bytes().map(u64::from_le_bytes).map(Self)
     }
 
+    /// Accepts only a result of [`Self::to_file_name`], whose 48 leading zeros no hash has.
     pub(super) fn from_path(path: &Path) -> Option<Self> {
-        u64::from_str_radix(path.file_name()?.to_str()?, 16).ok().map(Self)
+        let name = path.file_name()?.to_str()?;
+        u64::from_str_radix(name, 16).ok().map(Self).filter(|id| id.to_file_name() == name)
+    }
+
+    pub(super) fn to_file_name(self) -> String {
+        format!("{:064x}", self.0)
     }
 
     fn build_label(self, part: impl std::fmt::Display) -> String {
@@ -56,7 +62,7 @@ pub(super) struct CopyDirectory {
 impl CopyDirectory {
     /// Returns a path that looks like those of the data directory's other content files.
     pub(super) fn get_path(&self, id: CopyId) -> PathBuf {
-        self.path.join(format!("{:064x}", id.0))
+        self.path.join(id.to_file_name())
     }
 }
 

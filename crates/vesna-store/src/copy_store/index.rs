@@ -81,7 +81,6 @@ impl Index {
         self.usage.copy_count += 1;
         self.usage.file_count += usize::from(copy.is_file());
         self.usage.used_bytes += copy.state().compute_footprint(copy.size());
-        self.usage.evictable_bytes += copy.get_evictable_size();
     }
 
     /// Adds a partial copy, instead of any other of `hash`.
@@ -105,7 +104,6 @@ impl Index {
         self.usage.copy_count -= 1;
         self.usage.file_count -= usize::from(copy.is_file());
         self.usage.used_bytes -= copy.state().compute_footprint(copy.size());
-        self.usage.evictable_bytes -= copy.get_evictable_size();
         self.by_locator.remove(&locator.0, file_id);
         self.records.remove(file_id);
         self.removed_count += 1;

@@ -32,6 +32,13 @@ impl CopyStore {
         Ok(!list_copy_ids(path)?.is_empty())
     }
 
+    /// Returns whether the directory has a copy that the key of this store opens.
+    pub(crate) fn has_readable_file(&self) -> bool {
+        let is_readable =
+            |id| CopyFile::load_description(&self.directory, id).is_ok_and(|it| it.is_some());
+        list_copy_ids(self.path()).unwrap_or_default().into_iter().any(is_readable)
+    }
+
     /// Loads the files that were unreadable, or that have appeared with a disk that was absent.
     /// Returns the last I/O error, after which an unknown file remains.
     pub(crate) fn load_new_files(&self) -> io::Result<()> {
@@ -83,7 +90,7 @@ impl CopyStore {
                     true
                 }
                 Ok(Some(CopyDescription { file, owner_data, .. }))
-                    if self.has_whole_file(&file.hash) =>
+                    if self.has_intact_file(&file.hash) =>
                 {
                     self.merge_owner_data(&file.hash, owner_data);
                     self.pending_deletions.lock().insert(id, file.hash);
@@ -127,6 +134,13 @@ impl CopyStore {
         result
     }
 
+    /// Returns whether every chunk of the complete copy of `hash` opens, so that it needs no duplicate.
+    fn has_intact_file(&self, hash: &ContentHash) -> bool {
+        let found = self.index.read().find_complete_file(hash);
+        let file = found.and_then(|(id, size)| self.open_whole_file(id, size).ok());
+        file.is_some_and(|file| file.find_chunks(&AtomicBool::new(false)).count_absent() == 0)
+    }
+
     /// Applies `keeps_min_owner_data` to the copy of `hash`, whose duplicate has `owner_data`.
     fn merge_owner_data(&self, hash: &ContentHash, owner_data: u64) {
         if let Some(copy) = self.get_description(hash).filter(|_| self.keeps_min_owner_data)
@@ -139,7 +153,7 @@ impl CopyStore {
 }
 
 /// Returns the names of the copies in the directory at `path`, or none if it does not exist.
-fn list_copy_ids(path: &Path) -> io::Result<Vec<CopyId>> {
+pub(super) fn list_copy_ids(path: &Path) -> io::Result<Vec<CopyId>> {
     // `list_content_files` takes an unreadable directory for an empty one.
     fs::read_dir(path).allow_missing()?;
     Ok(list_content_files(path).filter_map(|path| CopyId::from_path(&path)).collect())

@@ -215,11 +215,6 @@ impl CompleteCopy<'_> {
         self.decode_details().size
     }
 
-    /// Returns the size, or 0 for a legacy copy, which gives way only to a lower quota.
-    pub(super) fn get_evictable_size(self) -> u64 {
-        if self.state() == CopyState::Legacy { 0 } else { self.size() }
-    }
-
     /// Returns whether the copy has the directory and the directory tag of `other`.
     pub(super) fn has_directory_of(self, other: &CopyDescription) -> bool {
         let Details { directory_tag, text_ids: [directory_id, ..], .. } = self.decode_details();

@@ -20,7 +20,7 @@ use crate::cipher::generate_bytes;
 use crate::directory::DEPOSIT_DIRECTORY;
 use crate::{Changeset, CopyDescription, CopyStore, DataDirectory, platform};
 
-/// The bytes that deposits leave free for the user. A mirror leaves more, and so gives way first.
+/// The bytes that deposits leave free for the user. A mirror leaves more, and so stops first.
 const RESERVED_SPACE: u64 = 256 << 20;
 
 /// What each open deposit's directory was when its copies were last listed.
@@ -53,7 +53,6 @@ impl DepositStore {
         let mut changes = Changeset::default();
         changes.put(COPY_KEYS, &id, &key);
         self.commit(changes)?;
-        super::recovery::update_document(&self.directory);
         Ok(key)
     }
 
@@ -101,6 +100,7 @@ impl CustodianStorage for DepositStore {
         rows: &[(RowKey, Option<&HeldRow>)],
     ) -> io::Result<()> {
         let copy_key = self.load_copy_key(id)?;
+        let old_account = self.directory.get_row(ACCOUNTS, &id).ok().flatten();
         let mut changes = Changeset::default();
         changes.put(ACCOUNTS, &id, account);
         for &(key, row) in rows {
@@ -112,6 +112,9 @@ impl CustodianStorage for DepositStore {
         let result = self.commit(changes);
         if result.is_ok() {
             self.sources.unsaved_ids.write().remove(&id);
+            if old_account.is_none_or(|old| old.quota_bytes() != account.quota_bytes()) {
+                super::recovery::update_document(&self.directory);
+            }
         } else {
             self.sources.unsaved_ids.write().insert(id);
         }
@@ -171,7 +174,6 @@ impl CustodianStorage for DepositStore {
             needed_bytes += CopyState::Hidden.compute_footprint(size).saturating_sub(stored_bytes);
             if let Err(error) = check_free_space(&store, needed_bytes) {
                 if stored_chunks.is_empty() {
-                    self.sources.mirror.request_space(store.path(), RESERVED_SPACE + needed_bytes);
                     return Err(error);
                 }
                 break;
@@ -240,9 +242,9 @@ impl CustodianStorage for DepositStore {
             }
         };
         self.directory.visit_rows(HELD_ROWS, delete_row).map_err(convert_error)?;
-        self.commit(changes)?;
-        super::recovery::update_document(&self.directory);
-        Ok(())
+        // The document goes first, since a start takes every key from it that the database lacks.
+        super::recovery::delete_key(&self.directory, id).map_err(convert_error)?;
+        self.commit(changes)
     }
 }
 

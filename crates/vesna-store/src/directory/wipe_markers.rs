@@ -30,6 +30,11 @@ impl WipeMarkers {
 }
 
 impl DataDirectory {
+    /// Returns whether the subdirectory `name` was a mount point, and is none now.
+    pub(crate) fn is_disk_unmounted(&self, name: &str) -> bool {
+        is_disk_unmounted(self.path(), name)
+    }
+
     /// Marks each subdirectory that is a mount point. After a failure, the next call tries again.
     pub(crate) fn mark_mount_points(&self) {
         for name in SUBDIRECTORIES {

@@ -129,7 +129,10 @@ fn describe_status(status: &MirrorStatus) -> String {
         let files = format_count(progress.copy_count as u64, "file");
         format!("The mirror stores {files} in {used} of {quota}.")
     };
-    if !status.is_loading && status.capacity_bytes < status.quota_bytes {
+    if status.is_disk_full {
+        text += " Its disk has less than 1 GiB free, so it keeps its copies and makes no more. \
+            Free some space, or delete copies with a lower `vesna mirror quota`.";
+    } else if !status.is_loading && status.capacity_bytes < status.quota_bytes {
         text += &format!(" Only {} of that is available.", format_size(status.capacity_bytes));
     }
     text += &describe_catalog(status.catalog.as_ref());

@@ -451,10 +451,45 @@ fn custodian_that_has_lost_its_database_still_reads_an_only_copy() {
     wait_until(|| get_status(&publisher)["own"]["withheld"]["file_count"] == 1);
     wait_for_state(&publisher, "complete");
     restart_without_database(&mut custodian);
-    wait_until(|| get_status(&custodian)["requests"] == json!(["previous"]));
-    custodian.expect_success(&["deposit", "accept", "previous", "--quota-gb", "0.5"]);
     wait_until(|| search_names(&stranger) == ["Эфир 1.mp3"]);
     assert_eq!(count_stored_files(&custodian), 2);
+    assert_eq!(get_status(&custodian)["stored"][0]["quota_bytes"], 500_000_000);
+    expect_refused_stop(&publisher, "missing");
+}
+
+#[test]
+fn older_copy_of_either_file_of_keys_loses_no_deposit() {
+    for (name, was_deleted) in [("state", false), ("state", true), ("deposit-recovery", true)] {
+        let [publisher, mut custodian, other] = start_line();
+        let path = format!("data/{name}.vesna");
+        custodian.expect_success(&["mirror", "quota", "1"]);
+        let (depositor, names) = if was_deleted {
+            (&publisher, ["next", "previous"])
+        } else {
+            (&other, ["previous", "next"])
+        };
+        depositor.expect_success(&["deposit", "request", names[0]]);
+        wait_until(|| get_status(&custodian)["requests"] == json!([names[1]]));
+        custodian.expect_success(&["deposit", "accept", names[1], "--quota-gb", "0.1"]);
+        custodian.stop_process();
+        let old_content = custodian.read_file(&path);
+        custodian.run(&[]);
+        custodian.wait_for_friends();
+        if was_deleted {
+            publisher.expect_success(&["deposit", "stop", "--yes"]);
+            wait_until(|| get_status(&custodian)["stored"] == json!([]));
+        }
+        deposit_episodes(&publisher, &custodian);
+        let content = publisher.read_file("radio/Эфир 2.mp3");
+        fs::remove_file(publisher.resolve_path("radio/Эфир 2.mp3")).unwrap();
+        wait_until(|| get_status(&publisher)["own"]["withheld"]["file_count"] == 1);
+        custodian.stop_process();
+        custodian.write_file(&path, &old_content);
+        custodian.run(&[]);
+        let arguments = ["deposit", "recover", &blake3::hash(&content).to_hex(), "recovered.mp3"];
+        wait_until(|| publisher.build_command(&arguments).output().unwrap().status.success());
+        assert_eq!(publisher.read_file("recovered.mp3"), content, "{name}, {was_deleted}");
+    }
 }
 
 #[test]

@@ -523,3 +523,25 @@ fn refused_link_changes_no_quota_and_refused_quota_no_link() {
     let status = follow_link(&link, 0.5).unwrap();
     assert_eq!((&status["quota_bytes"], &status["catalog"]["link"]), (&json!(500_000_000), &link));
 }
+
+#[test]
+fn quota_of_zero_deletes_only_the_copies_of_this_mirror() {
+    let [maintainer, mirror] = start_line();
+    let hash = blake3::hash(b"own").to_hex();
+    let paths = [format!("data/mirror/{hash}"), format!("data/mirror/{hash}.mp3")];
+    mirror_files(&maintainer, &mirror, &["1.mp3"]);
+    let copy_path = find_largest_file(mirror.resolve_path("data/mirror"));
+    let other_path = format!("data/mirror/{}", copy_path.file_name().unwrap().display());
+    let mut other = maintainer;
+    other.stop_process();
+    other.write_file(&other_path, &fs::read(&copy_path).unwrap());
+    replace_quota_line(&other, "mirror_quota_gb = 0");
+    other.run(&[]);
+    other.expect_success(&["mirror", "quota", "0"]);
+    assert!(other.resolve_path(&other_path).exists(), "another node's copy is deleted");
+
+    paths.iter().for_each(|path| mirror.write_file(path, b"own"));
+    mirror.expect_success(&["mirror", "quota", "0"]);
+    assert!(!copy_path.exists());
+    assert!(paths.iter().all(|path| mirror.read_file(path) == b"own"));
+}

@@ -29,6 +29,7 @@ import { ImportSection } from "./mirror-import.js";
  * @property {number} unlisted_count
  * @property {boolean} is_loading
  * @property {boolean} is_idle
+ * @property {boolean} is_disk_full
  * @property {boolean} has_custodian
  * @property {boolean} has_unreadable_edition
  * @property {string | null} load_failure
@@ -58,9 +59,9 @@ const INTERVAL_MS = 60_000;
 export const mirror = new Resource(
   /** @returns {Promise<MirrorStatus>} */
   () => sendRequest("GET", "/api/mirror"),
-  ({ is_loading, is_idle, catalog, used_bytes, capacity_bytes }) => {
+  ({ is_loading, is_idle, is_disk_full, catalog, used_bytes, capacity_bytes }) => {
     if (is_loading) return LOADING_INTERVAL_MS;
-    const isChanging = (catalog && !is_idle) || used_bytes > capacity_bytes;
+    const isChanging = (catalog && !is_idle) || (used_bytes > capacity_bytes && !is_disk_full);
     return isChanging ? COPYING_INTERVAL_MS : INTERVAL_MS;
   },
 );
@@ -204,7 +205,9 @@ function describeStatus(status) {
   const sizes = { used: formatSize(status.used_bytes), quota: formatSize(quota_bytes) };
   const sentences = [
     translate("mirror.usage", { count: status.copy_count, ...sizes }),
+    status.is_disk_full && translate("mirror.diskFull"),
     capacity_bytes < quota_bytes &&
+      !status.is_disk_full &&
       translate("mirror.diskLimit", { capacity: formatSize(capacity_bytes) }),
     describeCatalog(status.catalog),
     status.has_custodian && status.catalog && translate("mirror.hasCustodian"),

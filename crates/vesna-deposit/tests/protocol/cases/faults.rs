@@ -338,3 +338,17 @@ fn edition_is_read_back_whole_after_an_outage_and_only_with_its_own_content() {
     network.nodes[CUSTODIAN].disk.copies.insert(hash, other_copy);
     assert_eq!(poll_edition(&mut network), Some(Err(RecoveryError::Damaged)));
 }
+
+#[test]
+fn only_copy_stays_missing_while_the_custodian_does_not_know_the_deposit() {
+    let (mut network, hash) = Network::with_released_backlog();
+    network.set_condition(hash, Condition::Deleted);
+    network.nodes[CUSTODIAN].disk.custodian = Default::default();
+    network.restart_and_connect(CUSTODIAN);
+    network.run_for(5.0);
+    assert_eq!(network.depositor().get_state(), SessionState::Deleted);
+    assert_eq!(network.depositor().list_missing_hashes(), [hash]);
+    assert!(network.set_custodian(None).is_err());
+    network.run_command(|it, disk| it.remove_files(disk, &[hash])).unwrap();
+    network.set_custodian(None).unwrap();
+}

@@ -111,3 +111,57 @@ fn absent_disk_lets_a_seized_key_rename_no_more() {
     testbed.run_for(DAY);
     assert_eq!(testbed.count_offered(0..40), 38);
 }
+
+#[test]
+fn full_disk_stops_the_copying_and_deletes_no_file() {
+    let mut testbed = Testbed::new(100, 100);
+    testbed.storage.shortfall_bytes = 90 * FOOTPRINT;
+    testbed.add_files(0..50);
+    for (shortfall_count, expected_counts) in [(90, 1..10), (0, 50..51), (70, 50..51)] {
+        testbed.storage.shortfall_bytes = shortfall_count * FOOTPRINT;
+        testbed.run_for(if shortfall_count == 0 { HOUR } else { MINUTE });
+        assert!(expected_counts.contains(&testbed.count_stored(0..50)), "{shortfall_count}");
+    }
+    assert!(testbed.storage.get_space().unwrap().is_disk_full());
+    testbed.add_files(50..60);
+    testbed.remove_files(0..1, true);
+    testbed.run_for(DAY);
+    assert_eq!((testbed.count_stored(0..60), testbed.count_offered(0..60)), (50, 49));
+}
+
+/// The free space never rises through a deletion, as on a file system with snapshots.
+#[test]
+fn random_faults_and_editions_delete_no_file_that_was_not_withdrawn() {
+    use rand::RngExt;
+
+    for seed in 0..12 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut testbed = Testbed::with_copies(20);
+        let (mut file_count, mut withdrawn_count) = (20, 0);
+        let mut stored_numbers = BTreeSet::new();
+        for step in 0..16 {
+            stored_numbers.extend(
+                (0..file_count).filter(|&number| testbed.count_stored(number..number + 1) == 1),
+            );
+            match rng.random_range(0..7) {
+                0 | 1 => testbed.storage.shortfall_bytes = rng.random_range(0..45) * FOOTPRINT,
+                2 if file_count < 36 => {
+                    testbed.add_files(file_count..file_count + 4);
+                    file_count += 4;
+                }
+                3 => {
+                    testbed.remove_files(withdrawn_count..withdrawn_count + 1, true);
+                    withdrawn_count += 1;
+                }
+                4 => testbed.storage.is_read_only ^= true,
+                5 => testbed.storage.save_state(&MirrorState::default()),
+                _ => testbed.restart_mirror(),
+            }
+            testbed.run_for([MINUTE, 5 * HOUR][rng.random_range(0..2)]);
+            for &number in stored_numbers.range(withdrawn_count..) {
+                let stored_count = testbed.count_stored(number..number + 1);
+                assert_eq!(stored_count, 1, "seed {seed}, step {step}, file {number}");
+            }
+        }
+    }
+}

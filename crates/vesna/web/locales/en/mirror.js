@@ -8,7 +8,7 @@ export const MIRROR = {
     "While this computer stays on, others can get your copies at any hour, friends can use you as their entry, and downloads have one more path. In a simulated evening, everybody’s downloads were nearly twice as fast when half of the mirrors stayed on. On Linux, “vesna service install” keeps Vesna running without a login.",
   "mirror.quota": "Disk space, GB",
   "mirror.quotaHint":
-    "100 GB is a good size. Copies are made mostly outside peak hours, and give way when your disk fills up. Lowering the space deletes the copies that no longer fit.",
+    "100 GB is a good size. Copies are made mostly outside peak hours, and no more are made while less than 1 GiB is free. Lowering the space deletes the copies that no longer fit.",
   "mirror.shareDownloads": "Also pass on my own downloads",
   "mirror.agree": "I agree",
   "mirror.setUp": "Set up a mirror",
@@ -23,6 +23,8 @@ export const MIRROR = {
     other: "{count} copies in {used} of {quota}.",
   },
   "mirror.diskLimit": "Only {capacity} of that is available.",
+  "mirror.diskFull":
+    "The disk has less than 1 GiB free, so the mirror keeps its copies and makes no more. Free some space, or give the mirror less.",
   "mirror.link": "Link of the catalog",
   "mirror.linkHint":
     "Take it from the archive itself: whoever holds its key decides what your disk stores. You can add it later.",
