@@ -54,13 +54,15 @@ impl Cipher {
     }
 
     /// Returns a random salt, and `plaintext` sealed under the key of that salt and `passphrase`.
+    /// White space around `passphrase` is no part of it, since its user does not see that.
     pub(crate) fn seal_with_passphrase(
         label: &str,
         plaintext: &[u8],
         passphrase: &str,
     ) -> io::Result<Vec<u8>> {
         let salt: [u8; SALT_LEN] = generate_bytes()?;
-        let sealed = Self::from_passphrase(passphrase, &salt)?.seal(label, plaintext)?;
+        let sealed =
+            Self::from_passphrase(trim_passphrase(passphrase), &salt)?.seal(label, plaintext)?;
         Ok([&salt[..], &sealed].concat())
     }
 
@@ -73,8 +75,16 @@ impl Cipher {
     ) -> Result<Zeroizing<Vec<u8>>, Error> {
         let (salt, sealed) =
             stored.split_first_chunk().ok_or_else(|| Error::Damaged { path: path.to_owned() })?;
-        let cipher = Self::from_passphrase(passphrase, salt).add_context("decrypt", path)?;
-        cipher.open(label, sealed).ok_or(Error::WrongPassphrase)
+        // Releases up to 0.3.0 sealed under the passphrase with its white space.
+        let mut candidates = vec![trim_passphrase(passphrase), passphrase];
+        candidates.dedup();
+        for candidate in candidates {
+            let cipher = Self::from_passphrase(candidate, salt).add_context("decrypt", path)?;
+            if let Some(plaintext) = cipher.open(label, sealed) {
+                return Ok(plaintext);
+            }
+        }
+        Err(Error::WrongPassphrase)
     }
 
     fn from_passphrase(passphrase: &str, salt: &[u8; SALT_LEN]) -> io::Result<Self> {
@@ -166,6 +176,11 @@ impl Cipher {
     }
 }
 
+/// Returns `passphrase` without the white space around it, unless it has nothing else.
+fn trim_passphrase(passphrase: &str) -> &str {
+    Some(passphrase.trim()).filter(|trimmed| !trimmed.is_empty()).unwrap_or(passphrase)
+}
+
 /// Returns random bytes from the operating system.
 pub(crate) fn generate_bytes<const LEN: usize>() -> io::Result<[u8; LEN]> {
     let mut bytes = [0; LEN];
@@ -237,6 +252,16 @@ fn compute_checksum(label: &str, plaintext: &[u8]) -> [u8; TAG_LEN] {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn passphrase_that_an_earlier_release_sealed_with_white_space_still_opens() {
+        let salt = [1; SALT_LEN];
+        let sealed = Cipher::from_passphrase("words ", &salt).unwrap().seal("label", b"key");
+        let stored = [&salt[..], &sealed.unwrap()].concat();
+        let open = |text| Cipher::open_with_passphrase("label", &stored, text, Path::new(""));
+        assert_eq!(*open("words ").unwrap(), b"key");
+        assert!(matches!(open("word "), Err(Error::WrongPassphrase)));
+    }
 
     #[test]
     fn record_opens_for_any_length_and_size_of_writes() {
