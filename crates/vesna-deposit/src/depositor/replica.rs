@@ -57,6 +57,7 @@ impl DepositHeader {
 /// What a depositor stores about one file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
+    #[serde(with = "crate::encoding::compact")]
     pub(crate) row: Row,
     /// The row that the custodian last had under this key.
     pub(crate) remote: Option<RemoteRow>,

@@ -234,3 +234,15 @@ fn snapshot_of_a_running_node_opens_after_the_wipe() {
     restored.commit(snapshot.into()).unwrap();
     assert_eq!(load_sorted(&restored, NAMES), expected);
 }
+
+#[test]
+fn rows_of_a_kilobyte_take_no_overflow_pages() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = create_directory(root.path(), None, 0);
+    let mut changes = Changeset::default();
+    (0..1000).for_each(|key| changes.put(NAMES, &key, &"n".repeat(1200)));
+    directory.commit(changes).unwrap();
+    let file_len = directory.get_file_path(STATE).metadata().unwrap().len();
+    assert!(file_len < 1_800_000, "{file_len}");
+    assert!(load_sorted(&directory, NAMES).values().all(|value| value.len() == 1200));
+}

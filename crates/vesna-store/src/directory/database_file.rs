@@ -17,8 +17,9 @@ pub(crate) type RowId = [u8; 16];
 /// The file that SQLite keeps beside it during a transaction.
 pub(crate) const JOURNAL_FILE: &str = "state.vesna-journal";
 
-/// The `user_version` of [`SCHEMA`]. It is 0 until the first transaction.
-const VERSION: u8 = 1;
+/// The `user_version` of [`SCHEMA`]. It is 0 until the first transaction. Version 1, of release
+/// 0.3.0, has no part of [`SHORT_PART_LEN`], and is read as it is.
+const VERSION: u8 = 2;
 
 /// Without a row ID, the order of the rows does not show the order of their insertion.
 const SCHEMA: &str = "CREATE TABLE rows (
@@ -32,6 +33,10 @@ const SETTINGS: &str = "PRAGMA secure_delete = ON; PRAGMA synchronous = EXTRA;
 /// A longer value is stored in parts, since SQLite reads the whole of each record that a search
 /// compares. The ID of each further part is that of the row, followed by the part's index.
 const MAX_PART_LEN: usize = 16 << 10;
+
+/// The parts of a value of up to [`MAX_PART_LEN`]. A record of over 1,002 bytes takes an overflow page
+/// of 4 KiB, and this leaves room for its table's name and its ID.
+const SHORT_PART_LEN: usize = 928;
 
 /// How long to wait for another connection, as that of a backup.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -88,6 +93,8 @@ impl DatabaseFile {
         self.run_transaction(TransactionBehavior::Immediate, "write", |connection, version| {
             if version == 0 {
                 connection.execute_batch(SCHEMA)?;
+            }
+            if version < VERSION {
                 connection.pragma_update(None, "user_version", VERSION)?;
             }
             let mut put = connection.prepare("REPLACE INTO rows VALUES (?, ?, ?)")?;
@@ -99,7 +106,10 @@ impl DatabaseFile {
                         connection.execute("DELETE FROM rows WHERE name = ?", [name])?;
                     }
                     for (id, sealed) in rows {
-                        let parts = sealed.as_deref().unwrap_or_default().chunks(MAX_PART_LEN);
+                        let sealed = sealed.as_deref().unwrap_or_default();
+                        let is_short = sealed.len() <= MAX_PART_LEN;
+                        let parts =
+                            sealed.chunks(if is_short { SHORT_PART_LEN } else { MAX_PART_LEN });
                         let stale_id = build_part_id(id, parts.len() as u32);
                         delete.execute((name, stale_id, build_part_id(id, u32::MAX)))?;
                         for (index, part) in (0..).zip(parts) {
@@ -227,14 +237,19 @@ fn visit_rows(
     let mut statement = connection.prepare(&query)?;
     let mut parts = statement.query(parameters)?;
     let mut row: Option<(String, RowId, Vec<u8>)> = None;
+    let mut part_count = 0;
     while let Some(part) = parts.next()? {
         let (part_name, part_id, bytes): (String, Vec<u8>, Vec<u8>) = part.try_into()?;
         if let Some((name, id, sealed)) = &mut row
             && *name == part_name
-            && part_id == build_part_id(id, sealed.len().div_ceil(MAX_PART_LEN) as u32)
+            && part_id == build_part_id(id, part_count)
         {
             sealed.extend(bytes);
-        } else if let Some((name, id, sealed)) = row.replace((part_name, part.get(1)?, bytes)) {
+            part_count += 1;
+            continue;
+        }
+        part_count = 1;
+        if let Some((name, id, sealed)) = row.replace((part_name, part.get(1)?, bytes)) {
             visit(&name, id, sealed)?;
         }
     }
