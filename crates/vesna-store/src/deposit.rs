@@ -5,6 +5,7 @@
 
 mod adoption;
 mod backup;
+mod catch_up;
 mod commands;
 mod copies;
 mod feed;
@@ -25,6 +26,7 @@ use vesna_deposit::{Custodian, Depositor, Deposits, ManifestSecret};
 
 use self::adoption::Adoption;
 pub use self::backup::DepositBackup;
+use self::catch_up::DetachedRecordings;
 use self::commands::CommandLog;
 use self::copies::DirectoryVersions;
 pub use self::copies::get_deposit_path;
@@ -45,6 +47,7 @@ pub struct DepositStore {
     lists: Lists,
     feed: Feed,
     adoption: Adoption,
+    detached_recordings: DetachedRecordings,
 }
 
 impl DepositStore {
@@ -80,6 +83,7 @@ impl DepositStore {
             lists: Lists::load(&directory)?,
             feed: Feed::load(&directory)?,
             adoption: Adoption::default(),
+            detached_recordings: DetachedRecordings::default(),
             directory,
             sources,
             commands,

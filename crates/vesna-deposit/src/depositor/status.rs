@@ -113,6 +113,13 @@ impl Depositor {
         self.iter_embargoed_entries(unix_s).map(|entry| entry.file.hash).collect()
     }
 
+    /// Returns the time of the visible recording `hash`, if it has one and is not released.
+    pub fn find_embargo_end(&self, hash: &ContentHash) -> Option<u64> {
+        let slot = self.find_current()?.replica.find_slot(hash)?;
+        let entry = slot.entry().filter(|entry| entry.is_visible() && !entry.is_list())?;
+        entry.release_unix_s.filter(|_| !slot.record.was_released)
+    }
+
     fn iter_embargoed_entries(&self, unix_s: u64) -> impl Iterator<Item = &ManifestEntry> {
         let entries = self.find_current().into_iter().flat_map(|it| it.replica.iter_entries());
         let entries = entries.filter(|(slot, _)| !slot.record.was_released).map(|(_, it)| it);

@@ -52,6 +52,11 @@ impl Feed {
         self.collections_revision = None;
     }
 
+    /// Returns whether the deposited file `hash` had a location and no entry at its last look-up.
+    pub(super) fn is_unlisted(&self, hash: &ContentHash) -> bool {
+        self.unlisted_hashes.borrow().contains(hash)
+    }
+
     pub(super) fn record_look_up(&self, hash: &ContentHash, is_unlisted: bool) {
         self.changed_hashes.borrow_mut().push(*hash);
         if is_unlisted {
@@ -131,6 +136,9 @@ impl DepositStore {
         if has_commands {
             self.erase_applied_commands(depositor);
         }
+        let hashes = self.feed.changed_hashes.borrow().clone();
+        self.repeat_embargoes(depositor, &hashes);
+        self.hide_replaced_recordings(depositor, &hashes);
         self.publish_missing_hashes(depositor);
         self.repeat_withdrawals(depositor);
     }
@@ -218,6 +226,19 @@ impl DepositStore {
         }
     }
 
+    /// Makes the old versions `hashes` of edited files missing.
+    pub(super) fn hide_replaced_files(
+        &mut self,
+        depositor: &mut Depositor,
+        hashes: &[ContentHash],
+    ) {
+        if !hashes.is_empty() {
+            self.feed.replaced_hashes.extend(hashes);
+            depositor.update_files(self, hashes);
+            self.feed.replaced_hashes.clear();
+        }
+    }
+
     /// A failed save leaves the change in `depositor`, which repeats the save.
     fn apply_command(&mut self, depositor: &mut Depositor, number: u64, command: Command) {
         let Command {
@@ -239,11 +260,7 @@ impl DepositStore {
             self.start_verification(depositor, number, unverified_files);
         }
         self.withhold_files(depositor, kept_hashes);
-        if !replaced_hashes.is_empty() {
-            self.feed.replaced_hashes.extend(&replaced_hashes);
-            depositor.update_files(self, &replaced_hashes);
-            self.feed.replaced_hashes.clear();
-        }
+        self.hide_replaced_files(depositor, &replaced_hashes);
         if !withdrawn_paths.is_empty() {
             self.hide_unlisted_files(depositor, &withdrawn_paths);
         }

@@ -1,9 +1,11 @@
 //! The part of a backup that keeps a restored node from offering or trusting more than before.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use vesna_proto::ContentHash;
 
+use super::Library;
 use super::collections::StatementBackup;
 use super::state::{BACKUP_TABLES, PUBLICATIONS, Publication};
 use crate::{Changeset, DataDirectory, Error, SealedSnapshot, Snapshot};
@@ -43,5 +45,46 @@ impl LibraryBackup {
         changes.set(PUBLICATIONS, &(), Some(&self.publications).filter(|all| !all.is_empty()));
         directory.commit(changes)?;
         self.statements.restore(directory)
+    }
+}
+
+impl Library {
+    /// Keeps the file at `path` with `hash` private until `unix_s`, as a publication in a backup does.
+    /// It changes nothing if a publication of this library has that path or that content.
+    pub(crate) fn restore_publication(
+        &self,
+        path: PathBuf,
+        hash: ContentHash,
+        unix_s: u64,
+    ) -> Result<(), Error> {
+        let is_known = |own: &Publication| {
+            let is_outdated = own.is_restored && own.unix_s < unix_s;
+            (own.hash == hash || own.path == path) && !is_outdated
+        };
+        if self.get_rules().publications.iter().any(is_known) {
+            return Ok(());
+        }
+        let directory = path.parent().unwrap_or(Path::new("")).to_owned();
+        let publication = Publication {
+            path: path.clone(),
+            hash,
+            title: self.get_default_title(&directory),
+            directory,
+            is_new: false,
+            unix_s,
+            has_time: true,
+            is_due: false,
+            is_signed: true,
+            is_restored: true,
+        };
+        let mut transaction = self.begin_transaction();
+        let publications = &mut transaction.rules.publications;
+        if publications.iter().any(is_known) {
+            return Ok(());
+        }
+        publications.retain(|own| own.hash != hash && own.path != path);
+        publications.push(publication);
+        transaction.changed_roots.push(path);
+        transaction.commit()
     }
 }

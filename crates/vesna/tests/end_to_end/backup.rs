@@ -1,5 +1,9 @@
 //! Exporting and importing an identity.
 
+mod catch_up;
+
+use std::fs;
+
 use serde_json::{Value, json};
 use vesna::api::Client;
 
@@ -127,4 +131,18 @@ fn backup_of_a_stopped_publisher_has_its_custodian() {
     let mut copy = export_to_new_home(&publisher);
     import_and_run(&mut copy);
     assert_eq!(get_status(&copy)["own"]["custodian"], "next");
+}
+
+#[test]
+fn white_space_around_a_passphrase_is_no_part_of_it() {
+    let node = TestNode::new();
+    node.write_file("saved.txt", b"five random words \r\n");
+    node.write_file("passphrase.txt", b"five random words");
+    node.init(&["--passphrase-file", "saved.txt"]);
+    let export = ["backup", "export", "backup", "--backup-passphrase-file", "saved.txt"];
+    node.expect_success(&[&export[..], &PASSPHRASE].concat());
+    for path in ["passphrase.txt", "saved.txt"] {
+        fs::remove_dir_all(node.resolve_path("data")).unwrap();
+        node.expect_success(&["backup", "import", "backup", "--passphrase-file", path]);
+    }
 }

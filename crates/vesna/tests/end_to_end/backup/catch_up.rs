@@ -1,0 +1,74 @@
+//! What a publisher with a lost disk learns from its custodian's manifest.
+
+use serde_json::Value;
+
+use super::{export_to_new_home, import_and_run};
+use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
+use crate::harness::{TestNode, start_line, wait_until};
+
+/// Stops `publisher`, and runs `copy` from its backup. The custodian is not contacted yet.
+fn move_to_copy(publisher: &mut TestNode, copy: &mut TestNode) {
+    publisher.kill();
+    import_and_run(copy);
+}
+
+fn connect_custodian(copy: &TestNode) {
+    copy.expect_success(&["friend", "restore", "--direct", "next"]);
+    wait_until(|| get_status(copy)["own"]["state"] == "complete");
+}
+
+#[test]
+fn restored_publisher_takes_a_later_release_time_from_the_manifest() {
+    for is_connected_first in [true, false] {
+        let [mut publisher, custodian] = start_line();
+        publisher.share_file("01.mp3", b"first");
+        publisher.expect_success(&["collection", "create", "radio", "--sign"]);
+        start_deposit(&publisher, &custodian);
+        wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+        let mut copy = export_to_new_home(&publisher);
+        publisher.write_file("radio/anniversary.mp3", b"embargoed");
+        publisher.expect_success(&["publish", "radio/anniversary.mp3", "--at", "in 480h"]);
+        wait_for_deposit(&publisher, "complete", [0, 2, 2, 0]);
+        let get_times = |node: &TestNode| -> Vec<Value> {
+            let rows = node.query_json(&["publish", "--list"]);
+            rows.iter().map(|row| row["release_unix_s"].clone()).collect()
+        };
+        let expected_times = get_times(&publisher);
+
+        move_to_copy(&mut publisher, &mut copy);
+        copy.write_file("radio/anniversary.mp3", b"embargoed");
+        if !is_connected_first {
+            copy.share_file("01.mp3", b"first");
+        }
+        connect_custodian(&copy);
+        wait_until(|| get_times(&copy) == expected_times);
+        if is_connected_first {
+            copy.share_file("01.mp3", b"first");
+            let edition = copy.query_json(&["collection", "create", "radio", "--sign"]).remove(0);
+            assert_eq!(edition["file_count"], 1, "{edition}");
+        }
+    }
+}
+
+#[test]
+fn edit_hides_the_old_version_after_a_restore_to_another_path() {
+    for is_connected_first in [true, false] {
+        let [mut publisher, custodian, listener] = start_line();
+        let mut copy = {
+            publisher.share_file("Эфир 2.mp3", b"on another disk");
+            publisher.share_file("Эфир 1.mp3", b"with the name of a source");
+            start_deposit(&publisher, &custodian);
+            wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+            export_to_new_home(&publisher)
+        };
+        move_to_copy(&mut publisher, &mut copy);
+        if is_connected_first {
+            connect_custodian(&copy);
+        }
+        copy.share_file("Эфир 1.mp3", b"cut");
+        if !is_connected_first {
+            connect_custodian(&copy);
+        }
+        wait_until(|| search_names(&listener) == ["Эфир 2.mp3"]);
+    }
+}
