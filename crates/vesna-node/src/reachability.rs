@@ -143,6 +143,8 @@ impl Reachability {
 
     fn prepend_advertised_addresses(&self, others: Vec<SocketAddr>) -> Vec<Address> {
         let mut addresses = self.advertised_addresses.clone();
+        // Behind a proxy, only an onion service answers. Any other dial would show the friendship.
+        addresses.retain(|address| !self.has_proxy || address.is_onion());
         for address in others.into_iter().map(Address::Ip) {
             if !addresses.contains(&address) {
                 addresses.push(address);

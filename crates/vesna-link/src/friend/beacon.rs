@@ -12,7 +12,7 @@
 //! to the invite's key, whose private half only the inviter has, until the two have connected. The
 //! key agreement also yields a secret for the inviter's answer.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit};
 use aes::{Aes128Dec, Aes128Enc};
@@ -22,6 +22,10 @@ use vesna_proto::{BEACON_LEN, Beacon};
 
 use super::address::{read_socket_address, write_socket_address};
 use super::identity::{InviteKey, Secret, apply_keystream, derive_bytes};
+
+/// The only address in the beacon of a node that has a proxy for its recipient. Release 0.3.0 ignores
+/// it, since it cannot be dialed.
+pub(crate) const PROXY_MARKER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 1);
 
 const TOKEN_LEN: usize = 16;
 const MAC_LEN: usize = 8;

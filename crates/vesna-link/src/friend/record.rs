@@ -27,7 +27,7 @@ pub struct Friend {
     pub addresses: Vec<Address>,
     /// Where the friend was last connected, then what it reported about itself.
     pub(crate) learned_addresses: Vec<SocketAddr>,
-    /// Whether the friend last connected through a proxy, and so answers no direct dial.
+    /// Whether the friend has last said that it has a proxy, and so answers no direct dial.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_proxied: bool,
     /// Selects each direction's keys, and whose dial wins when both ends dial at once.

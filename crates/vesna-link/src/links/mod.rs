@@ -18,6 +18,7 @@ use vesna_proto::{Beacon, Lane, LinkId};
 use crate::congestion::uplink::Uplink;
 use crate::event::{Event, LinkStatus, OfflineReason, RateLimits, Stats};
 use crate::friend::address::Address;
+use crate::friend::beacon::PROXY_MARKER;
 use crate::friend::identity::Identity;
 use crate::friend::own_addresses::InterfaceAddress;
 use crate::friend::proxy::Proxy;
@@ -211,12 +212,11 @@ impl Links {
     /// changed.
     ///
     /// With a proxy, the node neither uses UDP, listens on TCP nor resolves names, and tells its
-    /// friends only the addresses of [`Self::set_local_addresses`].
+    /// friends no address.
     pub fn set_proxy(&mut self, now: Instant, proxy: Option<Proxy>) {
         if self.context.proxy != proxy {
             self.context.proxy = proxy;
             self.listener = Listener::default();
-            self.context.closed_sessions.clear();
             self.peers.iter_mut().for_each(|peer| peer.reconnect(now, &mut self.context));
             self.context.is_iteration_due = true;
         }
@@ -227,7 +227,6 @@ impl Links {
     pub fn set_friend_proxy(&mut self, now: Instant, link: LinkId, proxy: Option<Proxy>) {
         if let Some(peer) = find_peer(&mut self.peers, link).filter(|peer| peer.proxy != proxy) {
             peer.proxy = proxy;
-            self.context.closed_sessions.clear();
             peer.reconnect(now, &mut self.context);
             self.context.is_iteration_due = true;
         }
@@ -282,12 +281,14 @@ impl Links {
         }
     }
 
-    /// Seals this node's addresses for one friend. An open invite has a beacon only as an answer.
+    /// Seals this node's addresses for one friend, or that it has a proxy for that friend. An open
+    /// invite has a beacon only as an answer.
     pub fn seal_beacon(&mut self, now: Instant, link: LinkId) -> Option<Beacon> {
         let is_published = |name: &str| self.is_interface_in_use(name);
         let addresses = self.select_own_addresses(&self.list_observations(), None, is_published);
         let peer = find_peer(&mut self.peers, link)?;
-        let addresses = if peer.proxy.is_some() { &[] } else { &addresses[..] };
+        let has_proxy = peer.get_proxy(&self.context).is_some();
+        let addresses = if has_proxy { &[PROXY_MARKER] } else { &addresses[..] };
         peer.seal_beacon(now, addresses, &mut self.context)
     }
 

@@ -55,8 +55,9 @@ impl Links {
         recipient_view: Option<IpAddr>,
         is_published: impl Fn(&str) -> bool,
     ) -> Vec<SocketAddr> {
+        // Nothing answers a direct dial, so it could only show the friendship.
         if self.context.proxy.is_some() {
-            return select_addresses(&[], None, None, &self.local_addresses);
+            return Vec::new();
         }
         let published = self.iter_interfaces().filter(|own| is_published(&own.interface_name));
         let mut local = self.local_addresses.clone();

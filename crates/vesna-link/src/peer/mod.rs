@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use vesna_proto::{Beacon, LinkId};
 
 use crate::event::{Event, LinkStatus, OfflineReason, Transport};
+use crate::friend::beacon::PROXY_MARKER;
 use crate::friend::own_addresses::is_dialable;
 use crate::friend::proxy::Proxy;
 use crate::friend::record::Friend;
@@ -191,6 +192,9 @@ impl Peer {
             if !self.friend.record_beacon_serial(serial, context.get_unix_micros(now)) {
                 return false;
             }
+            if addresses == [PROXY_MARKER] {
+                self.record_friend_proxy();
+            }
             self.report_change(false, context);
         }
         self.store_candidates(addresses.into_iter().filter(is_dialable));
@@ -202,10 +206,15 @@ impl Peer {
     fn handle_failure(&mut self, now: Instant, reason: OfflineReason, context: &mut Context) {
         self.disconnect(now, reason, context);
         if reason == OfflineReason::FriendHasProxy {
-            self.friend.is_proxied = true;
-            self.candidates.clear();
+            self.record_friend_proxy();
             self.report_change(false, context);
         }
+    }
+
+    /// Ends the direct dials to every address that is known so far.
+    fn record_friend_proxy(&mut self) {
+        self.friend.is_proxied = true;
+        self.candidates.clear();
     }
 
     fn advance_connection(

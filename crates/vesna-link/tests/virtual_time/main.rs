@@ -8,6 +8,7 @@ mod limits;
 mod metered;
 mod nat;
 mod network;
+mod proxies;
 mod rates;
 mod serials;
 mod silence;

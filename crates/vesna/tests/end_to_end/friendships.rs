@@ -81,6 +81,17 @@ fn invite_behind_a_proxy_warns_both_friends_that_it_names_no_address() {
 }
 
 #[test]
+fn invite_behind_a_proxy_names_only_onion_services() {
+    let node = TestNode::start();
+    let addresses = ["192.0.2.7:20000", "anna.example:20000", "anna.onion:20000"];
+    let changes = json!({ "advertised_addresses": addresses, "proxy": "127.0.0.1:9" });
+    change_settings(&connect_client(&node), &changes).unwrap();
+    for command in [&["friend", "invite", "Boris"][..], &["status"]] {
+        assert_eq!(node.query_json(command)[0]["addresses"], json!(["anna.onion:20000"]));
+    }
+}
+
+#[test]
 fn invite_warns_unless_it_has_a_public_address() {
     let node = TestNode::start();
     let has_warning = |name| {
